@@ -1,0 +1,79 @@
+// Package durable makes file system changes survive power loss.
+//
+// Remaining weakness: after a failed fsync the kernel may drop the dirty pages and report success on the next
+// call. Treat every error as leaving the state uncertain, and recover by reading the files again.
+package durable
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+// WriteFile atomically replaces path with data, with mode 0600. After a crash, path holds either its previous
+// content or data. The parent directory must exist.
+func WriteFile(path string, data []byte) error {
+	return WriteFileFunc(path, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
+// WriteFileFunc is like WriteFile, with the content streamed by write. If write fails, path is unchanged.
+// A crash can leave a file named after path with a random infix and the suffix ".tmp".
+func WriteFileFunc(path string, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+	}
+	return err
+}
+
+// Rename renames oldPath to newPath, which must be in the same directory, and syncs that directory.
+func Rename(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(newPath))
+}
+
+// MkdirAll creates path and any missing parents with mode 0700, and syncs the parent of each new directory.
+func MkdirAll(path string) error {
+	path = filepath.Clean(path)
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := MkdirAll(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncDirectory(parent)
+}
+
+// SyncDirectory makes the creation, removal and renaming of the entries of path durable.
+// It does nothing on Windows, which cannot sync a directory.
+func SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,94 @@
+// Package replica replicates a deterministic state machine with Raft.
+//
+// A Host runs any number of Groups in one process. Once Group.Propose returns a result, a quorum has synced the
+// command. That holds across crashes, power loss of the whole group, and a minority of replicas returning with an
+// old, empty or corrupt disk: a starting replica neither votes nor answers until it has heard from enough peers
+// to intersect every quorum that it could have been in. docs/replication.md describes the protocol.
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"io"
+)
+
+// MaxCommandSize is the largest command, in bytes, that Group.Propose accepts.
+const MaxCommandSize = 16 << 20
+
+var (
+	// ErrCorrupt marks damaged local state. A replica that meets it discards its directory and rejoins as empty.
+	ErrCorrupt = errors.New("replica: local state is corrupt")
+	// ErrStopped is returned by a Group whose Host was closed or that hit a fatal error.
+	ErrStopped = errors.New("replica: group is stopped")
+	// ErrOverloaded is returned by Propose and ReadBarrier when too many calls are pending. Nothing was proposed.
+	ErrOverloaded = errors.New("replica: too many pending requests")
+	// ErrCommandTooLarge is returned by Propose for a command larger than MaxCommandSize.
+	ErrCommandTooLarge = errors.New("replica: command exceeds MaxCommandSize")
+)
+
+// A StateMachine is the replicated state. Its methods are called from one goroutine at a time; it must
+// synchronize with its own readers.
+type StateMachine interface {
+	// Apply executes a committed command deterministically. Indexes increase but have gaps. command is immutable
+	// and may be retained. A command can be committed more than once, also after later commands and after its
+	// Propose call has returned. An error stops the replica, so report a refusal in result.
+	Apply(index uint64, command []byte) (result []byte, err error)
+	// Snapshot captures the state. It is called between Apply calls, up to a few times a second, and must be cheap.
+	// A snapshot may be closed without being written.
+	Snapshot() (Snapshot, error)
+	// Restore replaces the whole state with a snapshot whose Index was index. Apply then resumes after index.
+	// reader returns io.EOF only at the end of a complete snapshot whose checksum has been verified.
+	Restore(index uint64, reader io.Reader) error
+	// Close is the last call.
+	Close() error
+}
+
+// A Snapshot is an immutable view of a StateMachine. WriteTo is called at most once, concurrently with later
+// Apply calls.
+type Snapshot interface {
+	// Index is the index of the last command that the snapshot covers. It may be lower than the last applied
+	// index, and 0 means that there is no snapshot yet. The log is kept from Index()+1. Restoring the snapshot and
+	// applying the later commands must reproduce the state. Index never decreases, and after Restore it is at
+	// least the restored index.
+	Index() uint64
+	io.WriterTo
+	io.Closer
+}
+
+// A DurableStateMachine keeps its own state on disk. No snapshot file is kept for it, and Snapshot is called
+// only to catch up a peer. Restore must be atomic and durable when it returns.
+type DurableStateMachine interface {
+	StateMachine
+	// Sync makes applied commands durable and returns the index of the last durable one, which must be stored
+	// atomically with the state. It is called once after Open, to learn where Apply resumes, and before the log
+	// is truncated.
+	Sync() (appliedIndex uint64, err error)
+}
+
+// NewBytesSnapshot returns a Snapshot at index whose content is data. The caller must not modify data afterwards.
+func NewBytesSnapshot(index uint64, data []byte) Snapshot {
+	return bytesSnapshot{bytes.NewReader(data), index}
+}
+
+type bytesSnapshot struct {
+	*bytes.Reader
+	index uint64
+}
+
+func (s bytesSnapshot) Index() uint64 { return s.index }
+func (s bytesSnapshot) Close() error  { return nil }
+
+// Status describes one replica of a group.
+type Status struct {
+	Name string // group name
+	// Ready is true if the replica has recovered, is a voter, knows a leader, and has applied everything that was
+	// committed before it started.
+	Ready        bool
+	IsLeader     bool
+	Leader       string // node name; empty if unknown
+	Term         uint64
+	CommitIndex  uint64
+	AppliedIndex uint64
+	Voters       []string // node names, sorted
+	Learners     []string // node names, sorted
+}
