@@ -1,0 +1,95 @@
+// Package onion implements the fixed-size packets that cross the five hops, and
+// the replies that return through them.
+//
+// An onion passes through these steps:
+//
+//  1. A client wraps an [Operation] in five HPKE layers with [Layout.BuildOnions].
+//  2. Each hop removes one layer with [Peeler.PeelOnions].
+//  3. The exit calls [Layout.ParseOperation], and later seals the mailbox's
+//     [Result] with [Layout.SealReplies].
+//  4. Each other hop encrypts the reply again with [Layout.WrapReplies]. A hop
+//     that has no reply for an input uses [FillReply].
+//  5. The client calls [Layout.OpenReply].
+//
+// A layer opens only on the network, at the position and in the round for which
+// it was built. Sizes depend only on the [Layout] and the position, so no hop
+// before the exit can distinguish operations or results.
+//
+// The package does no I/O and reads no clock. Everything in it is safe for
+// concurrent use. Batch functions run on the calling goroutine and retain no
+// argument. Where one takes a buffer and a stride, element i starts at byte
+// i*stride, and the bytes between elements are not touched.
+// docs/protocol.md specifies the formats.
+package onion
+
+import (
+	"bytes"
+	"fmt"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/symmetric"
+)
+
+// Sizes and counts fixed by the protocol.
+const (
+	// HopCount is the number of layers. Positions run from 1 (the entry) to
+	// HopCount (the exit). Arrays hold position p at index p-1.
+	HopCount = franking.HopCount
+	// EncSize is the size of enc, the HPKE encapsulated key that starts a layer.
+	EncSize = 32
+	// LayerOverhead is the number of bytes that each hop removes from an onion.
+	LayerOverhead = EncSize + franking.MaskSeedSize + gcmTagSize
+
+	AddressSize = 32
+	WriteIDSize = 16
+	HintSize    = 5
+
+	gcmTagSize         = 16
+	maxFieldSize       = 1 << 16
+	maxRecordsPerReply = 255
+)
+
+// Layout holds the network parameters that determine the sizes of onions and replies.
+type Layout struct {
+	// RecordBodySize is the exact size of the body of every write.
+	RecordBodySize int
+	// RecordsPerReply is the largest number of records that one read returns.
+	RecordsPerReply int
+	// TrailerSize is the value of [franking.Layout.TrailerSize].
+	TrailerSize int
+}
+
+// Validate returns an error if the layout is invalid. All other methods require
+// a valid layout.
+func (l Layout) Validate() error {
+	switch {
+	case l.RecordBodySize < 1 || l.RecordBodySize > maxFieldSize:
+		return fmt.Errorf("onion: RecordBodySize is %d, expected 1 to %d", l.RecordBodySize, maxFieldSize)
+	case l.RecordsPerReply < 1 || l.RecordsPerReply > maxRecordsPerReply:
+		return fmt.Errorf("onion: RecordsPerReply is %d, expected 1 to %d", l.RecordsPerReply, maxRecordsPerReply)
+	case l.TrailerSize < 1 || l.TrailerSize > maxFieldSize:
+		return fmt.Errorf("onion: TrailerSize is %d, expected 1 to %d", l.TrailerSize, maxFieldSize)
+	}
+	return nil
+}
+
+// OnionSize returns the size of an onion that enters position. A client submits
+// OnionSize(1) bytes, and OnionSize(HopCount+1) equals OperationSize.
+func (l Layout) OnionSize(position int) int {
+	return l.OperationSize() + (HopCount+1-position)*LayerOverhead
+}
+
+// OperationSize returns the size of every encoded Operation.
+func (l Layout) OperationSize() int { return bodyOffset + l.RecordBodySize }
+
+// MaxResultSize returns the size of the largest encoded Result.
+func (l Layout) MaxResultSize() int {
+	return resultHeaderSize + max(l.storedSize()+franking.SignatureSize, l.RecordsPerReply*l.recordSize())
+}
+
+// ReplySize returns the size of every reply, at every position.
+func (l Layout) ReplySize() int { return symmetric.Overhead + l.MaxResultSize() }
+
+func isAllZero(buffer []byte) bool {
+	return bytes.Count(buffer, []byte{0}) == len(buffer)
+}

@@ -1,0 +1,119 @@
+package onion
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// OperationKind selects what the mailbox tier does for an onion.
+type OperationKind uint8
+
+// The operation kinds. The values are part of the wire format.
+const (
+	// OperationNoop is cover traffic.
+	OperationNoop OperationKind = 0
+	// OperationWrite appends Body to the mailbox at Address, unless it already
+	// holds WriteID, and publishes Hint in the index of Bucket.
+	OperationWrite OperationKind = 1
+	// OperationRead reads the mailbox at Address from StartIndex.
+	OperationRead OperationKind = 2
+	// OperationQuery asks whether the mailbox at Address holds WriteID.
+	OperationQuery OperationKind = 3
+)
+
+// Reserved values of Operation.Bucket. Members' buckets are below all three.
+const (
+	// BucketNone puts a write in no index.
+	BucketNone uint32 = 0xffffffff
+	// BucketBroadcast is the index of group writes.
+	BucketBroadcast uint32 = 0xfffffffe
+	// BucketReport marks a write for moderation. It has no public index.
+	BucketReport uint32 = 0xfffffffd
+)
+
+// Offsets in an encoded operation. A read has its start index at writeIDOffset.
+const (
+	addressOffset = 1
+	writeIDOffset = addressOffset + AddressSize
+	bucketOffset  = writeIDOffset + WriteIDSize
+	hintOffset    = bucketOffset + 4
+	bodyOffset    = hintOffset + HintSize
+)
+
+// ErrMalformedOperation means that bytes are not the encoding of an Operation.
+var ErrMalformedOperation = errors.New("onion: malformed operation")
+
+// Operation is the innermost plaintext of an onion. The zero value is a no-op.
+// Fields that Kind does not use are ignored when encoding and zero after parsing.
+type Operation struct {
+	Kind       OperationKind
+	Address    [AddressSize]byte // Write, read and query.
+	WriteID    [WriteIDSize]byte // Write and query.
+	Bucket     uint32            // Write.
+	Hint       [HintSize]byte    // Write: four PRF bytes and a masked period offset.
+	Body       []byte            // Write: exactly RecordBodySize bytes.
+	StartIndex uint64            // Read: the index of the first record to return, from 0.
+}
+
+// EncodeOperation writes operation to output, which must have OperationSize bytes.
+func (l Layout) EncodeOperation(output []byte, operation *Operation) error {
+	if len(output) != l.OperationSize() {
+		return fmt.Errorf("onion: output has %d bytes, expected %d", len(output), l.OperationSize())
+	}
+	clear(output)
+	switch operation.Kind {
+	case OperationNoop:
+		return nil
+	case OperationWrite:
+		if len(operation.Body) != l.RecordBodySize {
+			return fmt.Errorf("onion: Body has %d bytes, expected %d", len(operation.Body), l.RecordBodySize)
+		}
+		copy(output[writeIDOffset:], operation.WriteID[:])
+		binary.BigEndian.PutUint32(output[bucketOffset:], operation.Bucket)
+		copy(output[hintOffset:], operation.Hint[:])
+		copy(output[bodyOffset:], operation.Body)
+	case OperationRead:
+		binary.BigEndian.PutUint64(output[writeIDOffset:], operation.StartIndex)
+	case OperationQuery:
+		copy(output[writeIDOffset:], operation.WriteID[:])
+	default:
+		return fmt.Errorf("onion: unknown operation kind %d", operation.Kind)
+	}
+	output[0] = byte(operation.Kind)
+	copy(output[addressOffset:], operation.Address[:])
+	return nil
+}
+
+// ParseOperation accepts exactly the outputs of [Layout.EncodeOperation]. It
+// does not allocate: Body aliases encoded. Any member can put a malformed
+// operation in a valid onion, so an error must not fail the round.
+func (l Layout) ParseOperation(encoded []byte) (Operation, error) {
+	if len(encoded) != l.OperationSize() {
+		return Operation{}, ErrMalformedOperation
+	}
+	operation := Operation{Kind: OperationKind(encoded[0]), Address: [AddressSize]byte(encoded[addressOffset:])}
+	var padding []byte
+	switch operation.Kind {
+	case OperationNoop:
+		padding = encoded[addressOffset:]
+	case OperationWrite:
+		operation.WriteID = [WriteIDSize]byte(encoded[writeIDOffset:])
+		operation.Bucket = binary.BigEndian.Uint32(encoded[bucketOffset:])
+		operation.Hint = [HintSize]byte(encoded[hintOffset:])
+		operation.Body = slices.Clip(encoded[bodyOffset:])
+	case OperationRead:
+		operation.StartIndex = binary.BigEndian.Uint64(encoded[writeIDOffset:])
+		padding = encoded[writeIDOffset+8:]
+	case OperationQuery:
+		operation.WriteID = [WriteIDSize]byte(encoded[writeIDOffset:])
+		padding = encoded[bucketOffset:]
+	default:
+		return Operation{}, ErrMalformedOperation
+	}
+	if !isAllZero(padding) {
+		return Operation{}, ErrMalformedOperation
+	}
+	return operation, nil
+}

@@ -1,0 +1,109 @@
+package onion
+
+import (
+	"crypto/hpke"
+	"fmt"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/strided"
+)
+
+// PeelerConfig identifies one hop's work in one round.
+type PeelerConfig struct {
+	Layout   Layout
+	Network  [32]byte
+	Position int
+	Round    uint64
+	// PrivateKey is the hop's X25519 onion key for Round.
+	PrivateKey [32]byte
+}
+
+// Peeler removes one position's layer from the onions of one round.
+type Peeler struct {
+	onionSize  int
+	info       []byte
+	privateKey hpke.PrivateKey
+}
+
+// NewPeeler validates config and expands its private key.
+func NewPeeler(config PeelerConfig) (*Peeler, error) {
+	if err := config.Layout.Validate(); err != nil {
+		return nil, err
+	}
+	if config.Position < 1 || config.Position > HopCount {
+		return nil, fmt.Errorf("onion: Position is %d, expected 1 to %d", config.Position, HopCount)
+	}
+	privateKey, err := layerKEM.NewPrivateKey(config.PrivateKey[:])
+	if err != nil {
+		return nil, fmt.Errorf("onion: PrivateKey: %w", err)
+	}
+	return &Peeler{
+		onionSize:  config.Layout.OnionSize(config.Position),
+		info:       encodeLayerInfo(config.Network, config.Position, config.Round),
+		privateKey: privateKey,
+	}, nil
+}
+
+// Layers holds what a hop learns from a batch of onions, as parallel slices of
+// equal length. Every element for an invalid onion is zero.
+type Layers struct {
+	// Valid is true for an onion whose layer is authentic.
+	Valid []bool
+	// Encs identifies duplicates among the valid onions. HPKE derives its keys
+	// from the exact bytes of enc, so a copy of an onion whose enc was replaced
+	// by another encoding or an equivalent point is invalid.
+	Encs      [][EncSize]byte
+	MaskSeeds []franking.MaskSeed
+	// ReplyKeys is equal for onions with equal enc. Only one of them may get a
+	// reply under that key; the others get filler.
+	ReplyKeys []ReplyKey
+}
+
+// NewLayers allocates Layers for count onions.
+func NewLayers(count int) Layers {
+	return Layers{
+		Valid:     make([]bool, count),
+		Encs:      make([][EncSize]byte, count),
+		MaskSeeds: make([]franking.MaskSeed, count),
+		ReplyKeys: make([]ReplyKey, count),
+	}
+}
+
+// Slice returns the elements in [start, end), sharing their memory.
+func (l Layers) Slice(start, end int) Layers {
+	return Layers{l.Valid[start:end], l.Encs[start:end], l.MaskSeeds[start:end], l.ReplyKeys[start:end]}
+}
+
+// PeelOnions reads len(layers.Valid) onions of OnionSize(Position) bytes from
+// input, fills layers, and writes the inner onions of OnionSize(Position+1)
+// bytes to output. At the exit, an inner onion is an encoded [Operation]. input
+// is not modified, and must not overlap output.
+//
+// An invalid onion is not an error: its Valid element is false and its inner
+// onion is zeroed. An error means that the sizes of the arguments disagree.
+func (p *Peeler) PeelOnions(layers Layers, input []byte, inputStride int, output []byte, outputStride int) error {
+	count := len(layers.Valid)
+	if len(layers.Encs) != count || len(layers.MaskSeeds) != count || len(layers.ReplyKeys) != count {
+		return fmt.Errorf("onion: every slice of layers must have %d elements", count)
+	}
+	inputs, err := strided.NewView(input, count, p.onionSize, inputStride)
+	if err != nil {
+		return fmt.Errorf("onion: input: %w", err)
+	}
+	outputs, err := strided.NewView(output, count, p.onionSize-LayerOverhead, outputStride)
+	if err != nil {
+		return fmt.Errorf("onion: output: %w", err)
+	}
+	for i := range count {
+		plaintext, replyKey, err := openLayer(p.privateKey, p.info, inputs.At(i))
+		layers.Valid[i], layers.ReplyKeys[i] = err == nil, replyKey
+		if err != nil {
+			layers.Encs[i], layers.MaskSeeds[i] = [EncSize]byte{}, franking.MaskSeed{}
+			clear(outputs.At(i))
+			continue
+		}
+		layers.Encs[i], layers.MaskSeeds[i] = [EncSize]byte(inputs.At(i)), franking.MaskSeed(plaintext)
+		copy(outputs.At(i), plaintext[franking.MaskSeedSize:])
+	}
+	return nil
+}
