@@ -1,0 +1,149 @@
+// Package curvebatch computes X25519 and Ed25519 over batches of independent inputs.
+//
+// On amd64 with AVX-512 IFMA it processes eight inputs at once, one per vector
+// lane, and shares one field inversion among up to 128 inputs. Elsewhere, with
+// the purego build tag, or with GODEBUG=cpu.avx512f=off, it calls libraries.
+// The results are identical, and no input affects another input's result.
+//
+// X25519, X25519Fixed and Sign are constant-time in their secret inputs. All
+// functions are safe for concurrent use, and panic if their slices differ in length.
+package curvebatch
+
+//go:generate go run -C ../asmgen ./curve -out ../curvebatch/kernels_amd64.s
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"iter"
+	"sync"
+
+	"github.com/cloudflare/circl/dh/x25519"
+	"github.com/hdevalence/ed25519consensus"
+)
+
+// X25519 sets outputs[i] to the RFC 7748 function of scalars[i] and points[i].
+// A low-order point gives an all-zero output, which the caller must check for.
+func X25519(outputs, scalars, points [][32]byte) {
+	requireEqualLengths(len(outputs), len(scalars), len(points))
+	if !useIFMA {
+		for i := range outputs {
+			x25519.Shared((*x25519.Key)(&outputs[i]), (*x25519.Key)(&scalars[i]), (*x25519.Key)(&points[i]))
+		}
+		return
+	}
+	w := acquireWorkspace()
+	defer w.release()
+	for start, end := range splitRange(len(outputs), chunkSize) {
+		w.computeX25519(outputs[start:end], scalars[start:end], points[start:end])
+	}
+}
+
+// A FixedPoint is a public X25519 point, prepared for many multiplications.
+// It is immutable and occupies up to 100 KB.
+type FixedPoint struct {
+	u     [32]byte
+	table *fixedTable // nil without IFMA, and for a point on the twist
+}
+
+// NewFixedPoint prepares the point with coordinate u. It accepts every u that X25519 does.
+func NewFixedPoint(u [32]byte) *FixedPoint {
+	p := &FixedPoint{u: u}
+	if useIFMA {
+		p.table = newMontgomeryTable(&u)
+	}
+	return p
+}
+
+var getBasePoint = sync.OnceValue(func() *FixedPoint { return NewFixedPoint([32]byte{9}) })
+
+// BasePoint returns the generator. Its product with a private key is the public key.
+func BasePoint() *FixedPoint { return getBasePoint() }
+
+// X25519Fixed is X25519 for prepared points. It is fastest when equal points are adjacent.
+func X25519Fixed(outputs, scalars [][32]byte, points []*FixedPoint) {
+	requireEqualLengths(len(outputs), len(scalars), len(points))
+	if useIFMA {
+		w := acquireWorkspace()
+		defer w.release()
+		for start, end := range splitRange(len(outputs), chunkSize) {
+			w.computeX25519Fixed(outputs[start:end], scalars[start:end], points[start:end])
+		}
+	}
+	for i, p := range points {
+		switch {
+		case p.table != nil: // computed above
+		case p == BasePoint():
+			x25519.KeyGen((*x25519.Key)(&outputs[i]), (*x25519.Key)(&scalars[i]))
+		default:
+			X25519(outputs[i:i+1], scalars[i:i+1], [][32]byte{p.u})
+		}
+	}
+}
+
+// Sign sets signatures[i] to ed25519.Sign(keys[i], messages[i]).
+func Sign(signatures [][ed25519.SignatureSize]byte, keys []ed25519.PrivateKey, messages [][]byte) {
+	requireEqualLengths(len(signatures), len(keys), len(messages))
+	if !useIFMA {
+		for i := range signatures {
+			copy(signatures[i][:], ed25519.Sign(keys[i], messages[i]))
+		}
+		return
+	}
+	w := acquireWorkspace()
+	defer w.release()
+	for start, end := range splitRange(len(signatures), chunkSize) {
+		w.signChunk(signatures[start:end], keys[start:end], messages[start:end])
+	}
+}
+
+// Verify sets valid[i] to whether signatures[i] is a signature of messages[i]
+// under keys[i] by the rules of ZIP 215: S must be canonical, A and R may be any
+// encodings of curve points, and the equation is multiplied by the cofactor.
+func Verify(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte, signatures [][ed25519.SignatureSize]byte) {
+	requireEqualLengths(len(valid), len(keys), len(messages), len(signatures))
+	if !useIFMA {
+		for start, end := range splitRange(len(valid), chunkSize) {
+			verifyWithLibrary(valid[start:end], keys[start:end], messages[start:end], signatures[start:end])
+		}
+		return
+	}
+	w := acquireWorkspace()
+	defer w.release()
+	for start, end := range splitRange(len(valid), laneCount) {
+		w.verifyVector(valid[start:end], keys[start:end], messages[start:end], signatures[start:end])
+	}
+}
+
+// verifyWithLibrary tries the batch equation first. Under ZIP 215 it agrees with the single one.
+func verifyWithLibrary(valid []bool, keys [][32]byte, messages [][]byte, signatures [][64]byte) {
+	allValid := false
+	if len(valid) > 1 {
+		verifier := ed25519consensus.NewPreallocatedBatchVerifier(len(valid))
+		for i := range valid {
+			verifier.Add(keys[i][:], messages[i], signatures[i][:])
+		}
+		allValid = verifier.Verify()
+	}
+	for i := range valid {
+		valid[i] = allValid || ed25519consensus.Verify(keys[i][:], messages[i], signatures[i][:])
+	}
+}
+
+func requireEqualLengths(outputLength int, inputLengths ...int) {
+	for _, inputLength := range inputLengths {
+		if inputLength != outputLength {
+			panic(fmt.Sprintf("curvebatch: input length %d differs from output length %d", inputLength, outputLength))
+		}
+	}
+}
+
+// splitRange yields the bounds of consecutive parts of [0, length), each at most partSize long.
+func splitRange(length, partSize int) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for start := 0; start < length; start += partSize {
+			if !yield(start, min(start+partSize, length)) {
+				return
+			}
+		}
+	}
+}

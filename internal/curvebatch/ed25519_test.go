@@ -1,0 +1,161 @@
+package curvebatch
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"math/big"
+	"slices"
+	"testing"
+
+	"filippo.io/edwards25519"
+	"github.com/hdevalence/ed25519consensus"
+)
+
+type signedBatch struct {
+	privateKeys []ed25519.PrivateKey
+	publicKeys  [][32]byte
+	messages    [][]byte
+	signatures  [][64]byte
+}
+
+func (b *signedBatch) appendItem(publicKey, message, signature []byte) {
+	b.publicKeys = append(b.publicKeys, [32]byte(publicKey))
+	b.messages = append(b.messages, message)
+	b.signatures = append(b.signatures, [64]byte(signature))
+}
+
+// generateSignedBatch signs with crypto/ed25519.
+func generateSignedBatch(size int) *signedBatch {
+	b := new(signedBatch)
+	for i, seed := range generateValues(5, size) {
+		key, message := ed25519.NewKeyFromSeed(seed[:]), bytes.Repeat(seed[:1], i%200)
+		b.privateKeys = append(b.privateKeys, key)
+		b.appendItem(key[32:], message, ed25519.Sign(key, message))
+	}
+	return b
+}
+
+// checkVerify compares Verify with ed25519consensus, and counts the valid signatures.
+func checkVerify(t *testing.T, b *signedBatch) (validCount int) {
+	t.Helper()
+	valid := make([]bool, len(b.messages))
+	Verify(valid, b.publicKeys, b.messages, b.signatures)
+	for i := range valid {
+		if expected := ed25519consensus.Verify(b.publicKeys[i][:], b.messages[i], b.signatures[i][:]); valid[i] != expected {
+			t.Fatalf("index %d, key %x, signature %x: valid = %t, expected %t", i, b.publicKeys[i], b.signatures[i], valid[i], expected)
+		}
+		if valid[i] {
+			validCount++
+		}
+	}
+	return validCount
+}
+
+func requireValidCount(t *testing.T, b *signedBatch, expected int) {
+	t.Helper()
+	if validCount := checkVerify(t, b); validCount != expected {
+		t.Errorf("%d of %d signatures are valid, expected %d", validCount, len(b.messages), expected)
+	}
+}
+
+func listTorsionPoints(t *testing.T) []*edwards25519.Point {
+	encoding, _ := hex.DecodeString("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a")
+	generator, err := new(edwards25519.Point).SetBytes(encoding)
+	if err != nil {
+		t.Fatal(err)
+	}
+	points := []*edwards25519.Point{generator}
+	for i := range 7 {
+		points = append(points, new(edwards25519.Point).Add(points[i], generator))
+	}
+	return points
+}
+
+func TestSignAndVerifyMatchLibraries(t *testing.T) {
+	for _, size := range batchSizes {
+		b := generateSignedBatch(size)
+		signatures := make([][64]byte, size)
+		Sign(signatures, b.privateKeys, b.messages)
+		if !slices.Equal(signatures, b.signatures) {
+			t.Errorf("batch size %d: signatures differ from crypto/ed25519", size)
+		}
+		requireValidCount(t, b, size)
+	}
+}
+
+func TestVerifyRejectsEveryBitFlip(t *testing.T) {
+	const bitCount = 8 * (64 + 32)
+	b := generateSignedBatch(3 * bitCount)
+	for bit := range bitCount {
+		if bit < 512 {
+			b.signatures[3*bit][bit/8] ^= 1 << (bit % 8)
+		} else {
+			b.publicKeys[3*bit][bit/8-64] ^= 1 << (bit % 8)
+		}
+		b.messages[3*bit+1] = append(b.messages[3*bit+1], 0)
+	}
+	requireValidCount(t, b, bitCount)
+}
+
+// The 196 test vectors of ZIP 215 are all pairs (A, R) of the 14 encodings of
+// low-order points, with S = 0 and the message "Zcash". Every other pair here is invalid.
+func TestVerifyAcceptsZIP215Vectors(t *testing.T) {
+	var torsion [][32]byte
+	for _, p := range listTorsionPoints(t) {
+		torsion = append(torsion, [32]byte(p.Bytes()))
+	}
+	encodings := listEdgeEncodings(torsion...)
+	slices.SortFunc(encodings, func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) })
+	encodings = slices.Compact(encodings)
+	b := new(signedBatch)
+	for _, key := range encodings {
+		for _, r := range encodings {
+			b.appendItem(key[:], []byte("Zcash"), append(r[:], make([]byte, 32)...))
+		}
+	}
+	requireValidCount(t, b, 196)
+}
+
+func TestVerifyAcceptsMixedOrderPoints(t *testing.T) {
+	b := new(signedBatch)
+	message := []byte("message")
+	secret, nonce := hashToScalar([]byte("secret")), hashToScalar([]byte("nonce"))
+	encodeWithTorsion := func(scalar *edwards25519.Scalar, torsion *edwards25519.Point) []byte {
+		p := new(edwards25519.Point).ScalarBaseMult(scalar)
+		return p.Add(p, torsion).Bytes()
+	}
+	for _, keyTorsion := range listTorsionPoints(t) {
+		for _, nonceTorsion := range listTorsionPoints(t) {
+			key, r := encodeWithTorsion(&secret, keyTorsion), encodeWithTorsion(&nonce, nonceTorsion)
+			s := hashToScalar(r, key, message)
+			b.appendItem(key, message, append(r, s.MultiplyAdd(&s, &secret, &nonce).Bytes()...))
+		}
+	}
+	requireValidCount(t, b, 64)
+}
+
+func TestVerifyRejectsNonCanonicalS(t *testing.T) {
+	groupOrder, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+	b := generateSignedBatch(15)
+	b.appendItem(make([]byte, 32), nil, make([]byte, 64)) // valid with S = 0
+	requireValidCount(t, b, 16)
+	for i := range b.signatures {
+		s := b.signatures[i][32:]
+		slices.Reverse(s)
+		sum := encodeInteger(new(big.Int).Add(new(big.Int).SetBytes(s), groupOrder))
+		copy(s, sum[:])
+	}
+	requireValidCount(t, b, 0)
+}
+
+func FuzzVerify(f *testing.F) {
+	f.Add([]byte{}, []byte{})
+	f.Add(make([]byte, 32), make([]byte, 64))
+	f.Fuzz(func(t *testing.T, keyPrefix, signaturePrefix []byte) {
+		b := generateSignedBatch(2)
+		copy(b.publicKeys[0][:], keyPrefix)
+		copy(b.signatures[0][:], signaturePrefix)
+		checkVerify(t, b)
+	})
+}
