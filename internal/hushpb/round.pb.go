@@ -506,7 +506,7 @@ var File_hush_v1_round_proto protoreflect.FileDescriptor
 
 const file_hush_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x13hush/v1/round.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xe0\x01\n" +
+	"\x13hush/v1/round.proto\x12\ahush.v1\"\xe0\x01\n" +
 	"\tRoundPlan\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12)\n" +
@@ -593,7 +593,6 @@ func file_hush_v1_round_proto_init() {
 	if File_hush_v1_round_proto != nil {
 		return
 	}
-	file_hush_v1_directory_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,224 @@
+package dataflow
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/transport"
+)
+
+const (
+	// maxRoundCount bounds the rounds in memory: the undecided ones, and those in their reply pass.
+	maxRoundCount = 4 * directory.MaxUndecidedRounds
+	// releaseDelay is how long a round stays in memory after its reply pass has gone quiet here.
+	releaseDelay  = time.Second
+	sweepInterval = 100 * time.Millisecond
+)
+
+// Engine runs and serves one node's tasks, and fetches the output of other nodes' tasks.
+type Engine struct {
+	nodeName string
+	operator directory.Operator
+	store    *directory.Store
+	pool     *transport.Pool
+	// handlers does not change once the node serves.
+	handlers     map[hushpb.Stage]Handler
+	taskDuration *prometheus.HistogramVec
+	hedgeCount   prometheus.Counter
+
+	workers sync.WaitGroup
+	mutex   sync.Mutex
+	// rounds is keyed by plan digest, so that a false plan cannot displace a true one's results.
+	// It is nil once Run has returned.
+	rounds map[[32]byte]*roundState
+}
+
+// roundState holds a round's memoized tasks. Engine.mutex guards its mutable fields.
+type roundState struct {
+	number uint64
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	executions   map[Task]*execution
+	runningCount int
+	hasReplied   bool
+	lastUsed     time.Time
+}
+
+// NewEngine returns an engine with no stages, and registers its service with server.
+func NewEngine(nodeName string, operator directory.Operator, store *directory.Store, server *transport.Server, pool *transport.Pool, metrics prometheus.Registerer) *Engine {
+	engine := &Engine{
+		nodeName: nodeName,
+		operator: operator,
+		store:    store,
+		pool:     pool,
+		handlers: map[hushpb.Stage]Handler{},
+		rounds:   map[[32]byte]*roundState{},
+		taskDuration: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "hush_task_duration_seconds",
+			Help:    "Time from the arrival of a task's last input to its completion.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+		}, []string{"stage"}),
+		hedgeCount: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+			Name: "hush_fetch_hedges_total",
+			Help: "Fetch attempts after the first, caused by a failed, suspected or slow node.",
+		}),
+	}
+	hushpb.RegisterDataflowServer(server.AllowCallers(operator-1, operator, operator+1), service{engine: engine})
+	return engine
+}
+
+// RegisterStage sets the handler of a stage. Call it before the node serves.
+func (e *Engine) RegisterStage(stage hushpb.Stage, handler Handler) {
+	e.handlers[stage] = handler
+}
+
+// Run releases finished rounds until ctx ends. It then cancels the running tasks and waits for them.
+func (e *Engine) Run(ctx context.Context) error {
+	for notify.Sleep(ctx, sweepInterval) == nil {
+		e.mutex.Lock()
+		e.releaseRounds(func(round *roundState) bool {
+			return round.ctx.Err() != nil || round.hasReplied && round.runningCount == 0 && time.Since(round.lastUsed) > releaseDelay
+		})
+		e.mutex.Unlock()
+	}
+	e.mutex.Lock()
+	e.releaseRounds(func(*roundState) bool { return true })
+	e.rounds = nil
+	e.mutex.Unlock()
+	e.workers.Wait()
+	return nil
+}
+
+func (e *Engine) releaseRounds(isFinished func(*roundState) bool) {
+	for digest, round := range e.rounds {
+		if isFinished(round) {
+			round.cancel()
+			delete(e.rounds, digest)
+		}
+	}
+}
+
+// Compute returns the output of a task on this node, and runs the task unless it is memoized.
+// A reply task uses it to get the private state of its forward task.
+func (e *Engine) Compute(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32) (Output, error) {
+	defer startInputWait(ctx)()
+	execution, err := e.startTask(plan, Task{e.operator, stage, partition})
+	if err != nil {
+		return nil, err
+	}
+	return execution.wait(ctx, e.getOverdueTimeout(), func() {})
+}
+
+// getOverdueTimeout returns how long a task may compute before a copy is started. A task that
+// needs more than a round interval cannot keep up with the rounds.
+func (e *Engine) getOverdueTimeout() time.Duration {
+	return max(e.store.Network.RoundInterval, time.Second)
+}
+
+func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error) {
+	handler := e.handlers[task.Stage]
+	if handler == nil {
+		return nil, status.Errorf(codes.Unavailable, "node %s does not run %s", e.nodeName, task.Stage)
+	}
+	if !task.existsIn(plan) {
+		return nil, newUnknownTaskError(task)
+	}
+	digest := HashPlan(plan)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	round, err := e.getRound(digest, plan.Round)
+	if err != nil {
+		return nil, err
+	}
+	round.lastUsed = time.Now()
+	if existing := round.executions[task]; existing != nil {
+		return existing, nil
+	}
+	started := newExecution()
+	round.executions[task] = started
+	round.runningCount++
+	e.workers.Go(func() {
+		defer close(started.done)
+		started.output, started.err = handler(context.WithValue(round.ctx, executionKey{}, started), plan, task.Partition)
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		round.runningCount--
+		round.lastUsed = time.Now()
+		// An aborted round has no replies: its reply tasks fail with ABORTED.
+		round.hasReplied = round.hasReplied || task.Stage >= Results && (started.err == nil || status.Code(started.err) == codes.Aborted)
+		if started.err != nil {
+			delete(round.executions, task)
+			return
+		}
+		e.taskDuration.WithLabelValues(FormatStage(task.Stage)).Observe(started.measureComputeTime().Seconds())
+	})
+	return started, nil
+}
+
+func (e *Engine) getRound(digest [32]byte, number uint64) (*roundState, error) {
+	if round := e.rounds[digest]; round != nil {
+		return round, nil
+	}
+	if e.rounds == nil {
+		return nil, status.Errorf(codes.Unavailable, "node %s is stopping", e.nodeName)
+	}
+	if len(e.rounds) >= maxRoundCount {
+		var leastRecent *roundState
+		for _, round := range e.rounds {
+			if leastRecent == nil || round.lastUsed.Before(leastRecent.lastUsed) {
+				leastRecent = round
+			}
+		}
+		e.releaseRounds(func(round *roundState) bool { return round == leastRecent })
+	}
+	// A round may first be asked for when it opens, and its reply pass follows its decision.
+	network := e.store.Network
+	ctx, cancel := context.WithTimeout(context.Background(), network.RoundTimeout+4*network.RoundInterval)
+	e.rounds[digest] = &roundState{number: number, ctx: ctx, cancel: cancel, executions: map[Task]*execution{}}
+	return e.rounds[digest], nil
+}
+
+// Progress describes a running task.
+type Progress struct {
+	Round uint64
+	Task  Task
+	// ComputeTime is how long the task has had all of its inputs, or 0 while it waits for one.
+	ComputeTime time.Duration
+}
+
+// ListRunningTasks shows whether this node is holding up a round, or is waiting for another.
+func (e *Engine) ListRunningTasks() []Progress {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var running []Progress
+	for _, round := range e.rounds {
+		for task, execution := range round.executions {
+			select {
+			case <-execution.done:
+			default:
+				running = append(running, Progress{round.number, task, execution.measureComputeTime()})
+			}
+		}
+	}
+	return running
+}
+
+// FormatStage returns a stage's name in lower case, such as "peel".
+func FormatStage(stage hushpb.Stage) string {
+	return strings.ToLower(strings.TrimPrefix(stage.String(), "STAGE_"))
+}
+
+func newUnknownTaskError(task Task) error {
+	return status.Errorf(codes.InvalidArgument, "the plan has no %s task for partition %d", FormatStage(task.Stage), task.Partition)
+}

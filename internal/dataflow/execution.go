@@ -1,0 +1,74 @@
+package dataflow
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// execution is one run of a task. It separates the time spent waiting for inputs from the time
+// spent computing, so that a delay is hedged only at the node that causes it.
+type execution struct {
+	// output and err are set before done is closed.
+	done   chan struct{}
+	output Output
+	err    error
+
+	mutex             sync.Mutex
+	pendingInputCount int
+	lastInputTime     time.Time
+}
+
+// executionKey is the context key under which a handler's execution is stored.
+type executionKey struct{}
+
+func newExecution() *execution {
+	return &execution{done: make(chan struct{}), lastInputTime: time.Now()}
+}
+
+// startInputWait records that the task running under ctx, if any, waits for an input. The returned
+// function ends the wait, and may be called more than once.
+func startInputWait(ctx context.Context) func() {
+	e, isTask := ctx.Value(executionKey{}).(*execution)
+	if !isTask {
+		return func() {}
+	}
+	e.addPendingInputs(1)
+	return sync.OnceFunc(func() { e.addPendingInputs(-1) })
+}
+
+func (e *execution) addPendingInputs(delta int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.pendingInputCount += delta
+	e.lastInputTime = time.Now()
+}
+
+func (e *execution) measureComputeTime() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.pendingInputCount > 0 {
+		return 0
+	}
+	return time.Since(e.lastInputTime)
+}
+
+// wait returns the task's result. It calls reportOverdue once if the compute time exceeds overdueTimeout.
+func (e *execution) wait(ctx context.Context, overdueTimeout time.Duration, reportOverdue func()) (Output, error) {
+	timer := time.NewTimer(max(overdueTimeout-e.measureComputeTime(), time.Millisecond))
+	defer timer.Stop()
+	for {
+		select {
+		case <-e.done:
+			return e.output, e.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-timer.C:
+			if remaining := overdueTimeout - e.measureComputeTime(); remaining > 0 {
+				timer.Reset(remaining)
+			} else {
+				reportOverdue()
+			}
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package dataflow
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/transport"
+)
+
+var errMalformedPart = errors.New("chunk does not match the part's manifest")
+
+// Consumer receives a part as it arrives: the manifest, and then each chunk exactly once, in
+// order, one call at a time. It may retain the elements but not modify them.
+type Consumer interface {
+	ConsumeManifest(manifest *hushpb.Manifest)
+	// ConsumeChunk receives the elements from index first. An error must be final: see transport.IsFinal.
+	ConsumeChunk(first int, elements [][]byte) error
+}
+
+// Stream fetches one part of a task's output from any node that can run the task.
+func (e *Engine) Stream(ctx context.Context, plan *hushpb.RoundPlan, task Task, selector *hushpb.Selector, consumer Consumer) error {
+	if !task.existsIn(plan) {
+		return newUnknownTaskError(task)
+	}
+	target := &download{consumer: consumer, maxElementCount: e.store.Network.Parameters.MaxRoundSize, endInputWait: startInputWait(ctx)}
+	defer target.endInputWait()
+	request := &hushpb.FetchRequest{Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: selector}
+	var hasStarted, hasHedgedSlowNode atomic.Bool
+	nodeNames := task.listNodes(e.store.Topology(task.Operator), plan, e.nodeName)
+	_, err := transport.Hedge(ctx, e.pool, nodeNames, func(ctx context.Context, attempt *transport.Attempt) (struct{}, error) {
+		if hasStarted.Swap(true) {
+			e.hedgeCount.Inc()
+		}
+		// If a copy is slow too, the cause is load, and more copies would add to it.
+		reportOverdue := func() {
+			if !hasHedgedSlowNode.Swap(true) {
+				attempt.MarkSlow()
+			}
+		}
+		if attempt.NodeName == e.nodeName {
+			return struct{}{}, e.fetchLocal(ctx, request, reportOverdue, target)
+		}
+		return struct{}{}, fetchRemote(ctx, attempt, request, reportOverdue, target)
+	})
+	return err
+}
+
+// Fetch is Stream for a caller that needs the whole part.
+func (e *Engine) Fetch(ctx context.Context, plan *hushpb.RoundPlan, task Task, selector *hushpb.Selector) (Part, error) {
+	var collected collector
+	err := e.Stream(ctx, plan, task, selector, &collected)
+	return Part(collected), err
+}
+
+// FetchAll fetches the same part of several tasks concurrently, and returns them in the order of tasks.
+func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []Task, selector *hushpb.Selector) ([]Part, error) {
+	parts := make([]Part, len(tasks))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, task := range tasks {
+		group.Go(func() (err error) {
+			parts[index], err = e.Fetch(ctx, plan, task, selector)
+			return err
+		})
+	}
+	return parts, group.Wait()
+}
+
+// ListTasks returns partitions 0 to partitionCount-1 of a stage.
+func ListTasks(operator directory.Operator, stage hushpb.Stage, partitionCount uint32) []Task {
+	tasks := make([]Task, partitionCount)
+	for partition := range partitionCount {
+		tasks[partition] = Task{operator, stage, partition}
+	}
+	return tasks
+}
+
+type collector Part
+
+func (c *collector) ConsumeManifest(manifest *hushpb.Manifest) {
+	c.Manifest, c.Elements = manifest, make([][]byte, 0, manifest.ElementCount)
+}
+
+func (c *collector) ConsumeChunk(_ int, elements [][]byte) error {
+	c.Elements = append(c.Elements, elements...)
+	return nil
+}
+
+func (e *Engine) fetchLocal(ctx context.Context, request *hushpb.FetchRequest, reportOverdue func(), target *download) error {
+	part, err := e.computePart(ctx, request, reportOverdue)
+	if err != nil {
+		return err
+	}
+	if err := target.acceptManifest(part.Manifest); err != nil {
+		return err
+	}
+	first := 0
+	for chunk := range slices.Chunk(part.Elements, ChunkSize) {
+		if err := target.acceptChunk(first, chunk); err != nil {
+			return err
+		}
+		first += len(chunk)
+	}
+	return nil
+}
+
+func fetchRemote(ctx context.Context, attempt *transport.Attempt, request *hushpb.FetchRequest, reportOverdue func(), target *download) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := hushpb.NewDataflowClient(attempt.Connection).Fetch(ctx, request)
+	if err != nil {
+		return err
+	}
+	response, err := stream.Recv()
+	if response.GetOverdue() {
+		reportOverdue()
+		response, err = stream.Recv()
+	}
+	if err != nil {
+		return err
+	}
+	if err := target.acceptManifest(response.Manifest); err != nil {
+		return err
+	}
+	for first, total := 0, int(response.Manifest.ElementCount); first < total; first += ChunkSize {
+		if first > 0 {
+			if response, err = stream.Recv(); err != nil {
+				return err
+			}
+		}
+		elements, err := splitChunk(response, min(ChunkSize, total-first))
+		if err != nil {
+			return err
+		}
+		if err := target.acceptChunk(first, elements); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func splitChunk(response *hushpb.FetchResponse, expectedCount int) ([][]byte, error) {
+	if len(response.Lengths) != expectedCount {
+		return nil, errMalformedPart
+	}
+	elements, data := make([][]byte, expectedCount), response.Data
+	for index, length := range response.Lengths {
+		if int64(length) > int64(len(data)) {
+			return nil, errMalformedPart
+		}
+		elements[index], data = data[:length:length], data[length:]
+	}
+	return elements, nil
+}
+
+// download merges the identical streams of concurrent attempts into one Consumer.
+type download struct {
+	consumer        Consumer
+	maxElementCount uint32
+	endInputWait    func()
+
+	mutex    sync.Mutex
+	manifest *hushpb.Manifest
+	// next is the index of the first element that the consumer has not received.
+	next int
+}
+
+func (d *download) acceptManifest(manifest *hushpb.Manifest) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if manifest == nil || manifest.ElementCount > d.maxElementCount || d.manifest != nil && d.manifest.ElementCount != manifest.ElementCount {
+		return errMalformedPart
+	}
+	if d.manifest == nil {
+		d.manifest = manifest
+		d.endInputWait()
+		d.consumer.ConsumeManifest(manifest)
+	}
+	return nil
+}
+
+func (d *download) acceptChunk(first int, elements [][]byte) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if first != d.next {
+		return nil // Another attempt delivered this chunk.
+	}
+	if err := d.consumer.ConsumeChunk(first, elements); err != nil {
+		return err
+	}
+	d.next += len(elements)
+	return nil
+}

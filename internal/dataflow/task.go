@@ -1,0 +1,151 @@
+// Package dataflow moves a round through the chain as a graph of pure, memoized tasks.
+//
+// Nothing is pushed. The mailbox tier fetches the exit's output, the exit fetches hop 4's, and so
+// on back to the entry's sealed batches; the entry fetches replies the same way. A node computes a
+// task when it is first asked for it. Because every task is deterministic (invariant I5), any node of the
+// operator can stand in for another: a fetch that stalls starts a copy elsewhere, and resumes at
+// the chunk where it stopped. That one mechanism covers crashes, pauses and slow machines.
+package dataflow
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/transport"
+)
+
+// The stages, in the order that data flows. proto/hush/v1/round.proto describes each.
+const (
+	Sealed    = hushpb.Stage_STAGE_SEALED
+	Peel      = hushpb.Stage_STAGE_PEEL
+	Shuffle   = hushpb.Stage_STAGE_SHUFFLE
+	Results   = hushpb.Stage_STAGE_RESULTS
+	Unshuffle = hushpb.Stage_STAGE_UNSHUFFLE
+	Wrap      = hushpb.Stage_STAGE_WRAP
+)
+
+// Numbers fixed by the protocol.
+const (
+	// ChunkSize is the number of elements in every chunk of a part but the last.
+	ChunkSize = 128
+	// LaneCount is the number of hop 1 input partitions for each entry shard. The replica at index i
+	// of its shard admits onions to lane i mod LaneCount, and normally peels that lane itself.
+	LaneCount = 3
+	// AddressPartitionCount is the number of virtual partitions of the mailbox address space.
+	AddressPartitionCount = 1024
+)
+
+// maxCandidateCount bounds the workers that may be asked to run one task.
+const maxCandidateCount = 5
+
+// Task names one step of a round.
+type Task struct {
+	Operator  directory.Operator
+	Stage     hushpb.Stage
+	Partition uint32
+}
+
+// Part is the portion of a task's output that one consumer fetches. Its bytes are immutable.
+type Part struct {
+	// Manifest may be nil. The engine sets element_count in the copy that it sends.
+	Manifest *hushpb.Manifest
+	Elements [][]byte
+}
+
+// Output is the result of a task. The engine keeps it in memory until the round is finished.
+type Output interface {
+	SelectPart(selector *hushpb.Selector) (Part, error)
+}
+
+// Handler computes one partition of a stage. It must return the same bytes on every node and
+// every call. A failure is not memoized. ctx ends with the round, not with one caller.
+type Handler func(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (Output, error)
+
+// HashPlan returns the digest by which tasks and bindings identify a plan.
+func HashPlan(plan *hushpb.RoundPlan) [32]byte {
+	return sha256.Sum256(hushpb.Marshal(plan))
+}
+
+// CountInputPartitions returns the number of Peel tasks, and of Wrap tasks, that hop has in a round.
+func CountInputPartitions(plan *hushpb.RoundPlan, hop directory.Operator) uint32 {
+	if hop == directory.Entry {
+		return uint32(len(plan.EntryShards)) * LaneCount
+	}
+	return plan.PartitionCount
+}
+
+// FindEntryPartition returns hop 1's input partition for a lane, or false if plan omits the shard.
+func FindEntryPartition(plan *hushpb.RoundPlan, shard, lane uint32) (uint32, bool) {
+	index := slices.Index(plan.EntryShards, shard)
+	return uint32(index)*LaneCount + lane, index >= 0
+}
+
+// SplitEntryPartition is the inverse of FindEntryPartition.
+func SplitEntryPartition(plan *hushpb.RoundPlan, partition uint32) (shard, lane uint32) {
+	return plan.EntryShards[partition/LaneCount], partition % LaneCount
+}
+
+// AddressPartitionOf returns the virtual partition of a mailbox address: its top 10 bits.
+func AddressPartitionOf(address [32]byte) int {
+	return int(binary.BigEndian.Uint16(address[:])) * AddressPartitionCount >> 16
+}
+
+// AddressPartitions is a set of virtual partitions, in the form of Selector.address_partitions.
+type AddressPartitions [AddressPartitionCount / 8]byte
+
+// Add inserts partition into the set.
+func (a *AddressPartitions) Add(partition int) { a[partition/8] |= 1 << (partition % 8) }
+
+// Contains reports whether partition is in the set.
+func (a *AddressPartitions) Contains(partition int) bool { return a[partition/8]>>(partition%8)&1 == 1 }
+
+// findConsumer returns the only operator that may fetch the task's output.
+func (t Task) findConsumer() directory.Operator {
+	switch {
+	case t.Stage == Shuffle, t.Stage == Peel && t.Operator == directory.Exit:
+		return t.Operator + 1
+	case t.Stage == Results, t.Stage == Wrap && t.Operator != directory.Entry:
+		return t.Operator - 1
+	default:
+		return t.Operator
+	}
+}
+
+// existsIn reports whether the task is part of a well-formed plan.
+func (t Task) existsIn(plan *hushpb.RoundPlan) bool {
+	if plan.GetPartitionCount() == 0 || plan.PartitionCount > directory.MaxPartitionCount ||
+		len(plan.EntryShards) == 0 || len(plan.EntryShards) > directory.MaxPartitionCount {
+		return false
+	}
+	switch t.Stage {
+	case Results:
+		return true
+	case Shuffle, Unshuffle:
+		return t.Partition < plan.PartitionCount
+	default:
+		return t.Partition < CountInputPartitions(plan, t.Operator)
+	}
+}
+
+// listNodes returns the nodes that can run a task, in order of preference. Every node computes the
+// same order, so that a reply task normally runs where its forward task left its state.
+func (t Task) listNodes(topology *directory.Topology, plan *hushpb.RoundPlan, callerName string) []string {
+	if t.Stage == Results {
+		return transport.RotateNodes(topology.FindShard(t.Partition).GetReplicas(), int(plan.Round%(1<<30)))
+	}
+	if t.Operator == directory.Entry && t.Stage != Shuffle && t.Stage != Unshuffle {
+		shard, lane := SplitEntryPartition(plan, t.Partition)
+		replicas := transport.RotateNodes(topology.FindShard(shard).GetReplicas(), int(lane))
+		if t.Stage == Sealed {
+			return transport.PreferNode(replicas, callerName)
+		}
+		return replicas
+	}
+	// Consecutive rounds take consecutive workers, which spreads the load when P is below the worker count.
+	workers := transport.RotateNodes(topology.Workers, int((plan.Round*uint64(plan.PartitionCount)+uint64(t.Partition))%(1<<30)))
+	return workers[:min(len(workers), maxCandidateCount)]
+}

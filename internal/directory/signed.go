@@ -1,0 +1,46 @@
+package directory
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// keySize is the size of Ed25519 and X25519 public keys.
+const keySize = 32
+
+func haveKeySize(keys ...[]byte) bool {
+	for _, key := range keys {
+		if len(key) != keySize {
+			return false
+		}
+	}
+	return true
+}
+
+// Sign encodes and signs message. The result is deterministic.
+func (n *Network) Sign(identityKey ed25519.PrivateKey, message proto.Message) *hushpb.Signed {
+	payload := hushpb.Marshal(message)
+	return &hushpb.Signed{Payload: payload, Signature: ed25519.Sign(identityKey, n.hashDocument(message, payload))}
+}
+
+// Verify checks that signer signed a message of this type on this network, and decodes it into message.
+func (n *Network) Verify(signer Operator, signed *hushpb.Signed, message proto.Message) error {
+	if signer < Entry || signer > Moderation ||
+		!ed25519.Verify(n.IdentityKey(signer), n.hashDocument(message, signed.GetPayload()), signed.GetSignature()) {
+		return fmt.Errorf("%s has no valid signature of %s", proto.MessageName(message).Name(), FormatOperator(signer))
+	}
+	return proto.Unmarshal(signed.Payload, message)
+}
+
+func (n *Network) hashDocument(message proto.Message, payload []byte) []byte {
+	hash := sha256.New()
+	hash.Write([]byte("hush/v1/document/" + proto.MessageName(message) + "\x00"))
+	hash.Write(n.ID[:])
+	hash.Write(payload)
+	return hash.Sum(nil)
+}

@@ -1,0 +1,186 @@
+// Package node runs one machine's roles: it builds their shared environment, serves it, and
+// starts again from disk when a role fails or the topology changes what the node hosts.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"hushmarket.example/hush/internal/clock"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/gossip"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
+)
+
+const restartDelay = time.Second
+
+var errRolesChanged = errors.New("the topology changed this node's roles")
+
+// Config describes one node.
+type Config struct {
+	Name string
+	// Store must hold a topology of every operator. Gossip replaces old ones.
+	Store *directory.Store
+	// IdentityKey may be nil on a node that is only a mix worker.
+	IdentityKey   ed25519.PrivateKey
+	Certificate   tls.Certificate
+	DataDirectory string
+	// ListenAddress and PublicListenAddress default to the node's addresses in the topology.
+	ListenAddress       string
+	PublicListenAddress string
+	// BuildRoles constructs the roles that the topology assigns to the node.
+	BuildRoles func(*role.Environment) ([]role.Role, error)
+	Logger     *slog.Logger
+}
+
+// Node is one server process.
+type Node struct {
+	// Clock outlives restarts of the roles.
+	Clock *clock.Clock
+
+	config   Config
+	operator directory.Operator
+	// current is nil while the roles are not running.
+	current atomic.Pointer[generation]
+}
+
+// generation is one start of a node's roles.
+type generation struct {
+	env     *role.Environment
+	metrics *prometheus.Registry
+}
+
+// New validates config.
+func New(config Config) (*Node, error) {
+	operator, err := directory.ParseNodeOperator(config.Name)
+	if err != nil {
+		return nil, err
+	}
+	if config.Store.Topology(operator).FindNode(config.Name) == nil {
+		return nil, fmt.Errorf("node %s is not in the topology of %s", config.Name, directory.FormatOperator(operator))
+	}
+	return &Node{Clock: clock.New(), config: config, operator: operator}, nil
+}
+
+// Run serves until ctx ends. After a failure whose effect on the state is uncertain, such as a
+// full disk, it closes everything and relies on ordinary startup recovery.
+func (n *Node) Run(ctx context.Context) {
+	for {
+		err := n.runGeneration(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		n.config.Logger.Warn("restarting roles", "cause", err)
+		if !errors.Is(err, errRolesChanged) && notify.Sleep(ctx, restartDelay) != nil {
+			return
+		}
+	}
+}
+
+func (n *Node) runGeneration(ctx context.Context) error {
+	config, topology := n.config, n.config.Store.Topology(n.operator)
+	self := topology.FindNode(config.Name)
+	if self == nil {
+		return fmt.Errorf("node %s was removed from the topology", config.Name)
+	}
+	if config.IdentityKey == nil && len(role.ListGroups(topology, config.Name)) > 0 {
+		return fmt.Errorf("node %s hosts a replica, and so needs its operator's identity key", config.Name)
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cmp.Or(config.ListenAddress, self.Address))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	metrics := prometheus.NewRegistry()
+	env := &role.Environment{
+		NodeName:      config.Name,
+		Operator:      n.operator,
+		IdentityKey:   config.IdentityKey,
+		Certificate:   config.Certificate,
+		DataDirectory: config.DataDirectory,
+		ListenPublic: func() (net.Listener, error) {
+			address := cmp.Or(config.PublicListenAddress, self.PublicAddress)
+			if address == "" {
+				return nil, fmt.Errorf("node %s needs a public address", config.Name)
+			}
+			return net.Listen("tcp", address)
+		},
+		Network: config.Store.Network,
+		Store:   config.Store,
+		Clock:   n.Clock,
+		Server:  transport.NewServer(config.Store, config.Certificate),
+		Pool:    transport.NewPool(config.Store, config.Certificate),
+		Logger:  config.Logger,
+		Metrics: metrics,
+	}
+	defer env.Pool.Close()
+	env.Dataflow = dataflow.NewEngine(config.Name, n.operator, env.Store, env.Server, env.Pool, metrics)
+	env.Replicas = replica.NewHost(replica.HostConfig{NodeName: config.Name, Dial: env.Pool.Dial, Logger: config.Logger, Metrics: metrics})
+	env.Replicas.Register(env.Server.AllowCallers(n.operator))
+	sharedRoles := []role.Role{gossip.New(env), env.Dataflow}
+	roles, err := config.BuildRoles(env)
+	if err != nil {
+		return errors.Join(err, env.Replicas.Close())
+	}
+
+	// The server outlives the replicas, which transfer their leadership as they close.
+	serverContext, stopServer := context.WithCancel(context.WithoutCancel(ctx))
+	var server errgroup.Group
+	server.Go(func() error { return env.Server.Serve(serverContext, listener) })
+	n.current.Store(&generation{env, metrics})
+	err = runRoles(ctx, env, topology, append(sharedRoles, roles...))
+	n.current.Store(nil)
+	err = errors.Join(err, env.Replicas.Close())
+	stopServer()
+	return errors.Join(err, server.Wait())
+}
+
+// runRoles returns when ctx ends, a role or replica fails, or the node's roles differ from those in initial.
+func runRoles(ctx context.Context, env *role.Environment, initial *directory.Topology, roles []role.Role) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, hosted := range roles {
+		group.Go(func() error { return hosted.Run(ctx) })
+	}
+	group.Go(func() error {
+		for {
+			changed := env.Store.Changed()
+			if !haveSameRoles(initial, env.Topology(), env.NodeName) {
+				return errRolesChanged
+			}
+			select {
+			case <-changed:
+			case err := <-env.Replicas.Failed():
+				return err
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	})
+	return group.Wait()
+}
+
+func haveSameRoles(a, b *directory.Topology, nodeName string) bool {
+	return slices.Equal(role.ListGroups(a, nodeName), role.ListGroups(b, nodeName)) &&
+		a.FindNode(nodeName).GetAddress() == b.FindNode(nodeName).GetAddress()
+}

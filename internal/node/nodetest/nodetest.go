@@ -1,0 +1,253 @@
+// Package nodetest runs a whole network in one test process, on real sockets and disks.
+package nodetest
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/loopback"
+	"hushmarket.example/hush/internal/node"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
+)
+
+const (
+	replicaCount = 3
+	waitTimeout  = 2 * time.Minute
+)
+
+// Options describes a test network.
+type Options struct {
+	// BuildRoles is called for each start of each node. It may give an operator fake roles, or none.
+	BuildRoles func(*role.Environment) ([]role.Role, error)
+	// Parameters defaults to the production parameters with 250 ms rounds.
+	Parameters *hushpb.Parameters
+	// ShardCount (for the entry and the mailbox tier) and PartitionCount default to 1.
+	ShardCount     int
+	PartitionCount uint32
+}
+
+// Cluster is a running test network. An operator's nodes are named OPERATOR-1, OPERATOR-2 and so
+// on. The first three are its control replicas, and shard s is on nodes 3s-2 to 3s.
+type Cluster struct {
+	Network *directory.Network
+	// Store holds the topologies with which nodes start.
+	Store        *directory.Store
+	IdentityKeys map[directory.Operator]ed25519.PrivateKey
+
+	t             testing.TB
+	options       Options
+	rootDirectory string
+
+	mutex       sync.Mutex
+	running     map[string]*runningNode
+	clockOffset time.Duration
+}
+
+type runningNode struct {
+	*node.Node
+	store *directory.Store
+	stop  func()
+}
+
+// Start creates a network and starts its nodes, without waiting for them. The test's cleanup stops them.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	if options.Parameters == nil {
+		options.Parameters = directory.NewDefaultParameters()
+		options.Parameters.RoundIntervalMs = 250
+	}
+	c := &Cluster{
+		IdentityKeys:  map[directory.Operator]ed25519.PrivateKey{},
+		t:             t,
+		options:       options,
+		rootDirectory: t.TempDir(),
+		running:       map[string]*runningNode{},
+	}
+	var publicKeys []ed25519.PublicKey
+	for _, operator := range directory.Operators {
+		publicKey, privateKey, err := ed25519.GenerateKey(nil)
+		c.requireNoError(err)
+		publicKeys, c.IdentityKeys[operator] = append(publicKeys, publicKey), privateKey
+	}
+	var err error
+	c.Network, err = directory.NewNetwork(time.Now(), publicKeys, options.Parameters)
+	c.requireNoError(err)
+	c.Store = directory.NewStore(c.Network)
+	for _, operator := range directory.Operators {
+		c.PublishTopology(c.buildTopology(operator))
+	}
+	t.Cleanup(func() {
+		var stopping sync.WaitGroup
+		for _, name := range c.ListNodes(directory.Operators...) {
+			stopping.Go(func() { c.StopNode(name) })
+		}
+		stopping.Wait()
+	})
+	for _, operator := range directory.Operators {
+		topology := c.Store.Topology(operator)
+		for _, name := range c.ListNodes(operator) {
+			for _, group := range role.ListGroups(topology, name) {
+				c.requireNoError(group.Bootstrap(topology, name, c.GetDataDirectory(name), 1))
+			}
+			c.StartNode(name)
+		}
+	}
+	return c
+}
+
+func (c *Cluster) buildTopology(operator directory.Operator) *hushpb.Topology {
+	topology := &hushpb.Topology{Operator: operator, Version: 1}
+	topology.Control = c.AddNodes(topology, replicaCount)
+	if operator == directory.Entry || operator == directory.Mailbox {
+		topology.Shards = []*hushpb.Shard{{Number: 1, Replicas: topology.Control}}
+		for number := 2; number <= c.options.ShardCount; number++ {
+			topology.Shards = append(topology.Shards, &hushpb.Shard{Number: uint32(number), Replicas: c.AddNodes(topology, replicaCount)})
+		}
+	}
+	if operator <= directory.Exit {
+		topology.Workers = topology.Control
+	}
+	if operator == directory.Entry {
+		topology.PartitionCount = cmp.Or(c.options.PartitionCount, 1)
+	}
+	return topology
+}
+
+// AddNodes appends count nodes with free addresses to topology, and returns their names.
+func (c *Cluster) AddNodes(topology *hushpb.Topology, count int) (names []string) {
+	for range count {
+		added := &hushpb.Node{Name: fmt.Sprintf("%s-%d", directory.FormatOperator(topology.Operator), len(topology.Nodes)+1)}
+		for _, address := range []*string{&added.Address, &added.PublicAddress} {
+			var err error
+			*address, err = loopback.AllocateAddress()
+			c.requireNoError(err)
+		}
+		topology.Nodes, names = append(topology.Nodes, added), append(names, added.Name)
+	}
+	return names
+}
+
+// PublishTopology signs topology and gives it to its operator's running nodes.
+func (c *Cluster) PublishTopology(topology *hushpb.Topology) {
+	documents := &hushpb.PublicState{Topologies: []*hushpb.Signed{c.Network.Sign(c.IdentityKeys[topology.Operator], topology)}}
+	c.requireNoError(c.Store.Merge(documents))
+	for _, name := range c.ListNodes(topology.Operator) {
+		if running := c.findRunning(name); running != nil {
+			c.requireNoError(running.store.Merge(documents))
+		}
+	}
+}
+
+// ListNodes returns the names of the operators' nodes.
+func (c *Cluster) ListNodes(operators ...directory.Operator) (names []string) {
+	for _, operator := range operators {
+		for _, listed := range c.Store.Topology(operator).Nodes {
+			names = append(names, listed.Name)
+		}
+	}
+	return names
+}
+
+// GetDataDirectory returns the directory of a node's mutable state.
+func (c *Cluster) GetDataDirectory(nodeName string) string {
+	return filepath.Join(c.rootDirectory, nodeName)
+}
+
+// GetNode returns a running node.
+func (c *Cluster) GetNode(nodeName string) *node.Node { return c.findRunning(nodeName).Node }
+
+// GetNodeStore returns the topologies and directories that a running node holds.
+func (c *Cluster) GetNodeStore(nodeName string) *directory.Store {
+	return c.findRunning(nodeName).store
+}
+
+func (c *Cluster) findRunning(nodeName string) *runningNode {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.running[nodeName]
+}
+
+// StartNode starts a stopped node from its data directory.
+func (c *Cluster) StartNode(nodeName string) {
+	operator, err := directory.ParseNodeOperator(nodeName)
+	c.requireNoError(err)
+	certificate, err := transport.IssueCertificate(c.IdentityKeys[operator], nodeName)
+	c.requireNoError(err)
+	store := directory.NewStore(c.Network)
+	c.requireNoError(store.Merge(c.Store.Export(nil)))
+	started, err := node.New(node.Config{
+		Name:          nodeName,
+		Store:         store,
+		IdentityKey:   c.IdentityKeys[operator],
+		Certificate:   certificate,
+		DataDirectory: c.GetDataDirectory(nodeName),
+		BuildRoles:    c.options.BuildRoles,
+		Logger:        slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", nodeName),
+	})
+	c.requireNoError(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	var done sync.WaitGroup
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	started.Clock.SetWallOffset(c.clockOffset)
+	done.Go(func() { started.Run(ctx) })
+	c.running[nodeName] = &runningNode{started, store, func() { cancel(); done.Wait() }}
+}
+
+// StopNode stops a node, if it runs, and waits until it has released its files.
+func (c *Cluster) StopNode(nodeName string) {
+	c.mutex.Lock()
+	running := c.running[nodeName]
+	delete(c.running, nodeName)
+	c.mutex.Unlock()
+	if running != nil {
+		running.stop()
+	}
+}
+
+// SetClockOffset shifts the wall clock of every node, including those started later.
+func (c *Cluster) SetClockOffset(offset time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clockOffset = offset
+	for _, running := range c.running {
+		running.Clock.SetWallOffset(offset)
+	}
+}
+
+// WaitReady blocks until every running node is ready.
+func (c *Cluster) WaitReady() {
+	c.t.Helper()
+	for _, name := range c.ListNodes(directory.Operators...) {
+		if running := c.findRunning(name); running != nil {
+			WaitUntil(c.t, "node "+name+" is ready", func() bool { return running.GetStatus().Ready })
+		}
+	}
+}
+
+// WaitUntil polls condition, and fails the test if it stays false.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out after %v waiting until %s", waitTimeout, description)
+		}
+	}
+}
+
+func (c *Cluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}

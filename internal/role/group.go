@@ -1,0 +1,56 @@
+package role
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/replica"
+)
+
+// Group identifies one Raft group within an operator.
+type Group struct {
+	// Name is also the group's subdirectory of a node's data directory.
+	Name string
+	// Shard is the shard number, or 0 for a group on the control replicas.
+	Shard uint32
+}
+
+var (
+	// ControlGroup holds a hop's keys and bindings, the mailbox tier's decisions, or moderation's state.
+	ControlGroup = Group{Name: "control"}
+	// RoundsGroup is the entry's second control group, which opens rounds.
+	RoundsGroup = Group{Name: "rounds"}
+)
+
+// ShardGroup returns the group of an entry shard or a mailbox shard.
+func ShardGroup(number uint32) Group {
+	return Group{Name: fmt.Sprintf("shard-%d", number), Shard: number}
+}
+
+// ListGroups returns the groups that have a replica on the named node.
+func ListGroups(topology *directory.Topology, nodeName string) []Group {
+	groups := []Group{ControlGroup}
+	if topology.Operator == directory.Entry {
+		groups = append(groups, RoundsGroup)
+	}
+	for _, shard := range topology.Shards {
+		groups = append(groups, ShardGroup(shard.Number))
+	}
+	return slices.DeleteFunc(groups, func(group Group) bool { return !slices.Contains(group.ListMembers(topology), nodeName) })
+}
+
+// ListMembers returns the names of the group's replicas.
+func (g Group) ListMembers(topology *directory.Topology) []string {
+	if g.Shard == 0 {
+		return topology.Control
+	}
+	return topology.FindShard(g.Shard).GetReplicas()
+}
+
+// Bootstrap writes the initial state of a new group into one node's data directory. All of the
+// group's replicas must be given the same incarnation.
+func (g Group) Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, incarnation uint64) error {
+	return replica.Bootstrap(filepath.Join(dataDirectory, g.Name), nodeName, g.ListMembers(topology), incarnation)
+}

@@ -1,0 +1,70 @@
+// Package role defines what a node gives to each role that it hosts, and what it expects back.
+package role
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"hushmarket.example/hush/internal/clock"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/transport"
+)
+
+// Role is one job of a node. Its constructor takes an Environment, starts its Raft group, and
+// registers its services and stages, without waiting for other nodes.
+type Role interface {
+	// Run does the background work until ctx ends. An earlier error makes the node close all of
+	// its roles and start again from its disk.
+	Run(ctx context.Context) error
+}
+
+// Environment holds what the roles of one node share.
+type Environment struct {
+	NodeName string
+	Operator directory.Operator
+	// IdentityKey is the operator's key. It is nil on a node that is only a mix worker.
+	IdentityKey   ed25519.PrivateKey
+	Certificate   tls.Certificate
+	DataDirectory string
+	// ListenPublic opens the node's plain TCP listener for members or moderators.
+	ListenPublic func() (net.Listener, error)
+
+	Network *directory.Network
+	// Store is kept current, and saved, by gossip.
+	Store    *directory.Store
+	Clock    *clock.Clock
+	Server   *transport.Server
+	Pool     *transport.Pool
+	Dataflow *dataflow.Engine
+	Replicas *replica.Host
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Topology returns the current topology of this node's operator.
+func (e *Environment) Topology() *directory.Topology {
+	return e.Store.Topology(e.Operator)
+}
+
+// CurrentRound returns the round that accepts submissions now, by the agreed clock.
+func (e *Environment) CurrentRound() uint64 {
+	return e.Network.RoundAt(e.Clock.Now())
+}
+
+// StartGroup starts this node's replica of group. The node closes it.
+func (e *Environment) StartGroup(group Group, open func(stateDirectory string) (replica.StateMachine, error)) (*replica.Group, error) {
+	return e.Replicas.StartGroup(replica.GroupConfig{
+		Name:      group.Name,
+		Directory: filepath.Join(e.DataDirectory, group.Name),
+		Members:   func() []string { return group.ListMembers(e.Topology()) },
+		Open:      open,
+	})
+}

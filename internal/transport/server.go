@@ -1,0 +1,105 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/directory"
+)
+
+// Server serves each gRPC service only to the operators that it was registered for.
+type Server struct {
+	store  *directory.Store
+	server *grpc.Server
+	// callers maps a service name to its allowed operators. It does not change after Serve.
+	callers map[string][]directory.Operator
+}
+
+// NewServer returns a server that presents certificate and admits the nodes listed in store.
+func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
+	s := &Server{store: store, callers: map[string][]directory.Operator{}}
+	s.server = grpc.NewServer(
+		grpc.Creds(credentials.NewTLS(newMutualTLSConfig(store.Network, certificate))),
+		grpc.MaxRecvMsgSize(maxMessageSize),
+		grpc.MaxConcurrentStreams(maxStreamCount),
+		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.WriteBufferSize(writeBufferSize),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := s.authorizeCall(ctx, info.FullMethod); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if err := s.authorizeCall(stream.Context(), info.FullMethod); err != nil {
+				return err
+			}
+			return handler(service, stream)
+		}),
+	)
+	grpc_health_v1.RegisterHealthServer(s.AllowCallers(directory.Operators...), health.NewServer())
+	return s
+}
+
+// AllowCallers returns a registrar whose services only the given operators' nodes may call.
+// Use it before Serve.
+func (s *Server) AllowCallers(operators ...directory.Operator) grpc.ServiceRegistrar {
+	return registrar{s, operators}
+}
+
+type registrar struct {
+	owner     *Server
+	operators []directory.Operator
+}
+
+func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	r.owner.callers[description.ServiceName] = r.operators
+	r.owner.server.RegisterService(description, implementation)
+}
+
+// Serve accepts connections until ctx ends. It then closes listener and waits for the handlers.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer s.server.Stop()
+	defer context.AfterFunc(ctx, s.server.Stop)()
+	if err := s.server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) authorizeCall(ctx context.Context, method string) error {
+	serviceName, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
+	operator, nodeName := GetCaller(ctx)
+	if !slices.Contains(s.callers[serviceName], operator) {
+		return status.Errorf(codes.PermissionDenied, "node %s may not call %s", nodeName, method)
+	}
+	if s.store.Topology(operator).FindNode(nodeName) == nil {
+		// Retryable, because a new node's topology may still be spreading.
+		return status.Errorf(codes.Unauthenticated, "node %s is not in its operator's topology", nodeName)
+	}
+	return nil
+}
+
+// GetCaller returns the authenticated caller of the handler that received ctx.
+func GetCaller(ctx context.Context) (operator directory.Operator, nodeName string) {
+	caller, _ := peer.FromContext(ctx)
+	nodeName = caller.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0].Subject.CommonName
+	operator, _ = directory.ParseNodeOperator(nodeName) // The handshake validated the name.
+	return operator, nodeName
+}
