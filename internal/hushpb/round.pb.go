@@ -185,6 +185,8 @@ type Decision struct {
 	// The previous decided round. No round between the two was opened.
 	PreviousRound uint64 `protobuf:"varint,2,opt,name=previous_round,json=previousRound,proto3" json:"previous_round,omitempty"`
 	Committed     bool   `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
+	// The mailbox shards that staged the round, and so hold its results.
+	MailboxShards []uint32 `protobuf:"varint,4,rep,packed,name=mailbox_shards,json=mailboxShards,proto3" json:"mailbox_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *Decision) GetCommitted() bool {
 		return x.Committed
 	}
 	return false
+}
+
+func (x *Decision) GetMailboxShards() []uint32 {
+	if x != nil {
+		return x.MailboxShards
+	}
+	return nil
 }
 
 type FetchRequest struct {
@@ -514,11 +523,12 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\x12!\n" +
 	"\fentry_shards\x18\x05 \x03(\rR\ventryShards\x12\x1f\n" +
 	"\vshard_quota\x18\x06 \x01(\rR\n" +
-	"shardQuota\"e\n" +
+	"shardQuota\"\x8c\x01\n" +
 	"\bDecision\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12\x1c\n" +
-	"\tcommitted\x18\x03 \x01(\bR\tcommitted\"\xa9\x01\n" +
+	"\tcommitted\x18\x03 \x01(\bR\tcommitted\x12%\n" +
+	"\x0emailbox_shards\x18\x04 \x03(\rR\rmailboxShards\"\xa9\x01\n" +
 	"\fFetchRequest\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12$\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x0e.hush.v1.StageR\x05stage\x12\x1c\n" +
