@@ -684,6 +684,157 @@ func (x *ReportRecord) GetBody() []byte {
 	return nil
 }
 
+type WriteAnswersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 4096.
+	Answers       []*AnswerRecord `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteAnswersRequest) Reset() {
+	*x = WriteAnswersRequest{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAnswersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAnswersRequest) ProtoMessage() {}
+
+func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAnswersRequest.ProtoReflect.Descriptor instead.
+func (*WriteAnswersRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WriteAnswersRequest) GetAnswers() []*AnswerRecord {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+type AnswerRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	WriteId []byte                 `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// Exactly one record body long.
+	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	// The record joins the first committed round at or after this one that its shard has not yet staged.
+	VisibleRound  uint64 `protobuf:"varint,4,opt,name=visible_round,json=visibleRound,proto3" json:"visible_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnswerRecord) Reset() {
+	*x = AnswerRecord{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnswerRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnswerRecord) ProtoMessage() {}
+
+func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnswerRecord.ProtoReflect.Descriptor instead.
+func (*AnswerRecord) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AnswerRecord) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *AnswerRecord) GetWriteId() []byte {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
+func (x *AnswerRecord) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *AnswerRecord) GetVisibleRound() uint64 {
+	if x != nil {
+		return x.VisibleRound
+	}
+	return 0
+}
+
+type WriteAnswersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteAnswersResponse) Reset() {
+	*x = WriteAnswersResponse{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAnswersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAnswersResponse) ProtoMessage() {}
+
+func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAnswersResponse.ProtoReflect.Descriptor instead.
+func (*WriteAnswersResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{14}
+}
+
 var File_hush_v1_mailbox_proto protoreflect.FileDescriptor
 
 const file_hush_v1_mailbox_proto_rawDesc = "" +
@@ -736,7 +887,15 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\fReportRecord\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body2g\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\"F\n" +
+	"\x13WriteAnswersRequest\x12/\n" +
+	"\aanswers\x18\x01 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\"|\n" +
+	"\fAnswerRecord\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x19\n" +
+	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12#\n" +
+	"\rvisible_round\x18\x04 \x01(\x04R\fvisibleRound\"\x16\n" +
+	"\x14WriteAnswersResponse2g\n" +
 	"\x10MailboxDecisions\x12S\n" +
 	"\x0eWatchDecisions\x12\x1e.hush.v1.WatchDecisionsRequest\x1a\x1f.hush.v1.WatchDecisionsResponse0\x012\x9d\x01\n" +
 	"\rMailboxRounds\x12E\n" +
@@ -745,7 +904,9 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\n" +
 	"GetIndexes\x12\x1a.hush.v1.GetIndexesRequest\x1a\x1b.hush.v1.GetIndexesResponse2^\n" +
 	"\rMailboxIntake\x12M\n" +
-	"\fWatchReports\x12\x1c.hush.v1.WatchReportsRequest\x1a\x1d.hush.v1.WatchReportsResponse0\x01B)Z'hushmarket.example/hush/internal/hushpbb\x06proto3"
+	"\fWatchReports\x12\x1c.hush.v1.WatchReportsRequest\x1a\x1d.hush.v1.WatchReportsResponse0\x012]\n" +
+	"\x0eMailboxAnswers\x12K\n" +
+	"\fWriteAnswers\x12\x1c.hush.v1.WriteAnswersRequest\x1a\x1d.hush.v1.WriteAnswersResponseB)Z'hushmarket.example/hush/internal/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_mailbox_proto_rawDescOnce sync.Once
@@ -759,7 +920,7 @@ func file_hush_v1_mailbox_proto_rawDescGZIP() []byte {
 	return file_hush_v1_mailbox_proto_rawDescData
 }
 
-var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_hush_v1_mailbox_proto_goTypes = []any{
 	(*Index)(nil),                  // 0: hush.v1.Index
 	(*IndexRound)(nil),             // 1: hush.v1.IndexRound
@@ -773,28 +934,34 @@ var file_hush_v1_mailbox_proto_goTypes = []any{
 	(*WatchReportsRequest)(nil),    // 9: hush.v1.WatchReportsRequest
 	(*WatchReportsResponse)(nil),   // 10: hush.v1.WatchReportsResponse
 	(*ReportRecord)(nil),           // 11: hush.v1.ReportRecord
-	(*Signed)(nil),                 // 12: hush.v1.Signed
+	(*WriteAnswersRequest)(nil),    // 12: hush.v1.WriteAnswersRequest
+	(*AnswerRecord)(nil),           // 13: hush.v1.AnswerRecord
+	(*WriteAnswersResponse)(nil),   // 14: hush.v1.WriteAnswersResponse
+	(*Signed)(nil),                 // 15: hush.v1.Signed
 }
 var file_hush_v1_mailbox_proto_depIdxs = []int32{
 	1,  // 0: hush.v1.Index.rounds:type_name -> hush.v1.IndexRound
-	12, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
-	12, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
-	12, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
-	12, // 4: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
+	15, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
+	15, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
+	15, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
+	15, // 4: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
 	11, // 5: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
-	2,  // 6: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
-	4,  // 7: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
-	6,  // 8: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
-	9,  // 9: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
-	3,  // 10: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
-	5,  // 11: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
-	7,  // 12: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
-	10, // 13: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 6: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
+	2,  // 7: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
+	4,  // 8: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
+	6,  // 9: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
+	9,  // 10: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
+	12, // 11: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
+	3,  // 12: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
+	5,  // 13: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
+	7,  // 14: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
+	10, // 15: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
+	14, // 16: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_proto_init() }
@@ -809,9 +976,9 @@ func file_hush_v1_mailbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_proto_rawDesc), len(file_hush_v1_mailbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_hush_v1_mailbox_proto_goTypes,
 		DependencyIndexes: file_hush_v1_mailbox_proto_depIdxs,

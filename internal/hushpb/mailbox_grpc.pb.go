@@ -389,3 +389,113 @@ var MailboxIntake_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "hush/v1/mailbox.proto",
 }
+
+const (
+	MailboxAnswers_WriteAnswers_FullMethodName = "/hush.v1.MailboxAnswers/WriteAnswers"
+)
+
+// MailboxAnswersClient is the client API for MailboxAnswers service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// MailboxAnswers is served by the mailbox control replicas to moderation.
+type MailboxAnswersClient interface {
+	// Stores records with a zero trailer, no bucket and no hint. It is idempotent by address and write_id.
+	// The answers are durable when it returns. After an error, some of them may be stored.
+	WriteAnswers(ctx context.Context, in *WriteAnswersRequest, opts ...grpc.CallOption) (*WriteAnswersResponse, error)
+}
+
+type mailboxAnswersClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewMailboxAnswersClient(cc grpc.ClientConnInterface) MailboxAnswersClient {
+	return &mailboxAnswersClient{cc}
+}
+
+func (c *mailboxAnswersClient) WriteAnswers(ctx context.Context, in *WriteAnswersRequest, opts ...grpc.CallOption) (*WriteAnswersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteAnswersResponse)
+	err := c.cc.Invoke(ctx, MailboxAnswers_WriteAnswers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// MailboxAnswersServer is the server API for MailboxAnswers service.
+// All implementations must embed UnimplementedMailboxAnswersServer
+// for forward compatibility.
+//
+// MailboxAnswers is served by the mailbox control replicas to moderation.
+type MailboxAnswersServer interface {
+	// Stores records with a zero trailer, no bucket and no hint. It is idempotent by address and write_id.
+	// The answers are durable when it returns. After an error, some of them may be stored.
+	WriteAnswers(context.Context, *WriteAnswersRequest) (*WriteAnswersResponse, error)
+	mustEmbedUnimplementedMailboxAnswersServer()
+}
+
+// UnimplementedMailboxAnswersServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedMailboxAnswersServer struct{}
+
+func (UnimplementedMailboxAnswersServer) WriteAnswers(context.Context, *WriteAnswersRequest) (*WriteAnswersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteAnswers not implemented")
+}
+func (UnimplementedMailboxAnswersServer) mustEmbedUnimplementedMailboxAnswersServer() {}
+func (UnimplementedMailboxAnswersServer) testEmbeddedByValue()                        {}
+
+// UnsafeMailboxAnswersServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to MailboxAnswersServer will
+// result in compilation errors.
+type UnsafeMailboxAnswersServer interface {
+	mustEmbedUnimplementedMailboxAnswersServer()
+}
+
+func RegisterMailboxAnswersServer(s grpc.ServiceRegistrar, srv MailboxAnswersServer) {
+	// If the following call panics, it indicates UnimplementedMailboxAnswersServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&MailboxAnswers_ServiceDesc, srv)
+}
+
+func _MailboxAnswers_WriteAnswers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteAnswersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MailboxAnswersServer).WriteAnswers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MailboxAnswers_WriteAnswers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MailboxAnswersServer).WriteAnswers(ctx, req.(*WriteAnswersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// MailboxAnswers_ServiceDesc is the grpc.ServiceDesc for MailboxAnswers service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var MailboxAnswers_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "hush.v1.MailboxAnswers",
+	HandlerType: (*MailboxAnswersServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "WriteAnswers",
+			Handler:    _MailboxAnswers_WriteAnswers_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "hush/v1/mailbox.proto",
+}
