@@ -66,12 +66,13 @@ func (x *MemberCertificate) GetMemberKey() []byte {
 	return nil
 }
 
-// SuspensionList is the whole set of suspended member keys. Moderation signs it.
+// SuspensionList holds the standing of every member who was ever suspended, or was recently warned.
+// Moderation signs it.
 type SuspensionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time of the last change in Unix milliseconds. The highest version wins.
-	Version       uint64   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	MemberKeys    [][]byte `protobuf:"bytes,2,rep,name=member_keys,json=memberKeys,proto3" json:"member_keys,omitempty"`
+	Version       uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Standings     []*MemberStanding `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,11 +114,83 @@ func (x *SuspensionList) GetVersion() uint64 {
 	return 0
 }
 
-func (x *SuspensionList) GetMemberKeys() [][]byte {
+func (x *SuspensionList) GetStandings() []*MemberStanding {
 	if x != nil {
-		return x.MemberKeys
+		return x.Standings
 	}
 	return nil
+}
+
+// MemberStanding is one member's sanctions. Two standings merge by their times, so the entry's copy
+// of the list repairs a rollback of moderation.
+type MemberStanding struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	MemberKey []byte                 `protobuf:"bytes,1,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
+	Suspended bool                   `protobuf:"varint,2,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// When suspended last changed, or 0.
+	ChangedUnixMs uint64 `protobuf:"varint,3,opt,name=changed_unix_ms,json=changedUnixMs,proto3" json:"changed_unix_ms,omitempty"`
+	// When the member was last warned, or 0. A warning names no message and no category.
+	WarnedUnixMs  uint64 `protobuf:"varint,4,opt,name=warned_unix_ms,json=warnedUnixMs,proto3" json:"warned_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberStanding) Reset() {
+	*x = MemberStanding{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberStanding) ProtoMessage() {}
+
+func (x *MemberStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberStanding.ProtoReflect.Descriptor instead.
+func (*MemberStanding) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MemberStanding) GetMemberKey() []byte {
+	if x != nil {
+		return x.MemberKey
+	}
+	return nil
+}
+
+func (x *MemberStanding) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *MemberStanding) GetChangedUnixMs() uint64 {
+	if x != nil {
+		return x.ChangedUnixMs
+	}
+	return 0
+}
+
+func (x *MemberStanding) GetWarnedUnixMs() uint64 {
+	if x != nil {
+		return x.WarnedUnixMs
+	}
+	return 0
 }
 
 type PublishKeysRequest struct {
@@ -130,7 +203,7 @@ type PublishKeysRequest struct {
 
 func (x *PublishKeysRequest) Reset() {
 	*x = PublishKeysRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	mi := &file_hush_v1_moderation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +215,7 @@ func (x *PublishKeysRequest) String() string {
 func (*PublishKeysRequest) ProtoMessage() {}
 
 func (x *PublishKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	mi := &file_hush_v1_moderation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +228,7 @@ func (x *PublishKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishKeysRequest.ProtoReflect.Descriptor instead.
 func (*PublishKeysRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PublishKeysRequest) GetKeys() *Signed {
@@ -175,7 +248,7 @@ type PublishKeysResponse struct {
 
 func (x *PublishKeysResponse) Reset() {
 	*x = PublishKeysResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +260,7 @@ func (x *PublishKeysResponse) String() string {
 func (*PublishKeysResponse) ProtoMessage() {}
 
 func (x *PublishKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +273,7 @@ func (x *PublishKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishKeysResponse.ProtoReflect.Descriptor instead.
 func (*PublishKeysResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PublishKeysResponse) GetEnvelopeKey() []byte {
@@ -219,7 +292,7 @@ type CertifyRequest struct {
 
 func (x *CertifyRequest) Reset() {
 	*x = CertifyRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +304,7 @@ func (x *CertifyRequest) String() string {
 func (*CertifyRequest) ProtoMessage() {}
 
 func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +317,7 @@ func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyRequest.ProtoReflect.Descriptor instead.
 func (*CertifyRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CertifyRequest) GetSealedRequest() []byte {
@@ -263,7 +336,7 @@ type CertifyResponse struct {
 
 func (x *CertifyResponse) Reset() {
 	*x = CertifyResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +348,7 @@ func (x *CertifyResponse) String() string {
 func (*CertifyResponse) ProtoMessage() {}
 
 func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +361,7 @@ func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyResponse.ProtoReflect.Descriptor instead.
 func (*CertifyResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CertifyResponse) GetCertificate() *Signed {
@@ -300,15 +373,15 @@ func (x *CertifyResponse) GetCertificate() *Signed {
 
 type WatchSuspensionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version that the caller holds.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The signed SuspensionList that the caller holds, if any.
+	HeldList      *Signed `protobuf:"bytes,1,opt,name=held_list,json=heldList,proto3" json:"held_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchSuspensionsRequest) Reset() {
 	*x = WatchSuspensionsRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +393,7 @@ func (x *WatchSuspensionsRequest) String() string {
 func (*WatchSuspensionsRequest) ProtoMessage() {}
 
 func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,14 +406,14 @@ func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *WatchSuspensionsRequest) GetVersion() uint64 {
+func (x *WatchSuspensionsRequest) GetHeldList() *Signed {
 	if x != nil {
-		return x.Version
+		return x.HeldList
 	}
-	return 0
+	return nil
 }
 
 type WatchSuspensionsResponse struct {
@@ -353,7 +426,7 @@ type WatchSuspensionsResponse struct {
 
 func (x *WatchSuspensionsResponse) Reset() {
 	*x = WatchSuspensionsResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +438,7 @@ func (x *WatchSuspensionsResponse) String() string {
 func (*WatchSuspensionsResponse) ProtoMessage() {}
 
 func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +451,7 @@ func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchSuspensionsResponse) GetList() *Signed {
@@ -395,11 +468,16 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x18hush/v1/moderation.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"2\n" +
 	"\x11MemberCertificate\x12\x1d\n" +
 	"\n" +
-	"member_key\x18\x01 \x01(\fR\tmemberKey\"K\n" +
+	"member_key\x18\x01 \x01(\fR\tmemberKey\"a\n" +
 	"\x0eSuspensionList\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
-	"\vmember_keys\x18\x02 \x03(\fR\n" +
-	"memberKeys\"9\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
+	"\tstandings\x18\x02 \x03(\v2\x17.hush.v1.MemberStandingR\tstandings\"\x9b\x01\n" +
+	"\x0eMemberStanding\x12\x1d\n" +
+	"\n" +
+	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1c\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12&\n" +
+	"\x0fchanged_unix_ms\x18\x03 \x01(\x04R\rchangedUnixMs\x12$\n" +
+	"\x0ewarned_unix_ms\x18\x04 \x01(\x04R\fwarnedUnixMs\"9\n" +
 	"\x12PublishKeysRequest\x12#\n" +
 	"\x04keys\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04keys\"8\n" +
 	"\x13PublishKeysResponse\x12!\n" +
@@ -407,9 +485,9 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x0eCertifyRequest\x12%\n" +
 	"\x0esealed_request\x18\x01 \x01(\fR\rsealedRequest\"D\n" +
 	"\x0fCertifyResponse\x121\n" +
-	"\vcertificate\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vcertificate\"3\n" +
-	"\x17WatchSuspensionsRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"?\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vcertificate\"G\n" +
+	"\x17WatchSuspensionsRequest\x12,\n" +
+	"\theld_list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bheldList\"?\n" +
 	"\x18WatchSuspensionsResponse\x12#\n" +
 	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list2_\n" +
 	"\x13ModerationDirectory\x12H\n" +
@@ -430,33 +508,36 @@ func file_hush_v1_moderation_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_proto_rawDescData
 }
 
-var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_hush_v1_moderation_proto_goTypes = []any{
 	(*MemberCertificate)(nil),        // 0: hush.v1.MemberCertificate
 	(*SuspensionList)(nil),           // 1: hush.v1.SuspensionList
-	(*PublishKeysRequest)(nil),       // 2: hush.v1.PublishKeysRequest
-	(*PublishKeysResponse)(nil),      // 3: hush.v1.PublishKeysResponse
-	(*CertifyRequest)(nil),           // 4: hush.v1.CertifyRequest
-	(*CertifyResponse)(nil),          // 5: hush.v1.CertifyResponse
-	(*WatchSuspensionsRequest)(nil),  // 6: hush.v1.WatchSuspensionsRequest
-	(*WatchSuspensionsResponse)(nil), // 7: hush.v1.WatchSuspensionsResponse
-	(*Signed)(nil),                   // 8: hush.v1.Signed
+	(*MemberStanding)(nil),           // 2: hush.v1.MemberStanding
+	(*PublishKeysRequest)(nil),       // 3: hush.v1.PublishKeysRequest
+	(*PublishKeysResponse)(nil),      // 4: hush.v1.PublishKeysResponse
+	(*CertifyRequest)(nil),           // 5: hush.v1.CertifyRequest
+	(*CertifyResponse)(nil),          // 6: hush.v1.CertifyResponse
+	(*WatchSuspensionsRequest)(nil),  // 7: hush.v1.WatchSuspensionsRequest
+	(*WatchSuspensionsResponse)(nil), // 8: hush.v1.WatchSuspensionsResponse
+	(*Signed)(nil),                   // 9: hush.v1.Signed
 }
 var file_hush_v1_moderation_proto_depIdxs = []int32{
-	8, // 0: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
-	8, // 1: hush.v1.CertifyResponse.certificate:type_name -> hush.v1.Signed
-	8, // 2: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
-	2, // 3: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
-	4, // 4: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
-	6, // 5: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
-	3, // 6: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
-	5, // 7: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
-	7, // 8: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
+	9, // 1: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
+	9, // 2: hush.v1.CertifyResponse.certificate:type_name -> hush.v1.Signed
+	9, // 3: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
+	9, // 4: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
+	3, // 5: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
+	5, // 6: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
+	7, // 7: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
+	4, // 8: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
+	6, // 9: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
+	8, // 10: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
+	8, // [8:11] is the sub-list for method output_type
+	5, // [5:8] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_proto_init() }
@@ -471,7 +552,7 @@ func file_hush_v1_moderation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_proto_rawDesc), len(file_hush_v1_moderation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -141,7 +141,8 @@ const (
 type ModerationMembersClient interface {
 	// Redeems an invite. A refusal has the code INVALID_ARGUMENT and a message for the member.
 	Certify(ctx context.Context, in *CertifyRequest, opts ...grpc.CallOption) (*CertifyResponse, error)
-	// Streams the signed SuspensionList at once, and again after each change.
+	// Streams the signed SuspensionList at once, and again after each change. An idle stream carries
+	// an empty response each second.
 	WatchSuspensions(ctx context.Context, in *WatchSuspensionsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchSuspensionsResponse], error)
 }
 
@@ -190,7 +191,8 @@ type ModerationMembers_WatchSuspensionsClient = grpc.ServerStreamingClient[Watch
 type ModerationMembersServer interface {
 	// Redeems an invite. A refusal has the code INVALID_ARGUMENT and a message for the member.
 	Certify(context.Context, *CertifyRequest) (*CertifyResponse, error)
-	// Streams the signed SuspensionList at once, and again after each change.
+	// Streams the signed SuspensionList at once, and again after each change. An idle stream carries
+	// an empty response each second.
 	WatchSuspensions(*WatchSuspensionsRequest, grpc.ServerStreamingServer[WatchSuspensionsResponse]) error
 	mustEmbedUnimplementedModerationMembersServer()
 }
