@@ -1,0 +1,93 @@
+// Package sealbox encrypts a message to the moderation key of a directory.
+//
+// A box is epoch (8 bytes) || ephemeral X25519 key (32) || SIV ciphertext. It is a deterministic
+// function of its inputs, so a reporter can prove what a box holds by revealing the ephemeral
+// secret. crypto/hpke does not let its caller supply that secret.
+package sealbox
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cloudflare/circl/dh/x25519"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/symmetric"
+)
+
+const (
+	// Overhead is the size of a box minus the size of its plaintext.
+	Overhead = headerSize + symmetric.Overhead
+
+	epochSize  = 8
+	headerSize = epochSize + x25519.Size
+	labelKey   = "hush/v1/sealbox\x00"
+)
+
+// ErrInvalid means that a box is malformed, altered, or sealed to another key or context.
+var ErrInvalid = errors.New("sealed box is invalid")
+
+// KeyPair is an X25519 key pair.
+type KeyPair struct {
+	Public  [32]byte
+	private x25519.Key
+}
+
+// NewKeyPair returns the key pair of privateKey.
+func NewKeyPair(privateKey [32]byte) KeyPair {
+	pair := KeyPair{private: privateKey}
+	x25519.KeyGen((*x25519.Key)(&pair.Public), &pair.private)
+	return pair
+}
+
+// Seal encrypts plaintext to recipient.ModerationKey and authenticates context.
+func Seal(recipient *directory.Directory, ephemeralSecret [32]byte, context, plaintext []byte) ([]byte, error) {
+	ephemeral := NewKeyPair(ephemeralSecret)
+	box := slices.Concat(binary.BigEndian.AppendUint64(nil, recipient.Epoch), ephemeral.Public[:], make([]byte, symmetric.Overhead), plaintext)
+	key, err := deriveKey(ephemeral.private, recipient.ModerationKey, recipient.ModerationKey, box[:headerSize])
+	if err != nil {
+		return nil, err
+	}
+	symmetric.Seal(key, context, box[headerSize:])
+	return box, nil
+}
+
+// ParseEpoch returns the epoch of the key to which box claims to be sealed.
+func ParseEpoch(box []byte) (uint64, error) {
+	if len(box) < Overhead {
+		return 0, ErrInvalid
+	}
+	return binary.BigEndian.Uint64(box), nil
+}
+
+// Open decrypts box with the first of recipients that fits. It does not modify box.
+func Open(recipients []KeyPair, context, box []byte) ([]byte, error) {
+	if len(box) < Overhead {
+		return nil, ErrInvalid
+	}
+	for _, recipient := range recipients {
+		key, err := deriveKey(recipient.private, x25519.Key(box[epochSize:]), recipient.Public, box[:headerSize])
+		if err != nil {
+			break
+		}
+		if plaintext, ok := symmetric.Open(key, context, slices.Clone(box[headerSize:])); ok {
+			return plaintext, nil
+		}
+	}
+	return nil, ErrInvalid
+}
+
+func deriveKey(privateKey, peerKey, recipientKey x25519.Key, header []byte) ([32]byte, error) {
+	var shared x25519.Key
+	if !x25519.Shared(&shared, &privateKey, &peerKey) {
+		return [32]byte{}, errors.New("X25519 public key has low order")
+	}
+	key, err := hkdf.Key(sha256.New, shared[:], nil, labelKey+string(header)+string(recipientKey[:]), 32)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return [32]byte(key), nil
+}
