@@ -112,7 +112,7 @@ func (e *Engine) releaseRounds(isFinished func(*roundState) bool) {
 // Compute returns the output of a task on this node, and runs the task unless it is memoized.
 // A reply task uses it to get the private state of its forward task.
 func (e *Engine) Compute(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32) (Output, error) {
-	defer startInputWait(ctx)()
+	defer StartInputWait(ctx)()
 	execution, err := e.startTask(plan, Task{e.operator, stage, partition})
 	if err != nil {
 		return nil, err

@@ -26,9 +26,9 @@ func newExecution() *execution {
 	return &execution{done: make(chan struct{}), lastInputTime: time.Now()}
 }
 
-// startInputWait records that the task running under ctx, if any, waits for an input. The returned
+// StartInputWait records that the task running under ctx, if any, waits for an input. The returned
 // function ends the wait, and may be called more than once.
-func startInputWait(ctx context.Context) func() {
+func StartInputWait(ctx context.Context) func() {
 	e, isTask := ctx.Value(executionKey{}).(*execution)
 	if !isTask {
 		return func() {}

@@ -29,7 +29,7 @@ func (e *Engine) Stream(ctx context.Context, plan *hushpb.RoundPlan, task Task, 
 	if !task.existsIn(plan) {
 		return newUnknownTaskError(task)
 	}
-	target := &download{consumer: consumer, maxElementCount: e.store.Network.Parameters.MaxRoundSize, endInputWait: startInputWait(ctx)}
+	target := &download{consumer: consumer, maxElementCount: e.store.Network.Parameters.MaxRoundSize, endInputWait: StartInputWait(ctx)}
 	defer target.endInputWait()
 	request := &hushpb.FetchRequest{Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: selector}
 	var hasStarted, hasHedgedSlowNode atomic.Bool

@@ -74,6 +74,7 @@ func (e *Engine) computePart(ctx context.Context, request *hushpb.FetchRequest, 
 		InputCount:   part.Manifest.GetInputCount(),
 		OutputCount:  part.Manifest.GetOutputCount(),
 		DroppedCount: part.Manifest.GetDroppedCount(),
+		Upstream:     part.Manifest.GetUpstream(),
 	}
 	return part, err
 }

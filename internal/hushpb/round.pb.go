@@ -444,11 +444,13 @@ func (x *FetchResponse) GetLengths() []uint32 {
 
 // Manifest describes one part. Summed over a hop's partitions, input_count = output_count + dropped_count.
 type Manifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ElementCount  uint32                 `protobuf:"varint,1,opt,name=element_count,json=elementCount,proto3" json:"element_count,omitempty"`
-	InputCount    uint32                 `protobuf:"varint,2,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
-	OutputCount   uint32                 `protobuf:"varint,3,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
-	DroppedCount  uint32                 `protobuf:"varint,4,opt,name=dropped_count,json=droppedCount,proto3" json:"dropped_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ElementCount uint32                 `protobuf:"varint,1,opt,name=element_count,json=elementCount,proto3" json:"element_count,omitempty"`
+	InputCount   uint32                 `protobuf:"varint,2,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
+	OutputCount  uint32                 `protobuf:"varint,3,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
+	DroppedCount uint32                 `protobuf:"varint,4,opt,name=dropped_count,json=droppedCount,proto3" json:"dropped_count,omitempty"`
+	// STAGE_PEEL after hop 1: the manifest of the input partition.
+	Upstream      *Manifest `protobuf:"bytes,5,opt,name=upstream,proto3" json:"upstream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *Manifest) GetDroppedCount() uint32 {
 	return 0
 }
 
+func (x *Manifest) GetUpstream() *Manifest {
+	if x != nil {
+		return x.Upstream
+	}
+	return nil
+}
+
 var File_hush_v1_round_proto protoreflect.FileDescriptor
 
 const file_hush_v1_round_proto_rawDesc = "" +
@@ -541,13 +550,14 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\aoverdue\x18\x01 \x01(\bR\aoverdue\x12-\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x11.hush.v1.ManifestR\bmanifest\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x18\n" +
-	"\alengths\x18\x04 \x03(\rR\alengths\"\x98\x01\n" +
+	"\alengths\x18\x04 \x03(\rR\alengths\"\xc7\x01\n" +
 	"\bManifest\x12#\n" +
 	"\relement_count\x18\x01 \x01(\rR\felementCount\x12\x1f\n" +
 	"\vinput_count\x18\x02 \x01(\rR\n" +
 	"inputCount\x12!\n" +
 	"\foutput_count\x18\x03 \x01(\rR\voutputCount\x12#\n" +
-	"\rdropped_count\x18\x04 \x01(\rR\fdroppedCount*\x8b\x01\n" +
+	"\rdropped_count\x18\x04 \x01(\rR\fdroppedCount\x12-\n" +
+	"\bupstream\x18\x05 \x01(\v2\x11.hush.v1.ManifestR\bupstream*\x8b\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTAGE_SEALED\x10\x01\x12\x0e\n" +
@@ -589,13 +599,14 @@ var file_hush_v1_round_proto_depIdxs = []int32{
 	0, // 1: hush.v1.FetchRequest.stage:type_name -> hush.v1.Stage
 	4, // 2: hush.v1.FetchRequest.selector:type_name -> hush.v1.Selector
 	6, // 3: hush.v1.FetchResponse.manifest:type_name -> hush.v1.Manifest
-	3, // 4: hush.v1.Dataflow.Fetch:input_type -> hush.v1.FetchRequest
-	5, // 5: hush.v1.Dataflow.Fetch:output_type -> hush.v1.FetchResponse
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: hush.v1.Manifest.upstream:type_name -> hush.v1.Manifest
+	3, // 5: hush.v1.Dataflow.Fetch:input_type -> hush.v1.FetchRequest
+	5, // 6: hush.v1.Dataflow.Fetch:output_type -> hush.v1.FetchResponse
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_round_proto_init() }

@@ -1,0 +1,164 @@
+package mix
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/onion"
+)
+
+// inputIndexSize is the size of the input index that precedes each operation and each result.
+const inputIndexSize = 4
+
+// extractOperations is the exit's processChunk. Each output is: input index, operation, and for a
+// write, its trailer. Cover ends here. The exit does not shuffle, because its operator also runs the
+// mailbox tier, and it need not drop duplicates, because every operation is idempotent.
+func (t *peelTask) extractOperations(first, count int, input []byte) error {
+	layout, inputStride := t.network.OnionLayout, t.getElementSize()
+	operationSize, trailerOffset := layout.OperationSize(), layout.OnionSize(t.position)
+	layers, operations := t.layers.Slice(first, first+count), make([]byte, count*operationSize)
+	if err := t.peeler.PeelOnions(layers, input, inputStride, operations, operationSize); err != nil {
+		return err
+	}
+	var writeIndexes []int
+	var maskSeeds []franking.MaskSeed
+	var trailers []byte
+	for index, isValid := range layers.Valid {
+		encoded := operations[index*operationSize:][:operationSize]
+		operation, err := layout.ParseOperation(encoded)
+		if !isValid || err != nil || operation.Kind == onion.OperationNoop {
+			continue
+		}
+		capacity := inputIndexSize + operationSize
+		if operation.Kind == onion.OperationWrite {
+			capacity += layout.TrailerSize
+			writeIndexes, maskSeeds = append(writeIndexes, first+index), append(maskSeeds, layers.MaskSeeds[index])
+			trailers = append(trailers, input[index*inputStride:][trailerOffset:inputStride]...)
+		}
+		t.outputs[first+index] = append(binary.BigEndian.AppendUint32(make([]byte, 0, capacity), uint32(first+index)), encoded...)
+	}
+	committed := make([]byte, len(writeIndexes)*layout.TrailerSize)
+	if err := t.committer.CommitAndMask(maskSeeds, trailers, inputStride-trailerOffset, committed, layout.TrailerSize); err != nil {
+		return err
+	}
+	for position, index := range writeIndexes {
+		t.outputs[index] = append(t.outputs[index], committed[position*layout.TrailerSize:][:layout.TrailerSize]...)
+	}
+	return nil
+}
+
+// operationOutput gives each mailbox shard the operations on its addresses.
+type operationOutput struct {
+	layout   onion.Layout
+	manifest *hushpb.Manifest
+	elements [][]byte
+}
+
+func (o operationOutput) SelectPart(selector *hushpb.Selector) (dataflow.Part, error) {
+	var partitions dataflow.AddressPartitions
+	if copy(partitions[:], selector.GetAddressPartitions()) != len(partitions) {
+		return dataflow.Part{}, status.Errorf(codes.InvalidArgument, "address_partitions must have %d bytes", len(partitions))
+	}
+	part := dataflow.Part{Manifest: o.manifest}
+	for _, element := range o.elements {
+		if element == nil {
+			continue
+		}
+		operation, err := o.layout.ParseOperation(element[inputIndexSize:][:o.layout.OperationSize()])
+		if err != nil {
+			return dataflow.Part{}, err
+		}
+		if partitions.Contains(dataflow.AddressPartitionOf(operation.Address)) {
+			part.Elements = append(part.Elements, element)
+		}
+	}
+	return part, nil
+}
+
+// runSeal is the exit's Wrap stage: it seals the mailbox shards' results.
+func (w *Worker) runSeal(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	forward, err := w.env.Dataflow.Compute(ctx, plan, dataflow.Peel, partition)
+	if err != nil {
+		return nil, err
+	}
+	sources, err := w.listResultTasks(ctx, plan.Round)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := w.env.Dataflow.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
+	if err != nil {
+		return nil, err
+	}
+	peeled := forward.(*peelTask)
+	results, digest, err := collectResults(parts, len(peeled.outputs))
+	if err != nil {
+		return nil, err
+	}
+	if err := w.bindInput(ctx, plan, true, partition, digest); err != nil {
+		return nil, err
+	}
+	return peeled.sealResults(partition, results)
+}
+
+func (t *peelTask) sealResults(partition uint32, results [][]byte) (dataflow.Parts, error) {
+	hasReply := func(index int) bool { return t.layers.Valid[index] }
+	return t.buildReplies(partition, hasReply, func(first, end int, output []byte) error {
+		return t.network.OnionLayout.SealReplies(t.layers.ReplyKeys[first:end], results[first:end], output)
+	})
+}
+
+// listResultTasks waits for the round's decision, which names the shards that hold its results.
+func (w *Worker) listResultTasks(ctx context.Context, round uint64) ([]dataflow.Task, error) {
+	defer dataflow.StartInputWait(ctx)()
+	decision, err := transport.Call(ctx, w.env.Pool, w.env.Store.Topology(directory.Mailbox).Control,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.Decision, error) {
+			stream, err := hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: round - 1})
+			decision := new(hushpb.Decision)
+			for err == nil && decision.Round < round {
+				var response *hushpb.WatchDecisionsResponse
+				if response, err = stream.Recv(); err == nil {
+					err = w.env.Network.Verify(directory.Mailbox, response.Decision, decision)
+				}
+			}
+			return decision, err
+		})
+	if err != nil {
+		return nil, err
+	}
+	if decision.Round != round || !decision.Committed {
+		return nil, status.Errorf(codes.Aborted, "round %d was not committed", round)
+	}
+	tasks := make([]dataflow.Task, len(decision.MailboxShards))
+	for index, shard := range decision.MailboxShards {
+		tasks[index] = dataflow.Task{Operator: directory.Mailbox, Stage: dataflow.Results, Partition: shard}
+	}
+	return tasks, nil
+}
+
+// collectResults puts the results in input order, and hashes them for the reply binding.
+func collectResults(parts []dataflow.Part, inputCount int) (results [][]byte, digest [sha256.Size]byte, err error) {
+	results = make([][]byte, inputCount)
+	hash := sha256.New()
+	var length [4]byte
+	for _, part := range parts {
+		for _, element := range part.Elements {
+			if len(element) < inputIndexSize || int64(binary.BigEndian.Uint32(element)) >= int64(inputCount) {
+				return nil, digest, status.Errorf(codes.InvalidArgument, "a result has no input index below %d", inputCount)
+			}
+			results[binary.BigEndian.Uint32(element)] = element[inputIndexSize:]
+			hash.Write(binary.BigEndian.AppendUint32(length[:0], uint32(len(element))))
+			hash.Write(element)
+		}
+	}
+	return results, [sha256.Size]byte(hash.Sum(nil)), nil
+}

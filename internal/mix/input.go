@@ -1,0 +1,82 @@
+package mix
+
+import (
+	"context"
+	"crypto/sha256"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// chunkProcessor does a stage's work on the input that another operator sends.
+type chunkProcessor interface {
+	// getElementSize returns the size that every input element must have.
+	getElementSize() int
+	// allocate is called once, before any chunk.
+	allocate(elementCount int)
+	// processChunk is called concurrently. flat is the concatenation of elements, and must not be retained.
+	processChunk(first int, elements [][]byte, flat []byte) error
+}
+
+// boundInput is a dataflow.Consumer that hashes and processes chunks in parallel, as they arrive.
+type boundInput struct {
+	processor    chunkProcessor
+	manifest     *hushpb.Manifest
+	chunkDigests []byte
+	workers      errgroup.Group
+}
+
+// processInput streams source through processor, and returns once that input is bound.
+func (w *Worker) processInput(ctx context.Context, plan *hushpb.RoundPlan, source dataflow.Task, processor chunkProcessor) (*hushpb.Manifest, error) {
+	input := &boundInput{processor: processor}
+	streamError := w.env.Dataflow.Stream(ctx, plan, source, nil, input)
+	digest, err := input.finish()
+	if streamError != nil {
+		return nil, streamError
+	}
+	if err != nil {
+		return nil, err
+	}
+	return input.manifest, w.bindInput(ctx, plan, source.Stage == dataflow.Wrap, source.Partition, digest)
+}
+
+func (b *boundInput) ConsumeManifest(manifest *hushpb.Manifest) {
+	b.manifest = manifest
+	b.chunkDigests = make([]byte, (int(manifest.ElementCount)+dataflow.ChunkSize-1)/dataflow.ChunkSize*sha256.Size)
+	b.workers.SetLimit(runtime.GOMAXPROCS(0))
+	b.processor.allocate(int(manifest.ElementCount))
+}
+
+func (b *boundInput) ConsumeChunk(first int, elements [][]byte) error {
+	elementSize := b.processor.getElementSize()
+	for _, element := range elements {
+		if len(element) != elementSize {
+			return status.Errorf(codes.InvalidArgument, "input element has %d bytes, expected %d", len(element), elementSize)
+		}
+	}
+	b.workers.Go(func() error {
+		buffer := chunkBuffers.Get().(*[]byte)
+		defer chunkBuffers.Put(buffer)
+		*buffer = (*buffer)[:0]
+		for _, element := range elements {
+			*buffer = append(*buffer, element...)
+		}
+		*(*[sha256.Size]byte)(b.chunkDigests[first/dataflow.ChunkSize*sha256.Size:]) = sha256.Sum256(*buffer)
+		return b.processor.processChunk(first, elements, *buffer)
+	})
+	return nil
+}
+
+// finish waits for the chunks, and returns the digest of the whole input.
+func (b *boundInput) finish() ([sha256.Size]byte, error) {
+	err := b.workers.Wait()
+	return sha256.Sum256(b.chunkDigests), err
+}

@@ -1,0 +1,188 @@
+package mix
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	// sortKeySize is the size of the PRF value that precedes each onion in the exchange.
+	sortKeySize = aes.BlockSize
+	// signedTagSize is the size of the member key, tag and signature that precede each onion at hop 1.
+	signedTagSize = 32 + franking.TagSize + franking.SignatureSize
+)
+
+// peelTask removes one layer from one input partition. After it, the slices are indexed by input order.
+type peelTask struct {
+	// Output is set by routeOutputs.
+	dataflow.Output
+
+	network   *directory.Network
+	position  int
+	round     uint64
+	keys      *hopKeys
+	peeler    *onion.Peeler
+	committer *franking.Committer
+	sortPRF   cipher.Block
+
+	layers onion.Layers
+	// outputs[i] is nil if input i goes no further.
+	outputs [][]byte
+}
+
+func (w *Worker) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	keys, err := w.getKeys(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	task, err := newPeelTask(w.env.Network, int(w.env.Operator), plan.Round, keys)
+	if err != nil {
+		return nil, err
+	}
+	source := dataflow.Task{Operator: w.env.Operator - 1, Stage: dataflow.Shuffle, Partition: partition}
+	if w.env.Operator == directory.Entry {
+		source = dataflow.Task{Operator: directory.Entry, Stage: dataflow.Sealed, Partition: partition}
+	}
+	upstream, err := w.processInput(ctx, plan, source, task)
+	if err != nil {
+		return nil, err
+	}
+	manifest := task.routeOutputs(plan.PartitionCount)
+	if w.env.Operator != directory.Entry {
+		manifest.Upstream = upstream
+	}
+	w.onionCount.Add(float64(manifest.InputCount))
+	w.droppedCount.WithLabelValues("invalid").Add(float64(manifest.DroppedCount))
+	return task, nil
+}
+
+func newPeelTask(network *directory.Network, position int, round uint64, keys *hopKeys) (*peelTask, error) {
+	peeler, peelerError := onion.NewPeeler(onion.PeelerConfig{
+		Layout: network.OnionLayout, Network: network.ID, Position: position, Round: round, PrivateKey: keys.onionKey,
+	})
+	committer, committerError := franking.NewCommitter(franking.CommitterConfig{
+		Layout: network.FrankingLayout, Network: network.ID, Position: position, Round: round,
+		PrivateKey: keys.frankingSeed, PaddingKey: keys.deriveRoundKey("padding", round),
+	})
+	sortKey := keys.deriveRoundKey("sort", round)
+	sortPRF, prfError := aes.NewCipher(sortKey[:])
+	task := &peelTask{network: network, position: position, round: round, keys: keys, peeler: peeler, committer: committer, sortPRF: sortPRF}
+	return task, errors.Join(peelerError, committerError, prfError)
+}
+
+func (t *peelTask) getElementSize() int {
+	if t.position == 1 {
+		return signedTagSize + t.network.OnionLayout.OnionSize(1)
+	}
+	return t.network.OnionLayout.OnionSize(t.position) + t.network.FrankingLayout.TrailerSizeAfter(t.position-1)
+}
+
+func (t *peelTask) allocate(elementCount int) {
+	t.layers, t.outputs = onion.NewLayers(elementCount), make([][]byte, elementCount)
+}
+
+// processChunk turns each input into: sort key, inner onion, trailer.
+func (t *peelTask) processChunk(first int, elements [][]byte, input []byte) error {
+	if t.position == onion.HopCount {
+		return t.extractOperations(first, len(elements), input)
+	}
+	layers, inputStride := t.layers.Slice(first, first+len(elements)), t.getElementSize()
+	trailerOffset := sortKeySize + t.network.OnionLayout.OnionSize(t.position+1)
+	outputStride := trailerOffset + t.network.FrankingLayout.TrailerSizeAfter(t.position)
+	output := make([]byte, len(elements)*outputStride)
+
+	onions := input
+	if t.position == 1 {
+		onions = input[signedTagSize:]
+	}
+	if err := t.peeler.PeelOnions(layers, onions, inputStride, output[sortKeySize:], outputStride); err != nil {
+		return err
+	}
+	trailers, trailerStride, err := t.getTrailers(layers, input)
+	if err != nil {
+		return err
+	}
+	if err := t.committer.CommitAndMask(layers.MaskSeeds, trailers, trailerStride, output[trailerOffset:], outputStride); err != nil {
+		return err
+	}
+	for index, isValid := range layers.Valid {
+		if isValid {
+			element := output[index*outputStride:][:outputStride]
+			t.computeSortKey(element[:sortKeySize], &layers.Encs[index])
+			t.outputs[first+index] = element
+		}
+	}
+	return nil
+}
+
+// getTrailers returns the trailers to which this hop commits. The entry creates them.
+func (t *peelTask) getTrailers(layers onion.Layers, input []byte) (trailers []byte, stride int, err error) {
+	inputStride := t.getElementSize()
+	if t.position > 1 {
+		return input[t.network.OnionLayout.OnionSize(t.position):], inputStride, nil
+	}
+	tags := make([]franking.SignedTag, len(layers.Valid))
+	for index := range tags {
+		tag, element := &tags[index], input[index*inputStride:]
+		tag.Round = t.round
+		element = element[copy(tag.MemberKey[:], element):]
+		element = element[copy(tag.Tag[:], element):]
+		copy(tag.Signature[:], element)
+	}
+	trailers = make([]byte, len(tags)*franking.InitialTrailerSize)
+	err = franking.BuildInitialTrailers(t.network.ID, t.keys.envelopeKey, tags, layers.MaskSeeds, trailers, franking.InitialTrailerSize)
+	return trailers, franking.InitialTrailerSize, err
+}
+
+// computeSortKey is AES CBC-MAC, which is a PRF on inputs of one fixed length.
+func (t *peelTask) computeSortKey(sortKey []byte, enc *[onion.EncSize]byte) {
+	t.sortPRF.Encrypt(sortKey, enc[:aes.BlockSize])
+	subtle.XORBytes(sortKey, sortKey, enc[aes.BlockSize:])
+	t.sortPRF.Encrypt(sortKey, sortKey)
+}
+
+// findOutputPartition maps an exchange element to a partition by its sort key, which no sender
+// can predict. Copies of one onion have one sort key, and so meet in one partition.
+func findOutputPartition(element []byte, partitionCount uint32) uint64 {
+	partition, _ := bits.Mul64(binary.BigEndian.Uint64(element), uint64(partitionCount))
+	return partition
+}
+
+// routeOutputs divides the outputs among their consumers, and returns the manifest of every part.
+func (t *peelTask) routeOutputs(partitionCount uint32) *hushpb.Manifest {
+	manifest := &hushpb.Manifest{InputCount: uint32(len(t.outputs))}
+	for _, isValid := range t.layers.Valid {
+		if isValid {
+			manifest.OutputCount++
+		} else {
+			manifest.DroppedCount++
+		}
+	}
+	if t.position == onion.HopCount {
+		t.Output = operationOutput{t.network.OnionLayout, manifest, t.outputs}
+		return manifest
+	}
+	parts := make(dataflow.Parts, partitionCount)
+	for index := range parts {
+		parts[index] = dataflow.Part{Manifest: manifest, Elements: make([][]byte, 0, len(t.outputs)/len(parts))}
+	}
+	for _, element := range t.outputs {
+		if element != nil {
+			part := &parts[findOutputPartition(element, partitionCount)]
+			part.Elements = append(part.Elements, element)
+		}
+	}
+	t.Output = parts
+	return manifest
+}

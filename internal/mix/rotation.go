@@ -1,0 +1,129 @@
+package mix
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	publishInterval = 500 * time.Millisecond
+	publishTimeout  = 5 * time.Second
+	// floorStep is the least number of rounds by which the floor rises, to limit log entries.
+	floorStep = 4
+)
+
+// publishKeys keeps the hop's keys in the directories of the current and coming epochs. The same
+// steps restore a hop that lost its keys: it holds none, or none that match, so it publishes again.
+func (c *Control) publishKeys(ctx context.Context) {
+	for err := c.env.Clock.WaitUntil(ctx, time.Time{}); err == nil; err = notify.Sleep(ctx, publishInterval) {
+		for ahead := range uint64(directory.PublishedEpochs) {
+			epoch := c.env.Network.EpochOf(c.env.CurrentRound()) + ahead
+			if err := c.publishEpoch(ctx, epoch); err != nil {
+				if ctx.Err() == nil {
+					c.env.Logger.Warn("cannot publish keys", "epoch", epoch, "error", err)
+				}
+				break
+			}
+		}
+	}
+}
+
+func (c *Control) publishEpoch(ctx context.Context, epoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	var frankingKey [32]byte
+	var lacksEnvelopeKey bool
+	keys := &hushpb.HopKeys{Epoch: epoch, FrankingKey: frankingKey[:]}
+	readKeys := func(secrets *hushpb.EpochSecrets) {
+		frankingKey, keys.OnionKeys = franking.DerivePublicKey([32]byte(secrets.FrankingSeed)), secrets.OnionPublicKeys
+		lacksEnvelopeKey = c.env.Operator == directory.Entry && secrets.EnvelopeKey == nil
+	}
+	if !c.state.viewSecrets(epoch, readKeys) {
+		command := &hushpb.HopCommand_AddSecrets{AddSecrets: generateSecrets(c.env.Network, epoch)}
+		if _, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: command}); err != nil || !c.state.viewSecrets(epoch, readKeys) {
+			return err
+		}
+	}
+	newest := c.env.Store.FindNewestDirectory(epoch * c.env.Network.Parameters.EpochRounds)
+	if newest != nil && newest.FrankingKeys[c.env.Operator-directory.Entry] == frankingKey && !lacksEnvelopeKey {
+		return nil
+	}
+	request := &hushpb.PublishKeysRequest{Keys: c.env.Network.Sign(c.env.IdentityKey, keys)}
+	response, err := transport.Call(ctx, c.env.Pool, c.env.Store.Topology(directory.Moderation).Control,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.PublishKeysResponse, error) {
+			return hushpb.NewModerationDirectoryClient(connection).PublishKeys(ctx, request)
+		})
+	if err == nil && lacksEnvelopeKey {
+		command := &hushpb.HopCommand_SetEnvelopeKey{SetEnvelopeKey: &hushpb.EpochSecrets{Epoch: epoch, EnvelopeKey: response.EnvelopeKey}}
+		_, err = c.proposeCommand(ctx, &hushpb.HopCommand{Command: command})
+	}
+	return err
+}
+
+func generateSecrets(network *directory.Network, epoch uint64) *hushpb.EpochSecrets {
+	frankingSeed, _ := franking.GenerateKey()
+	secrets := &hushpb.EpochSecrets{Epoch: epoch, FrankingSeed: frankingSeed[:]}
+	for range network.OnionKeyCount() {
+		privateKey, publicKey := onion.GenerateKey()
+		secrets.OnionKeys = append(secrets.OnionKeys, privateKey[:])
+		secrets.OnionPublicKeys = append(secrets.OnionPublicKeys, publicKey[:])
+	}
+	return secrets
+}
+
+// raiseFloor moves the floor past the rounds that both this operator's agreed clock and the
+// mailbox tier's decisions have left behind (invariant I9).
+func (c *Control) raiseFloor(ctx context.Context) {
+	network := c.env.Network
+	liveRoundCount := network.CountRounds(2*network.RoundTimeout) + directory.MaxUndecidedRounds
+	var floor uint64
+	for ctx.Err() == nil {
+		_ = transport.Follow(ctx, c.env.Pool, transport.Subscription[hushpb.WatchDecisionsResponse]{
+			ListNodes: func() []string { return c.env.Store.Topology(directory.Mailbox).Control },
+			Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchDecisionsResponse], error) {
+				return hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{})
+			},
+			Handle: func(response *hushpb.WatchDecisionsResponse) error {
+				var decision hushpb.Decision
+				if err := network.Verify(directory.Mailbox, response.Decision, &decision); err != nil {
+					return err
+				}
+				reached := min(decision.Round, c.env.CurrentRound())
+				if !c.env.Clock.IsAgreed() || reached < floor+floorStep+liveRoundCount {
+					return nil
+				}
+				floor = reached - liveRoundCount
+				_, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: &hushpb.HopCommand_RaiseFloor{RaiseFloor: floor}})
+				return err
+			},
+			IdleTimeout: network.RoundTimeout,
+		})
+		_ = notify.Sleep(ctx, publishInterval) // The mailbox tier refuses to answer; it may recover.
+	}
+}
+
+// eraseHistory removes erased keys from this replica's log and snapshots. It also runs once at
+// start, in case a crash interrupted the last erasure.
+func (c *Control) eraseHistory(ctx context.Context) error {
+	for c.group.WaitReady(ctx) == nil {
+		erased := c.state.erased.Changed()
+		if err := c.group.EraseHistory(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+		select {
+		case <-erased:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}

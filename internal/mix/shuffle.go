@@ -1,0 +1,89 @@
+package mix
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// shuffleTask is one output partition, and the permutation that produced it.
+type shuffleTask struct {
+	dataflow.Parts
+	// origins[i] locates output i in the exchange.
+	origins []origin
+	// partSizes[p] is the number of onions that Peel task p sent here, duplicates included.
+	partSizes []int
+}
+
+type origin struct {
+	sortKeyHigh, sortKeyLow uint64
+	part, index             uint32
+}
+
+func (w *Worker) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	sources := dataflow.ListTasks(w.env.Operator, dataflow.Peel, dataflow.CountInputPartitions(plan, w.env.Operator))
+	parts, err := w.env.Dataflow.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
+	if err != nil {
+		return nil, err
+	}
+	if err := dataflow.VerifyManifests(parts); err != nil {
+		return nil, err
+	}
+	task, duplicateCount := shuffleParts(parts)
+	w.droppedCount.WithLabelValues("duplicate").Add(float64(duplicateCount))
+	// Each Peel task's counts go into exactly one output partition's manifest.
+	manifest := &hushpb.Manifest{OutputCount: uint32(len(task.origins)), DroppedCount: uint32(duplicateCount)}
+	for index := int(partition); index < len(parts); index += int(plan.PartitionCount) {
+		manifest.InputCount += parts[index].Manifest.InputCount
+		manifest.DroppedCount += parts[index].Manifest.DroppedCount
+	}
+	task.Parts[0].Manifest = manifest
+	return task, nil
+}
+
+// shuffleParts sorts the onions by sort key, and keeps the first of each set of duplicates.
+func shuffleParts(parts []dataflow.Part) (task *shuffleTask, duplicateCount int) {
+	task = new(shuffleTask)
+	inputCount := 0
+	for _, part := range parts {
+		task.partSizes = append(task.partSizes, len(part.Elements))
+		inputCount += len(part.Elements)
+	}
+	task.origins = make([]origin, 0, inputCount)
+	for partIndex, part := range parts {
+		for index, element := range part.Elements {
+			task.origins = append(task.origins, origin{binary.BigEndian.Uint64(element), binary.BigEndian.Uint64(element[8:]), uint32(partIndex), uint32(index)})
+		}
+	}
+	slices.SortFunc(task.origins, func(a, b origin) int {
+		if a.sortKeyHigh != b.sortKeyHigh {
+			return cmp.Compare(a.sortKeyHigh, b.sortKeyHigh)
+		}
+		return cmp.Or(cmp.Compare(a.sortKeyLow, b.sortKeyLow), cmp.Compare(a.part, b.part), cmp.Compare(a.index, b.index))
+	})
+	task.origins = slices.CompactFunc(task.origins, func(a, b origin) bool {
+		return a.sortKeyHigh == b.sortKeyHigh && a.sortKeyLow == b.sortKeyLow
+	})
+	outputs := make([][]byte, len(task.origins))
+	for index, origin := range task.origins {
+		outputs[index] = parts[origin.part].Elements[origin.index][sortKeySize:]
+	}
+	task.Parts = dataflow.Parts{{Elements: outputs}}
+	return task, inputCount - len(outputs)
+}
+
+// unshuffleReplies returns each reply to its origin. A dropped duplicate gets an empty element.
+func (t *shuffleTask) unshuffleReplies(replies [][]byte) dataflow.Parts {
+	parts := make(dataflow.Parts, len(t.partSizes))
+	for index, size := range t.partSizes {
+		parts[index].Elements = make([][]byte, size)
+	}
+	for index, origin := range t.origins {
+		parts[origin.part].Elements[origin.index] = replies[index]
+	}
+	return parts
+}

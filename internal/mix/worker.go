@@ -1,0 +1,74 @@
+// Package mix implements a hop: its control group, which holds the keys and binds each round to
+// one input, and its stateless workers, which run the hop's stages.
+//
+// Forward, a worker peels, commits and masks an input partition (peel.go). Hops 1 to 4 then exchange
+// the onions by a secret PRF, and sort them by it (shuffle.go); the exit hands the operations to the
+// mailbox shards instead (exit.go). Replies retrace those steps (reply.go). Within a stage, chunks
+// are processed on all cores as they arrive.
+//
+// A stage releases nothing until its input is bound (invariant I4), and its output is a pure
+// function of the hop's keys and that input (invariant I5). Workers write nothing to disk.
+package mix
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
+)
+
+// Worker runs one hop's stages on one node.
+type Worker struct {
+	*keyCache
+	env          *role.Environment
+	onionCount   prometheus.Counter
+	droppedCount *prometheus.CounterVec
+}
+
+// NewWorker registers the hop's stages.
+func NewWorker(env *role.Environment) *Worker {
+	w := &Worker{
+		keyCache: &keyCache{env: env},
+		env:      env,
+		onionCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "hush_mix_onions_total", Help: "Onions that this node has peeled.",
+		}),
+		droppedCount: promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "hush_mix_dropped_onions_total", Help: "Onions that this node has dropped.",
+		}, []string{"reason"}),
+	}
+	env.Dataflow.RegisterStage(dataflow.Peel, w.runPeel)
+	if env.Operator == directory.Exit {
+		env.Dataflow.RegisterStage(dataflow.Wrap, w.runSeal)
+		return w
+	}
+	env.Dataflow.RegisterStage(dataflow.Shuffle, w.runShuffle)
+	env.Dataflow.RegisterStage(dataflow.Unshuffle, w.runUnshuffle)
+	env.Dataflow.RegisterStage(dataflow.Wrap, w.runWrap)
+	return w
+}
+
+// bindInput returns nil only once the control group has committed this input, and no other.
+func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyPass bool, partition uint32, inputDigest [sha256.Size]byte) error {
+	planDigest := dataflow.HashPlan(plan)
+	binding := &hushpb.Binding{Round: plan.Round, PlanDigest: planDigest[:], ReplyPass: isReplyPass, Partition: partition, InputDigest: inputDigest[:]}
+	_, err := callControl(ctx, w.env, func(ctx context.Context, client hushpb.HopControlClient) (*hushpb.BindResponse, error) {
+		return client.Bind(ctx, binding)
+	})
+	return err
+}
+
+func callControl[T any](ctx context.Context, env *role.Environment, call func(context.Context, hushpb.HopControlClient) (T, error)) (T, error) {
+	nodeNames := transport.PreferNode(env.Topology().Control, env.NodeName)
+	return transport.Call(ctx, env.Pool, nodeNames, func(ctx context.Context, connection grpc.ClientConnInterface) (T, error) {
+		return call(ctx, hushpb.NewHopControlClient(connection))
+	})
+}
