@@ -330,6 +330,8 @@ type Topology struct {
 	RoundCapacity uint32 `protobuf:"varint,8,opt,name=round_capacity,json=roundCapacity,proto3" json:"round_capacity,omitempty"`
 	// Moderation only: the daily active members, from which it sets Directory.bucket_bits.
 	ActiveMemberCount uint64 `protobuf:"varint,9,opt,name=active_member_count,json=activeMemberCount,proto3" json:"active_member_count,omitempty"`
+	// Mailbox only: a group that halted because it lost this round or earlier ones resumes without them.
+	AcceptedLossRound uint64 `protobuf:"varint,10,opt,name=accepted_loss_round,json=acceptedLossRound,proto3" json:"accepted_loss_round,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *Topology) GetRoundCapacity() uint32 {
 func (x *Topology) GetActiveMemberCount() uint64 {
 	if x != nil {
 		return x.ActiveMemberCount
+	}
+	return 0
+}
+
+func (x *Topology) GetAcceptedLossRound() uint64 {
+	if x != nil {
+		return x.AcceptedLossRound
 	}
 	return 0
 }
@@ -878,7 +887,7 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x11records_per_reply\x18\x05 \x01(\rR\x0frecordsPerReply\x12)\n" +
 	"\x10commitment_batch\x18\x06 \x01(\rR\x0fcommitmentBatch\x12!\n" +
 	"\fepoch_rounds\x18\a \x01(\x04R\vepochRounds\x12(\n" +
-	"\x10onion_key_rounds\x18\b \x01(\x04R\x0eonionKeyRounds\"\xd4\x02\n" +
+	"\x10onion_key_rounds\x18\b \x01(\x04R\x0eonionKeyRounds\"\x84\x03\n" +
 	"\bTopology\x12-\n" +
 	"\boperator\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\boperator\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -888,7 +897,9 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x0e.hush.v1.ShardR\x06shards\x12'\n" +
 	"\x0fpartition_count\x18\a \x01(\rR\x0epartitionCount\x12%\n" +
 	"\x0eround_capacity\x18\b \x01(\rR\rroundCapacity\x12.\n" +
-	"\x13active_member_count\x18\t \x01(\x04R\x11activeMemberCount\"[\n" +
+	"\x13active_member_count\x18\t \x01(\x04R\x11activeMemberCount\x12.\n" +
+	"\x13accepted_loss_round\x18\n" +
+	" \x01(\x04R\x11acceptedLossRound\"[\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

@@ -470,6 +470,7 @@ type ReportAcknowledgement struct {
 	// SHA-256 of the record body.
 	BodyHash      []byte `protobuf:"bytes,1,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
 	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Address       []byte `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +517,13 @@ func (x *ReportAcknowledgement) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *ReportAcknowledgement) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
 }
 
 type WatchReportsRequest struct {
@@ -624,11 +632,14 @@ func (x *WatchReportsResponse) GetCompleteRound() uint64 {
 	return 0
 }
 
+// ReportRecord is a complete report. When its address moves to another shard, that shard streams it again.
 type ReportRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Address       []byte                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The round that stored the last fragment.
+	Round   uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Address []byte `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The bodies of the mailbox's records, from index 0.
+	Bodies        [][]byte `protobuf:"bytes,3,rep,name=bodies,proto3" json:"bodies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,9 +688,9 @@ func (x *ReportRecord) GetAddress() []byte {
 	return nil
 }
 
-func (x *ReportRecord) GetBody() []byte {
+func (x *ReportRecord) GetBodies() [][]byte {
 	if x != nil {
-		return x.Body
+		return x.Bodies
 	}
 	return nil
 }
@@ -735,7 +746,7 @@ type AnswerRecord struct {
 	WriteId []byte                 `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// Exactly one record body long.
 	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	// The record joins the first committed round at or after this one that its shard has not yet staged.
+	// The record joins the first committed round at or after this one that was not yet opened.
 	VisibleRound  uint64 `protobuf:"varint,4,opt,name=visible_round,json=visibleRound,proto3" json:"visible_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -873,21 +884,22 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\x12GetIndexesResponse\x12)\n" +
 	"\aindexes\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\aindexes\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x02 \x01(\x04R\tlastRound\"J\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\"d\n" +
 	"\x15ReportAcknowledgement\x12\x1b\n" +
 	"\tbody_hash\x18\x01 \x01(\fR\bbodyHash\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"L\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\fR\aaddress\"L\n" +
 	"\x13WatchReportsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vafter_round\x18\x02 \x01(\x04R\n" +
 	"afterRound\"n\n" +
 	"\x14WatchReportsResponse\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.hush.v1.ReportRecordR\arecords\x12%\n" +
-	"\x0ecomplete_round\x18\x02 \x01(\x04R\rcompleteRound\"R\n" +
+	"\x0ecomplete_round\x18\x02 \x01(\x04R\rcompleteRound\"V\n" +
 	"\fReportRecord\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\"F\n" +
+	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x16\n" +
+	"\x06bodies\x18\x03 \x03(\fR\x06bodies\"F\n" +
 	"\x13WriteAnswersRequest\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\"|\n" +
 	"\fAnswerRecord\x12\x18\n" +
