@@ -9,7 +9,7 @@
 // functions are safe for concurrent use, and panic if their slices differ in length.
 package curvebatch
 
-//go:generate go run -C ../asmgen ./curve -out ../curvebatch/kernels_amd64.s
+//go:generate go run -C ../asmgen . -out ../curvebatch/kernels_amd64.s curvebatch
 
 import (
 	"crypto/ed25519"
@@ -17,7 +17,7 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/cloudflare/circl/dh/x25519"
+	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // The deprecation concerns the algorithm, which the protocol fixes.
 	"github.com/hdevalence/ed25519consensus"
 )
 

@@ -267,3 +267,5 @@ func spillSumAndDifference(a, b element) (sum, difference element) {
 	a, b = load(a), load(b)
 	return spill(carry(add(a, b))), spill(carry(subtract(a, b)))
 }
+
+func newZeroVector() Op { return emit(VPXORQ, maskVector, maskVector) }

@@ -1,6 +1,3 @@
-// Command curve generates the AVX-512 IFMA kernels of package curvebatch.
-//
-// No kernel branches on lane data or derives an address from it.
 package main
 
 import (
@@ -8,8 +5,7 @@ import (
 	. "github.com/mmcloughlin/avo/operand"
 )
 
-func main() {
-	ConstraintExpr("amd64,!purego")
+func generateCurveKernels() {
 	generateBinaryOperation("addElements", "a + b", add)
 	generateBinaryOperation("subtractElements", "a - b", subtract)
 	generateBinaryOperation("multiplyElements", "a * b", multiply)
@@ -20,18 +16,39 @@ func main() {
 	generateAddPoint("addCachedPoint", cachedSize)
 	generateSelectAffinePoint()
 	generateSelectCachedPoint()
-	Generate()
+}
+
+// State of the kernel that is being generated.
+var (
+	maskVector, nineteenVector Op
+	spillSlots                 []Mem // unused, 64-byte aligned
+)
+
+// beginFieldKernel starts a function with spillCount elements of stack. Pointers in
+// signature are *byte: curvebatch declares the real types, and go vet compares the layouts.
+func beginFieldKernel(name, signature string, spillCount int) {
+	TEXT(name, 0, signature)
+	maskVector, nineteenVector = broadcastConstant(limbMask), broadcastConstant(19)
+	spillSlots = nil
+	if spillCount > 0 {
+		base := GP64()
+		LEAQ(AllocLocal(spillCount*elementSize+vectorSize).Offset(vectorSize-1), base)
+		ANDQ(I8(-vectorSize), base)
+		for i := range spillCount {
+			spillSlots = append(spillSlots, Mem{Base: base, Disp: i * elementSize})
+		}
+	}
 }
 
 func generateBinaryOperation(name, expression string, operation func(a, b element) element) {
-	beginKernel(name, "func(result, a, b *byte)", 0)
+	beginFieldKernel(name, "func(result, a, b *byte)", 0)
 	a, b := addressParameter("a", 1)[0], addressParameter("b", 1)[0]
 	store(addressParameter("result", 1)[0], carry(operation(a, b)))
 	endKernel()
 }
 
 func generateSquareElement() {
-	beginKernel("squareElement", "func(result, a *byte, count int)", 0)
+	beginFieldKernel("squareElement", "func(result, a *byte, count int)", 0)
 	a, count := load(addressParameter("a", 1)[0]), Load(Param("count"), GP64())
 	Label("loop")
 	store(a, carry(square(a)))
@@ -43,7 +60,7 @@ func generateSquareElement() {
 
 // generateRunLadder uses the variable names of RFC 7748, section 5.
 func generateRunLadder() {
-	beginKernel("runLadder", "func(x, z, u *byte, swapBits *byte)", 15)
+	beginFieldKernel("runLadder", "func(x, z, u *byte, swapBits *byte)", 15)
 	x1 := addressParameter("u", 1)[0]
 	// The state holds uncarried products. store checks this loop invariant.
 	newState := func(e element) element {

@@ -31,7 +31,7 @@ const (
 var cachedIdentity = [cachedSize]uint64{1, 1, 0, 2}
 
 func generateDoublePoint() {
-	beginKernel("doublePoint", "func(p *byte, count int)", 7)
+	beginFieldKernel("doublePoint", "func(p *byte, count int)", 7)
 	p, count := addressParameter("p", pointSize), Load(Param("count"), GP64())
 	Label("loop")
 	a := spill(square(p[pointX]))
@@ -55,7 +55,7 @@ func generateDoublePoint() {
 }
 
 func generateAddPoint(name string, addendSize int) {
-	beginKernel(name, "func(p *byte, q *byte)", 9)
+	beginFieldKernel(name, "func(p *byte, q *byte)", 9)
 	p, q := addressParameter("p", pointSize), addressParameter("q", addendSize)
 	yPlusX, yMinusX := spillSumAndDifference(p[pointY], p[pointX])
 	var d element
@@ -82,7 +82,7 @@ func generateAddPoint(name string, addendSize int) {
 
 // loadDigits returns the absolute values and the signs of the digits parameter.
 func loadDigits() (magnitudes Op, isNegative reg.Register) {
-	digits := emit(VPMOVSXBQ, Mem{Base: Load(Param("digits"), GP64())})
+	digits := emit(VPMOVSXBQ, loadPointer("digits"))
 	isNegative = K()
 	VPMOVQ2M(digits, isNegative)
 	return emit(VPABSQ, digits), isNegative
@@ -101,7 +101,7 @@ func applySign(isNegative reg.Register, readField func(field int) element, write
 // generateSelectAffinePoint loads one limb of all 16 multiples into two
 // registers, and selects every lane's multiple with one permutation.
 func generateSelectAffinePoint() {
-	beginKernel("selectAffinePoint", "func(result *byte, multiples *byte, digits *byte, laneMask uint8)", 0)
+	beginFieldKernel("selectAffinePoint", "func(result *byte, multiples *byte, digits *byte, laneMask uint8)", 0)
 	result, multiples := addressParameter("result", affineSize), addressParameter("multiples", 2*affineSize)
 	magnitudes, isNegative := loadDigits()
 	isNonzero, laneMask := K(), K()
@@ -122,7 +122,7 @@ func generateSelectAffinePoint() {
 
 func generateSelectCachedPoint() {
 	const multipleCount = 8
-	beginKernel("selectCachedPoint", "func(result *byte, multiples *byte, digits *byte)", 0)
+	beginFieldKernel("selectCachedPoint", "func(result *byte, multiples *byte, digits *byte)", 0)
 	result, multiples := addressParameter("result", cachedSize), addressParameter("multiples", multipleCount*cachedSize)
 	magnitudes, isNegative := loadDigits()
 	selectField := func(field int) element {

@@ -1,0 +1,11 @@
+//go:build !amd64 || purego
+
+package aes128
+
+const (
+	useVAES      = false
+	noKernelText = "aes128: kernel called although useVAES is false"
+)
+
+func xorKeyStream(_, _ *[16]byte, _, _ *byte, _ int) { panic(noKernelText) }
+func computeGHASH(*[16]byte, *[2]uint64, *byte, int) { panic(noKernelText) }

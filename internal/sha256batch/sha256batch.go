@@ -1,0 +1,219 @@
+// Package sha256batch computes SHA-256 and HMAC-SHA256 of many messages of equal length.
+//
+// On amd64 with AVX-512 it hashes 16 messages at once. Elsewhere, and for small
+// batches, it calls crypto/sha256, with identical results.
+package sha256batch
+
+//go:generate go run -C ../asmgen . -out ../sha256batch/kernels_amd64.s sha256batch
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+const (
+	laneCount = 16
+	// minVectorCount is the smallest batch for which the kernel is faster than crypto/sha256.
+	minVectorCount = 5
+
+	blockSize = sha256.BlockSize
+	innerPad  = 0x3636363636363636
+	outerPad  = 0x5c5c5c5c5c5c5c5c
+)
+
+// A laneStates is the hash state of 16 messages, indexed by word and then by lane.
+type laneStates [8][laneCount]uint32
+
+var initialStates = func() (states laneStates) {
+	for i, word := range []uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19} {
+		states[i] = [laneCount]uint32(slices.Repeat([]uint32{word}, laneCount))
+	}
+	return states
+}()
+
+// A Batch collects messages until ComputeHashes or ComputeMACs consumes them.
+// It allocates only to grow. It is not safe for concurrent use.
+type Batch struct {
+	// Message i starts at byte i*computePaddedSize(messageSize) of buffer.
+	// Every byte up to the capacity that belongs to no message is zero.
+	buffer                    []byte
+	messageCount, messageSize int
+
+	keys [][32]byte
+	// The states after the key blocks. They are empty if the kernel is not used.
+	innerStates, outerStates []laneStates
+}
+
+var batchPool = sync.Pool{New: func() any { return new(Batch) }}
+
+// AcquireBatch returns an empty Batch from a pool.
+func AcquireBatch() *Batch { return batchPool.Get().(*Batch) }
+
+// Release erases b and returns it to the pool.
+func (b *Batch) Release() {
+	b.clearMessages()
+	b.SetKeys(nil)
+	batchPool.Put(b)
+}
+
+// AddMessage copies the concatenation of parts into b. It panics if b holds a message of another length.
+func (b *Batch) AddMessage(parts ...[]byte) {
+	buffer := b.buffer
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	size := len(buffer) - len(b.buffer)
+	if b.messageCount > 0 && size != b.messageSize {
+		panic(fmt.Sprintf("sha256batch: message length is %d, expected %d", size, b.messageSize))
+	}
+	b.messageCount++
+	b.messageSize = size
+	b.buffer = extendBuffer(buffer, b.messageCount*computePaddedSize(size))
+}
+
+// ComputeHashes sets digests[i] to the SHA-256 of message i, and removes the messages.
+func (b *Batch) ComputeHashes(digests [][32]byte) {
+	b.requireMessageCount(len(digests))
+	if canUseKernel(len(digests)) {
+		b.finishHashes(digests, nil)
+		return
+	}
+	for i := range digests {
+		digests[i] = sha256.Sum256(b.getMessage(i))
+	}
+	b.clearMessages()
+}
+
+// SetKeys copies one HMAC key per message, for all later calls of ComputeMACs.
+// b must hold no message. A shorter key is equivalent to itself padded with zeros.
+func (b *Batch) SetKeys(keys [][32]byte) {
+	b.requireMessageCount(0)
+	clear(b.keys)
+	clear(b.innerStates)
+	clear(b.outerStates)
+	b.keys, b.innerStates, b.outerStates = append(b.keys[:0], keys...), b.innerStates[:0], b.outerStates[:0]
+	if canUseKernel(len(keys)) {
+		for group := range slices.Chunk(keys, laneCount) {
+			b.innerStates = append(b.innerStates, compressKeyBlocks(group, innerPad))
+			b.outerStates = append(b.outerStates, compressKeyBlocks(group, outerPad))
+		}
+	}
+}
+
+// ComputeMACs sets macs[i] to the HMAC of message i under key i, and removes the messages.
+func (b *Batch) ComputeMACs(macs [][32]byte) {
+	b.requireMessageCount(len(macs))
+	b.requireMessageCount(len(b.keys))
+	if canUseKernel(len(macs)) {
+		b.finishHashes(macs, b.innerStates)
+		for i := range macs {
+			b.AddMessage(macs[i][:])
+		}
+		b.finishHashes(macs, b.outerStates)
+		return
+	}
+	for i := range macs {
+		macs[i] = ComputeMAC(b.keys[i][:], b.getMessage(i))
+	}
+	b.clearMessages()
+}
+
+// ComputeMAC returns the HMAC of one message, the concatenation of parts.
+// Unlike crypto/hmac, it does not allocate.
+func ComputeMAC(key []byte, parts ...[]byte) [32]byte {
+	if len(key) > blockSize {
+		hashedKey := sha256.Sum256(key)
+		key = hashedKey[:]
+	}
+	inner := hashWithKeyBlock(key, innerPad, parts...)
+	return hashWithKeyBlock(key, outerPad, inner[:])
+}
+
+func hashWithKeyBlock(key []byte, pad uint64, parts ...[]byte) (digest [32]byte) {
+	var block [blockSize]byte
+	fillKeyBlock(&block, key, pad)
+	hash := sha256.New()
+	hash.Write(block[:])
+	for _, part := range parts {
+		hash.Write(part)
+	}
+	hash.Sum(digest[:0])
+	return digest
+}
+
+// fillKeyBlock sets block, which must be zero, to key XOR pad.
+func fillKeyBlock(block *[blockSize]byte, key []byte, pad uint64) {
+	copy(block[:], key)
+	for i := 0; i < blockSize; i += 8 {
+		binary.LittleEndian.PutUint64(block[i:i+8], binary.LittleEndian.Uint64(block[i:i+8])^pad)
+	}
+}
+
+func compressKeyBlocks(keys [][32]byte, pad uint64) laneStates {
+	var blocks [laneCount][blockSize]byte
+	for i := range keys {
+		fillKeyBlock(&blocks[i], keys[i][:], pad)
+	}
+	states := initialStates
+	compressBlocks(&states, &blocks[0][0], blockSize)
+	return states
+}
+
+// finishHashes pads and hashes the messages with the kernel. If keyStates is
+// not nil, each hash continues from there.
+func (b *Batch) finishHashes(digests [][32]byte, keyStates []laneStates) {
+	stride, hashedSize := computePaddedSize(b.messageSize), b.messageSize
+	if keyStates != nil {
+		hashedSize += blockSize
+	}
+	groupCount := (len(digests) + laneCount - 1) / laneCount
+	b.buffer = slices.Grow(b.buffer, groupCount*laneCount*stride-len(b.buffer)) // the kernel reads unused lanes too
+	for group := range groupCount {
+		messages := b.buffer[group*laneCount*stride : (group+1)*laneCount*stride]
+		outputs := digests[group*laneCount : min((group+1)*laneCount, len(digests))]
+		for lane := range outputs {
+			messages[lane*stride+b.messageSize] = 0x80
+			binary.BigEndian.PutUint64(messages[(lane+1)*stride-8:], 8*uint64(hashedSize))
+		}
+		states := initialStates
+		if keyStates != nil {
+			states = keyStates[group]
+		}
+		compressBlocks(&states, &messages[0], stride)
+		for lane := range outputs {
+			for i := range states {
+				binary.BigEndian.PutUint32(outputs[lane][4*i:], states[i][lane])
+			}
+		}
+	}
+	b.clearMessages()
+}
+
+func (b *Batch) getMessage(index int) []byte {
+	return b.buffer[index*computePaddedSize(b.messageSize):][:b.messageSize]
+}
+
+func (b *Batch) clearMessages() {
+	clear(b.buffer)
+	b.buffer, b.messageCount = b.buffer[:0], 0
+}
+
+func (b *Batch) requireMessageCount(expected int) {
+	if b.messageCount != expected {
+		panic(fmt.Sprintf("sha256batch: batch holds %d messages, expected %d", b.messageCount, expected))
+	}
+}
+
+func canUseKernel(messageCount int) bool { return useAVX512 && messageCount >= minVectorCount }
+
+// computePaddedSize adds the byte 0x80 and the 8-byte length, and rounds up to whole blocks.
+func computePaddedSize(messageSize int) int {
+	return (messageSize + 9 + blockSize - 1) &^ (blockSize - 1)
+}
+
+func extendBuffer(buffer []byte, length int) []byte {
+	return slices.Grow(buffer, length-len(buffer))[:length]
+}
