@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	laneCount = 16
+	// LaneCount is the number of messages that are hashed at once.
+	LaneCount = 16
 	// minVectorCount is the smallest batch for which the kernel is faster than crypto/sha256.
 	minVectorCount = 5
 
@@ -25,11 +26,11 @@ const (
 )
 
 // A laneStates is the hash state of 16 messages, indexed by word and then by lane.
-type laneStates [8][laneCount]uint32
+type laneStates [8][LaneCount]uint32
 
 var initialStates = func() (states laneStates) {
 	for i, word := range []uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19} {
-		states[i] = [laneCount]uint32(slices.Repeat([]uint32{word}, laneCount))
+		states[i] = [LaneCount]uint32(slices.Repeat([]uint32{word}, LaneCount))
 	}
 	return states
 }()
@@ -88,15 +89,14 @@ func (b *Batch) ComputeHashes(digests [][32]byte) {
 }
 
 // SetKeys copies one HMAC key per message, for all later calls of ComputeMACs.
-// b must hold no message. A shorter key is equivalent to itself padded with zeros.
+// A shorter key is equivalent to itself padded with zeros.
 func (b *Batch) SetKeys(keys [][32]byte) {
-	b.requireMessageCount(0)
 	clear(b.keys)
 	clear(b.innerStates)
 	clear(b.outerStates)
 	b.keys, b.innerStates, b.outerStates = append(b.keys[:0], keys...), b.innerStates[:0], b.outerStates[:0]
 	if canUseKernel(len(keys)) {
-		for group := range slices.Chunk(keys, laneCount) {
+		for group := range slices.Chunk(keys, LaneCount) {
 			b.innerStates = append(b.innerStates, compressKeyBlocks(group, innerPad))
 			b.outerStates = append(b.outerStates, compressKeyBlocks(group, outerPad))
 		}
@@ -153,7 +153,7 @@ func fillKeyBlock(block *[blockSize]byte, key []byte, pad uint64) {
 }
 
 func compressKeyBlocks(keys [][32]byte, pad uint64) laneStates {
-	var blocks [laneCount][blockSize]byte
+	var blocks [LaneCount][blockSize]byte
 	for i := range keys {
 		fillKeyBlock(&blocks[i], keys[i][:], pad)
 	}
@@ -169,11 +169,11 @@ func (b *Batch) finishHashes(digests [][32]byte, keyStates []laneStates) {
 	if keyStates != nil {
 		hashedSize += blockSize
 	}
-	groupCount := (len(digests) + laneCount - 1) / laneCount
-	b.buffer = slices.Grow(b.buffer, groupCount*laneCount*stride-len(b.buffer)) // the kernel reads unused lanes too
+	groupCount := (len(digests) + LaneCount - 1) / LaneCount
+	b.buffer = slices.Grow(b.buffer, groupCount*LaneCount*stride-len(b.buffer)) // the kernel reads unused lanes too
 	for group := range groupCount {
-		messages := b.buffer[group*laneCount*stride : (group+1)*laneCount*stride]
-		outputs := digests[group*laneCount : min((group+1)*laneCount, len(digests))]
+		messages := b.buffer[group*LaneCount*stride : (group+1)*LaneCount*stride]
+		outputs := digests[group*LaneCount : min((group+1)*LaneCount, len(digests))]
 		for lane := range outputs {
 			messages[lane*stride+b.messageSize] = 0x80
 			binary.BigEndian.PutUint64(messages[(lane+1)*stride-8:], 8*uint64(hashedSize))
