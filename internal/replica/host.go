@@ -1,13 +1,22 @@
 package replica
 
 import (
-	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/hushpb"
 )
+
+// MaxMessageSize is the size of gRPC message that a Host's server must accept.
+const MaxMessageSize = MaxCommandSize + 1<<20
 
 // HostConfig configures a Host.
 type HostConfig struct {
@@ -21,58 +30,113 @@ type HostConfig struct {
 
 // GroupConfig configures the local replica of a group.
 type GroupConfig struct {
-	Name, Directory string
-	// Members returns the desired node names. The result may change at run time.
+	Name string
+	// Directory belongs to the replica, which deletes all of its content if it is corrupt.
+	Directory string
+	// Members returns the desired node names. The result may change at run time: the leader adds new names as
+	// learners, promotes them, and removes the others. It is called often, and must not block or call the Group.
 	Members func() []string
 	// Open opens the state machine. If the error wraps ErrCorrupt, StartGroup discards Directory and calls Open again.
 	Open func(stateDirectory string) (StateMachine, error)
 }
 
 // A Host runs the replicas of one process and serves hush.v1.Replica.
-type Host struct{}
+type Host struct {
+	config   HostConfig
+	metrics  *metrics
+	failures chan error
 
-// A Group is the local replica of one Raft group.
-type Group struct{}
+	lifecycleMutex sync.Mutex // serializes StartGroup and Close
+	isClosed       bool
 
-// Bootstrap writes the initial state of a new group to directory.
-func Bootstrap(directory, nodeName string, members []string, incarnation uint64) error {
-	return errors.ErrUnsupported
+	mutex  sync.Mutex
+	groups map[string]*Group
 }
 
 // NewHost returns a Host without groups.
-func NewHost(config HostConfig) *Host { return &Host{} }
-
-// Register registers the hush.v1.Replica service.
-func (h *Host) Register(registrar grpc.ServiceRegistrar) {}
-
-// Statuses returns the status of every group.
-func (h *Host) Statuses() []Status { return nil }
-
-// Close transfers leadership, stops every group and closes its state machine.
-func (h *Host) Close() error { return nil }
-
-// Failed delivers the first fatal disk or Apply error of a group.
-func (h *Host) Failed() <-chan error { return nil }
-
-// StartGroup opens the local replica. It does not block on peers.
-func (h *Host) StartGroup(config GroupConfig) (*Group, error) { return nil, errors.ErrUnsupported }
-
-// Propose commits command at least once, from any replica, and returns the result of its first local Apply.
-func (g *Group) Propose(ctx context.Context, command []byte) (result []byte, err error) {
-	return nil, errors.ErrUnsupported
+func NewHost(config HostConfig) *Host {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	h := &Host{config: config, failures: make(chan error, 1), groups: map[string]*Group{}}
+	h.metrics = newMetrics(h.Statuses)
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(h.metrics); err != nil {
+			config.Logger.Warn("replica metrics are not registered", "error", err)
+			h.config.Metrics = nil
+		}
+	}
+	return h
 }
 
-// ReadBarrier returns once the local state includes every command committed before the call.
-func (g *Group) ReadBarrier(ctx context.Context) error { return errors.ErrUnsupported }
+// Register registers the hush.v1.Replica service. The server must admit only the operator's own nodes to it.
+func (h *Host) Register(registrar grpc.ServiceRegistrar) {
+	hushpb.RegisterReplicaServer(registrar, &server{host: h})
+}
 
-// RunAsLeader calls run in each leadership term, until ctx is done or the group stops.
-func (g *Group) RunAsLeader(ctx context.Context, run func(ctx context.Context)) {}
+// StartGroup opens the local replica of a group. It does not block on peers. With an empty Directory, the replica
+// waits for the group's leader to add it.
+func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	if h.isClosed {
+		return nil, ErrStopped
+	}
+	if h.findGroup(config.Name) != nil {
+		return nil, fmt.Errorf("replica: group %q is already started", config.Name)
+	}
+	group, err := startGroup(h, config)
+	if err != nil {
+		return nil, fmt.Errorf("start group %q: %w", config.Name, err)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.groups[config.Name] = group
+	return group, nil
+}
 
-// EraseHistory takes a snapshot and deletes the local log entries and snapshots that it covers.
-func (g *Group) EraseHistory(ctx context.Context) error { return errors.ErrUnsupported }
+func (h *Host) findGroup(name string) *Group {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.groups[name]
+}
 
-// Status returns the current status.
-func (g *Group) Status() Status { return Status{} }
+func (h *Host) listGroups() []*Group {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(h.groups), func(a, b *Group) int { return strings.Compare(a.name, b.name) })
+}
 
-// WaitReady blocks until Status().Ready.
-func (g *Group) WaitReady(ctx context.Context) error { return errors.ErrUnsupported }
+// Statuses returns the status of every group, sorted by name.
+func (h *Host) Statuses() []Status {
+	var statuses []Status
+	for _, group := range h.listGroups() {
+		statuses = append(statuses, group.Status())
+	}
+	return statuses
+}
+
+// Failed delivers the first fatal disk or state machine error of a group, which has then stopped. Close the Host
+// and start a new one. If the error wraps ErrCorrupt, the next StartGroup discards the group's directory.
+func (h *Host) Failed() <-chan error { return h.failures }
+
+// Close transfers leadership, stops every group and closes its state machine. It is idempotent.
+func (h *Host) Close() error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	if h.isClosed {
+		return nil
+	}
+	h.isClosed = true
+	groups := h.listGroups()
+	closeErrors := make([]error, len(groups))
+	var closers sync.WaitGroup
+	for i, group := range groups {
+		closers.Go(func() { closeErrors[i] = group.close() })
+	}
+	closers.Wait()
+	if h.config.Metrics != nil {
+		h.config.Metrics.Unregister(h.metrics)
+	}
+	return errors.Join(closeErrors...)
+}

@@ -10,6 +10,8 @@ import (
 	"bytes"
 	"errors"
 	"io"
+
+	"hushmarket.example/hush/internal/replica/wal"
 )
 
 // MaxCommandSize is the largest command, in bytes, that Group.Propose accepts.
@@ -17,7 +19,7 @@ const MaxCommandSize = 16 << 20
 
 var (
 	// ErrCorrupt marks damaged local state. A replica that meets it discards its directory and rejoins as empty.
-	ErrCorrupt = errors.New("replica: local state is corrupt")
+	ErrCorrupt = wal.ErrCorrupt
 	// ErrStopped is returned by a Group whose Host was closed or that hit a fatal error.
 	ErrStopped = errors.New("replica: group is stopped")
 	// ErrOverloaded is returned by Propose and ReadBarrier when too many calls are pending. Nothing was proposed.
@@ -61,7 +63,7 @@ type DurableStateMachine interface {
 	StateMachine
 	// Sync makes applied commands durable and returns the index of the last durable one, which must be stored
 	// atomically with the state. It is called once after Open, to learn where Apply resumes, and before the log
-	// is truncated.
+	// is truncated. Unlike the other methods, it may run concurrently with Apply and Restore.
 	Sync() (appliedIndex uint64, err error)
 }
 

@@ -1,14 +1,23 @@
 // Package pebblestate is a replica.DurableStateMachine on Pebble.
+//
+// Each command's effects and its index are one atomic batch. Pebble's own write-ahead log is disabled: after a
+// crash the database is at an earlier command, and the Raft log supplies the rest. Restore builds a second database
+// and switches to it atomically, so readers never block and never see a partial state.
 package pebblestate
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"hushmarket.example/hush/internal/replica"
 )
+
+var appliedIndexKey = []byte("\x00applied_index")
 
 // Config holds a role's logic. Keys that start with a zero byte are reserved for this package.
 type Config struct {
@@ -16,7 +25,8 @@ type Config struct {
 	Apply func(batch *pebble.Batch, index uint64, command []byte) (result []byte, err error)
 	// AfterCommit, if set, runs on the goroutine of Apply once the batch of index is visible to View.
 	AfterCommit func(index uint64)
-	// AfterLoad, if set, runs in Open and after each Restore, to rebuild in-memory state. It must not call View.
+	// AfterLoad, if set, runs in Open and after each Restore, to rebuild in-memory state. View already returns the
+	// restored state when it runs.
 	AfterLoad func(reader pebble.Reader) error
 	// ConfigureOptions, if set, adjusts the Pebble options before each database is opened.
 	ConfigureOptions func(options *pebble.Options)
@@ -24,10 +34,131 @@ type Config struct {
 }
 
 // State is the state machine.
-type State struct{ replica.DurableStateMachine }
+type State struct {
+	config    Config
+	directory string
+	removers  sync.WaitGroup // delete superseded databases once their readers finish
+
+	mutex   sync.Mutex
+	current *database // nil after Close
+}
+
+var _ replica.DurableStateMachine = (*State)(nil)
 
 // Open opens or creates the state in directory. Call it from replica.GroupConfig.Open.
-func Open(directory string, config Config) (*State, error) { return nil, errors.ErrUnsupported }
+func Open(directory string, config Config) (*State, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &State{config: config, directory: directory}
+	var err error
+	if s.current, err = s.openCurrentDatabase(); err != nil {
+		return nil, err
+	}
+	if err := s.runAfterLoad(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
 
-// View calls read with a consistent view of the state, valid until read returns. Calls must not nest.
-func (s *State) View(read func(pebble.Reader) error) error { return errors.ErrUnsupported }
+func (s *State) runAfterLoad() error {
+	if s.config.AfterLoad == nil {
+		return nil
+	}
+	return s.View(s.config.AfterLoad)
+}
+
+// acquireDatabase returns the current database, which stays open until the caller calls users.Done.
+func (s *State) acquireDatabase() (*database, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current == nil {
+		return nil, replica.ErrStopped
+	}
+	if err := s.current.getFailure(); err != nil {
+		return nil, err
+	}
+	s.current.users.Add(1)
+	return s.current, nil
+}
+
+func (s *State) useDatabase(use func(db *database) error) error {
+	db, err := s.acquireDatabase()
+	if err != nil {
+		return err
+	}
+	defer db.users.Done()
+	return db.checkError(use(db))
+}
+
+// View calls read with a consistent view of the state, valid until read returns. It is safe for concurrent use.
+// If read meets corruption, the error wraps replica.ErrCorrupt and the next Apply stops the replica.
+func (s *State) View(read func(pebble.Reader) error) error {
+	return s.useDatabase(func(db *database) error {
+		view := db.NewSnapshot()
+		defer view.Close()
+		return read(view)
+	})
+}
+
+// Apply implements replica.StateMachine.
+func (s *State) Apply(index uint64, command []byte) (result []byte, err error) {
+	err = s.useDatabase(func(db *database) (err error) {
+		batch := db.NewIndexedBatch()
+		defer batch.Close()
+		result, err = s.config.Apply(batch, index, command)
+		if err := db.checkError(err); err != nil {
+			return err
+		}
+		if err := batch.Set(appliedIndexKey, binary.BigEndian.AppendUint64(nil, index), nil); err != nil {
+			return err
+		}
+		return batch.Commit(pebble.NoSync)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if s.config.AfterCommit != nil {
+		s.config.AfterCommit(index)
+	}
+	return result, nil
+}
+
+// Sync implements replica.DurableStateMachine.
+func (s *State) Sync() (appliedIndex uint64, err error) {
+	err = s.useDatabase(func(db *database) (err error) {
+		if appliedIndex, err = readAppliedIndex(db); err != nil {
+			return err
+		}
+		return db.flush()
+	})
+	return appliedIndex, err
+}
+
+// Close waits for readers, flushes and closes the database.
+func (s *State) Close() error {
+	s.mutex.Lock()
+	db := s.current
+	s.current = nil
+	s.mutex.Unlock()
+	if db == nil {
+		return nil
+	}
+	s.removers.Wait()
+	_ = db.flush() // This only shortens the next start's replay.
+	return db.close()
+}
+
+func readAppliedIndex(reader pebble.Reader) (uint64, error) {
+	value, closer, err := reader.Get(appliedIndexKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer closer.Close()
+	if len(value) != 8 {
+		return 0, fmt.Errorf("%w: applied index has %d bytes, expected 8", replica.ErrCorrupt, len(value))
+	}
+	return binary.BigEndian.Uint64(value), nil
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"hushmarket.example/hush/internal/replica/consensus"
+)
+
+const (
+	checkpointInterval = 250 * time.Millisecond
+	// A checkpoint is due once a restart would replay this many bytes, or the size of the last snapshot if larger.
+	snapshotReplaySize = 4 << 20
+	// The same for a DurableStateMachine, whose Sync is cheaper in large batches.
+	syncReplaySize = 32 << 20
+)
+
+var defaultRetention = consensus.Retention{MinSize: 8 << 20, MaxSize: 256 << 20}
+
+// runCheckpointer makes the state machine durable in the background, so that the log can be truncated.
+func (g *Group) runCheckpointer() (err error) {
+	ticker := time.NewTicker(checkpointInterval)
+	defer ticker.Stop()
+	minReplaySize, snapshotSize := uint64(snapshotReplaySize), int64(0)
+	if g.storage.durableMachine != nil {
+		minReplaySize = syncReplaySize
+	}
+	for err == nil {
+		select {
+		case <-g.ctx.Done():
+			return nil
+		case <-ticker.C:
+			if status, _ := g.watchStatus(); status.ReplaySize >= max(minReplaySize, uint64(snapshotSize)) {
+				snapshotSize, err = g.writeCheckpoint(defaultRetention)
+			}
+		case done := <-g.eraseRequests:
+			err = g.eraseHistory(done)
+		}
+	}
+	return fmt.Errorf("checkpoint: %w", err)
+}
+
+func (g *Group) writeCheckpoint(retention consensus.Retention) (snapshotSize int64, err error) {
+	var index uint64
+	if machine := g.storage.durableMachine; machine != nil {
+		index, err = machine.Sync()
+	} else {
+		err = g.useSnapshot(func(snapshot Snapshot) (err error) {
+			index = snapshot.Index()
+			if status, _ := g.watchStatus(); index > status.CheckpointIndex {
+				snapshotSize, err = g.storage.snapshots.write(index, snapshot)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return 0, err
+	}
+	// Sync may have seen an index whose task the applier has not yet reported to the node.
+	return snapshotSize, g.runOnApplier(func() { g.update(func() { g.node.Checkpoint(index, retention) }) })
+}
+
+func (g *Group) eraseHistory(done chan<- struct{}) error {
+	if _, err := g.writeCheckpoint(consensus.Retention{}); err != nil {
+		return err
+	}
+	rewritten := make(chan struct{})
+	g.writes.push(logWrite{rewritten: rewritten})
+	if _, err := receiveValue(g.ctx, g, rewritten); err != nil {
+		return err
+	}
+	// The task that deletes older snapshots was queued when the checkpoint became durable, before the rewrite.
+	return g.runOnApplier(func() { close(done) })
+}
+
+// runOnApplier runs action after the tasks that are queued, and waits for it.
+func (g *Group) runOnApplier(action func()) error {
+	done := make(chan struct{})
+	g.applyTasks.push(func() error {
+		action()
+		close(done)
+		return nil
+	})
+	_, err := receiveValue(g.ctx, g, done)
+	return err
+}
+
+// useSnapshot takes a snapshot between two Apply calls, passes it to use on the calling goroutine, and closes it.
+func (g *Group) useSnapshot(use func(Snapshot) error) error {
+	snapshots := make(chan Snapshot)
+	g.applyTasks.push(func() error {
+		snapshot, err := g.storage.takeSnapshot()
+		if err != nil {
+			return err
+		}
+		select {
+		case snapshots <- snapshot:
+			return nil
+		case <-g.ctx.Done():
+			return snapshot.Close()
+		}
+	})
+	snapshot, err := receiveValue(g.ctx, g, snapshots)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(snapshot), snapshot.Close())
+}

@@ -1,0 +1,86 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// election replaces Raft's election timer, which draws from crypto/rand and cannot be suspended while the log is
+// below voteFloor. Raft is ticked only while it is the leader.
+type election struct {
+	timerStartTick int
+	campaignTick   int
+	campaignCount  int // campaigns since the last contact with a leader
+}
+
+// resetElectionTimer backs off linearly, so that an election completes even if a sync exceeds the base timeout.
+func (n *Node) resetElectionTimer(campaignCount int) {
+	timeout := electionTicks + n.config.Random.IntN(electionJitterTicks)
+	n.timerStartTick, n.campaignCount = n.now, campaignCount
+	n.campaignTick = n.now + timeout*min(1+campaignCount/3, maxElectionBackoff)
+}
+
+func (n *Node) tickElection() {
+	if n.isLeader() {
+		n.resetElectionTimer(0)
+		n.raft.Tick()
+		if len(n.pendingWrites) > 0 && n.now-n.writeProgressTick >= stalledWriteTicks {
+			n.transferLeadership(n.getMatchIndex(n.id) + 1)
+		}
+		return
+	}
+	if n.now-n.timerStartTick >= leaseTicks {
+		_ = n.raft.ForgetLeader()
+	}
+	if n.now >= n.campaignTick && n.isCurrent() && len(n.pendingWrites) == 0 {
+		n.resetElectionTimer(n.campaignCount + 1)
+		_ = n.raft.Campaign()
+	}
+}
+
+// TransferLeadership starts a transfer to the most current active voter. It returns false if this replica is not
+// the leader or there is no such voter.
+func (n *Node) TransferLeadership() bool { return n.isLeader() && n.transferLeadership(1) }
+
+func (n *Node) transferLeadership(minMatchIndex uint64) bool {
+	target, desired := raft.None, n.config.Members()
+	for _, member := range n.log.getMembership().GetMembers() {
+		isEligible := member.Id != n.id && !member.IsLearner && n.isActive(member) && slices.Contains(desired, member.Name)
+		if matchIndex := n.getMatchIndex(member.Id); isEligible && matchIndex >= minMatchIndex {
+			target, minMatchIndex = member.Id, matchIndex+1
+		}
+	}
+	if target != raft.None && n.raft.BasicStatus().LeadTransferee == raft.None {
+		n.raft.TransferLeader(target)
+	}
+	return target != raft.None
+}
+
+// advanceTerm raises the current term to term. A leader steps down and campaigns at once, overriding its
+// followers' leases, so the group is without a leader for one election and no timeout.
+func (n *Node) advanceTerm(term uint64) {
+	if term <= n.raft.BasicStatus().GetTerm() || n.incarnationID == 0 {
+		return
+	}
+	wasLeader := n.isLeader()
+	n.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	if wasLeader {
+		n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	}
+}
+
+func (n *Node) isLeader() bool  { return n.raft.BasicStatus().RaftState == raft.StateLeader }
+func (n *Node) hasLeader() bool { return n.raft.BasicStatus().Lead != raft.None }
+
+// getMatchIndex returns the highest index that the member id has acknowledged to this leader.
+func (n *Node) getMatchIndex(id uint64) (matchIndex uint64) {
+	n.raft.WithProgress(func(memberID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if memberID == id {
+			matchIndex = progress.Match
+		}
+	})
+	return matchIndex
+}

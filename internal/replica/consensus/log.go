@@ -1,0 +1,146 @@
+package consensus
+
+import (
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// entryOverhead approximates the memory and disk that an entry uses beyond its data.
+const entryOverhead = 256
+
+// memoryLog is the raft.Storage: a copy of the entries that are durable. The disk is read only at startup.
+type memoryLog struct {
+	initialState *raftpb.HardState
+	// slots has consecutive indexes and is never empty. slots[0] holds only the position before the first entry.
+	slots []slot
+	// memberships lists the applied memberships in index order, from the one in effect at slots[0]. That one is
+	// nil until a new replica receives its first snapshot.
+	memberships []*hushpb.ReplicaMembership
+}
+
+type slot struct {
+	*raftpb.Entry
+	cumulativeSize uint64
+}
+
+func newMemoryLog(stored *hushpb.ReplicaRecord, appliedIndex uint64) *memoryLog {
+	l := &memoryLog{
+		initialState: &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), appliedIndex))},
+		memberships:  []*hushpb.ReplicaMembership{stored.GetCheckpoint().GetMembership()},
+	}
+	l.reset(stored.GetCheckpoint())
+	l.append(decodeEntries(stored.GetEntries()))
+	for _, slot := range l.slots {
+		if slot.GetType() == raftpb.EntryConfChange && slot.GetIndex() <= appliedIndex {
+			l.applyMembershipChange(slot.Entry)
+		}
+	}
+	return l
+}
+
+func (l *memoryLog) reset(checkpoint *hushpb.ReplicaCheckpoint) {
+	l.slots = []slot{{Entry: &raftpb.Entry{Term: new(checkpoint.GetTerm()), Index: new(checkpoint.GetIndex())}}}
+}
+
+func (l *memoryLog) append(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		offset := entry.GetIndex() - l.getBaseIndex()
+		size := l.slots[offset-1].cumulativeSize + uint64(len(entry.Data)) + entryOverhead
+		l.slots = append(l.slots[:offset], slot{entry, size})
+	}
+}
+
+// compact drops the entries up to and including index.
+func (l *memoryLog) compact(index uint64) {
+	l.slots = slices.Clone(l.slots[index-l.getBaseIndex():])
+	l.slots[0].Entry = &raftpb.Entry{Term: new(l.slots[0].GetTerm()), Index: &index}
+	l.memberships = l.memberships[l.findMembership(index):]
+}
+
+func (l *memoryLog) getBaseIndex() uint64 { return l.slots[0].GetIndex() }
+
+func (l *memoryLog) getLast() position {
+	last := l.slots[len(l.slots)-1]
+	return position{last.GetTerm(), last.GetIndex()}
+}
+
+// getPosition returns a position with term 0 if index is outside the log.
+func (l *memoryLog) getPosition(index uint64) position {
+	term, _ := l.Term(index)
+	return position{term, index}
+}
+
+// getSize returns the size of the stored entries in (afterIndex, lastIndex].
+func (l *memoryLog) getSize(afterIndex, lastIndex uint64) uint64 {
+	base := l.getBaseIndex()
+	afterIndex, lastIndex = max(afterIndex, base), min(lastIndex, l.getLast().index)
+	if afterIndex >= lastIndex {
+		return 0
+	}
+	return l.slots[lastIndex-base].cumulativeSize - l.slots[afterIndex-base].cumulativeSize
+}
+
+// findSuffixStart returns the lowest index for which getSize(index, lastIndex) is at most maxSize.
+func (l *memoryLog) findSuffixStart(lastIndex, maxSize uint64) uint64 {
+	offset := sort.Search(len(l.slots), func(i int) bool { return l.getSize(l.slots[i].GetIndex(), lastIndex) <= maxSize })
+	return l.slots[offset].GetIndex()
+}
+
+func (l *memoryLog) getMembership() *hushpb.ReplicaMembership {
+	return l.memberships[len(l.memberships)-1]
+}
+
+// findMembership returns the offset in memberships of the one in effect at index.
+func (l *memoryLog) findMembership(index uint64) int {
+	return sort.Search(len(l.memberships), func(i int) bool { return l.memberships[i].GetIndex() > index }) - 1
+}
+
+func (l *memoryLog) applyMembershipChange(entry *raftpb.Entry) *raftpb.ConfChange {
+	change := mustUnmarshal(entry.Data, &raftpb.ConfChange{})
+	membership := mustUnmarshal(change.Context, &hushpb.ReplicaMembership{})
+	membership.Index = entry.GetIndex()
+	l.memberships = append(l.memberships, membership)
+	return change
+}
+
+func (l *memoryLog) newCheckpoint(index uint64) *hushpb.ReplicaCheckpoint {
+	return &hushpb.ReplicaCheckpoint{Term: l.getPosition(index).term, Index: index, Membership: l.memberships[l.findMembership(index)]}
+}
+
+func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return l.initialState, toConfState(l.getMembership()), nil
+}
+
+func (l *memoryLog) FirstIndex() (uint64, error) { return l.getBaseIndex() + 1, nil }
+func (l *memoryLog) LastIndex() (uint64, error)  { return l.getLast().index, nil }
+
+func (l *memoryLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.getBaseIndex():
+		return 0, raft.ErrCompacted
+	case index > l.getLast().index:
+		return 0, raft.ErrUnavailable
+	}
+	return l.slots[index-l.getBaseIndex()].GetTerm(), nil
+}
+
+func (l *memoryLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low <= l.getBaseIndex() {
+		return nil, raft.ErrCompacted
+	}
+	var entries []*raftpb.Entry
+	for index := low; index < high && (index == low || l.getSize(low-1, index) <= maxSize); index++ {
+		entries = append(entries, l.slots[index-l.getBaseIndex()].Entry)
+	}
+	return entries, nil
+}
+
+// Snapshot returns the lowest position that a follower's snapshot must reach. NewSnapshotMessage sets the real one.
+func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: l.slots[0].Index, Term: l.slots[0].Entry.Term}}, nil
+}

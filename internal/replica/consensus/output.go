@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// A Task is work for the state machine: either a checkpoint or commands.
+type Task struct {
+	// CheckpointIndex, if not 0, is a checkpoint that has become durable. If the state machine has not reached it,
+	// restore the snapshot with this index. Older snapshots are no longer needed.
+	CheckpointIndex uint64
+	Commands        []Command
+	LastIndex       uint64 // the state machine has reached at least this index after the task
+
+	lastTerm  uint64
+	responses []*raftpb.Message
+}
+
+// A Command is a committed proposal.
+type Command struct {
+	Index      uint64
+	Data       []byte
+	ProposalID uint64 // the result of Propose if this Node proposed it, and else 0
+}
+
+// TakeOutput returns the actions accumulated since the last call.
+func (n *Node) TakeOutput() Output {
+	for n.submitRead(); n.raft.HasReady(); n.submitRead() {
+		ready := n.raft.Ready()
+		n.confirmReads(ready.ReadStates)
+		var appendMessage, applyMessage *raftpb.Message
+		var voteRequests []*raftpb.Message
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				appendMessage = message
+			case raftpb.MsgStorageApply:
+				applyMessage = message
+			case raftpb.MsgVote:
+				voteRequests = append(voteRequests, message)
+			case raftpb.MsgSnap:
+				n.output.SnapshotRequests = append(n.output.SnapshotRequests, SnapshotRequest{message.GetTo(), message.GetTerm()})
+			default:
+				n.deliverMessages(message)
+			}
+		}
+		if applyMessage != nil {
+			n.emitTask(applyMessage)
+		}
+		if appendMessage != nil {
+			// A change of the commit index alone is saved with the next write.
+			if ready.MustSync || !raft.IsEmptySnap(ready.Snapshot) {
+				n.appendToLog(appendMessage)
+			}
+			responses := appendMessage.Responses
+			n.deferUntilDurable(func() { n.deliverMessages(responses...) })
+		}
+		if len(voteRequests) > 0 {
+			// Recovery relies on a candidate remembering every term in which it requested votes.
+			n.deferUntilDurable(func() { n.deliverMessages(voteRequests...) })
+		}
+	}
+	n.completeReads()
+	output := n.output
+	n.output = Output{}
+	return output
+}
+
+func (n *Node) deliverMessages(messages ...*raftpb.Message) {
+	for _, message := range messages {
+		if message.GetTo() == n.id {
+			n.step(message)
+		} else if name := n.resolveName(message.GetTo()); name != "" {
+			n.output.Messages = append(n.output.Messages, encodeRaftMessage(n.newMessage(name), message))
+		}
+		if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
+			n.resetElectionTimer(n.campaignCount)
+		}
+	}
+}
+
+func (n *Node) appendToLog(message *raftpb.Message) {
+	hasSnapshot, entries := !raft.IsEmptySnap(message.Snapshot), message.Entries
+	if hasSnapshot {
+		n.acceptSnapshot(message.Snapshot)
+	}
+	for _, entry := range entries {
+		n.last = position{entry.GetTerm(), entry.GetIndex()}
+		n.markAppended(entry)
+	}
+	record := n.emitWrite(entries, hasSnapshot)
+	n.deferUntilDurable(func() {
+		if hasSnapshot {
+			n.log.reset(record.Checkpoint)
+			n.emitCheckpointTask(record.Checkpoint)
+		}
+		n.log.append(entries)
+		if !n.log.getLast().isBefore(n.voteFloor) {
+			n.voteFloor = position{}
+		}
+	})
+}
+
+func (n *Node) emitWrite(entries []*raftpb.Entry, isReset bool) *hushpb.ReplicaRecord {
+	status := n.raft.BasicStatus()
+	record := &hushpb.ReplicaRecord{
+		Id: n.id, IncarnationId: n.incarnationID, Name: n.config.Name,
+		Term: status.GetTerm(), Vote: status.GetVote(), Commit: status.GetCommit(),
+		Checkpoint: n.checkpoint, IsReset: isReset, Entries: encodeEntries(entries),
+	}
+	if len(n.pendingWrites) == 0 {
+		n.writeProgressTick = n.now
+	}
+	n.pendingWrites = append(n.pendingWrites, nil)
+	n.output.Writes = append(n.output.Writes, record)
+	return record
+}
+
+// deferUntilDurable runs action once every write emitted so far is complete.
+func (n *Node) deferUntilDurable(action func()) {
+	if len(n.pendingWrites) == 0 {
+		action()
+		return
+	}
+	actions := &n.pendingWrites[len(n.pendingWrites)-1]
+	*actions = append(*actions, action)
+	n.deferredCount++
+}
+
+// CompleteWrites reports that the oldest count incomplete writes are durable.
+func (n *Node) CompleteWrites(count int) {
+	n.writeProgressTick = n.now
+	for _, actions := range n.pendingWrites[:count] {
+		n.deferredCount -= len(actions)
+		for _, action := range actions {
+			action()
+		}
+	}
+	clear(n.pendingWrites[:count])
+	n.pendingWrites = n.pendingWrites[count:]
+}
+
+func (n *Node) emitTask(message *raftpb.Message) {
+	task := Task{responses: message.Responses}
+	for _, entry := range message.Entries {
+		task.LastIndex, task.lastTerm = entry.GetIndex(), entry.GetTerm()
+		if entry.GetType() == raftpb.EntryConfChange {
+			n.raft.ApplyConfChange(n.log.applyMembershipChange(entry))
+		} else if command, ok := n.decodeCommand(entry); ok {
+			task.Commands = append(task.Commands, command)
+		}
+	}
+	n.output.Tasks = append(n.output.Tasks, task)
+}
+
+// CompleteTask reports that the state machine has run task.
+func (n *Node) CompleteTask(task Task) {
+	for _, command := range task.Commands {
+		n.RemoveProposal(command.ProposalID)
+	}
+	n.deliverMessages(task.responses...)
+	if task.LastIndex <= n.applied.index {
+		return
+	}
+	isNewTerm := task.lastTerm != n.applied.term
+	n.applied = position{task.lastTerm, task.LastIndex}
+	if isNewTerm {
+		n.submitProposals()
+	}
+}

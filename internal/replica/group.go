@@ -1,0 +1,254 @@
+package replica
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/replica/consensus"
+	"hushmarket.example/hush/internal/replica/wal"
+)
+
+const (
+	tickInterval    = 50 * time.Millisecond
+	transferTimeout = 300 * time.Millisecond
+)
+
+// A Group is the local replica of one Raft group. Its methods are safe for concurrent use.
+//
+// Every event changes the consensus.Node through update, which does no I/O. These run in parallel with it and with
+// each other: the log writer, the applier, the checkpointer, one sender for each peer, and snapshot transfers.
+type Group struct {
+	host    *Host
+	name    string
+	logger  *slog.Logger
+	storage *storage
+
+	ctx     context.Context // canceled, under mutex, when the group stops
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	// The flow control of consensus.Node bounds both queues.
+	writes     *queue[logWrite]
+	applyTasks *queue[func() error]
+	// eraseRequests passes EraseHistory calls to the checkpointer, which closes each element when it is done.
+	eraseRequests chan chan struct{}
+
+	mutex           sync.Mutex
+	node            *consensus.Node
+	status          consensus.Status
+	statusChanged   chan struct{} // closed and replaced when readiness or leadership changes
+	proposalResults map[uint64]chan []byte
+	pendingReads    map[uint64]chan struct{}
+	senders         map[string]*sender
+	latestStreams   map[string]uint64 // by peer name; messages on older inbound streams are refused
+}
+
+// A logWrite is either a record or a request to rewrite the log.
+type logWrite struct {
+	record    *hushpb.ReplicaRecord
+	rewritten chan struct{}
+}
+
+func startGroup(host *Host, config GroupConfig) (*Group, error) {
+	logger := host.config.Logger.With("raft_group", config.Name)
+	storage, stored, err := openStorage(config, host.config.NodeName, logger)
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	node, err := consensus.NewNode(consensus.Config{
+		Name: host.config.NodeName, Members: config.Members, Stored: stored, AppliedIndex: storage.appliedIndex,
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: logger,
+	})
+	if err != nil {
+		return nil, errors.Join(err, storage.close())
+	}
+	g := &Group{
+		host: host, name: config.Name, logger: logger, storage: storage, node: node,
+		writes:          newQueue[logWrite](),
+		applyTasks:      newQueue[func() error](),
+		eraseRequests:   make(chan chan struct{}),
+		statusChanged:   make(chan struct{}),
+		proposalResults: map[uint64]chan []byte{},
+		pendingReads:    map[uint64]chan struct{}{},
+		senders:         map[string]*sender{},
+		latestStreams:   map[string]uint64{},
+	}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	g.update(func() {})
+	for _, run := range []func() error{g.runTicker, g.runLogWriter, g.runApplier, g.runCheckpointer} {
+		g.workers.Go(func() { g.fail(run()) })
+	}
+	return g, nil
+}
+
+// update runs change under the mutex and dispatches the node's output. It does nothing once the group has stopped.
+func (g *Group) update(change func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.ctx.Err() != nil {
+		return
+	}
+	change()
+	output := g.node.TakeOutput()
+	for _, message := range output.Messages {
+		g.enqueueMessage(message)
+	}
+	for _, record := range output.Writes {
+		g.writes.push(logWrite{record: record})
+	}
+	for _, task := range output.Tasks {
+		g.applyTasks.push(func() error { return g.applyTask(task) })
+	}
+	for _, request := range output.SnapshotRequests {
+		g.workers.Go(func() { g.serveSnapshotRequest(request) })
+	}
+	g.publishStatus(g.node.Status())
+}
+
+func (g *Group) publishStatus(status consensus.Status) {
+	previous := g.status
+	g.status = status
+	if status.CompletedReadID != previous.CompletedReadID {
+		for id, done := range g.pendingReads {
+			if id <= status.CompletedReadID {
+				close(done)
+				delete(g.pendingReads, id)
+			}
+		}
+	}
+	if status.Leader != previous.Leader {
+		g.logger.Info("leader changed", "leader", status.Leader, "term", status.Term)
+	}
+	if status.IsReady != previous.IsReady || status.Leader != previous.Leader || status.LeaderTerm != previous.LeaderTerm {
+		close(g.statusChanged)
+		g.statusChanged = make(chan struct{})
+	}
+}
+
+func (g *Group) runTicker() error {
+	// A Ticker drops the ticks that a paused process misses, so resuming does not expire every timeout at once.
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-g.ctx.Done():
+			return nil
+		case <-ticker.C:
+			g.update(g.node.Tick)
+		}
+	}
+}
+
+// runLogWriter commits all records that accumulated during the previous sync with one sync.
+func (g *Group) runLogWriter() error {
+	for g.ctx.Err() == nil {
+		var records []*hushpb.ReplicaRecord
+		var rewritten chan struct{} // The checkpointer requests one rewrite at a time.
+		for _, write := range g.writes.popAll(g.ctx) {
+			if write.record != nil {
+				records = append(records, write.record)
+			} else {
+				rewritten = write.rewritten
+			}
+		}
+		if len(records) > 0 {
+			timer := g.host.metrics.startTimer(g.name, "log_write")
+			if err := g.storage.log.Append(wal.Merge(records...)); err != nil {
+				return fmt.Errorf("append to log: %w", err)
+			}
+			timer.ObserveDuration()
+			g.update(func() { g.node.CompleteWrites(len(records)) })
+		}
+		if rewritten != nil {
+			if err := g.storage.log.Rewrite(); err != nil {
+				return fmt.Errorf("rewrite log: %w", err)
+			}
+			close(rewritten)
+		}
+	}
+	return nil
+}
+
+func (g *Group) runApplier() error {
+	for g.ctx.Err() == nil {
+		for _, run := range g.applyTasks.popAll(g.ctx) {
+			if err := run(); err != nil || g.ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Group) applyTask(task consensus.Task) (err error) {
+	if task.CheckpointIndex != 0 {
+		if err := g.storage.advanceToCheckpoint(task.CheckpointIndex); err != nil {
+			return err
+		}
+	}
+	results := make([][]byte, len(task.Commands))
+	for i, command := range task.Commands {
+		if results[i], err = g.storage.machine.Apply(command.Index, command.Data); err != nil {
+			return fmt.Errorf("apply index %d: %w", command.Index, err)
+		}
+	}
+	g.storage.appliedIndex = max(g.storage.appliedIndex, task.LastIndex)
+	g.update(func() {
+		g.node.CompleteTask(task)
+		for i, command := range task.Commands {
+			if result, ok := g.proposalResults[command.ProposalID]; ok {
+				result <- results[i]
+				delete(g.proposalResults, command.ProposalID)
+			}
+		}
+	})
+	return nil
+}
+
+// stop reports whether the group was running.
+func (g *Group) stop() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	wasRunning := g.ctx.Err() == nil
+	g.cancel()
+	g.status.IsReady, g.status.IsLeader, g.status.LeaderTerm, g.status.Leader = false, false, 0, ""
+	return wasRunning
+}
+
+// fail stops the group after an error that leaves its state uncertain. It ignores nil.
+func (g *Group) fail(err error) {
+	if err == nil || !g.stop() {
+		return
+	}
+	if errors.Is(err, ErrCorrupt) {
+		err = errors.Join(err, markCorrupt(g.storage.directory))
+	}
+	g.logger.Error("replica stopped", "error", err)
+	select {
+	case g.host.failures <- fmt.Errorf("group %q: %w", g.name, err):
+	default:
+	}
+}
+
+func (g *Group) close() error {
+	isTransferring := false
+	g.update(func() { isTransferring = g.node.TransferLeadership() })
+	if isTransferring {
+		ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
+		defer cancel()
+		// After a timeout the followers hold an ordinary election.
+		_, _ = g.waitForStatus(ctx, func(status consensus.Status) bool { return !status.IsLeader && status.Leader != "" })
+	}
+	g.stop()
+	g.workers.Wait()
+	return g.storage.close()
+}

@@ -1,0 +1,180 @@
+package pebblestate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hushmarket.example/hush/internal/durable"
+	"hushmarket.example/hush/internal/replica"
+)
+
+// Each database is a subdirectory, named databasePrefix plus its generation. An empty file with the same name plus
+// completeSuffix marks it as complete. The current database is the complete one with the highest generation.
+const (
+	databasePrefix = "pebble-v1-"
+	completeSuffix = ".complete"
+)
+
+type database struct {
+	*pebble.DB
+	generation uint64
+	lock       *pebble.Lock
+	users      sync.WaitGroup
+	// failure is canceled with the first corruption or background error. Every later operation returns that error.
+	failure context.Context
+	fail    context.CancelCauseFunc
+}
+
+func (s *State) getPath(generation uint64) string {
+	return filepath.Join(s.directory, databasePrefix+strconv.FormatUint(generation, 10))
+}
+
+func (s *State) markComplete(db *database) error {
+	return durable.WriteFile(s.getPath(db.generation)+completeSuffix, nil)
+}
+
+func (s *State) removeDatabase(db *database) error {
+	path := s.getPath(db.generation)
+	return errors.Join(db.close(), os.RemoveAll(path+completeSuffix), os.RemoveAll(path))
+}
+
+// openCurrentDatabase also deletes what an interrupted Restore left behind.
+func (s *State) openCurrentDatabase() (*database, error) {
+	files, err := os.ReadDir(s.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var current uint64
+	for _, file := range files {
+		if name, isMarker := strings.CutSuffix(file.Name(), completeSuffix); isMarker {
+			generation, _ := strconv.ParseUint(strings.TrimPrefix(name, databasePrefix), 10, 64)
+			current = max(current, generation)
+		}
+	}
+	for _, file := range files {
+		path := filepath.Join(s.directory, file.Name())
+		if strings.HasPrefix(file.Name(), databasePrefix) && strings.TrimSuffix(path, completeSuffix) != s.getPath(current) {
+			if err := os.RemoveAll(path); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if current != 0 {
+		return s.openDatabase(current, true)
+	}
+	db, err := s.openDatabase(1, false)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.markComplete(db); err != nil {
+		return nil, errors.Join(err, db.close())
+	}
+	return db, nil
+}
+
+func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, err error) {
+	db = &database{generation: generation}
+	db.failure, db.fail = context.WithCancelCause(context.Background())
+	path, options := s.getPath(generation), s.newOptions(db)
+	if err := errors.Join(options.Validate(), durable.MkdirAll(path)); err != nil {
+		return nil, err
+	}
+	if db.lock, err = pebble.LockDirectory(path, vfs.Default); err != nil {
+		return nil, err
+	}
+	options.Lock, options.ErrorIfNotExists = db.lock, mustExist
+	if db.DB, err = pebble.Open(path, options); err != nil {
+		// Pebble does not mark every parse error as corruption. With valid options and the lock held, an error that
+		// does not come from the operating system is about the files' content.
+		if _, isSystemError := errors.AsType[syscall.Errno](err); mustExist && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
+			err = fmt.Errorf("%w: %w", replica.ErrCorrupt, err)
+		}
+		return nil, errors.Join(err, db.lock.Close())
+	}
+	return db, nil
+}
+
+func (s *State) newOptions(db *database) *pebble.Options {
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		MemTableSize:       64 << 20,
+		CacheSize:          256 << 20, // filled on demand; memtables count against it
+		Logger:             pebbleLogger{s.config.Logger},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Deeper levels inherit it.
+	if s.config.ConfigureOptions != nil {
+		s.config.ConfigureOptions(options)
+	}
+	options.EventListener = &pebble.EventListener{
+		// Pebble's details can include keys, so only the path is reported.
+		DataCorruption: func(info pebble.DataCorruptionInfo) { db.fail(fmt.Errorf("%w: %s", replica.ErrCorrupt, info.Path)) },
+		BackgroundError: func(err error) {
+			// Pebble retries other errors, such as a canceled compaction.
+			if _, isSystemError := errors.AsType[syscall.Errno](db.checkError(err)); isSystemError {
+				db.fail(err)
+			}
+		},
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+func (db *database) getFailure() error { return context.Cause(db.failure) }
+
+// checkError records corruption. It returns the database's failure if there is one, even if the operation ignored
+// it, and else err.
+func (db *database) checkError(err error) error {
+	if errors.Is(err, replica.ErrCorrupt) {
+		db.fail(err)
+	} else if pebble.IsCorruptionError(err) {
+		db.fail(fmt.Errorf("%w: Pebble database generation %d", replica.ErrCorrupt, db.generation))
+	}
+	if failure := db.getFailure(); failure != nil {
+		return failure
+	}
+	return err
+}
+
+// flush differs from DB.Flush in that it returns on a write error, where Pebble retries forever.
+func (db *database) flush() error {
+	flushed, err := db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-db.failure.Done():
+	}
+	return db.getFailure()
+}
+
+func (db *database) close() error {
+	db.users.Wait()
+	return errors.Join(db.Close(), db.lock.Close())
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+// Errorf omits the arguments, which can include keys.
+func (l pebbleLogger) Errorf(format string, _ ...any) {
+	l.logger.Error("Pebble error", "format", format)
+}
+
+// Fatalf must not return. Pebble calls it when it cannot write its manifest, and the process ends.
+func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"hushmarket.example/hush/internal/durable"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/replica/consensus"
+	"hushmarket.example/hush/internal/replica/wal"
+)
+
+// The entries of a replica's directory.
+const (
+	logDirectoryName      = "log"
+	snapshotDirectoryName = "snapshots"
+	stateDirectoryName    = "state"
+	corruptMarkerName     = "corrupt" // while it exists, everything else is to be deleted
+)
+
+// Bootstrap writes the initial state of a new group to directory. Call it once for each member, with the same
+// members and incarnation. An empty directory never bootstraps by itself. To restart a group whose disks were all
+// lost, use a new incarnation: replicas of different incarnations ignore each other. If directory already holds a
+// replica, the error wraps fs.ErrExist.
+func Bootstrap(directory, nodeName string, members []string, incarnation uint64) error {
+	if !slices.Contains(members, nodeName) {
+		return fmt.Errorf("replica: nodeName %q is not in members %q", nodeName, members)
+	}
+	log, stored, err := wal.Open(filepath.Join(directory, logDirectoryName))
+	if err != nil {
+		return err
+	}
+	if stored != nil {
+		return fmt.Errorf("replica: directory %s already holds a replica: %w", directory, fs.ErrExist)
+	}
+	return errors.Join(log.Append(consensus.NewBootstrapRecord(nodeName, members, incarnation)), log.Close())
+}
+
+// storage is the content of a replica's directory.
+type storage struct {
+	directory      string
+	log            *wal.Log // used by the log writer only
+	snapshots      snapshotDirectory
+	machine        StateMachine
+	durableMachine DurableStateMachine // machine, or nil if it is not durable
+
+	// Used by the applier only. checkpointIndex <= appliedIndex.
+	appliedIndex, checkpointIndex uint64
+}
+
+// openStorage opens config.Directory, or empties it if it is corrupt.
+func openStorage(config GroupConfig, nodeName string, logger *slog.Logger) (*storage, *hushpb.ReplicaRecord, error) {
+	for isRetry := false; ; isRetry = true {
+		s := &storage{directory: config.Directory, snapshots: snapshotDirectory(filepath.Join(config.Directory, snapshotDirectoryName))}
+		stored, err := s.load(config, nodeName)
+		if err == nil {
+			return s, stored, nil
+		}
+		if err = errors.Join(err, s.close()); isRetry || !errors.Is(err, ErrCorrupt) {
+			return nil, nil, err
+		}
+		logger.Error("discarding the replica's directory; it will rejoin as empty", "error", err)
+		if err := discardDirectory(config.Directory); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+func (s *storage) load(config GroupConfig, nodeName string) (stored *hushpb.ReplicaRecord, err error) {
+	if _, err := os.Stat(filepath.Join(s.directory, corruptMarkerName)); err == nil {
+		return nil, fmt.Errorf("%w: detected by an earlier process", ErrCorrupt)
+	}
+	if s.log, stored, err = wal.Open(filepath.Join(s.directory, logDirectoryName)); err != nil {
+		return nil, err
+	}
+	if stored != nil && stored.Name != nodeName {
+		return nil, fmt.Errorf("directory %s belongs to node %q, expected %q", s.directory, stored.Name, nodeName)
+	}
+	stateDirectory, checkpointIndex := filepath.Join(s.directory, stateDirectoryName), stored.GetCheckpoint().GetIndex()
+	if err := errors.Join(durable.MkdirAll(stateDirectory), s.snapshots.initialize(checkpointIndex)); err != nil {
+		return nil, err
+	}
+	machine, err := config.Open(stateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	s.machine = machine
+	if s.durableMachine, _ = machine.(DurableStateMachine); s.durableMachine != nil {
+		if s.appliedIndex, err = s.durableMachine.Sync(); err != nil {
+			return nil, err
+		}
+	}
+	if lastIndex := checkpointIndex + uint64(len(stored.GetEntries())); s.appliedIndex > lastIndex {
+		return nil, fmt.Errorf("%w: applied index %d exceeds last log index %d", ErrCorrupt, s.appliedIndex, lastIndex)
+	}
+	return stored, s.advanceToCheckpoint(checkpointIndex)
+}
+
+// advanceToCheckpoint restores the snapshot at index if the state machine is behind it, and deletes the snapshots
+// that are no longer needed. At startup this also completes an installation that a crash interrupted.
+func (s *storage) advanceToCheckpoint(index uint64) error {
+	if s.appliedIndex < index && index != consensus.BootstrapIndex {
+		if err := s.snapshots.restore(index, s.machine); err != nil {
+			return fmt.Errorf("restore snapshot %d: %w", index, err)
+		}
+	}
+	s.appliedIndex, s.checkpointIndex = max(s.appliedIndex, index), index
+	if s.durableMachine != nil {
+		return s.snapshots.removeBefore(index + 1)
+	}
+	return s.snapshots.removeBefore(index)
+}
+
+func (s *storage) takeSnapshot() (Snapshot, error) {
+	snapshot, err := s.machine.Snapshot()
+	if err != nil {
+		return nil, fmt.Errorf("take snapshot: %w", err)
+	}
+	if index := snapshot.Index(); max(index, consensus.BootstrapIndex) < s.checkpointIndex || index > s.appliedIndex {
+		err := fmt.Errorf("snapshot index %d is outside [checkpoint index %d, applied index %d]", index, s.checkpointIndex, s.appliedIndex)
+		return nil, errors.Join(err, snapshot.Close())
+	}
+	return snapshot, nil
+}
+
+func (s *storage) close() (err error) {
+	if s.machine != nil {
+		err = s.machine.Close()
+	}
+	if s.log != nil {
+		err = errors.Join(err, s.log.Close())
+	}
+	return err
+}
+
+func markCorrupt(directory string) error {
+	return durable.WriteFile(filepath.Join(directory, corruptMarkerName), nil)
+}
+
+// discardDirectory empties directory. The marker makes this atomic: after a crash the next start continues.
+func discardDirectory(directory string) error {
+	if err := markCorrupt(directory); err != nil {
+		return err
+	}
+	for _, name := range []string{logDirectoryName, snapshotDirectoryName, stateDirectoryName, corruptMarkerName} {
+		if err := errors.Join(os.RemoveAll(filepath.Join(directory, name)), durable.SyncDirectory(directory)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"context"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+const (
+	maxQueuedMessageCount = 4096
+	maxQueuedMessagesSize = 160 << 20
+)
+
+// A sender queues messages for one peer. A full queue drops them, so a slow peer delays nobody else.
+type sender struct {
+	messages   chan *hushpb.ReplicaMessage // never closed
+	queuedSize atomic.Int64
+}
+
+func getPayloadSize(message *hushpb.ReplicaMessage) (size int64) {
+	for _, entry := range message.Entries {
+		size += int64(len(entry.Data))
+	}
+	return size
+}
+
+// enqueueMessage requires g.mutex.
+func (g *Group) enqueueMessage(message *hushpb.ReplicaMessage) {
+	message.Group = g.name
+	peer := g.senders[message.ToName]
+	if peer == nil {
+		peer = &sender{messages: make(chan *hushpb.ReplicaMessage, maxQueuedMessageCount)}
+		g.senders[message.ToName] = peer
+		g.workers.Go(func() { g.runSender(peer) })
+	}
+	if size := getPayloadSize(message); len(peer.messages) < cap(peer.messages) && peer.queuedSize.Load()+size <= maxQueuedMessagesSize {
+		peer.queuedSize.Add(size)
+		peer.messages <- message
+	}
+}
+
+// dequeueMessage returns nil once ctx is done.
+func (s *sender) dequeueMessage(ctx context.Context) *hushpb.ReplicaMessage {
+	select {
+	case <-ctx.Done():
+		return nil
+	case message := <-s.messages:
+		s.queuedSize.Add(-getPayloadSize(message))
+		return message
+	}
+}
+
+// runSender needs no backoff: while a connection is down, gRPC fails new streams without any I/O.
+func (g *Group) runSender(peer *sender) {
+	for message := peer.dequeueMessage(g.ctx); message != nil; message = peer.dequeueMessage(g.ctx) {
+		name := message.ToName
+		err := g.streamMessages(peer, message)
+		g.logger.Debug("stream to peer ended", "peer", name, "error", err)
+		g.update(func() { g.node.ReportUnreachable(name) })
+	}
+}
+
+// streamMessages sends message and its successors on one stream, until that fails or the group stops.
+func (g *Group) streamMessages(peer *sender, message *hushpb.ReplicaMessage) error {
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	connection, err := g.host.config.Dial(message.ToName)
+	if err != nil {
+		return err
+	}
+	stream, err := hushpb.NewReplicaClient(connection).Send(ctx)
+	if err != nil {
+		return err
+	}
+	for ; message != nil; message = peer.dequeueMessage(ctx) {
+		if stream.Send(message) != nil {
+			_, err := stream.CloseAndRecv()
+			return err
+		}
+	}
+	return nil
+}
+
+// server implements hush.v1.Replica.
+type server struct {
+	hushpb.UnimplementedReplicaServer
+	host *Host
+}
+
+func (s *server) findGroup(message *hushpb.ReplicaMessage) (*Group, error) {
+	if group := s.host.findGroup(message.GetGroup()); group != nil {
+		return group, nil
+	}
+	return nil, status.Errorf(codes.Unavailable, "group %q is not started", message.GetGroup())
+}
+
+func (s *server) Send(stream hushpb.Replica_SendServer) error {
+	message, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	group, err := s.findGroup(message)
+	if err != nil {
+		return err
+	}
+	return group.runHandler(func() error { return group.receiveMessages(stream, message) })
+}
+
+// runHandler runs handle as a worker of the group. It returns as soon as the group stops, which ends the RPC and
+// so interrupts a Recv in handle.
+func (g *Group) runHandler(handle func() error) error {
+	result := make(chan error, 1)
+	g.update(func() { g.workers.Go(func() { result <- handle() }) })
+	select {
+	case err := <-result:
+		return err
+	case <-g.ctx.Done():
+		return status.Error(codes.Unavailable, ErrStopped.Error())
+	}
+}
+
+// receiveMessages supersedes the peer's earlier streams. So a vote or acknowledgement from a process that has since
+// restarted, perhaps with an old disk, cannot arrive after its successor's recovery probe.
+func (g *Group) receiveMessages(stream hushpb.Replica_SendServer, message *hushpb.ReplicaMessage) (err error) {
+	name, streamNumber := message.FromName, uint64(0)
+	g.update(func() {
+		g.latestStreams[name]++
+		streamNumber = g.latestStreams[name]
+	})
+	for ; err == nil; message, err = stream.Recv() {
+		isLatest := false
+		g.update(func() {
+			if isLatest = g.latestStreams[name] == streamNumber; isLatest {
+				g.node.Receive(message)
+			}
+		})
+		if !isLatest {
+			return status.Error(codes.Aborted, "stream is superseded")
+		}
+	}
+	return err
+}
