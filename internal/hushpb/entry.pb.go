@@ -70,7 +70,9 @@ type WatchPlansResponse struct {
 	// Absent in the first response, which is sent at once.
 	Plan *RoundPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The newest signed Decision that the entry holds. It exposes a rollback of the mailbox tier.
-	LastDecision  *Signed `protobuf:"bytes,2,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
+	LastDecision *Signed `protobuf:"bytes,2,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
+	// The divisor of every member's slot rate. 0 before the first round.
+	SlotDivisor   uint32 `protobuf:"varint,3,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,526 @@ func (x *WatchPlansResponse) GetLastDecision() *Signed {
 	return nil
 }
 
+func (x *WatchPlansResponse) GetSlotDivisor() uint32 {
+	if x != nil {
+		return x.SlotDivisor
+	}
+	return 0
+}
+
+type ShardReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The newest round that the shard has opened.
+	LastRound uint64 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// The onion count of each sealed round that the shard holds.
+	SealedSizes map[uint64]uint32 `protobuf:"bytes,3,rep,name=sealed_sizes,json=sealedSizes,proto3" json:"sealed_sizes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The slots offered to this replica for the last closed round, times the slot divisor.
+	Demand        uint64 `protobuf:"varint,4,opt,name=demand,proto3" json:"demand,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardReport) Reset() {
+	*x = ShardReport{}
+	mi := &file_hush_v1_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReport) ProtoMessage() {}
+
+func (x *ShardReport) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
+func (*ShardReport) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShardReport) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardReport) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+func (x *ShardReport) GetSealedSizes() map[uint64]uint32 {
+	if x != nil {
+		return x.SealedSizes
+	}
+	return nil
+}
+
+func (x *ShardReport) GetDemand() uint64 {
+	if x != nil {
+		return x.Demand
+	}
+	return 0
+}
+
+type ReportShardResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportShardResponse) Reset() {
+	*x = ReportShardResponse{}
+	mi := &file_hush_v1_entry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportShardResponse) ProtoMessage() {}
+
+func (x *ReportShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportShardResponse.ProtoReflect.Descriptor instead.
+func (*ReportShardResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{3}
+}
+
+// EntryControlCommand records a decision and then opens a round, if the state allows it.
+type EntryControlCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastDecision  *Signed                `protobuf:"bytes,1,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
+	Plan          *RoundPlan             `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	SlotDivisor   uint32                 `protobuf:"varint,3,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryControlCommand) Reset() {
+	*x = EntryControlCommand{}
+	mi := &file_hush_v1_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryControlCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryControlCommand) ProtoMessage() {}
+
+func (x *EntryControlCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryControlCommand.ProtoReflect.Descriptor instead.
+func (*EntryControlCommand) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EntryControlCommand) GetLastDecision() *Signed {
+	if x != nil {
+		return x.LastDecision
+	}
+	return nil
+}
+
+func (x *EntryControlCommand) GetPlan() *RoundPlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *EntryControlCommand) GetSlotDivisor() uint32 {
+	if x != nil {
+		return x.SlotDivisor
+	}
+	return 0
+}
+
+// EntryControlState is a snapshot of the group that opens rounds.
+type EntryControlState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest round that was opened or decided.
+	LastRound uint64 `protobuf:"varint,1,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// The plans after last_decision, ascending.
+	Undecided     []*RoundPlan `protobuf:"bytes,2,rep,name=undecided,proto3" json:"undecided,omitempty"`
+	LastDecision  *Signed      `protobuf:"bytes,3,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
+	SlotDivisor   uint32       `protobuf:"varint,4,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryControlState) Reset() {
+	*x = EntryControlState{}
+	mi := &file_hush_v1_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryControlState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryControlState) ProtoMessage() {}
+
+func (x *EntryControlState) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryControlState.ProtoReflect.Descriptor instead.
+func (*EntryControlState) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EntryControlState) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+func (x *EntryControlState) GetUndecided() []*RoundPlan {
+	if x != nil {
+		return x.Undecided
+	}
+	return nil
+}
+
+func (x *EntryControlState) GetLastDecision() *Signed {
+	if x != nil {
+		return x.LastDecision
+	}
+	return nil
+}
+
+func (x *EntryControlState) GetSlotDivisor() uint32 {
+	if x != nil {
+		return x.SlotDivisor
+	}
+	return 0
+}
+
+// EntryShardCommand is the header of one entry of a shard's log.
+type EntryShardCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Command:
+	//
+	//	*EntryShardCommand_Open
+	//	*EntryShardCommand_Admit
+	//	*EntryShardCommand_Seal
+	//	*EntryShardCommand_Abandon
+	//	*EntryShardCommand_Release
+	//	*EntryShardCommand_Suspensions
+	Command       isEntryShardCommand_Command `protobuf_oneof:"command"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryShardCommand) Reset() {
+	*x = EntryShardCommand{}
+	mi := &file_hush_v1_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryShardCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryShardCommand) ProtoMessage() {}
+
+func (x *EntryShardCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryShardCommand.ProtoReflect.Descriptor instead.
+func (*EntryShardCommand) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EntryShardCommand) GetCommand() isEntryShardCommand_Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *EntryShardCommand) GetOpen() *RoundPlan {
+	if x != nil {
+		if x, ok := x.Command.(*EntryShardCommand_Open); ok {
+			return x.Open
+		}
+	}
+	return nil
+}
+
+func (x *EntryShardCommand) GetAdmit() *EntryAdmission {
+	if x != nil {
+		if x, ok := x.Command.(*EntryShardCommand_Admit); ok {
+			return x.Admit
+		}
+	}
+	return nil
+}
+
+func (x *EntryShardCommand) GetSeal() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*EntryShardCommand_Seal); ok {
+			return x.Seal
+		}
+	}
+	return 0
+}
+
+func (x *EntryShardCommand) GetAbandon() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*EntryShardCommand_Abandon); ok {
+			return x.Abandon
+		}
+	}
+	return 0
+}
+
+func (x *EntryShardCommand) GetRelease() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*EntryShardCommand_Release); ok {
+			return x.Release
+		}
+	}
+	return 0
+}
+
+func (x *EntryShardCommand) GetSuspensions() *Signed {
+	if x != nil {
+		if x, ok := x.Command.(*EntryShardCommand_Suspensions); ok {
+			return x.Suspensions
+		}
+	}
+	return nil
+}
+
+type isEntryShardCommand_Command interface {
+	isEntryShardCommand_Command()
+}
+
+type EntryShardCommand_Open struct {
+	Open *RoundPlan `protobuf:"bytes,1,opt,name=open,proto3,oneof"`
+}
+
+type EntryShardCommand_Admit struct {
+	Admit *EntryAdmission `protobuf:"bytes,2,opt,name=admit,proto3,oneof"`
+}
+
+type EntryShardCommand_Seal struct {
+	// Closes a round whose admissions are all in the log.
+	Seal uint64 `protobuf:"varint,3,opt,name=seal,proto3,oneof"`
+}
+
+type EntryShardCommand_Abandon struct {
+	// Closes a round whose admissions may have been lost. It must abort.
+	Abandon uint64 `protobuf:"varint,4,opt,name=abandon,proto3,oneof"`
+}
+
+type EntryShardCommand_Release struct {
+	// Drops this round and all earlier ones.
+	Release uint64 `protobuf:"varint,5,opt,name=release,proto3,oneof"`
+}
+
+type EntryShardCommand_Suspensions struct {
+	// A signed SuspensionList. The highest version wins.
+	Suspensions *Signed `protobuf:"bytes,6,opt,name=suspensions,proto3,oneof"`
+}
+
+func (*EntryShardCommand_Open) isEntryShardCommand_Command() {}
+
+func (*EntryShardCommand_Admit) isEntryShardCommand_Command() {}
+
+func (*EntryShardCommand_Seal) isEntryShardCommand_Command() {}
+
+func (*EntryShardCommand_Abandon) isEntryShardCommand_Command() {}
+
+func (*EntryShardCommand_Release) isEntryShardCommand_Command() {}
+
+func (*EntryShardCommand_Suspensions) isEntryShardCommand_Command() {}
+
+// EntryAdmission describes verified submissions. Their STAGE_SEALED elements follow the header.
+type EntryAdmission struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Lane  uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
+	// The submissions' digests, concatenated.
+	Digests       []byte   `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
+	SlotCounts    []uint32 `protobuf:"varint,4,rep,packed,name=slot_counts,json=slotCounts,proto3" json:"slot_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryAdmission) Reset() {
+	*x = EntryAdmission{}
+	mi := &file_hush_v1_entry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryAdmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryAdmission) ProtoMessage() {}
+
+func (x *EntryAdmission) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryAdmission.ProtoReflect.Descriptor instead.
+func (*EntryAdmission) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EntryAdmission) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *EntryAdmission) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *EntryAdmission) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *EntryAdmission) GetSlotCounts() []uint32 {
+	if x != nil {
+		return x.SlotCounts
+	}
+	return nil
+}
+
+// EntryShardState is a snapshot of a shard, at an index before the opening of every round that it holds.
+type EntryShardState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReleasedRound uint64                 `protobuf:"varint,1,opt,name=released_round,json=releasedRound,proto3" json:"released_round,omitempty"`
+	Suspensions   *Signed                `protobuf:"bytes,2,opt,name=suspensions,proto3" json:"suspensions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryShardState) Reset() {
+	*x = EntryShardState{}
+	mi := &file_hush_v1_entry_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryShardState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryShardState) ProtoMessage() {}
+
+func (x *EntryShardState) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryShardState.ProtoReflect.Descriptor instead.
+func (*EntryShardState) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EntryShardState) GetReleasedRound() uint64 {
+	if x != nil {
+		return x.ReleasedRound
+	}
+	return 0
+}
+
+func (x *EntryShardState) GetSuspensions() *Signed {
+	if x != nil {
+		return x.Suspensions
+	}
+	return nil
+}
+
 var File_hush_v1_entry_proto protoreflect.FileDescriptor
 
 const file_hush_v1_entry_proto_rawDesc = "" +
@@ -126,13 +648,53 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"\x13hush/v1/entry.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x13hush/v1/round.proto\"4\n" +
 	"\x11WatchPlansRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
-	"afterRound\"r\n" +
+	"afterRound\"\x95\x01\n" +
 	"\x12WatchPlansResponse\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x124\n" +
-	"\rlast_decision\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\flastDecision2V\n" +
+	"\rlast_decision\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12!\n" +
+	"\fslot_divisor\x18\x03 \x01(\rR\vslotDivisor\"\xe4\x01\n" +
+	"\vShardReport\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\x12H\n" +
+	"\fsealed_sizes\x18\x03 \x03(\v2%.hush.v1.ShardReport.SealedSizesEntryR\vsealedSizes\x12\x16\n" +
+	"\x06demand\x18\x04 \x01(\x04R\x06demand\x1a>\n" +
+	"\x10SealedSizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x15\n" +
+	"\x13ReportShardResponse\"\x96\x01\n" +
+	"\x13EntryControlCommand\x124\n" +
+	"\rlast_decision\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12&\n" +
+	"\x04plan\x18\x02 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12!\n" +
+	"\fslot_divisor\x18\x03 \x01(\rR\vslotDivisor\"\xbd\x01\n" +
+	"\x11EntryControlState\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x01 \x01(\x04R\tlastRound\x120\n" +
+	"\tundecided\x18\x02 \x03(\v2\x12.hush.v1.RoundPlanR\tundecided\x124\n" +
+	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12!\n" +
+	"\fslot_divisor\x18\x04 \x01(\rR\vslotDivisor\"\xfc\x01\n" +
+	"\x11EntryShardCommand\x12(\n" +
+	"\x04open\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanH\x00R\x04open\x12/\n" +
+	"\x05admit\x18\x02 \x01(\v2\x17.hush.v1.EntryAdmissionH\x00R\x05admit\x12\x14\n" +
+	"\x04seal\x18\x03 \x01(\x04H\x00R\x04seal\x12\x1a\n" +
+	"\aabandon\x18\x04 \x01(\x04H\x00R\aabandon\x12\x1a\n" +
+	"\arelease\x18\x05 \x01(\x04H\x00R\arelease\x123\n" +
+	"\vsuspensions\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\vsuspensionsB\t\n" +
+	"\acommand\"u\n" +
+	"\x0eEntryAdmission\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
+	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x18\n" +
+	"\adigests\x18\x03 \x01(\fR\adigests\x12\x1f\n" +
+	"\vslot_counts\x18\x04 \x03(\rR\n" +
+	"slotCounts\"k\n" +
+	"\x0fEntryShardState\x12%\n" +
+	"\x0ereleased_round\x18\x01 \x01(\x04R\rreleasedRound\x121\n" +
+	"\vsuspensions\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\vsuspensions2V\n" +
 	"\vEntryRounds\x12G\n" +
 	"\n" +
-	"WatchPlans\x12\x1a.hush.v1.WatchPlansRequest\x1a\x1b.hush.v1.WatchPlansResponse0\x01B)Z'hushmarket.example/hush/internal/hushpbb\x06proto3"
+	"WatchPlans\x12\x1a.hush.v1.WatchPlansRequest\x1a\x1b.hush.v1.WatchPlansResponse0\x012Q\n" +
+	"\fEntryControl\x12A\n" +
+	"\vReportShard\x12\x14.hush.v1.ShardReport\x1a\x1c.hush.v1.ReportShardResponseB)Z'hushmarket.example/hush/internal/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_entry_proto_rawDescOnce sync.Once
@@ -146,23 +708,42 @@ func file_hush_v1_entry_proto_rawDescGZIP() []byte {
 	return file_hush_v1_entry_proto_rawDescData
 }
 
-var file_hush_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_hush_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_hush_v1_entry_proto_goTypes = []any{
-	(*WatchPlansRequest)(nil),  // 0: hush.v1.WatchPlansRequest
-	(*WatchPlansResponse)(nil), // 1: hush.v1.WatchPlansResponse
-	(*RoundPlan)(nil),          // 2: hush.v1.RoundPlan
-	(*Signed)(nil),             // 3: hush.v1.Signed
+	(*WatchPlansRequest)(nil),   // 0: hush.v1.WatchPlansRequest
+	(*WatchPlansResponse)(nil),  // 1: hush.v1.WatchPlansResponse
+	(*ShardReport)(nil),         // 2: hush.v1.ShardReport
+	(*ReportShardResponse)(nil), // 3: hush.v1.ReportShardResponse
+	(*EntryControlCommand)(nil), // 4: hush.v1.EntryControlCommand
+	(*EntryControlState)(nil),   // 5: hush.v1.EntryControlState
+	(*EntryShardCommand)(nil),   // 6: hush.v1.EntryShardCommand
+	(*EntryAdmission)(nil),      // 7: hush.v1.EntryAdmission
+	(*EntryShardState)(nil),     // 8: hush.v1.EntryShardState
+	nil,                         // 9: hush.v1.ShardReport.SealedSizesEntry
+	(*RoundPlan)(nil),           // 10: hush.v1.RoundPlan
+	(*Signed)(nil),              // 11: hush.v1.Signed
 }
 var file_hush_v1_entry_proto_depIdxs = []int32{
-	2, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
-	3, // 1: hush.v1.WatchPlansResponse.last_decision:type_name -> hush.v1.Signed
-	0, // 2: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
-	1, // 3: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	10, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
+	11, // 1: hush.v1.WatchPlansResponse.last_decision:type_name -> hush.v1.Signed
+	9,  // 2: hush.v1.ShardReport.sealed_sizes:type_name -> hush.v1.ShardReport.SealedSizesEntry
+	11, // 3: hush.v1.EntryControlCommand.last_decision:type_name -> hush.v1.Signed
+	10, // 4: hush.v1.EntryControlCommand.plan:type_name -> hush.v1.RoundPlan
+	10, // 5: hush.v1.EntryControlState.undecided:type_name -> hush.v1.RoundPlan
+	11, // 6: hush.v1.EntryControlState.last_decision:type_name -> hush.v1.Signed
+	10, // 7: hush.v1.EntryShardCommand.open:type_name -> hush.v1.RoundPlan
+	7,  // 8: hush.v1.EntryShardCommand.admit:type_name -> hush.v1.EntryAdmission
+	11, // 9: hush.v1.EntryShardCommand.suspensions:type_name -> hush.v1.Signed
+	11, // 10: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
+	0,  // 11: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
+	2,  // 12: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
+	1,  // 13: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
+	3,  // 14: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_entry_proto_init() }
@@ -172,15 +753,23 @@ func file_hush_v1_entry_proto_init() {
 	}
 	file_hush_v1_directory_proto_init()
 	file_hush_v1_round_proto_init()
+	file_hush_v1_entry_proto_msgTypes[6].OneofWrappers = []any{
+		(*EntryShardCommand_Open)(nil),
+		(*EntryShardCommand_Admit)(nil),
+		(*EntryShardCommand_Seal)(nil),
+		(*EntryShardCommand_Abandon)(nil),
+		(*EntryShardCommand_Release)(nil),
+		(*EntryShardCommand_Suspensions)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_entry_proto_rawDesc), len(file_hush_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   10,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_hush_v1_entry_proto_goTypes,
 		DependencyIndexes: file_hush_v1_entry_proto_depIdxs,

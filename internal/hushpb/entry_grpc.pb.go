@@ -128,3 +128,111 @@ var EntryRounds_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "hush/v1/entry.proto",
 }
+
+const (
+	EntryControl_ReportShard_FullMethodName = "/hush.v1.EntryControl/ReportShard"
+)
+
+// EntryControlClient is the client API for EntryControl service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// EntryControl is served by the entry's control replicas to entry shards.
+type EntryControlClient interface {
+	// Tells one control replica that the caller's shard can seal rounds.
+	ReportShard(ctx context.Context, in *ShardReport, opts ...grpc.CallOption) (*ReportShardResponse, error)
+}
+
+type entryControlClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewEntryControlClient(cc grpc.ClientConnInterface) EntryControlClient {
+	return &entryControlClient{cc}
+}
+
+func (c *entryControlClient) ReportShard(ctx context.Context, in *ShardReport, opts ...grpc.CallOption) (*ReportShardResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportShardResponse)
+	err := c.cc.Invoke(ctx, EntryControl_ReportShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// EntryControlServer is the server API for EntryControl service.
+// All implementations must embed UnimplementedEntryControlServer
+// for forward compatibility.
+//
+// EntryControl is served by the entry's control replicas to entry shards.
+type EntryControlServer interface {
+	// Tells one control replica that the caller's shard can seal rounds.
+	ReportShard(context.Context, *ShardReport) (*ReportShardResponse, error)
+	mustEmbedUnimplementedEntryControlServer()
+}
+
+// UnimplementedEntryControlServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedEntryControlServer struct{}
+
+func (UnimplementedEntryControlServer) ReportShard(context.Context, *ShardReport) (*ReportShardResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportShard not implemented")
+}
+func (UnimplementedEntryControlServer) mustEmbedUnimplementedEntryControlServer() {}
+func (UnimplementedEntryControlServer) testEmbeddedByValue()                      {}
+
+// UnsafeEntryControlServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to EntryControlServer will
+// result in compilation errors.
+type UnsafeEntryControlServer interface {
+	mustEmbedUnimplementedEntryControlServer()
+}
+
+func RegisterEntryControlServer(s grpc.ServiceRegistrar, srv EntryControlServer) {
+	// If the following call panics, it indicates UnimplementedEntryControlServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&EntryControl_ServiceDesc, srv)
+}
+
+func _EntryControl_ReportShard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShardReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EntryControlServer).ReportShard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EntryControl_ReportShard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EntryControlServer).ReportShard(ctx, req.(*ShardReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// EntryControl_ServiceDesc is the grpc.ServiceDesc for EntryControl service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var EntryControl_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "hush.v1.EntryControl",
+	HandlerType: (*EntryControlServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ReportShard",
+			Handler:    _EntryControl_ReportShard_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "hush/v1/entry.proto",
+}

@@ -229,7 +229,8 @@ type ServerFrame struct {
 	Pong        *Pong        `protobuf:"bytes,3,opt,name=pong,proto3" json:"pong,omitempty"`
 	Receipt     *Receipt     `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Refusal     *Refusal     `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Signed Decisions, in order, that settle the rounds this connection submitted to.
+	// The signed Decision that settles the round of this frame's replies or refusal. It is of a
+	// later round if the mailbox tier never learned of that one.
 	Decisions []*Signed `protobuf:"bytes,6,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// Signed Indexes, contiguous for each bucket.
 	Indexes []*Signed `protobuf:"bytes,7,rep,name=indexes,proto3" json:"indexes,omitempty"`
@@ -607,7 +608,10 @@ type Submission struct {
 	Round           uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	DirectorySerial uint64                 `protobuf:"varint,2,opt,name=directory_serial,json=directorySerial,proto3" json:"directory_serial,omitempty"`
 	// For each slot: tag (32 bytes), member signature (64), onion.
-	Slots         []byte `protobuf:"bytes,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	Slots []byte `protobuf:"bytes,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	// The member has sent this submission on no other connection. A replica can then refuse it on its
+	// own; otherwise only the replicated state can, and the rest is answered with REASON_UNAVAILABLE.
+	FirstAttempt  bool `protobuf:"varint,4,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +665,13 @@ func (x *Submission) GetSlots() []byte {
 		return x.Slots
 	}
 	return nil
+}
+
+func (x *Submission) GetFirstAttempt() bool {
+	if x != nil {
+		return x.FirstAttempt
+	}
+	return false
 }
 
 // Receipt proves that a quorum has saved a Submission: its digest is a leaf under a signed ReceiptRoot.
@@ -784,7 +795,8 @@ func (x *ReceiptRoot) GetRoot() []byte {
 	return nil
 }
 
-// Refusal answers a Submission (round is set) or ends the connection.
+// Refusal answers a Submission (round is set) or ends the connection. With any reason but
+// REASON_UNAVAILABLE, the submission is not in this shard's part of the round, and never will be.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -1003,12 +1015,13 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"c\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\x88\x01\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
 	"\x10directory_serial\x18\x02 \x01(\x04R\x0fdirectorySerial\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\fR\x05slots\"w\n" +
+	"\x05slots\x18\x03 \x01(\fR\x05slots\x12#\n" +
+	"\rfirst_attempt\x18\x04 \x01(\bR\ffirstAttempt\"w\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +
 	"\x04root\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04root\x12\x1d\n" +
