@@ -17,7 +17,7 @@ import (
 type Handler interface {
 	// FillSlots returns at most slotCount slots for round, which runs under keys. The session adds
 	// cover. Rounds strictly increase. Persist each attempt before returning. If it returns any slot,
-	// exactly one HandleOutcome follows for round, unless Run ends first.
+	// exactly one HandleOutcome follows for round before Run returns.
 	FillSlots(round uint64, keys *directory.Directory, slotCount int) ([]Slot, error)
 	// HandleReceipt reports a verified receipt, also for a round that held only cover.
 	HandleReceipt(receipt Receipt) error
@@ -136,4 +136,6 @@ type Status struct {
 	// SyncRound is the newest decided round at the time when the session came online. The member has
 	// all hints written before then once an Index of its bucket has reached this round.
 	SyncRound uint64
+	// WarnedUnixMs is the time of the last warning from a moderator, or 0.
+	WarnedUnixMs uint64
 }

@@ -1,36 +1,31 @@
-// Package session is the lower half of a member's client.
+// Package session is the lower half of a member's client. It joins a network, keeps a connection to
+// the member's entry shard, submits the slots of every round and verifies what comes back. It knows
+// nothing about conversations: a [Handler] supplies the real slots.
+//
+// A session promises that:
+//
+//   - The number of slots in a round, and the time at which they are sent, do not depend on what the
+//     Handler returns, on how long it takes, or on the content of any reply (I10).
+//   - The Handler sees only receipts, decisions, indexes and directories with valid signatures, and
+//     is told of every gap in an index.
+//   - The local wall clock is never used.
+//
+// Three goroutines run for each session. One connects and reads (connect.go, receive.go), one
+// submits (submit.go), and one calls the Handler (dispatcher.go).
 package session
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"sync"
 	"time"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/notify"
 )
-
-// Membership is the public data that a member keeps from joining. Its fields are plain data, so
-// any encoding can store it.
-type Membership struct {
-	Genesis     []byte
-	Certificate []byte
-	PublicState []byte
-	// JoinRound precedes every write to this member: the first Config.NextIndexRound.
-	JoinRound uint64
-}
-
-// Shared holds what the sessions of one process share: a directory.Store, verified documents and
-// the onion builder. It binds to the network of its first use, and needs no closing.
-type Shared struct{}
-
-// NewShared returns an empty Shared.
-func NewShared() *Shared { return new(Shared) }
-
-// Join redeems a pasted invite code for memberKey, and retries until ctx ends or it is refused.
-func Join(ctx context.Context, shared *Shared, inviteCode string, memberKey ed25519.PrivateKey) (Membership, error) {
-	return Membership{}, errors.ErrUnsupported
-}
 
 // Config describes a session.
 type Config struct {
@@ -48,33 +43,147 @@ type Config struct {
 	IsBackground bool
 }
 
-// Traffic counts a session's bytes on the wire, TLS included.
-type Traffic struct{ SentBytes, ReceivedBytes uint64 }
+// Session is one member's connection. Its methods, except Run, do not block, and all are safe for
+// concurrent use.
+type Session struct {
+	config      Config
+	store       *directory.Store
+	network     *directory.Network
+	memberKey   [32]byte
+	certificate *hushpb.Signed
+	traffic     trafficCounter
+	dispatcher  dispatcher
+	// stateChanged is broadcast when the session comes online.
+	stateChanged notify.Signal
 
-// Session is one member's connection. Its methods do not block, and are safe for concurrent use.
-type Session struct{}
+	// sendMutex is held from choosing frames until they are written, so that a connection carries each
+	// submission once and in round order. It is locked before mutex.
+	sendMutex sync.Mutex
+
+	// mutex guards the fields below. It is never held during I/O or a Handler call.
+	mutex  sync.Mutex
+	status Status
+	// connection is nil until a Welcome, and again after a failure.
+	connection *connection
+	clock      entryClock
+	schedule   schedule
+	timing     timing
+	// suspicionTimeout is at least minSuspicionTimeout.
+	suspicionTimeout time.Duration
+	// pending holds the submissions without an outcome, ascending by round.
+	pending            []*submission
+	lastScheduledRound uint64
+	// lastFilledRound never decreases, even if the entry's clock does: a seed that was used twice in
+	// one round would repeat its tag, and so show the entry that the slot is real.
+	lastFilledRound  uint64
+	lastDecidedRound uint64
+	// nextIndexRound and nextBroadcastRound are the first rounds not yet given to the Handler.
+	nextIndexRound, nextBroadcastRound uint64
+	// publicState is the Membership.PublicState that the Handler holds.
+	publicState []byte
+}
 
 // New validates config. It does no I/O.
-func New(config Config) (*Session, error) { return nil, errors.ErrUnsupported }
+func New(config Config) (*Session, error) {
+	if config.Shared == nil || config.Handler == nil || len(config.MemberKey) != ed25519.PrivateKeySize {
+		return nil, errors.New("session: Shared, Handler and MemberKey are required")
+	}
+	store, certificate, err := config.Membership.load(config.Shared)
+	if err != nil {
+		return nil, err
+	}
+	session := &Session{
+		config:           config,
+		store:            store,
+		network:          store.Network,
+		memberKey:        [32]byte(config.MemberKey.Public().(ed25519.PublicKey)),
+		certificate:      certificate,
+		dispatcher:       dispatcher{wake: make(chan struct{}, 1)},
+		status:           Status{SlotDivisor: 1},
+		schedule:         newSchedule(config.IsBackground),
+		timing:           newTiming(store.Network.RoundInterval),
+		suspicionTimeout: minSuspicionTimeout,
+		lastFilledRound:  config.LastFilledRound,
+		nextIndexRound:   max(config.NextIndexRound, config.Membership.JoinRound, 1),
+		publicState:      config.Membership.PublicState,
+	}
+	session.config.Membership.PublicState = nil
+	return session, nil
+}
 
-// Run connects and reconnects until ctx ends or the Handler fails. No Handler call outlives it.
-// It may be called again after it returns.
-func (s *Session) Run(ctx context.Context) error { return errors.ErrUnsupported }
+// Run connects and reconnects until ctx ends or the Handler fails, and returns the cause. No Handler
+// call outlives it. Unless the Handler failed, it may be called again after it returns.
+func (s *Session) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	s.setState(StateConnecting, "")
+	var running sync.WaitGroup
+	running.Go(func() { s.maintainConnection(ctx) })
+	running.Go(func() { s.runSchedule(ctx) })
+	err := s.dispatcher.run(ctx)
+	cancel()
+	running.Wait()
+	if err != nil {
+		return err
+	}
+
+	s.mutex.Lock()
+	s.finishSubmissions(OutcomeUnknown, func(uint64) bool { return true })
+	s.mutex.Unlock()
+	s.setState(StateOffline, "")
+	return cmp.Or(s.dispatcher.drainCalls(), ctx.Err())
+}
 
 // Store returns the network and its directories. It works offline too.
-func (s *Session) Store() *directory.Store { return nil }
+func (s *Session) Store() *directory.Store { return s.store }
 
 // Status returns the current status.
-func (s *Session) Status() Status { return Status{} }
+func (s *Session) Status() Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.status
+}
 
 // Now returns the entry's time, and false if the session has never connected.
-func (s *Session) Now() (time.Time, bool) { return time.Time{}, false }
+func (s *Session) Now() (time.Time, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.clock.isKnown {
+		return time.Time{}, false
+	}
+	return s.clock.estimateTime(readMonotonic()), true
+}
 
-// SetBackground selects the background or the foreground schedule.
-func (s *Session) SetBackground(isBackground bool) {}
+// SetBackground selects the background or the foreground schedule, from the next round on.
+func (s *Session) SetBackground(isBackground bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.schedule.isBackground = isBackground
+}
 
 // Boost uses the per-member slot limit for duration. Only a user's request may cause it (I10).
-func (s *Session) Boost(duration time.Duration) {}
+func (s *Session) Boost(duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.schedule.boostEnd = readMonotonic() + duration
+}
 
 // Traffic returns the totals since New.
-func (s *Session) Traffic() Traffic { return Traffic{} }
+func (s *Session) Traffic() Traffic {
+	return Traffic{SentBytes: s.traffic.sentBytes.Load(), ReceivedBytes: s.traffic.receivedBytes.Load()}
+}
+
+// setState enters a state other than StateOnline.
+func (s *Session) setState(state State, cause string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateStatus(func(status *Status) { status.State, status.Cause, status.IsCatchingUp = state, cause, false })
+}
+
+// updateStatus applies change and tells the Handler if it had an effect. The caller holds mutex.
+func (s *Session) updateStatus(change func(*Status)) {
+	previous := s.status
+	change(&s.status)
+	if status := s.status; status != previous {
+		s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleStatus(status) })
+	}
+}

@@ -1,0 +1,48 @@
+package session
+
+import "time"
+
+// maxClockDrift bounds the relative rate of the local clock and the entry's.
+const maxClockDrift = 200e-6
+
+var monotonicOrigin = time.Now()
+
+// instant is a reading of the local monotonic clock.
+type instant = time.Duration
+
+func readMonotonic() instant { return time.Since(monotonicOrigin) }
+
+// entryClock relates the entry's time to the local monotonic clock. Each round trip bounds the offset
+// between them from both sides, and the clock keeps the intersection of those bounds.
+type entryClock struct {
+	isKnown bool
+	// The entry's Unix time minus the local instant was in [minOffset, maxOffset] at sampledAt.
+	minOffset, maxOffset time.Duration
+	sampledAt            instant
+}
+
+// addSample records that the entry's clock read unixNs between sent and received.
+func (c *entryClock) addSample(unixNs int64, sent, received instant) {
+	minOffset, maxOffset := time.Duration(unixNs)-received, time.Duration(unixNs)-sent
+	drift := time.Duration(float64(received-c.sampledAt) * maxClockDrift)
+	// An empty intersection means that the entry's clock jumped or that this machine was suspended.
+	if low, high := max(minOffset, c.minOffset-drift), min(maxOffset, c.maxOffset+drift); c.isKnown && low <= high {
+		minOffset, maxOffset = low, high
+	}
+	*c = entryClock{isKnown: true, minOffset: minOffset, maxOffset: maxOffset, sampledAt: received}
+}
+
+// estimateRoundTrip returns roughly the shortest recent round trip.
+func (c *entryClock) estimateRoundTrip() time.Duration { return c.maxOffset - c.minOffset }
+
+func (c *entryClock) estimateOffset() time.Duration { return c.minOffset + c.estimateRoundTrip()/2 }
+
+// estimateTime returns the entry's time at a local instant.
+func (c *entryClock) estimateTime(at instant) time.Time {
+	return time.Unix(0, int64(at+c.estimateOffset()))
+}
+
+// estimateInstant is the inverse of estimateTime.
+func (c *entryClock) estimateInstant(entryTime time.Time) instant {
+	return time.Duration(entryTime.UnixNano()) - c.estimateOffset()
+}

@@ -1,0 +1,180 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// refusalError is a Refusal that ends a connection.
+type refusalError struct{ *hushpb.Refusal }
+
+func (e refusalError) Error() string {
+	reason := strings.ToLower(strings.TrimPrefix(e.Reason.String(), "REASON_"))
+	return fmt.Sprintf("the entry refused the connection (%s): %q", reason, e.Detail)
+}
+
+// maintainConnection keeps a connection to some replica of the member's shard until ctx ends.
+func (s *Session) maintainConnection(ctx context.Context) {
+	dialer := &dialer{shared: s.config.Shared, entryKey: s.network.IdentityKey(directory.Entry), traffic: &s.traffic}
+	var retries backoff
+	var lostAt instant
+	for {
+		startedAt := readMonotonic()
+		connection, err := dialer.dialAny(ctx, s.listReplicaAddresses())
+		if err == nil {
+			err = s.serveConnection(ctx, connection)
+		}
+		if s.detachConnection(err) {
+			if lostAt = readMonotonic(); lostAt-startedAt > s.network.RoundInterval {
+				retries = backoff{}
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if refusal, ok := errors.AsType[refusalError](err); ok && refusal.Reason == hushpb.Refusal_REASON_SUSPENDED {
+			s.setState(StateSuspended, "")
+		} else if isOnline := s.Status().State == StateOnline; (isOnline && readMonotonic()-lostAt > failoverTimeout) || (!isOnline && retries.limit > minBackoff) {
+			s.setState(StateOffline, err.Error())
+		}
+		if retries.waitForRetry(ctx) != nil {
+			return
+		}
+	}
+}
+
+// listReplicaAddresses returns the replicas of the member's shard. While offline, it sometimes returns
+// those of another shard, which can send a newer topology if the member's shard has been removed.
+func (s *Session) listReplicaAddresses() (addresses []string) {
+	topology := s.store.Topology(directory.Entry)
+	shard := topology.AssignShard(s.memberKey[:])
+	if shard != nil && s.Status().State == StateOffline && rand.N(4) == 0 {
+		shard = topology.Shards[rand.N(len(topology.Shards))]
+	}
+	for _, name := range shard.GetReplicas() {
+		addresses = append(addresses, topology.FindNode(name).PublicAddress)
+	}
+	return addresses
+}
+
+// serveConnection authenticates the member, and handles frames until the connection fails.
+func (s *Session) serveConnection(ctx context.Context, connection *connection) error {
+	defer connection.closeWithContext(ctx)()
+	signature, err := connection.link.SignHello(s.network, s.config.MemberKey)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	connection.expectAnswer(receiptProbeDelay, s.computeSuspicionTimeout())
+	s.mutex.Unlock()
+	helloSentAt := readMonotonic()
+	connection.send(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{
+		Certificate:      s.certificate,
+		Signature:        signature,
+		TopologyVersion:  s.store.Topology(directory.Entry).Version,
+		DirectorySerials: s.store.Summarize().DirectorySerials,
+	}}})
+
+	for isAttached := false; ; isAttached = true {
+		if err := s.dispatcher.waitForRoom(ctx); err != nil {
+			return err
+		}
+		frame, err := connection.readFrame()
+		if err != nil {
+			return err
+		}
+		if frame.PublicState != nil {
+			if err := s.config.Shared.mergeDocuments(frame.PublicState); err != nil {
+				return err
+			}
+		}
+		if frame.Refusal != nil && frame.Refusal.Round == 0 {
+			return refusalError{frame.Refusal}
+		}
+		if isAttached == (frame.Welcome != nil) {
+			return errors.New("the entry must send a Welcome in its first frame, and in no other")
+		}
+		if !isAttached {
+			s.attachConnection(connection, frame.Welcome, helloSentAt)
+		}
+		if err := s.handleFrame(connection, frame); err != nil {
+			return err
+		}
+	}
+}
+
+// attachConnection makes connection the session's, and resubmits the same bytes for every round that
+// has no outcome. The shard returns the same receipts, and the replies.
+func (s *Session) attachConnection(connection *connection, welcome *hushpb.Welcome, helloSentAt instant) {
+	s.sendFrames(func() (frames []proto.Message) {
+		s.connection = connection
+		s.clock.addSample(welcome.UnixNs, helloSentAt, readMonotonic())
+		connection.clockSamplesLeft = initialClockSampleCount
+		s.expireSubmissions()
+		for _, pending := range s.pending {
+			pending.isResubmitted = true
+			frames = append(frames, pending.frame)
+		}
+		return frames
+	})
+}
+
+// detachConnection reports whether the session had a connection.
+func (s *Session) detachConnection(cause error) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if errors.Is(cause, errUnresponsive) {
+		s.suspicionTimeout = min(2*s.suspicionTimeout, ioTimeout)
+	}
+	wasAttached := s.connection != nil
+	s.connection = nil
+	return wasAttached
+}
+
+// sendFrames calls update under mutex. If there is a connection, it sends the frames that update
+// returns, together with a Ping and an IndexRequest if those are due.
+func (s *Session) sendFrames(update func() []proto.Message) {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	s.mutex.Lock()
+	frames := update()
+	connection := s.connection
+	if connection == nil {
+		s.mutex.Unlock()
+		return
+	}
+	if connection.clockSamplesLeft > 0 || readMonotonic()-s.clock.sampledAt > clockSampleInterval {
+		connection.clockSamplesLeft = max(connection.clockSamplesLeft-1, 0)
+		frames = append([]proto.Message{connection.startPing()}, frames...)
+	}
+	if request := s.updateSubscription(connection); request != nil {
+		frames = append(frames, &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_IndexRequest{IndexRequest: request}})
+	}
+	s.updateFailureDetector(connection)
+	s.mutex.Unlock()
+	connection.send(frames...)
+}
+
+// updateFailureDetector tells connection which answers are outstanding. The caller holds mutex.
+func (s *Session) updateFailureDetector(connection *connection) {
+	var probeDelay time.Duration
+	if count := len(s.pending); count > 0 && s.pending[count-1].hasReceipt {
+		probeDelay = receiptProbeDelay + s.network.RoundInterval
+	} else if count > 0 {
+		probeDelay = receiptProbeDelay + 2*s.clock.estimateRoundTrip()
+	}
+	connection.expectAnswer(probeDelay, s.computeSuspicionTimeout())
+}
+
+func (s *Session) computeSuspicionTimeout() time.Duration {
+	return s.suspicionTimeout + 2*s.clock.estimateRoundTrip()
+}

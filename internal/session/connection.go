@@ -1,0 +1,186 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/memberlink"
+)
+
+var (
+	errUnresponsive = errors.New("the entry replica does not respond")
+	pingFrame       = &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Ping{Ping: new(hushpb.Ping)}}
+)
+
+// Traffic counts a session's bytes on the wire, TLS included.
+type Traffic struct{ SentBytes, ReceivedBytes uint64 }
+
+type trafficCounter struct{ sentBytes, receivedBytes atomic.Uint64 }
+
+// socket counts the bytes of a TCP connection, and records when they last arrived.
+type socket struct {
+	net.Conn
+	traffic *trafficCounter
+	// activity is the instant of this socket's last read, and replicaActivity that of any socket of
+	// the process to the same address.
+	activity        atomic.Int64
+	replicaActivity *atomic.Int64
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	size, err := s.Conn.Read(buffer)
+	if size > 0 {
+		now := readMonotonic()
+		s.traffic.receivedBytes.Add(uint64(size))
+		s.activity.Store(int64(now))
+		s.replicaActivity.Store(int64(now))
+	}
+	return size, err
+}
+
+func (s *socket) Write(buffer []byte) (int, error) {
+	size, err := s.Conn.Write(buffer)
+	s.traffic.sentBytes.Add(uint64(size))
+	return size, err
+}
+
+// connection is a link to one entry replica, with a failure detector. A killed replica closes the
+// socket, but a paused or partitioned one only falls silent. So while an answer is expected, the
+// detector pings after a period of silence, and closes the link if the silence continues.
+type connection struct {
+	address string
+	link    *memberlink.Conn
+	socket  *socket
+
+	// These fields are guarded by Session.mutex.
+	subscription     *hushpb.IndexRequest
+	clockSamplesLeft int
+
+	mutex    sync.Mutex
+	watchdog *time.Timer
+	// probeDelay is 0 while no answer is expected.
+	probeDelay, suspicionTimeout time.Duration
+	expectedSince                instant
+	// pings holds the send instants of the unanswered pings, oldest first.
+	pings []instant
+	// failure is the reason for which this side closed the link.
+	failure error
+}
+
+// send writes frames. A failure closes the link, and so surfaces in readFrame.
+func (c *connection) send(frames ...proto.Message) {
+	if len(frames) == 0 {
+		return
+	}
+	err := errors.Join(c.link.SetWriteDeadline(time.Now().Add(ioTimeout)), c.link.WriteFrame(frames...))
+	if err != nil {
+		c.close(err)
+	}
+}
+
+func (c *connection) readFrame() (*hushpb.ServerFrame, error) {
+	frame := new(hushpb.ServerFrame)
+	if err := c.link.ReadFrame(frame); err != nil {
+		c.close(err)
+		return nil, c.failure
+	}
+	return frame, nil
+}
+
+// close keeps the cause of its first call.
+func (c *connection) close(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.failure == nil {
+		c.failure = cause
+		c.watchdog.Stop()
+		c.link.Close()
+	}
+}
+
+// closeWithContext closes the link when ctx ends, or when the returned function is called.
+func (c *connection) closeWithContext(ctx context.Context) func() {
+	stop := context.AfterFunc(ctx, func() { c.close(ctx.Err()) })
+	return func() {
+		stop()
+		c.close(net.ErrClosed)
+	}
+}
+
+// startPing returns a Ping frame, which the caller must send next.
+func (c *connection) startPing() proto.Message {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pings = append(c.pings, readMonotonic())
+	c.armWatchdog()
+	return pingFrame
+}
+
+// finishPing returns when the ping that a Pong answers was sent.
+func (c *connection) finishPing() (instant, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.pings) == 0 {
+		return 0, errors.New("the entry sent a Pong without a Ping")
+	}
+	sent := c.pings[0]
+	c.pings = c.pings[1:]
+	c.armWatchdog()
+	return sent, nil
+}
+
+// expectAnswer sets the failure detector's timeouts. A probeDelay of 0 means that nothing is expected.
+func (c *connection) expectAnswer(probeDelay, suspicionTimeout time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Silence counts from the oldest request since the replica last sent anything.
+	if c.probeDelay == 0 || instant(c.socket.activity.Load()) > c.expectedSince {
+		c.expectedSince = readMonotonic()
+	}
+	c.probeDelay, c.suspicionTimeout = probeDelay, suspicionTimeout
+	c.armWatchdog()
+}
+
+// computeDeadline returns when to close the link, if a ping is unanswered, and otherwise when to ping.
+func (c *connection) computeDeadline() (deadline instant, isArmed bool) {
+	activity := instant(c.socket.activity.Load())
+	if len(c.pings) == 0 {
+		return max(activity, c.expectedSince) + c.probeDelay, c.probeDelay > 0 && c.failure == nil
+	}
+	// A replica that answers other sessions of this process is slow, not paused, and a failover would
+	// only add handshakes to its load. With one session, both activities are equal.
+	replicaActivity := instant(c.socket.replicaActivity.Load())
+	return min(max(replicaActivity, c.pings[0])+c.suspicionTimeout, max(activity, c.pings[0])+ioTimeout), c.failure == nil
+}
+
+func (c *connection) armWatchdog() {
+	if deadline, isArmed := c.computeDeadline(); isArmed {
+		c.watchdog.Reset(deadline - readMonotonic())
+	} else {
+		c.watchdog.Stop()
+	}
+}
+
+// checkSilence is the watchdog's function.
+func (c *connection) checkSilence() {
+	c.mutex.Lock()
+	deadline, isArmed := c.computeDeadline()
+	isDue, isPinging := isArmed && readMonotonic() >= deadline, len(c.pings) > 0
+	if !isDue {
+		c.armWatchdog()
+	}
+	c.mutex.Unlock()
+	switch {
+	case isDue && isPinging:
+		c.close(errUnresponsive)
+	case isDue:
+		c.send(c.startPing())
+	}
+}

@@ -1,0 +1,51 @@
+package session
+
+import "time"
+
+// The slot schedule (I10). Every client must use the same numbers, or the entry could tell them apart.
+const (
+	catchUpRoundCount      = 12
+	foregroundSlotCount    = 2
+	backgroundPeriodRounds = 32
+)
+
+// Local tuning choices. None is part of the protocol. journal/session-timing.md has the reasons.
+const (
+	// A replica that owes a receipt is pinged after receiptProbeDelay of silence, and abandoned after
+	// a further minSuspicionTimeout. Both grow with the round trip, and the second doubles each time
+	// that it expires, so that a slow link settles on one replica.
+	receiptProbeDelay   = 150 * time.Millisecond
+	minSuspicionTimeout = 300 * time.Millisecond
+	// ioTimeout bounds a dial, a write, and the wait for a Pong or a certificate.
+	ioTimeout = 10 * time.Second
+
+	// failoverTimeout is how long a session without a connection stays online.
+	failoverTimeout = 5 * time.Second
+	minBackoff      = 100 * time.Millisecond
+	maxBackoff      = 5 * time.Second
+
+	// outcomeTimeout is how long after the round timeout a submission still waits for its replies.
+	outcomeTimeout = 5 * time.Second
+	// maxUnavailableCount is the number of UNAVAILABLE refusals after which a submission is given up.
+	maxUnavailableCount = 3
+	// maxUnsignedRoundCount is how far real slots may be ahead of the newest decision or index.
+	maxUnsignedRoundCount = 4 * backgroundPeriodRounds
+
+	// The entry's clock is sampled in each of a connection's first rounds, and then periodically,
+	// which also keeps the connection alive.
+	initialClockSampleCount = 3
+	clockSampleInterval     = 30 * time.Second
+
+	minFillAllowance = 20 * time.Millisecond
+	minSendAllowance = 25 * time.Millisecond
+	// sendSpread is the fraction of a round over which members' submissions are spread.
+	sendSpread = 0.12
+
+	// A batch of onions is built when it has buildBatchSize of them, or after buildLinger.
+	buildBatchSize = 32
+	buildLinger    = 2 * time.Millisecond
+
+	maxQueuedCallCount = 4096
+	// cacheGenerationSize is half of the capacity of a documentCache, in bytes.
+	cacheGenerationSize = 4 << 20
+)

@@ -1,0 +1,86 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/onion"
+)
+
+// minIndexRetention is the age below which a missing index is withheld, and not expired. It is less
+// than the retention period because the newest decision that the session holds may lag.
+const minIndexRetention = directory.MessageLifetime - time.Hour
+
+// bucketIndex is a verified hushpb.Index.
+type bucketIndex struct {
+	Index
+	bucket, bucketBits uint32
+}
+
+func parseIndex(network *directory.Network, signed *hushpb.Signed) (*bucketIndex, error) {
+	var document hushpb.Index
+	if err := network.Verify(directory.Mailbox, signed, &document); err != nil {
+		return nil, err
+	}
+	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, FirstRound: document.FirstRound, LastRound: document.LastRound}
+	isValid := index.FirstRound <= index.LastRound && document.BucketBits <= directory.MaxBucketBits
+	var nextOffset uint64
+	for _, round := range document.Rounds {
+		isValid = isValid && nextOffset <= round.Offset && round.Offset <= index.LastRound-index.FirstRound && len(round.Hints)%onion.HintSize == 0
+		index.Rounds = append(index.Rounds, RoundHints{Round: index.FirstRound + round.Offset, Hints: round.Hints})
+		nextOffset = round.Offset + 1
+	}
+	if !isValid {
+		return nil, fmt.Errorf("index of rounds %d to %d is malformed", index.FirstRound, index.LastRound)
+	}
+	return &bucketIndex{index, document.Bucket, document.BucketBits}, nil
+}
+
+// handleIndex gives the Handler the rounds of an index that it has not yet seen. The caller holds mutex.
+func (s *Session) handleIndex(signed *hushpb.Signed) error {
+	verified, err := s.config.Shared.indexes.verifyDocument(s.network, signed, parseIndex)
+	if err != nil {
+		return err
+	}
+	index, nextRound := verified.Index, &s.nextBroadcastRound
+	if !index.IsBroadcast {
+		nextRound = &s.nextIndexRound
+		if verified.bucket != directory.BucketOf(s.config.BucketValue, verified.bucketBits) {
+			return fmt.Errorf("the entry sent another bucket's index for round %d", index.LastRound)
+		}
+		ageRounds := max(s.lastDecidedRound, index.LastRound) - index.FirstRound
+		if index.FirstRound > *nextRound && ageRounds < s.network.CountRounds(minIndexRetention) {
+			return fmt.Errorf("the entry withheld the index of rounds %d to %d", *nextRound, index.FirstRound-1)
+		}
+	}
+	if index.LastRound < *nextRound {
+		return nil
+	}
+	index.FollowsGap, index.FirstRound = index.FirstRound > *nextRound || *nextRound == 0, max(index.FirstRound, *nextRound)
+	for len(index.Rounds) > 0 && index.Rounds[0].Round < index.FirstRound {
+		index.Rounds = index.Rounds[1:]
+	}
+	*nextRound = index.LastRound + 1
+	s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleIndex(index) })
+	return nil
+}
+
+// updateSubscription returns the IndexRequest to send, or nil if connection's is current. The caller
+// holds mutex.
+func (s *Session) updateSubscription(connection *connection) *hushpb.IndexRequest {
+	// The prefix must select the bucket in every epoch whose index is still to come.
+	var bucketBits uint32
+	for _, serial := range s.store.Summarize().DirectorySerials {
+		if keys := s.store.FindDirectory(serial); keys != nil && keys.Epoch >= s.network.EpochOf(s.nextIndexRound) {
+			bucketBits = max(bucketBits, keys.BucketBits)
+		}
+	}
+	prefix, isForeground := directory.BucketOf(s.config.BucketValue, bucketBits)<<(32-bucketBits), !s.schedule.isBackground
+	if held := connection.subscription; held != nil && held.BucketPrefix == prefix && held.Foreground == isForeground {
+		return nil
+	}
+	connection.subscription = &hushpb.IndexRequest{BucketPrefix: prefix, FirstRound: s.nextIndexRound, Foreground: isForeground}
+	return connection.subscription
+}

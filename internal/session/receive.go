@@ -1,0 +1,181 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/onion"
+)
+
+// handleFrame verifies and applies a frame. An error ends the connection. The other methods in this
+// file run under mutex.
+func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.updateFailureDetector(connection)
+
+	if frame.SlotDivisor != 0 {
+		s.schedule.divisor = frame.SlotDivisor
+	}
+	s.updateStatus(func(status *Status) {
+		status.SlotDivisor, status.WarnedUnixMs = s.schedule.divisor, max(status.WarnedUnixMs, 0 /*WARNED*/)
+	})
+	if frame.Welcome != nil || frame.PublicState != nil {
+		s.publishMembership()
+	}
+	if frame.Welcome != nil {
+		if err := s.handleWelcome(frame.Welcome); err != nil {
+			return err
+		}
+	}
+	if frame.Pong != nil {
+		sent, err := connection.finishPing()
+		if err != nil {
+			return err
+		}
+		s.clock.addSample(frame.Pong.UnixNs, sent, readMonotonic())
+	}
+	if frame.Receipt != nil {
+		if err := s.handleReceipt(frame.Receipt); err != nil {
+			return err
+		}
+	}
+	for _, signed := range frame.Decisions {
+		if err := s.handleDecision(signed); err != nil {
+			return err
+		}
+	}
+	for _, signed := range frame.Indexes {
+		if err := s.handleIndex(signed); err != nil {
+			return err
+		}
+	}
+	if frame.Replies != nil {
+		s.handleReplies(frame.Replies)
+	}
+	if frame.Refusal != nil {
+		connection.clockSamplesLeft = max(connection.clockSamplesLeft, 1) // The clock may be the cause.
+		return s.handleRefusal(frame.Refusal)
+	}
+	return nil
+}
+
+func (s *Session) publishMembership() {
+	membership := s.config.Membership
+	if membership.PublicState = s.config.Shared.getPublicState(); !bytes.Equal(membership.PublicState, s.publicState) {
+		s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleMembership(membership) })
+	}
+	s.publicState = membership.PublicState
+}
+
+func (s *Session) handleWelcome(welcome *hushpb.Welcome) error {
+	if welcome.LastDecision != nil {
+		if err := s.handleDecision(welcome.LastDecision); err != nil {
+			return err
+		}
+	}
+	if s.status.State == StateOnline {
+		return nil
+	}
+	if !s.config.Shared.skipsCatchUp.Load() {
+		s.schedule.catchUpRoundsLeft = catchUpRoundCount
+	}
+	s.updateStatus(func(status *Status) {
+		status.State, status.Cause = StateOnline, ""
+		status.IsCatchingUp, status.SyncRound = s.schedule.catchUpRoundsLeft > 0, s.lastDecidedRound
+	})
+	s.stateChanged.Broadcast()
+	return nil
+}
+
+func parseReceiptRoot(network *directory.Network, signed *hushpb.Signed) (*hushpb.ReceiptRoot, error) {
+	root := new(hushpb.ReceiptRoot)
+	return root, network.Verify(directory.Entry, signed, root)
+}
+
+func (s *Session) handleReceipt(proof *hushpb.Receipt) error {
+	pending := s.findSubmission(proof.Round)
+	if pending == nil || pending.hasReceipt {
+		return nil
+	}
+	root, err := s.config.Shared.receiptRoots.verifyDocument(s.network, proof.Root, parseReceiptRoot)
+	if err != nil {
+		return err
+	}
+	if err := memberlink.VerifyReceiptPath(root, proof, pending.digest); err != nil {
+		return err
+	}
+	pending.hasReceipt = true
+	s.sampleAnswerDelay(pending)
+	s.suspicionTimeout -= (s.suspicionTimeout - minSuspicionTimeout) / 8
+	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt, Proof: proof}
+	s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleReceipt(receipt) })
+	return nil
+}
+
+func (s *Session) sampleAnswerDelay(answered *submission) {
+	if !answered.isResubmitted {
+		s.timing.answerDelay.addSample(readMonotonic() - answered.buildAt)
+	}
+}
+
+// handleRefusal returns an error if the submission should go to another replica.
+func (s *Session) handleRefusal(refusal *hushpb.Refusal) error {
+	pending := s.findSubmission(refusal.Round)
+	if pending == nil {
+		return nil
+	}
+	kind := OutcomeUnknown
+	if refusal.Reason == hushpb.Refusal_REASON_UNAVAILABLE {
+		if pending.unavailableCount++; pending.unavailableCount < maxUnavailableCount {
+			return refusalError{refusal}
+		}
+	} else if !pending.hasReceipt {
+		kind = OutcomeRefused
+		s.sampleAnswerDelay(pending)
+	}
+	s.finishSubmissions(kind, func(round uint64) bool { return round == refusal.Round })
+	return nil
+}
+
+func parseDecision(network *directory.Network, signed *hushpb.Signed) (*hushpb.Decision, error) {
+	decision := new(hushpb.Decision)
+	return decision, network.Verify(directory.Mailbox, signed, decision)
+}
+
+func (s *Session) handleDecision(signed *hushpb.Signed) error {
+	decision, err := s.config.Shared.decisions.verifyDocument(s.network, signed, parseDecision)
+	if err != nil {
+		return err
+	}
+	if decision.Round > s.lastDecidedRound {
+		s.lastDecidedRound = decision.Round
+		s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleDecision(decision) })
+	}
+	s.finishSubmissions(OutcomeAborted, func(round uint64) bool {
+		wasSkipped := decision.PreviousRound < round && round < decision.Round
+		return wasSkipped || (round == decision.Round && !decision.Committed)
+	})
+	return nil
+}
+
+func (s *Session) handleReplies(replies *hushpb.Replies) {
+	pending, layout := s.findSubmission(replies.Round), s.network.OnionLayout
+	if pending == nil || len(pending.replyKeys) == 0 || len(replies.Data) != pending.slotCount*layout.ReplySize() {
+		s.finishSubmissions(OutcomeUnknown, func(round uint64) bool { return round == replies.Round })
+		return
+	}
+	s.pending = slices.DeleteFunc(s.pending, func(other *submission) bool { return other == pending })
+	s.dispatcher.enqueueCall(func() error {
+		results := make([]onion.Result, len(pending.replyKeys))
+		for index, keys := range pending.replyKeys {
+			if result, err := layout.OpenReply(keys, replies.Data[index*layout.ReplySize():][:layout.ReplySize()]); err == nil {
+				results[index] = result
+			}
+		}
+		return s.config.Handler.HandleOutcome(Outcome{Round: pending.round, Kind: OutcomeReplied, Results: results})
+	})
+}
