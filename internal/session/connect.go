@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,8 +30,10 @@ func (s *Session) maintainConnection(ctx context.Context) {
 	var lostAt instant
 	for {
 		startedAt := readMonotonic()
-		connection, err := dialer.dialAny(ctx, s.listReplicaAddresses())
+		shardNumber, addresses := s.selectShard()
+		connection, err := dialer.dialAny(ctx, addresses)
 		if err == nil {
+			connection.shardNumber = shardNumber
 			err = s.serveConnection(ctx, connection)
 		}
 		if s.detachConnection(err) {
@@ -52,9 +55,9 @@ func (s *Session) maintainConnection(ctx context.Context) {
 	}
 }
 
-// listReplicaAddresses returns the replicas of the member's shard. While offline, it sometimes returns
-// those of another shard, which can send a newer topology if the member's shard has been removed.
-func (s *Session) listReplicaAddresses() (addresses []string) {
+// selectShard returns the member's shard. While offline, it sometimes returns another shard, which
+// can send a newer topology if the member's shard has been removed.
+func (s *Session) selectShard() (shardNumber uint32, addresses []string) {
 	topology := s.store.Topology(directory.Entry)
 	shard := topology.AssignShard(s.memberKey[:])
 	if shard != nil && s.Status().State == StateOffline && rand.N(4) == 0 {
@@ -63,7 +66,7 @@ func (s *Session) listReplicaAddresses() (addresses []string) {
 	for _, name := range shard.GetReplicas() {
 		addresses = append(addresses, topology.FindNode(name).PublicAddress)
 	}
-	return addresses
+	return shard.GetNumber(), addresses
 }
 
 // serveConnection authenticates the member, and handles frames until the connection fails.
@@ -120,9 +123,13 @@ func (s *Session) attachConnection(connection *connection, welcome *hushpb.Welco
 		s.clock.addSample(welcome.UnixNs, helloSentAt, readMonotonic())
 		connection.clockSamplesLeft = initialClockSampleCount
 		s.expireSubmissions()
-		for _, pending := range s.pending {
-			pending.isResubmitted = true
-			frames = append(frames, pending.frame)
+		for _, pending := range slices.Clone(s.pending) {
+			if pending.shardNumber != 0 && pending.shardNumber != connection.shardNumber {
+				s.finishSubmissions(OutcomeUnknown, func(round uint64) bool { return round == pending.round })
+				continue
+			}
+			pending.isDelayedByFailover = true
+			frames = append(frames, pending.startAttempt(connection))
 		}
 		return frames
 	})

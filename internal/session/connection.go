@@ -55,9 +55,10 @@ func (s *socket) Write(buffer []byte) (int, error) {
 // socket, but a paused or partitioned one only falls silent. So while an answer is expected, the
 // detector pings after a period of silence, and closes the link if the silence continues.
 type connection struct {
-	address string
-	link    *memberlink.Conn
-	socket  *socket
+	address     string
+	shardNumber uint32
+	link        *memberlink.Conn
+	socket      *socket
 
 	// These fields are guarded by Session.mutex.
 	subscription     *hushpb.IndexRequest

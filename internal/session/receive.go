@@ -117,7 +117,7 @@ func (s *Session) handleReceipt(proof *hushpb.Receipt) error {
 }
 
 func (s *Session) sampleAnswerDelay(answered *submission) {
-	if !answered.isResubmitted {
+	if !answered.isDelayedByFailover {
 		s.timing.answerDelay.addSample(readMonotonic() - answered.buildAt)
 	}
 }

@@ -24,16 +24,24 @@ type plan struct {
 // submission is a round's slots, from sending until their outcome.
 type submission struct {
 	plan
-	frame     *hushpb.ClientFrame
+	message   *hushpb.Submission
 	digest    memberlink.Digest
 	slotCount int
 	// replyKeys has an element for each of the Handler's slots, which precede the cover.
 	replyKeys []onion.ReplyKeys
 	sentAt    instant
 
-	hasReceipt       bool
-	isResubmitted    bool
-	unavailableCount int
+	hasReceipt          bool
+	isDelayedByFailover bool
+	unavailableCount    int
+	// shardNumber is 0 until the first attempt.
+	shardNumber uint32
+}
+
+// startAttempt returns the frame that carries the submission on connection.
+func (s *submission) startAttempt(connection *connection) proto.Message {
+	s.message.FirstAttempt, s.shardNumber = s.shardNumber == 0, connection.shardNumber
+	return &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Submission{Submission: s.message}}
 }
 
 // runSchedule makes one pass for each round, until ctx ends.
@@ -59,7 +67,10 @@ func (s *Session) runSchedule(ctx context.Context) {
 			}
 			built.sentAt = readMonotonic()
 			s.pending = append(s.pending, built)
-			return []proto.Message{built.frame}
+			if s.connection == nil {
+				return nil // attachConnection sends it.
+			}
+			return []proto.Message{built.startAttempt(s.connection)}
 		})
 	}
 }
@@ -143,7 +154,7 @@ func (s *Session) buildSubmission(ctx context.Context, next plan) *submission {
 	}
 	return &submission{
 		plan:      next,
-		frame:     &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Submission{Submission: message}},
+		message:   message,
 		digest:    memberlink.HashSubmission(s.memberKey, message),
 		slotCount: slotCount,
 		replyKeys: slices.Clone(replyKeys[:request.filledCount]),
