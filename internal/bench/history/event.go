@@ -1,0 +1,130 @@
+// Package history defines the record of a benchmark run: everything that its clients sent and got
+// back, and every fault. A file holds one slice of one run, as Zstandard-compressed JSON Lines: a
+// Header, then Events in the order in which they were recorded. A cause precedes its effects.
+//
+// Members, messages, groups and reports have numbers, from 1, that are unique over all slices. All
+// events of one member, message or report are in one file.
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"time"
+
+	"hushmarket.example/hush/internal/bench/workload"
+)
+
+// Version is the version of the file format. New event types and fields do not change it.
+const Version = 1
+
+// Header is the first line of a file.
+type Header struct {
+	Version int `json:"version"`
+	// Workload is the workload file, with defaults and overrides applied.
+	Workload string         `json:"workload"`
+	Slice    workload.Slice `json:"slice"`
+	// Genesis is the input of directory.ParseNetwork.
+	Genesis []byte `json:"genesis"`
+	// Origin is the wall time at which Event.Time is 0.
+	Origin time.Time `json:"origin"`
+}
+
+// Type says what an Event records, and which of its fields are set.
+type Type string
+
+const (
+	// TypeMember describes a member: Member, Presence, Fingerprint.
+	TypeMember Type = "member"
+	// TypeStart precedes every send and report. Its Time, which is still to come, starts the first phase.
+	TypeStart Type = "start"
+	// TypeStatus is a change of Member's connection: State, SlotDivisor, and Detail for the cause.
+	TypeStatus Type = "status"
+	// TypeSend is a message given to Member's client: Message, Recipients, Group, Size, Hash.
+	// Time is the scheduled time, even if the generator was late.
+	TypeSend Type = "send"
+	// TypeAttempt is a write of one fragment by Member: Message, Round, Fragment (from 0), FragmentCount.
+	TypeAttempt Type = "attempt"
+	// TypeReceipt is a verified receipt for all of Member's slots in Round: SlotCount, Latency.
+	TypeReceipt Type = "receipt"
+	// TypeOutcome ends a Round in which Member had real slots. State is a session.OutcomeKind.
+	TypeOutcome Type = "outcome"
+	// TypeDecision is a verified decision, at its first arrival in the process: Round, PreviousRound, IsCommitted.
+	TypeDecision Type = "decision"
+	// TypeState is a change of the State of Member's outgoing Message. With "delivered", Round and Tag
+	// are those that the mailbox stored for the first fragment.
+	TypeState Type = "state"
+	// TypeRead is a message that Member's client showed: Message (as its text says; 0 if it does not),
+	// Fingerprint of the author shown, Hash, and the stored Round and Tag.
+	TypeRead Type = "read"
+	// TypeReport is a report by Member: Report, Kind, and the Message that it derives from, if any.
+	// Time is the scheduled time.
+	TypeReport Type = "report"
+	// TypeVerdict is moderation's verified answer to Member's Report. State is a franking.Verdict.
+	TypeVerdict Type = "verdict"
+	// TypeFault is the start of a fault: Kind, Nodes.
+	TypeFault Type = "fault"
+	// TypeRecovery is the time at which a fault has been undone: Kind, Nodes.
+	TypeRecovery Type = "recovery"
+	// TypeUsage is a sample of one process: Kind (its operator, or "generator"), Nodes, CPU since the
+	// previous sample, and resident memory in Size.
+	TypeUsage Type = "usage"
+	// TypeReference is a sample of X, the time of one crypto/ecdh X25519 operation, in CPU.
+	TypeReference Type = "reference"
+	// TypeTraffic is the Size in bytes that Member sent and received during the phases.
+	TypeTraffic Type = "traffic"
+	// TypeError is an unexpected error from a client or a fault: Member, Detail.
+	TypeError Type = "error"
+	// TypeEnd is the last event of a run that was not interrupted.
+	TypeEnd Type = "end"
+)
+
+// The kinds of report. The first three must verify, and the others must be rejected.
+const (
+	// ReportSampled is filed by the message's recipient, through its client.
+	ReportSampled = "sampled"
+	// ReportGenuine is a flood report that no flooding member has sent before.
+	ReportGenuine  = "genuine"
+	ReportReplayed = "replayed"
+	ReportForged   = "forged"
+	ReportAltered  = "altered"
+)
+
+// GeneratorRole is the Kind of the load generator's own TypeUsage events.
+const GeneratorRole = "generator"
+
+// Event is one line of a file. Durations are in nanoseconds.
+type Event struct {
+	// Time is measured from Header.Origin on the monotonic clock.
+	Time time.Duration `json:"time"`
+	Type Type          `json:"type"`
+
+	Member        int               `json:"member,omitempty"`
+	Presence      workload.Presence `json:"presence,omitempty"`
+	Fingerprint   string            `json:"fingerprint,omitempty"`
+	Message       uint64            `json:"message,omitempty"`
+	Recipients    []int             `json:"recipients,omitempty"`
+	Group         int               `json:"group,omitempty"`
+	Report        uint64            `json:"report,omitempty"`
+	Round         uint64            `json:"round,omitempty"`
+	PreviousRound uint64            `json:"previous_round,omitempty"`
+	IsCommitted   bool              `json:"committed,omitempty"`
+	Fragment      int               `json:"fragment,omitempty"`
+	FragmentCount int               `json:"fragment_count,omitempty"`
+	SlotCount     int               `json:"slot_count,omitempty"`
+	SlotDivisor   uint32            `json:"slot_divisor,omitempty"`
+	Size          uint64            `json:"size,omitempty"`
+	Hash          string            `json:"hash,omitempty"`
+	Tag           string            `json:"tag,omitempty"`
+	State         string            `json:"state,omitempty"`
+	Kind          string            `json:"kind,omitempty"`
+	Nodes         []string          `json:"nodes,omitempty"`
+	Latency       time.Duration     `json:"latency,omitempty"`
+	CPU           time.Duration     `json:"cpu,omitempty"`
+	Detail        string            `json:"detail,omitempty"`
+}
+
+// HashText returns the Hash of a message's text: 128 bits of its SHA-256, in hexadecimal.
+func HashText(text string) string {
+	digest := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(digest[:16])
+}

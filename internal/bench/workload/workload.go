@@ -1,0 +1,204 @@
+// Package workload reads workload files, and expands them into a plan: who sends what to whom, and
+// when. A plan is a pure function of the workload and the slice. docs/benchmarking.md describes the keys.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"hushmarket.example/hush/franking"
+)
+
+// Version is the version of the workload format.
+const Version = 1
+
+// maxMessageCount bounds the memory of a plan.
+const maxMessageCount = 100_000_000
+
+// Workload is a validated workload file.
+type Workload struct {
+	Version int    `toml:"version"`
+	Name    string `toml:"name"`
+	Seed    uint64 `toml:"seed"`
+	// Warmup precedes the first phase, at its rate. Its answers are checked but not timed.
+	Warmup              time.Duration `toml:"warmup"`
+	DrainTimeout        time.Duration `toml:"drain_timeout"`
+	AllowFailedMessages bool          `toml:"allow_failed_messages"`
+
+	Cluster Cluster `toml:"cluster"`
+	Members Members `toml:"members"`
+	Groups  Groups  `toml:"groups"`
+	Phases  []Phase `toml:"phase"`
+	Sizes   []Size  `toml:"size"`
+	Reports Reports `toml:"reports"`
+	Flood   Flood   `toml:"flood"`
+	Faults  []Fault `toml:"fault"`
+}
+
+// Cluster describes the cluster that a run starts for itself. A zero value means the default.
+type Cluster struct {
+	EntryShards     int           `toml:"entry_shards"`
+	MailboxShards   int           `toml:"mailbox_shards"`
+	Partitions      uint32        `toml:"partitions"`
+	RoundCapacity   uint32        `toml:"round_capacity"`
+	RoundInterval   time.Duration `toml:"round_interval"`
+	MaxRoundSize    uint32        `toml:"max_round_size"`
+	RecordBodySize  uint32        `toml:"record_body_size"`
+	RecordsPerReply uint32        `toml:"records_per_reply"`
+	CommitmentBatch uint32        `toml:"commitment_batch"`
+	EpochRounds     uint64        `toml:"epoch_rounds"`
+	OnionKeyRounds  uint64        `toml:"onion_key_rounds"`
+}
+
+// Members describes the population.
+type Members struct {
+	Count       int     `toml:"count"`
+	OnlineShare float64 `toml:"online_share"`
+	// BackgroundShare is the share of the online members who are idle on the background schedule.
+	BackgroundShare float64 `toml:"background_share"`
+	// Contacts is the number of members to whom an average sender writes. Busier senders have more.
+	Contacts              int     `toml:"contacts"`
+	SenderSkew            float64 `toml:"sender_skew"`
+	RecipientSkew         float64 `toml:"recipient_skew"`
+	OfflineRecipientShare float64 `toml:"offline_recipient_share"`
+}
+
+// Groups describes the groups, whose members are all in the foreground.
+type Groups struct {
+	Count int `toml:"count"`
+	Size  int `toml:"size"`
+	// DeliveryShare is the share of all deliveries that come from group posts.
+	DeliveryShare float64 `toml:"delivery_share"`
+}
+
+// Phase is one step of the rate schedule.
+type Phase struct {
+	Duration time.Duration `toml:"duration"`
+	// Rate is in deliveries per second, over all slices.
+	Rate float64 `toml:"rate"`
+}
+
+// Size is one element of the size mix.
+type Size struct {
+	Bytes  int     `toml:"bytes"`
+	Weight float64 `toml:"weight"`
+}
+
+// Reports describes the reports that recipients file.
+type Reports struct {
+	Share float64 `toml:"share"`
+}
+
+// Flood describes the reports from additional members. The last four fields are weights.
+type Flood struct {
+	Members  int     `toml:"members"`
+	Rate     float64 `toml:"rate"`
+	Genuine  float64 `toml:"genuine"`
+	Forged   float64 `toml:"forged"`
+	Altered  float64 `toml:"altered"`
+	Replayed float64 `toml:"replayed"`
+}
+
+// Fault is one element of the fault schedule. Package fault validates Kind and Target.
+type Fault struct {
+	// At is measured from the start of the first phase.
+	At       time.Duration `toml:"at"`
+	Kind     string        `toml:"kind"`
+	Target   string        `toml:"target"`
+	Duration time.Duration `toml:"duration"`
+}
+
+// Parse reads a workload file. Each of overrides is a further TOML document, such as
+// "members.count = 10", whose keys replace those of the file.
+func Parse(text string, overrides ...string) (*Workload, error) {
+	workload := &Workload{
+		Warmup:       5 * time.Second,
+		DrainTimeout: 2 * time.Minute,
+		Members:      Members{OnlineShare: 1, Contacts: 2},
+	}
+	for _, document := range append([]string{text}, overrides...) {
+		metadata, err := toml.Decode(document, workload)
+		if err != nil {
+			return nil, err
+		}
+		if unknown := metadata.Undecoded(); len(unknown) > 0 {
+			return nil, fmt.Errorf("unknown key %s", unknown[0])
+		}
+	}
+	if len(workload.Sizes) == 0 {
+		workload.Sizes = []Size{{Bytes: 120, Weight: 1}}
+	}
+	return workload, workload.validate()
+}
+
+// Encode returns a file that parses to w.
+func (w *Workload) Encode() (string, error) {
+	encoded, err := toml.Marshal(w)
+	return string(encoded), err
+}
+
+// SumDurations returns the length of the measured period.
+func (w *Workload) SumDurations() (total time.Duration) {
+	for _, phase := range w.Phases {
+		total += phase.Duration
+	}
+	return total
+}
+
+func (w *Workload) validate() error {
+	var problems []error
+	require := func(isValid bool, format string, arguments ...any) {
+		if !isValid {
+			problems = append(problems, fmt.Errorf(format, arguments...))
+		}
+	}
+	requireRange := func(key string, value, minimum, maximum float64) {
+		require(minimum <= value && value <= maximum, "%s is %v, expected %v to %v", key, value, minimum, maximum)
+	}
+	const maxSeconds, maxCount = 86_400, 10_000_000
+	require(w.Version == Version, "version is %d, expected %d", w.Version, Version)
+	requireRange("warmup in seconds", w.Warmup.Seconds(), 0, maxSeconds)
+	requireRange("drain_timeout in seconds", w.DrainTimeout.Seconds(), 1, maxSeconds)
+	requireRange("members.count", float64(w.Members.Count), 2, maxCount)
+	requireRange("members.online_share", w.Members.OnlineShare, 0, 1)
+	requireRange("members.background_share", w.Members.BackgroundShare, 0, 1)
+	requireRange("members.contacts", float64(w.Members.Contacts), 1, 1000)
+	requireRange("members.sender_skew", w.Members.SenderSkew, 0, 2)
+	requireRange("members.recipient_skew", w.Members.RecipientSkew, 0, 2)
+	requireRange("members.offline_recipient_share", w.Members.OfflineRecipientShare, 0, 1)
+	requireRange("groups.count", float64(w.Groups.Count), 0, maxCount)
+	requireRange("groups.delivery_share", w.Groups.DeliveryShare, 0, 1)
+	require(w.Groups.Count == 0 || w.Groups.Size >= 2, "groups.size is %d, expected at least 2", w.Groups.Size)
+	require(w.Groups.DeliveryShare == 0 || w.Groups.Count > 0, "groups.delivery_share requires groups.count")
+	requireRange("reports.share", w.Reports.Share, 0, 1)
+
+	require(len(w.Phases) > 0, "at least one [[phase]] is required")
+	var messageCount float64
+	for _, phase := range w.Phases {
+		requireRange("phase.duration in seconds", phase.Duration.Seconds(), 0.001, maxSeconds)
+		requireRange("phase.rate", phase.Rate, 0, maxCount)
+		messageCount += phase.Rate * (phase.Duration + w.Warmup).Seconds()
+	}
+	requireRange("the message count", messageCount, 0, maxMessageCount)
+	for _, size := range w.Sizes {
+		requireRange("size.bytes", float64(size.Bytes), textPrefixSize, franking.MaxTextSize)
+		requireRange("size.weight", size.Weight, 1e-9, maxCount)
+	}
+
+	weights := []float64{w.Flood.Genuine, w.Flood.Forged, w.Flood.Altered, w.Flood.Replayed}
+	for _, weight := range weights {
+		requireRange("a flood weight", weight, 0, maxCount)
+	}
+	requireRange("flood.members", float64(w.Flood.Members), 0, maxCount)
+	requireRange("flood.rate", w.Flood.Rate, 0, maxCount)
+	require(w.Flood.Rate == 0 || (w.Flood.Members > 0 && slices.Max(weights) > 0), "flood.rate requires flood.members, and one of genuine, forged, altered and replayed")
+	for _, fault := range w.Faults {
+		requireRange("fault.at in seconds", fault.At.Seconds(), 0, maxSeconds)
+		requireRange("fault.duration in seconds", fault.Duration.Seconds(), 0, maxSeconds)
+	}
+	return errors.Join(problems...)
+}
