@@ -49,4 +49,12 @@ type Outcome struct {
 	Content   Content
 	// Sender is the member key that signed the message. It is set only with VerdictVerified.
 	Sender [32]byte
+	// Commitments holds the verified commitment of each position.
+	Commitments [HopCount]Commitment
+}
+
+// Commitment is a hop's signature over the root of a Merkle tree of trailers.
+type Commitment struct {
+	Root      [32]byte
+	Signature [SignatureSize]byte
 }

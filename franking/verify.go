@@ -66,10 +66,11 @@ func (v Verifier) VerifyReport(report Report, envelopeKey [32]byte) Outcome {
 	messageID := sha256.Sum256(slices.Concat(
 		[]byte(labelMessageID), v.Network[:], encodeRound(report.Round), opened.tag[:], opened.envelope[:]))
 	signedTag, ok := openEnvelope(v.Network, envelopeKey, report.Round, opened.tag, opened.envelope)
-	if !ok || !signedTag.Verify(v.Network) {
-		return Outcome{Verdict: VerdictEntryFault, MessageID: messageID, Content: content}
+	outcome := Outcome{Verdict: VerdictEntryFault, MessageID: messageID, Content: content, Commitments: opened.commitments}
+	if ok && signedTag.Verify(v.Network) {
+		outcome.Verdict, outcome.Sender = VerdictVerified, signedTag.MemberKey
 	}
-	return Outcome{Verdict: VerdictVerified, MessageID: messageID, Content: content, Sender: signedTag.MemberKey}
+	return outcome
 }
 
 // openedTrailer is an initial trailer that was recovered from a valid chain.
@@ -78,6 +79,7 @@ type openedTrailer struct {
 	envelope      [EnvelopeSize]byte
 	senderBinding []byte // Empty for a report.
 	entryMaskSeed MaskSeed
+	commitments   [HopCount]Commitment
 }
 
 func (v Verifier) openReport(report Report) (Content, openedTrailer, error) {
@@ -103,17 +105,16 @@ func (v Verifier) openTrailer(report Report, maskedBinding []byte) (openedTraile
 
 	maskSeeds := report.Seed.DeriveMaskSeeds(report.Round)
 	trailer := slices.Concat(report.Chain, maskedBinding)
-	var roots [HopCount]merkle.Hash
-	var signatures [HopCount][SignatureSize]byte
+	var commitments [HopCount]Commitment
 	for position := HopCount; position >= 1; position-- {
 		applyMask(maskSeeds[position-1], report.Round, position, trailer)
 		start, end := layout.chainSizeAfter(position-1), layout.chainSizeAfter(position)
 		commitment := trailer[start:end]
 		leafIndex, path := int(commitment[SignatureSize]), commitment[commitmentHeaderSize:]
-		if roots[position-1], ok = merkle.ComputeRoot(leafIndex, trailer[:start], path); !ok {
+		if commitments[position-1].Root, ok = merkle.ComputeRoot(leafIndex, trailer[:start], path); !ok {
 			return openedTrailer{}, fmt.Errorf("%w: leaf index of position %d is out of range", ErrInvalidChain, position)
 		}
-		signatures[position-1] = [SignatureSize]byte(commitment)
+		commitments[position-1].Signature = [SignatureSize]byte(commitment)
 		trailer = slices.Delete(trailer, start, end)
 	}
 
@@ -124,8 +125,8 @@ func (v Verifier) openTrailer(report Report, maskedBinding []byte) (openedTraile
 	// The exit's commitment covers all the others, so an altered chain fails
 	// the first verification.
 	for position := HopCount; position >= 1; position-- {
-		statement := encodeCommitmentStatement(layout, v.Network, position, report.Round, roots[position-1])
-		if !verifySignature(v.HopKeys[position-1], statement, signatures[position-1][:]) {
+		statement := encodeCommitmentStatement(layout, v.Network, position, report.Round, commitments[position-1].Root)
+		if !verifySignature(v.HopKeys[position-1], statement, commitments[position-1].Signature[:]) {
 			return openedTrailer{}, fmt.Errorf("%w: signature of position %d is invalid", ErrInvalidChain, position)
 		}
 	}
@@ -134,5 +135,6 @@ func (v Verifier) openTrailer(report Report, maskedBinding []byte) (openedTraile
 		envelope:      [EnvelopeSize]byte(trailer[TagSize:]),
 		senderBinding: trailer[TagSize+EnvelopeSize:],
 		entryMaskSeed: maskSeeds[0],
+		commitments:   commitments,
 	}, nil
 }
