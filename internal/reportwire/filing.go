@@ -105,7 +105,7 @@ func (f Filing) Seal(network *directory.Network, recipient *directory.Directory)
 // NewAcknowledgement returns what the mailbox operator signs for a fragment that round stored.
 func NewAcknowledgement(address [onion.AddressSize]byte, body []byte, round uint64) *hushpb.ReportAcknowledgement {
 	bodyHash := sha256.Sum256(body)
-	return &hushpb.ReportAcknowledgement{BodyHash: bodyHash[:], Round: round}
+	return &hushpb.ReportAcknowledgement{BodyHash: bodyHash[:], Round: round, Address: address[:]}
 }
 
 // VerifyAcknowledgement checks the Round and Signature of the onion.Result that answered write.

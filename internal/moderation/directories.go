@@ -1,0 +1,150 @@
+package moderation
+
+import (
+	"context"
+	"crypto/rand"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/moderation/keyring"
+	"hushmarket.example/hush/internal/moderation/state"
+	"hushmarket.example/hush/internal/transport"
+)
+
+// minBucketSize is the least number of active members in one bucket.
+const minBucketSize = 1000
+
+// keyCache remembers what loadKeys last derived, and the totals that it derived it from.
+type keyCache struct {
+	mutex                                 sync.Mutex
+	derived                               *keyring.Cache
+	keyGeneration, floorEpoch, lastSerial uint64
+}
+
+// loadKeys returns the keys of the local state, after adding its directories to the store.
+func (m *Moderation) loadKeys() (*keyring.Cache, error) {
+	cache := &m.keys
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	var totals *hushpb.ModerationTotals
+	var directories []*hushpb.Signed
+	derived := cache.derived
+	if err := m.readState(func(view *state.View) {
+		totals = view.Totals
+		if derived == nil || totals.KeyGeneration != cache.keyGeneration || totals.FloorEpoch != cache.floorEpoch {
+			derived = keyring.NewCache(view.ListRatchets())
+		}
+		if totals.LastSerial != cache.lastSerial {
+			directories = view.ListDirectories()
+		}
+	}); err != nil {
+		return nil, err
+	}
+	if len(directories) > 0 {
+		if err := m.env.Store.Merge(&hushpb.PublicState{Directories: slices.DeleteFunc(directories, m.isInStore)}); err != nil {
+			return nil, err
+		}
+	}
+	cache.derived, cache.keyGeneration, cache.floorEpoch, cache.lastSerial = derived, totals.KeyGeneration, totals.FloorEpoch, totals.LastSerial
+	return derived, nil
+}
+
+func (m *Moderation) isInStore(signed *hushpb.Signed) bool {
+	document, err := hushpb.Unmarshal[hushpb.Directory](signed.Payload)
+	return err == nil && m.env.Store.FindDirectory(document.Serial) != nil
+}
+
+// followState hands each committed directory to gossip, and drops erased keys from memory.
+func (m *Moderation) followState(ctx context.Context) (err error) {
+	_ = m.applied.WaitUntil(ctx, func() bool {
+		_, err = m.loadKeys()
+		return err != nil
+	})
+	return err
+}
+
+type directoryService struct {
+	hushpb.UnimplementedModerationDirectoryServer
+	*Moderation
+}
+
+// PublishKeys implements hushpb.ModerationDirectoryServer.
+func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.PublishKeysRequest) (*hushpb.PublishKeysResponse, error) {
+	hop, _ := transport.GetCaller(ctx)
+	hopKeys, err := s.env.Network.ParseHopKeys(hop, request.Keys)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if err := s.waitCurrent(ctx); err != nil {
+		return nil, err
+	}
+	// The entry must not regain an envelope key that it has erased, nor collect those of the far future.
+	epoch, currentEpoch := hopKeys.Epoch, s.env.Network.EpochOf(s.env.CurrentRound())
+	if epoch < currentEpoch || epoch > currentEpoch+directory.PublishedEpochs {
+		return nil, status.Errorf(codes.OutOfRange, "epoch is %d, expected %d to %d", epoch, currentEpoch, currentEpoch+directory.PublishedEpochs)
+	}
+	cache, err := s.loadKeys()
+	if err != nil {
+		return nil, err
+	}
+	keys, newest := cache.DeriveKeys(epoch), findEpochDirectory(s.env.Store, epoch)
+	if len(keys.Sealing) == 0 {
+		return nil, status.Errorf(codes.OutOfRange, "the opening keys of epoch %d are erased", epoch)
+	}
+	command, moderationKey := &hushpb.ModerationCommand_PublishKeys{Hop: hop, Keys: request.Keys}, keys.Sealing[0].Public
+	if newest != nil {
+		command.Newest = newest.Signed
+		// The entry keeps one envelope key for each franking key, so only new entry keys can replace a lost ratchet.
+		hasNewEntryKeys := hop == directory.Entry && [32]byte(hopKeys.FrankingKey) != newest.FrankingKeys[0]
+		if !hasNewEntryKeys || keys.FindIndex(newest.ModerationKey) >= 0 {
+			moderationKey = newest.ModerationKey
+		}
+	}
+	command.Template = &hushpb.Directory{
+		Serial:        slices.Max(append(s.env.Store.Summarize().DirectorySerials, s.getNowUnixMs()-1)) + 1,
+		Epoch:         epoch,
+		ModerationKey: moderationKey[:],
+		BucketBits:    computeBucketBits(s.env.Topology().ActiveMemberCount),
+	}
+	if err := s.commitKeys(ctx, command); err != nil {
+		return nil, err
+	}
+	if hop != directory.Entry {
+		return &hushpb.PublishKeysResponse{}, nil
+	}
+	keyIndex := keys.FindIndex(moderationKey)
+	if keyIndex < 0 {
+		return nil, status.Errorf(codes.Unavailable, "the opening keys of epoch %d are lost: import a key backup", epoch)
+	}
+	return &hushpb.PublishKeysResponse{EnvelopeKey: keys.Envelope[keyIndex][:]}, nil
+}
+
+func (s *directoryService) commitKeys(ctx context.Context, command *hushpb.ModerationCommand_PublishKeys) error {
+	var isPublished bool
+	if err := s.readState(func(view *state.View) { isPublished = view.IsPublished(command) }); err != nil || isPublished {
+		return err
+	}
+	// The request ID stops a late copy of the command from restoring keys that the hop has since replaced.
+	return s.propose(ctx, &hushpb.ModerationCommand{
+		RequestId: []byte(rand.Text()),
+		Command:   &hushpb.ModerationCommand_PublishKeys_{PublishKeys: command},
+	})
+}
+
+// findEpochDirectory returns the newest directory of epoch, which may be any value, or nil.
+func findEpochDirectory(store *directory.Store, epoch uint64) *directory.Directory {
+	if found := store.FindNewestDirectory(epoch * store.Network.Parameters.EpochRounds); found != nil && found.Epoch == epoch {
+		return found
+	}
+	return nil
+}
+
+func computeBucketBits(activeMemberCount uint64) uint32 {
+	return min(uint32(bits.Len64(max(activeMemberCount/minBucketSize, 1))-1), directory.MaxBucketBits)
+}

@@ -1,0 +1,118 @@
+package moderation
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/invite"
+	"hushmarket.example/hush/internal/moderation/state"
+)
+
+const suspensionHeartbeatInterval = time.Second
+
+type memberService struct {
+	hushpb.UnimplementedModerationMembersServer
+	*Moderation
+
+	listMutex   sync.Mutex
+	listVersion uint64
+	signedList  *hushpb.Signed // The SuspensionList of listVersion, shared by all streams.
+}
+
+// Certify implements hushpb.ModerationMembersServer. A refused or repeated request replicates nothing.
+func (s *memberService) Certify(ctx context.Context, request *hushpb.CertifyRequest) (*hushpb.CertifyResponse, error) {
+	verifier, err := s.loadVerifier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := invite.OpenRequest(s.env.Network, verifier.findSealingKeys(request.SealedRequest), request.SealedRequest)
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "%v, or is sealed to an outdated key: try to join again", err)
+	}
+	command := &hushpb.ModerationCommand_Certify{InviteId: opened.Secret.DeriveID(), MemberKey: opened.MemberKey[:]}
+	var usable *hushpb.Invite
+	var refusal error
+	if err := s.readState(func(view *state.View) { usable, refusal = view.CheckCertify(command, s.getNowUnixMs()) }); err != nil || refusal != nil {
+		return nil, cmp.Or(err, refusal)
+	}
+	if usable != nil {
+		if err := s.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Certify_{Certify: command}}); err != nil {
+			return nil, err
+		}
+	}
+	return &hushpb.CertifyResponse{Certificate: s.sign(&hushpb.MemberCertificate{MemberKey: command.MemberKey})}, nil
+}
+
+// WatchSuspensions implements hushpb.ModerationMembersServer. Each response follows a read barrier,
+// so a replica that is partitioned from its group falls silent and the caller moves to another.
+func (s *memberService) WatchSuspensions(request *hushpb.WatchSuspensionsRequest, stream grpc.ServerStreamingServer[hushpb.WatchSuspensionsResponse]) error {
+	ctx, held := stream.Context(), new(hushpb.SuspensionList)
+	if request.HeldList != nil {
+		if err := s.env.Network.Verify(directory.Moderation, request.HeldList, held); err != nil {
+			return status.Error(codes.InvalidArgument, err.Error())
+		}
+		if err := s.restoreStandings(ctx, held); err != nil {
+			return err
+		}
+	}
+	for hasList, sentVersion := request.HeldList != nil, held.Version; ; hasList = true {
+		if err := s.waitCurrent(ctx); err != nil {
+			return err
+		}
+		signed, version, err := s.loadSignedList()
+		if err != nil {
+			return err
+		}
+		response := new(hushpb.WatchSuspensionsResponse)
+		if !hasList || version > sentVersion {
+			response.List, sentVersion = signed, version
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		heartbeat, cancel := context.WithTimeout(ctx, suspensionHeartbeatInterval)
+		_ = s.applied.WaitUntil(heartbeat, func() bool {
+			_, version, err := s.loadSignedList()
+			return err != nil || version > sentVersion
+		})
+		cancel()
+	}
+}
+
+// restoreStandings commits whatever the entry's copy of the list holds and this group has lost.
+func (s *memberService) restoreStandings(ctx context.Context, held *hushpb.SuspensionList) error {
+	if err := s.waitCurrent(ctx); err != nil {
+		return err
+	}
+	var lost *hushpb.SuspensionList
+	if err := s.readState(func(view *state.View) { lost = view.FindLostStandings(held) }); err != nil || lost == nil {
+		return err
+	}
+	s.env.Logger.Warn("the entry holds a newer suspension list, so this group was rolled back; merging it", "standing_count", len(lost.Standings))
+	return s.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: lost}})
+}
+
+func (s *memberService) loadSignedList() (signed *hushpb.Signed, version uint64, err error) {
+	s.listMutex.Lock()
+	defer s.listMutex.Unlock()
+	var list *hushpb.SuspensionList
+	if err := s.readState(func(view *state.View) {
+		if s.signedList == nil || view.Totals.SuspensionVersion != s.listVersion {
+			list = view.BuildSuspensionList()
+		}
+	}); err != nil {
+		return nil, 0, err
+	}
+	if list != nil {
+		s.signedList, s.listVersion = s.sign(list), list.Version
+	}
+	return s.signedList, s.listVersion, nil
+}

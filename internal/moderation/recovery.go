@@ -1,0 +1,122 @@
+package moderation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/durable"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/moderation/keyring"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/transport"
+)
+
+const seedFileName = "opening-key-seed"
+
+// Bootstrap writes a random ratchet into a new node's data directory, so that even a copy of the
+// disks from before the first start derives every opening key. The group adopts one node's ratchet,
+// and each node deletes its file. Without a file, the first start generates the ratchet.
+func Bootstrap(dataDirectory string) error {
+	if err := durable.MkdirAll(dataDirectory); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dataDirectory, seedFileName), []byte(keyring.EncodeBackup(keyring.GenerateRatchet())))
+}
+
+// recoverState establishes the conditions of Moderation.recovered.
+func (m *Moderation) recoverState(ctx context.Context) error {
+	if err := m.fetchDirectories(ctx); err != nil {
+		return err
+	}
+	if err := m.importSeed(ctx); err != nil {
+		return err
+	}
+	return m.env.Clock.WaitUntil(ctx, time.Time{})
+}
+
+// fetchDirectories merges the directories of a majority of the hops. A starting replica cannot know
+// whether its whole group was rolled back, but every hop holds every directory under which a round ran.
+func (m *Moderation) fetchDirectories(ctx context.Context) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	merged := make(chan struct{}, len(directory.Hops))
+	for _, hop := range directory.Hops {
+		calls.Go(func() {
+			for m.fetchFromHop(ctx, hop) != nil {
+				if notify.Sleep(ctx, retryDelay) != nil {
+					return
+				}
+			}
+			merged <- struct{}{}
+		})
+	}
+	for range len(directory.Hops)/2 + 1 {
+		select {
+		case <-merged:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (m *Moderation) fetchFromHop(ctx context.Context, hop directory.Operator) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	response, err := transport.Call(ctx, m.env.Pool, m.env.Store.Topology(hop).Control,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
+			return hushpb.NewGossipClient(connection).Sync(ctx, m.env.Store.Summarize())
+		})
+	if err != nil {
+		return err
+	}
+	return m.env.Store.Merge(response.Missing)
+}
+
+// importSeed offers the group this node's seed, or else a random ratchet. The group adopts it if it
+// has no ratchet yet, or if a directory was issued from it.
+func (m *Moderation) importSeed(ctx context.Context) error {
+	path := filepath.Join(m.env.DataDirectory, seedFileName)
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	ratchets := []*hushpb.Ratchet{keyring.GenerateRatchet()}
+	if err == nil {
+		if ratchets, err = keyring.ParseBackup(string(text)); err != nil {
+			return fmt.Errorf("restore or delete %s: %w", path, err)
+		}
+	}
+	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: ratchets, OnlyIfEmpty: len(m.selectUsedRatchets(ratchets)) == 0}
+	if err := m.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}}); err != nil {
+		return err
+	}
+	return os.RemoveAll(path)
+}
+
+// selectUsedRatchets returns those of ratchets that derive the moderation key of a retained directory.
+func (m *Moderation) selectUsedRatchets(ratchets []*hushpb.Ratchet) (used []*hushpb.Ratchet) {
+	serials := m.env.Store.Summarize().DirectorySerials
+	for _, ratchet := range ratchets {
+		cache := keyring.NewCache([]*hushpb.Ratchet{ratchet})
+		if slices.ContainsFunc(serials, func(serial uint64) bool {
+			issued := m.env.Store.FindDirectory(serial)
+			return issued != nil && cache.DeriveKeys(issued.Epoch).FindIndex(issued.ModerationKey) >= 0
+		}) {
+			used = append(used, ratchet)
+		}
+	}
+	return used
+}

@@ -1,0 +1,101 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/moderation/keyring"
+)
+
+// GetKeyringRange returns the key range that must be compacted to erase earlier ratchet states.
+func GetKeyringRange() (start, end []byte) {
+	return keyringTable.buildKey(), computePrefixEnd(keyringTable.buildKey())
+}
+
+// ListRatchets returns the ratchets, none of which is before Totals.FloorEpoch.
+func (v *View) ListRatchets() []*hushpb.Ratchet {
+	return get[hushpb.Keyring](v, keyringTable.buildKey()).GetRatchets()
+}
+
+// ListDirectories returns the retained signed directories.
+func (v *View) ListDirectories() (directories []*hushpb.Signed) {
+	for _, value := range v.scanPrefix(epochTable.buildKey()) {
+		directories = append(directories, decode[hushpb.EpochDirectories](v, value).Directories...)
+	}
+	return directories
+}
+
+func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets) {
+	ratchets := t.ListRatchets()
+	if command.OnlyIfEmpty && len(ratchets) > 0 {
+		return
+	}
+	for _, added := range command.Ratchets {
+		added = keyring.Advance(added, t.Totals.FloorEpoch)
+		if !slices.ContainsFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(held, added) }) {
+			ratchets = append(slices.DeleteFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(added, held) }), added)
+			t.Totals.KeyGeneration++
+		}
+	}
+	t.put(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
+	if t.command.Moderator != nil {
+		t.appendAudit(&hushpb.AuditEntry{Action: "import_keys"})
+	}
+}
+
+// IsPublished reports whether applying command would change nothing.
+func (v *View) IsPublished(command *hushpb.ModerationCommand_PublishKeys) bool {
+	record, needsDirectory := v.mergeHopKeys(command)
+	return !needsDirectory && proto.Equal(record, get[hushpb.EpochDirectories](v, buildEpochKey(command.Template.Epoch)))
+}
+
+func (t *transaction) publishKeys(command *hushpb.ModerationCommand_PublishKeys) {
+	record, needsDirectory := t.mergeHopKeys(command)
+	if issued := command.Template; needsDirectory {
+		issued.Serial, issued.HopKeys = max(issued.Serial, t.Totals.LastSerial+1), record.HopKeys
+		t.Totals.LastSerial = issued.Serial
+		record.Directories = append(record.Directories, t.Sign(issued))
+	}
+	t.put(buildEpochKey(command.Template.Epoch), record)
+}
+
+// mergeHopKeys returns the epoch's record with the documents of command added, and whether it then
+// has all five hops' keys and differs from its newest directory.
+func (v *View) mergeHopKeys(command *hushpb.ModerationCommand_PublishKeys) (record *hushpb.EpochDirectories, needsDirectory bool) {
+	record = decode[hushpb.EpochDirectories](v, v.getBytes(buildEpochKey(command.Template.Epoch)))
+	for len(record.HopKeys) < len(directory.Hops) {
+		record.HopKeys = append(record.HopKeys, new(hushpb.Signed))
+	}
+	newest := new(hushpb.Directory)
+	if count := len(record.Directories); count > 0 {
+		newest = decode[hushpb.Directory](v, record.Directories[count-1].Payload)
+	}
+	if known := decode[hushpb.Directory](v, command.Newest.GetPayload()); known.Serial > newest.Serial {
+		newest, record.HopKeys, record.Directories = known, slices.Clone(known.HopKeys), append(record.Directories, command.Newest)
+	}
+	record.HopKeys[command.Hop-directory.Entry] = command.Keys
+	isComplete := !slices.ContainsFunc(record.HopKeys, func(keys *hushpb.Signed) bool { return len(keys.Signature) == 0 })
+	isIssued := bytes.Equal(newest.ModerationKey, command.Template.ModerationKey) &&
+		slices.EqualFunc(newest.HopKeys, record.HopKeys, func(a, b *hushpb.Signed) bool { return bytes.Equal(a.Payload, b.Payload) })
+	return record, isComplete && !isIssued
+}
+
+func (t *transaction) expire(command *hushpb.ModerationCommand_Expire) {
+	if command.Epoch > t.Totals.FloorEpoch {
+		t.Totals.FloorEpoch = command.Epoch
+		ratchets := t.ListRatchets()
+		for index, ratchet := range ratchets {
+			ratchets[index] = keyring.Advance(ratchet, command.Epoch)
+		}
+		t.put(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
+		t.recordError(t.batch.DeleteRange(epochTable.buildKey(), buildEpochKey(command.Epoch), nil))
+		t.recordError(t.batch.DeleteRange(chartTable.buildKey(), buildChartKey(command.StartUnixMs), nil))
+	}
+	t.deleteClosedCases(command.StartUnixMs)
+}
+
+func buildEpochKey(epoch uint64) []byte { return epochTable.buildKey(encodeUint64(epoch)) }

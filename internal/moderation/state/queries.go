@@ -1,0 +1,95 @@
+package state
+
+import (
+	"bytes"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// Summarize returns the counts of a ConsoleSummary.
+func (v *View) Summarize(nowUnixMs uint64) *hushpb.ConsoleSummary {
+	summary := &hushpb.ConsoleSummary{
+		NowUnixMs:      nowUnixMs,
+		EscalatedCount: v.Totals.CaseCounts[stateEscalated],
+		OpenCount:      v.Totals.CaseCounts[stateOpen],
+		ClosedCount:    v.Totals.CaseCounts[stateClosed],
+		MemberCount:    v.Totals.MemberCount,
+	}
+	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen} {
+		for range v.scanRange(buildTimePrefix(state, 0), buildTimePrefix(state, nowUnixMs)) {
+			summary.OverdueCount++
+		}
+	}
+	return summary
+}
+
+// ListQueue returns a page of the queue as viewer sees it.
+func (v *View) ListQueue(viewer *hushpb.Moderator, page *hushpb.Page) *hushpb.ListQueueResponse {
+	groups, token := readPage(v, queueTable.buildKey(), page, func(caseKey []byte) *hushpb.SenderGroup {
+		first := get[hushpb.Case](v, caseKey)
+		sender := first.GetMessage().GetSender()
+		if isSelf(viewer, sender) {
+			return nil
+		}
+		entry := get[hushpb.SenderQueueEntry](v, senderTable.buildKey([]byte(sender)))
+		return &hushpb.SenderGroup{FirstCase: first, UnresolvedCount: entry.GetUnresolvedCount(), Standing: v.getStanding(sender)}
+	})
+	return &hushpb.ListQueueResponse{Groups: groups, NextPageToken: token}
+}
+
+// ListCases returns a page of matching cases as viewer sees them. request.Query must be in lower case.
+func (v *View) ListCases(viewer *hushpb.Moderator, request *hushpb.ListCasesRequest, nowUnixMs uint64) *hushpb.ListCasesResponse {
+	prefix := caseTable.buildKey()
+	if request.Sender != nil {
+		prefix = buildSenderPrefix(*request.Sender)
+	}
+	if request.State != hushpb.CaseState_CASE_STATE_UNSPECIFIED {
+		prefix = append(prefix, byte(request.State))
+	}
+	cases, token := readPage(v, prefix, request.Page, func(value []byte) *hushpb.Case {
+		if request.Sender != nil {
+			value = v.getBytes(value)
+		}
+		candidate := decode[hushpb.Case](v, value)
+		isOverdue := candidate.State != stateClosed && candidate.DueUnixMs < nowUnixMs
+		if isSelf(viewer, candidate.Message.GetSender()) || request.Overdue && !isOverdue || !matchQuery(candidate, request.Query) {
+			return nil
+		}
+		return candidate
+	})
+	return &hushpb.ListCasesResponse{Cases: cases, NextPageToken: token}
+}
+
+func matchQuery(c *hushpb.Case, query string) bool {
+	return strings.HasPrefix(c.Id, query) || strings.HasPrefix(c.Message.GetSender(), query) ||
+		bytes.Contains(bytes.ToLower(c.Message.GetText()), []byte(query)) ||
+		bytes.Contains(bytes.ToLower(c.Message.GetName()), []byte(query))
+}
+
+// GetCase returns a case with its evidence and history.
+func (v *View) GetCase(viewer *hushpb.Moderator, id string) (*hushpb.CaseDetail, error) {
+	found, err := v.findVisibleCase(viewer, id)
+	if err != nil {
+		return nil, err
+	}
+	detail := decode[hushpb.CaseDetail](v, v.getBytes(evidenceTable.buildKey([]byte(id))))
+	detail.Case, detail.Standing = found, v.getStanding(found.Message.GetSender())
+	for _, sequence := range found.AuditSequences {
+		detail.History = append(detail.History, get[hushpb.AuditEntry](v, buildAuditKey(sequence)))
+	}
+	return detail, nil
+}
+
+// findVisibleCase gives one error for a missing case and for a case about viewer. A sender can
+// compute their messages' case IDs, so a distinct error would tell them which were reported.
+func (v *View) findVisibleCase(viewer *hushpb.Moderator, id string) (*hushpb.Case, error) {
+	found := v.findCase(id)
+	if found == nil || isSelf(viewer, found.Message.GetSender()) {
+		return nil, status.Errorf(codes.NotFound, "case %q does not exist, or is about the calling moderator", id)
+	}
+	return found, nil
+}

@@ -1,0 +1,107 @@
+// Package state is moderation's replicated state machine: keys, directories, members, invites,
+// moderators, cases and the audit log, as tables in Pebble.
+//
+// It reads no clock and does no I/O beyond the batch or reader that it is given. Every command is
+// idempotent, also when it is applied again after later commands.
+package state
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// Version is the version of the commands, and of the tables that they write.
+const Version = 1
+
+// Machine applies commands.
+type Machine struct {
+	// Sign signs a document as moderation. It must be deterministic.
+	Sign func(proto.Message) *hushpb.Signed
+}
+
+// transaction is the execution of one command. A method that returns an error refuses the command,
+// and must do so before its first write. Storage failures are recorded in View.err instead.
+type transaction struct {
+	*View
+	Machine
+	batch   *pebble.Batch
+	command *hushpb.ModerationCommand
+}
+
+// Apply implements pebblestate.Config.Apply. ParseResult decodes the result.
+func (m Machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []byte, err error) {
+	command, err := hushpb.Unmarshal[hushpb.ModerationCommand](encoded)
+	if err != nil {
+		return nil, err
+	}
+	if command.Version != Version || command.Command == nil {
+		return nil, fmt.Errorf("moderation command of version %d is unknown to this program, which has version %d", command.Version, Version)
+	}
+	err = Read(batch, func(view *View) {
+		t := &transaction{view, m, batch, command}
+		requestKey := requestTable.buildKey(command.RequestId)
+		if result = t.getBytes(requestKey); result != nil {
+			return
+		}
+		refusal := status.Convert(t.execute())
+		result = append([]byte{byte(refusal.Code())}, refusal.Message()...)
+		if len(command.RequestId) > 0 {
+			t.putBytes(requestKey, result)
+		}
+		t.put(totalsTable.buildKey(), t.Totals)
+	})
+	return result, err
+}
+
+// ParseResult returns the gRPC status with which a command was refused, or nil.
+func ParseResult(result []byte) error {
+	return status.Error(codes.Code(result[0]), string(result[1:]))
+}
+
+func (t *transaction) execute() error {
+	switch command := t.command.Command.(type) {
+	case *hushpb.ModerationCommand_AddRatchets_:
+		t.addRatchets(command.AddRatchets)
+	case *hushpb.ModerationCommand_PublishKeys_:
+		t.publishKeys(command.PublishKeys)
+	case *hushpb.ModerationCommand_Expire_:
+		t.expire(command.Expire)
+	case *hushpb.ModerationCommand_Certify_:
+		return t.certify(command.Certify)
+	case *hushpb.ModerationCommand_MergeStandings:
+		t.mergeStandings(command.MergeStandings)
+	case *hushpb.ModerationCommand_FileReports_:
+		for _, report := range command.FileReports.Reports {
+			t.fileReport(report)
+		}
+	case *hushpb.ModerationCommand_AdvanceCursor_:
+		return t.advanceCursor(command.AdvanceCursor)
+	case *hushpb.ModerationCommand_ConfirmDeliveries:
+		for _, delivery := range command.ConfirmDeliveries.Deliveries {
+			t.confirmDelivery(delivery)
+		}
+	case *hushpb.ModerationCommand_TakeAction:
+		return t.takeAction(command.TakeAction)
+	case *hushpb.ModerationCommand_CreateInvite:
+		t.createInvite(command.CreateInvite)
+	case *hushpb.ModerationCommand_RevokeInvite:
+		return t.revokeInvite(command.RevokeInvite)
+	case *hushpb.ModerationCommand_AddModerator_:
+		return t.addModerator(command.AddModerator)
+	case *hushpb.ModerationCommand_RevokeModerator:
+		return t.revokeModerator(command.RevokeModerator)
+	case *hushpb.ModerationCommand_Audit:
+		t.appendAudit(command.Audit)
+	}
+	return nil
+}
+
+func (t *transaction) put(key []byte, value proto.Message) { t.putBytes(key, hushpb.Marshal(value)) }
+func (t *transaction) putBytes(key, value []byte)          { t.recordError(t.batch.Set(key, value, nil)) }
+func (t *transaction) delete(key []byte)                   { t.recordError(t.batch.Delete(key, nil)) }
