@@ -238,7 +238,9 @@ type ServerFrame struct {
 	// The signed MemberCertificate that answers a JoinRequest.
 	Certificate *Signed `protobuf:"bytes,9,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// When not 0: the divisor of every member's slot rate from now on. 1 is normal.
-	SlotDivisor   uint32 `protobuf:"varint,10,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	SlotDivisor uint32 `protobuf:"varint,10,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	// When not 0: the time at which a moderator last warned the member. It may be repeated.
+	WarnedUnixMs  uint64 `protobuf:"varint,11,opt,name=warned_unix_ms,json=warnedUnixMs,proto3" json:"warned_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *ServerFrame) GetCertificate() *Signed {
 func (x *ServerFrame) GetSlotDivisor() uint32 {
 	if x != nil {
 		return x.SlotDivisor
+	}
+	return 0
+}
+
+func (x *ServerFrame) GetWarnedUnixMs() uint64 {
+	if x != nil {
+		return x.WarnedUnixMs
 	}
 	return 0
 }
@@ -989,7 +998,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04pingB\a\n" +
-	"\x05frame\"\xc9\x03\n" +
+	"\x05frame\"\xef\x03\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1001,7 +1010,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\areplies\x18\b \x01(\v2\x10.hush.v1.RepliesR\areplies\x121\n" +
 	"\vcertificate\x18\t \x01(\v2\x0f.hush.v1.SignedR\vcertificate\x12!\n" +
 	"\fslot_divisor\x18\n" +
-	" \x01(\rR\vslotDivisor\"4\n" +
+	" \x01(\rR\vslotDivisor\x12$\n" +
+	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\"4\n" +
 	"\vJoinRequest\x12%\n" +
 	"\x0esealed_request\x18\x01 \x01(\fR\rsealedRequest\"\xb0\x01\n" +
 	"\x05Hello\x121\n" +

@@ -1,0 +1,93 @@
+package entry
+
+import "time"
+
+// backgroundIndexRounds is the length of the aligned ranges in which a background member gets its
+// index. It is fixed by the protocol; the other constants are local tuning choices.
+const backgroundIndexRounds = 32
+
+// Failure handling. A failover takes about 1 s: failure detection and an election.
+const (
+	// callTimeout bounds one proposal or one call to another group.
+	callTimeout = 4 * time.Second
+	// retryInterval is how often a loop checks a condition for which there is no signal.
+	retryInterval = 100 * time.Millisecond
+	// streamIdleMargin is how much longer than a round interval a per-round stream may be silent.
+	streamIdleMargin = 500 * time.Millisecond
+	// suspensionIdleTimeout is twice the heartbeat interval of moderation's stream.
+	suspensionIdleTimeout = 2 * time.Second
+
+	// reportInterval is the longest time between two reports of a shard replica.
+	reportInterval = 500 * time.Millisecond
+	// A shard without a report for exclusionTimeout is left out of new rounds. After abortTimeout,
+	// the rounds that it has not sealed are aborted.
+	exclusionTimeout = 2500 * time.Millisecond
+	abortTimeout     = 4 * time.Second
+	// evictionTimeout is how long a replica may be unable to serve before it disconnects its members.
+	evictionTimeout = 3 * time.Second
+)
+
+// The life of a round on a shard replica.
+const (
+	// sealDelay follows the close time, so that a submission that arrived in time precedes the seal.
+	sealDelay = 2 * batchInterval
+	// followerSealDelay is how long a follower leaves the seal to the leader.
+	followerSealDelay = 100 * time.Millisecond
+	// abandonDelay is how long a restarted replica, once its group has a quorum, leaves the seal to the others.
+	abandonDelay = time.Second
+	// replyTimeout is how long after a round commits its replies may take.
+	replyTimeout = 5 * time.Second
+	// lateFetchWindow is how long after one lane's replies another lane's may be fetched. The hops
+	// release a round about 1 s after its reply pass, and a later fetch would make them mix it again.
+	lateFetchWindow = 750 * time.Millisecond
+	// retentionDelay is how long after its decision a round still answers resubmissions.
+	retentionDelay = replyTimeout
+)
+
+// Admission.
+const (
+	// batchInterval is the least time between two batches that are not full.
+	batchInterval = 5 * time.Millisecond
+	// maxBatchSlots is the size at which a batch is full.
+	maxBatchSlots = 256
+	// maxBufferedSlots bounds the slots that await their round's opening, verification or commit.
+	maxBufferedSlots = 1 << 17
+)
+
+// Connections.
+const (
+	maxConnectionCount = 1 << 18
+	// maxAnonymousCount bounds the connections that have not sent a valid Hello.
+	maxAnonymousCount = 1 << 13
+	// maxAnonymousFrames bounds the frames up to and including Hello.
+	maxAnonymousFrames      = 4
+	maxConnectionsPerMember = 4
+	// maxPendingSubmissions bounds a connection's submissions that await a refusal or replies.
+	maxPendingSubmissions = 64
+	maxQueuedFrames       = 256
+	directoriesPerFrame   = 64
+
+	framesPerSecond = 50
+	frameBurst      = 200
+
+	helloTimeout = 30 * time.Second
+	idleTimeout  = 150 * time.Second
+	writeTimeout = 30 * time.Second
+	// closeDelay lets a member read the last refusal, which a TCP reset could otherwise discard.
+	closeDelay = 500 * time.Millisecond
+)
+
+// Calls to other operators on behalf of members.
+const (
+	maxConcurrentJoins = 64
+	// Each of joinSourceCount classes of source addresses has its own limit on refused joins.
+	joinSourceCount       = 1024
+	refusedJoinsPerSecond = 2
+	refusedJoinBurst      = 32
+
+	maxConcurrentLookups = 16
+	recentDecisionCount  = 256
+	indexCacheSize       = 1024
+	// maxCachedIndexBytes is the size of the largest response that the index cache keeps.
+	maxCachedIndexBytes = 64 << 10
+)

@@ -1,0 +1,94 @@
+package entry
+
+import (
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/replica"
+)
+
+// controlState is the state machine of the group that opens rounds. Opened rounds ascend, each names
+// the one before it, and at most directory.MaxUndecidedRounds are undecided.
+type controlState struct {
+	// Signal is broadcast after each change.
+	notify.Signal
+	// current points to an immutable value.
+	current      atomic.Pointer[hushpb.EntryControlState]
+	appliedIndex uint64
+}
+
+func newControlState() *controlState {
+	state := new(controlState)
+	state.current.Store(new(hushpb.EntryControlState))
+	return state
+}
+
+// applyDecision returns a copy of state that reflects signed, a verified Decision or nil.
+func applyDecision(state *hushpb.EntryControlState, signed *hushpb.Signed) (*hushpb.EntryControlState, error) {
+	held, err := hushpb.Unmarshal[hushpb.Decision](state.LastDecision.GetPayload())
+	if err != nil {
+		return nil, err
+	}
+	offered, err := hushpb.Unmarshal[hushpb.Decision](signed.GetPayload())
+	if err != nil {
+		return nil, err
+	}
+	next := proto.CloneOf(state)
+	if offered.Round > held.Round {
+		next.LastDecision = signed
+		next.LastRound = max(next.LastRound, offered.Round)
+		next.Undecided = slices.DeleteFunc(next.Undecided, func(plan *hushpb.RoundPlan) bool { return plan.Round <= offered.Round })
+	}
+	return next, nil
+}
+
+func canOpenRound(state *hushpb.EntryControlState, round uint64) bool {
+	return round > state.LastRound && len(state.Undecided) < directory.MaxUndecidedRounds
+}
+
+// Apply implements replica.StateMachine.
+func (s *controlState) Apply(index uint64, record []byte) ([]byte, error) {
+	var command hushpb.EntryControlCommand
+	if _, err := decodeRecord(record, &command); err != nil {
+		return nil, err
+	}
+	next, err := applyDecision(s.current.Load(), command.LastDecision)
+	if err != nil {
+		return nil, err
+	}
+	if plan := command.Plan; canOpenRound(next, plan.GetRound()) && plan.PreviousRound == next.LastRound {
+		next.LastRound, next.Undecided, next.SlotDivisor = plan.Round, append(next.Undecided, plan), command.SlotDivisor
+	}
+	s.publishState(index, next)
+	return nil, nil
+}
+
+func (s *controlState) publishState(index uint64, next *hushpb.EntryControlState) {
+	s.appliedIndex = index
+	s.current.Store(next)
+	s.Broadcast()
+}
+
+// Snapshot implements replica.StateMachine.
+func (s *controlState) Snapshot() (replica.Snapshot, error) {
+	return replica.NewBytesSnapshot(s.appliedIndex, encodeRecord(s.current.Load(), 0)), nil
+}
+
+// Restore implements replica.StateMachine.
+func (s *controlState) Restore(index uint64, reader io.Reader) error {
+	restored := new(hushpb.EntryControlState)
+	if err := readSnapshot(reader, restored); err != nil {
+		return err
+	}
+	s.publishState(index, restored)
+	return nil
+}
+
+// Close implements replica.StateMachine.
+func (s *controlState) Close() error { return nil }

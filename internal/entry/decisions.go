@@ -1,0 +1,133 @@
+package entry
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
+)
+
+// decision is a verified decision of the mailbox tier. The zero value means none.
+type decision struct {
+	*hushpb.Decision
+	signed *hushpb.Signed
+}
+
+// settlesRound reports whether d decides round, or shows that round will never be decided.
+func (d decision) settlesRound(round uint64) bool {
+	return d.GetPreviousRound() < round && round <= d.GetRound()
+}
+
+func (d decision) commitsRound(round uint64) bool {
+	return d.GetRound() == round && d.GetCommitted()
+}
+
+// decisionFeed follows the mailbox tier's decisions.
+type decisionFeed struct {
+	// Signal is broadcast after each new decision.
+	notify.Signal
+	env         *role.Environment
+	lookupSlots *semaphore.Weighted
+
+	mutex  sync.Mutex
+	recent []decision // ascending, at most recentDecisionCount
+}
+
+func newDecisionFeed(env *role.Environment) *decisionFeed {
+	return &decisionFeed{env: env, lookupSlots: semaphore.NewWeighted(maxConcurrentLookups)}
+}
+
+// followDecisions runs until ctx ends. publishIndexes, if not nil, receives each decided round's indexes.
+func (f *decisionFeed) followDecisions(ctx context.Context, publishIndexes func(context.Context, decision, *hushpb.WatchDecisionsResponse)) {
+	followStream(ctx, f.env, transport.Subscription[hushpb.WatchDecisionsResponse]{
+		ListNodes:   func() []string { return f.env.Store.Topology(directory.Mailbox).Control },
+		IdleTimeout: f.env.Network.RoundInterval + streamIdleMargin,
+		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchDecisionsResponse], error) {
+			request := &hushpb.WatchDecisionsRequest{AfterRound: f.getNewest().GetRound(), WithIndexes: publishIndexes != nil}
+			return hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, request)
+		},
+		Handle: func(response *hushpb.WatchDecisionsResponse) error {
+			next, err := f.verifyDecision(response.Decision)
+			if err != nil || next.Round <= f.getNewest().GetRound() {
+				return err
+			}
+			f.mutex.Lock()
+			f.recent = append(f.recent[max(len(f.recent)+1-recentDecisionCount, 0):], next)
+			f.mutex.Unlock()
+			f.Broadcast()
+			if publishIndexes != nil {
+				publishIndexes(ctx, next, response)
+			}
+			return nil
+		},
+	})
+}
+
+func (f *decisionFeed) verifyDecision(signed *hushpb.Signed) (decision, error) {
+	verified := decision{new(hushpb.Decision), signed}
+	return verified, f.env.Network.Verify(directory.Mailbox, signed, verified.Decision)
+}
+
+// listRecent returns the retained decisions, which are never modified.
+func (f *decisionFeed) listRecent() []decision {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.recent
+}
+
+func (f *decisionFeed) getNewest() decision {
+	if recent := f.listRecent(); len(recent) > 0 {
+		return recent[len(recent)-1]
+	}
+	return decision{}
+}
+
+func (f *decisionFeed) isSettled(round uint64) bool { return round <= f.getNewest().GetRound() }
+
+// waitForDecision returns the decision that settles round. It fails only when ctx ends.
+func (f *decisionFeed) waitForDecision(ctx context.Context, round uint64) (decision, error) {
+	if err := f.WaitUntil(ctx, func() bool { return f.isSettled(round) }); err != nil {
+		return decision{}, err
+	}
+	for {
+		if found, err := f.findDecision(ctx, round); err == nil {
+			return found, nil
+		}
+		if err := notify.Sleep(ctx, retryInterval); err != nil {
+			return decision{}, err
+		}
+	}
+}
+
+// findDecision returns the decision of a settled round. For a round that is past the mailbox tier's
+// retention, it returns a later decision.
+func (f *decisionFeed) findDecision(ctx context.Context, round uint64) (decision, error) {
+	for _, recent := range slices.Backward(f.listRecent()) {
+		if recent.settlesRound(round) {
+			return recent, nil
+		}
+	}
+	if err := f.lookupSlots.Acquire(ctx, 1); err != nil {
+		return decision{}, err
+	}
+	defer f.lookupSlots.Release(1)
+	return callControl(ctx, f.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (decision, error) {
+		stream, err := hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: round - 1})
+		if err != nil {
+			return decision{}, err
+		}
+		response, err := stream.Recv()
+		if err != nil {
+			return decision{}, err
+		}
+		return f.verifyDecision(response.Decision)
+	})
+}

@@ -1,0 +1,105 @@
+package entry
+
+import "time"
+
+const (
+	// minCapacity keeps the governor from throttling a network that is slow for a reason other than load.
+	minCapacity    = 1024
+	maxSlotDivisor = 8
+	// targetUtilization is the share of the measured throughput that is admitted after an overload.
+	targetUtilization = 0.9
+	// provenHeadroom is how far above the proven size the capacity stays until an overload is confirmed.
+	provenHeadroom = 1.25
+	provenDecay    = 0.9
+	// growthStep is added to the growth rate of the capacity by each consecutive fast round.
+	growthStep = 0.02
+)
+
+// roundSample describes one decided round. Times are on one monotonic clock.
+type roundSample struct {
+	opened, closed, decided time.Time
+	onionCount              float64
+	committed               bool
+}
+
+// governor sets the capacity of new rounds and the slot divisor from how fast rounds are decided.
+//
+// A failover delays only the rounds that are in flight. So a first slow round merely stops the load from
+// growing, and overload is confirmed only if a round that closed after that one's decision is slow too.
+// journal/entry-overload.md compares the alternatives.
+type governor struct {
+	roundInterval time.Duration
+	capacity      float64
+	// provenSize is a decaying maximum of the sizes of the rounds that were not slow.
+	provenSize float64
+	growthRate float64
+	// slowRounds holds the consecutive slow rounds that were opened after lastReduction.
+	slowRounds    []roundSample
+	lastReduction time.Time
+	lastDemand    float64
+}
+
+func newGovernor(roundInterval time.Duration, capacity uint32) *governor {
+	return &governor{roundInterval: roundInterval, capacity: float64(capacity), provenSize: float64(capacity)}
+}
+
+// observeRound takes decided rounds in order.
+func (g *governor) observeRound(sample roundSample) {
+	if sample.opened.Before(g.lastReduction) {
+		return
+	}
+	// Short rounds do not shorten a failover or the fixed costs of the chain.
+	unit := max(g.roundInterval, time.Second)
+	latency := sample.decided.Sub(sample.closed)
+	if latency > 2*unit {
+		g.observeSlowRound(sample)
+		return
+	}
+	if !sample.committed {
+		return
+	}
+	g.slowRounds = nil
+	g.provenSize = max(sample.onionCount, provenDecay*g.provenSize)
+	if latency > unit*3/2 {
+		g.growthRate = 0
+	}
+	g.growthRate = min(g.growthRate+growthStep, 1)
+	g.capacity = max(g.capacity*(1+g.growthRate), g.scaleToRound(sample.onionCount, latency))
+}
+
+func (g *governor) observeSlowRound(sample roundSample) {
+	g.growthRate = 0
+	g.slowRounds = append(g.slowRounds, sample)
+	first := g.slowRounds[0]
+	if !sample.closed.After(first.decided) {
+		throughput := g.scaleToRound(first.onionCount, first.decided.Sub(first.closed))
+		g.capacity = min(g.capacity, max(throughput, provenHeadroom*g.provenSize))
+		return
+	}
+	onionCount, allCommitted := 0.0, first.committed
+	for _, slow := range g.slowRounds[1:] {
+		onionCount, allCommitted = onionCount+slow.onionCount, allCommitted && slow.committed
+	}
+	if allCommitted {
+		g.capacity = min(g.capacity, targetUtilization*g.scaleToRound(onionCount, sample.decided.Sub(first.decided)))
+	} else {
+		g.capacity /= 2 // A timeout does not measure the throughput.
+	}
+	g.slowRounds, g.lastReduction = nil, sample.decided
+}
+
+// scaleToRound converts onionCount per duration to onions per round interval.
+func (g *governor) scaleToRound(onionCount float64, duration time.Duration) float64 {
+	return onionCount * float64(g.roundInterval) / float64(max(duration, time.Millisecond))
+}
+
+// planRound returns the limits of the next round. maxCapacity is the configured capacity, and demand
+// is the slot count that members would have offered to the last round with a divisor of 1.
+func (g *governor) planRound(maxCapacity uint32, demand float64) (capacity, slotDivisor uint32) {
+	sustainedDemand := min(demand, g.lastDemand)
+	g.lastDemand = demand
+	g.capacity = min(max(g.capacity, minCapacity, sustainedDemand/(2*maxSlotDivisor)), float64(maxCapacity))
+	// Rounding down keeps rounds full. The quota refuses the remainder.
+	divisor := sustainedDemand / (targetUtilization * g.capacity)
+	return uint32(g.capacity), uint32(min(max(divisor, 1), maxSlotDivisor))
+}

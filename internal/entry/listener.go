@@ -1,0 +1,123 @@
+package entry
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/internal/notify"
+)
+
+// acceptConnections serves members until ctx ends, and then closes listener.
+func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
+	listener = netutil.LimitListener(listener, maxConnectionCount)
+	s.workers.Go(func() {
+		<-ctx.Done()
+		listener.Close()
+	})
+	anonymousSlots := semaphore.NewWeighted(maxAnonymousCount)
+	for anonymousSlots.Acquire(ctx, 1) == nil {
+		releaseSlot := sync.OnceFunc(func() { anonymousSlots.Release(1) })
+		raw, err := listener.Accept()
+		if err != nil {
+			releaseSlot()
+			if notify.Sleep(ctx, retryInterval) == nil {
+				s.env.Logger.Warn("cannot accept a member connection", "error", err)
+			}
+			continue
+		}
+		s.workers.Go(func() {
+			defer releaseSlot()
+			defer context.AfterFunc(ctx, func() { raw.Close() })()
+			s.serveConnection(ctx, raw, releaseSlot)
+		})
+	}
+}
+
+func (s *Shard) serveConnection(ctx context.Context, raw net.Conn, onAuthenticated func()) {
+	_ = raw.SetDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
+	link, err := memberlink.NewServer(ctx, raw, s.env.Certificate)
+	if err != nil {
+		return
+	}
+	conn := newConnection(link)
+	hello, err := s.authenticateMember(ctx, link, conn, raw.RemoteAddr())
+	if err == nil {
+		onAuthenticated()
+		if err = s.registerMember(conn, hello); err == nil {
+			err = s.readRequests(ctx, link, conn)
+			s.unregisterMember(conn)
+		}
+	}
+	if errors.Is(err, memberlink.ErrMalformedFrame) {
+		err = errInvalidFrame
+	}
+	if cause, isRefusal := errors.AsType[*refusal](err); isRefusal {
+		conn.closeWithRefusal(cause)
+	} else {
+		conn.closeImmediately()
+	}
+	conn.waitUntilDrained()
+}
+
+// authenticateMember answers join requests until a valid Hello arrives, and then sets conn.member.
+func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, conn *connection, source net.Addr) (*hushpb.Hello, error) {
+	for range maxAnonymousFrames {
+		var frame hushpb.ClientFrame
+		err := link.ReadFrame(&frame)
+		switch hello, join := frame.GetHello(), frame.GetJoin(); {
+		case err != nil:
+			return nil, err
+		case hello != nil:
+			if conn.member, err = link.VerifyHello(s.env.Network, hello); err != nil {
+				return nil, errInvalidHello
+			}
+			return hello, nil
+		case join == nil:
+			return nil, errInvalidFrame
+		case len(join.SealedRequest) == 0:
+			s.sendWelcome(conn, s.env.Network.Genesis, nil)
+		default:
+			certificate, err := s.joins.forwardJoin(ctx, source, join.SealedRequest)
+			if err != nil {
+				return nil, err
+			}
+			conn.sendFrames(&hushpb.ServerFrame{Certificate: certificate})
+		}
+	}
+	return nil, errFrameRate
+}
+
+// readRequests handles an authenticated member's frames. No handler blocks, so a Ping is answered at once.
+func (s *Shard) readRequests(ctx context.Context, link *memberlink.Conn, conn *connection) error {
+	limiter := rate.NewLimiter(framesPerSecond, frameBurst)
+	var frame hushpb.ClientFrame
+	for {
+		_ = link.SetReadDeadline(time.Now().Add(idleTimeout)) // It fails only if the read does.
+		if err := link.ReadFrame(&frame); err != nil {
+			return err
+		}
+		if !limiter.Allow() {
+			return errFrameRate
+		}
+		switch request := frame.Frame.(type) {
+		case *hushpb.ClientFrame_Submission:
+			s.receiveSubmission(ctx, conn, request.Submission)
+		case *hushpb.ClientFrame_IndexRequest:
+			s.subscribeToIndex(ctx, conn, request.IndexRequest)
+		case *hushpb.ClientFrame_Ping:
+			conn.sendFrames(&hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: s.env.Clock.Now().UnixNano()}})
+		default:
+			return errInvalidFrame
+		}
+		frame.Reset() // An idle connection must not retain its last submission.
+	}
+}

@@ -1,0 +1,171 @@
+package entry
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// memberTable holds the authenticated connections.
+type memberTable struct {
+	mutex sync.Mutex
+	byKey map[memberKey][]*connection // oldest first
+}
+
+// addConnection ends the member's oldest connections beyond maxConnectionsPerMember.
+func (t *memberTable) addConnection(conn *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	connections := append(t.byKey[conn.member], conn)
+	if len(connections) > maxConnectionsPerMember {
+		connections[0].closeWithRefusal(errReplaced)
+		connections = slices.Delete(connections, 0, 1)
+	}
+	t.byKey[conn.member] = connections
+}
+
+func (t *memberTable) removeConnection(conn *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byKey[conn.member] = slices.DeleteFunc(t.byKey[conn.member], func(other *connection) bool { return other == conn })
+	if len(t.byKey[conn.member]) == 0 {
+		delete(t.byKey, conn.member)
+	}
+}
+
+func (t *memberTable) listConnections() []*connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	all := make([]*connection, 0, len(t.byKey))
+	for _, connections := range t.byKey {
+		all = append(all, connections...)
+	}
+	return all
+}
+
+// registerMember welcomes an authenticated member, or returns a *refusal.
+func (s *Shard) registerMember(conn *connection, hello *hushpb.Hello) error {
+	held := &hushpb.SyncRequest{TopologyVersions: []uint64{hello.TopologyVersion}, DirectorySerials: hello.DirectorySerials}
+	if cause := s.checkMember(conn.member); cause != nil {
+		conn.sendFrames(s.buildPublicStateFrames(held)...)
+		return cause
+	}
+	sent := s.env.Store.Summarize()
+	sentDivisor := s.sendWelcome(conn, nil, held)
+	s.members.addConnection(conn)
+	s.metrics.connections.Inc()
+
+	// A change since the checks above may have been published before conn was in the table.
+	conn.sendFrames(s.buildPublicStateFrames(sent)...)
+	for divisor := s.slotDivisor.Load(); divisor != sentDivisor; divisor = s.slotDivisor.Load() {
+		conn.sendFrames(&hushpb.ServerFrame{SlotDivisor: divisor})
+		sentDivisor = divisor
+	}
+	sendWarning(conn, nil, s.state.getSuspensions().findStanding(conn.member))
+	if cause := s.checkMember(conn.member); cause != nil {
+		conn.closeWithRefusal(cause)
+	}
+	return nil
+}
+
+func (s *Shard) unregisterMember(conn *connection) {
+	s.members.removeConnection(conn)
+	s.metrics.connections.Dec()
+}
+
+func (s *Shard) checkMember(member memberKey) *refusal {
+	switch {
+	case !s.ownsMember(s.env.Topology(), member):
+		return errWrongShard
+	case !s.isServing.Load():
+		return errNotServing
+	case s.state.getSuspensions().findStanding(member).GetSuspended():
+		return errSuspended
+	default:
+		return nil
+	}
+}
+
+func (s *Shard) ownsMember(topology *directory.Topology, member memberKey) bool {
+	return topology.AssignShard(member[:]).GetNumber() == s.number
+}
+
+// sendWelcome sends Welcome, the documents that are not in held, and the slot divisor, which it returns.
+func (s *Shard) sendWelcome(conn *connection, genesis []byte, held *hushpb.SyncRequest) uint32 {
+	frames := s.buildPublicStateFrames(held)
+	if len(frames) == 0 {
+		frames = []*hushpb.ServerFrame{{}}
+	}
+	frames[0].Welcome = &hushpb.Welcome{UnixNs: s.env.Clock.Now().UnixNano(), Genesis: genesis, LastDecision: s.decisions.getNewest().signed}
+	frames[0].SlotDivisor = s.slotDivisor.Load()
+	conn.sendFrames(frames...)
+	return frames[0].SlotDivisor
+}
+
+// buildPublicStateFrames returns the entry's topology and the directories, newest first, that are not in held.
+func (s *Shard) buildPublicStateFrames(held *hushpb.SyncRequest) (frames []*hushpb.ServerFrame) {
+	var topologies []*hushpb.Signed
+	if topology, versions := s.env.Topology(), held.GetTopologyVersions(); len(versions) == 0 || versions[0] < topology.Version {
+		topologies = append(topologies, topology.Signed)
+	}
+	directories := s.env.Store.Export(held).Directories
+	slices.Reverse(directories)
+	for len(topologies)+len(directories) > 0 {
+		count := min(len(directories), directoriesPerFrame)
+		frames = append(frames, &hushpb.ServerFrame{PublicState: &hushpb.PublicState{Topologies: topologies, Directories: directories[:count]}})
+		topologies, directories = nil, directories[count:]
+	}
+	return frames
+}
+
+// publishPublicState sends new documents to every member, and moves those whom a new topology
+// assigns to another shard.
+func (s *Shard) publishPublicState(ctx context.Context) {
+	var sent *hushpb.SyncRequest
+	_ = s.env.Store.WaitUntil(ctx, func() bool {
+		topology, current := s.env.Topology(), s.env.Store.Summarize()
+		frames := s.buildPublicStateFrames(sent)
+		sent = current
+		for _, conn := range s.members.listConnections() {
+			conn.sendFrames(frames...)
+			if !s.ownsMember(topology, conn.member) {
+				conn.closeWhenIdle(errWrongShard)
+			}
+		}
+		return false
+	})
+}
+
+// enforceSuspensions passes on warnings, and ends the connections of suspended members.
+func (s *Shard) enforceSuspensions(ctx context.Context) {
+	enforced := new(suspensionList)
+	for s.state.WaitUntil(ctx, func() bool { return s.state.getSuspensions() != enforced }) == nil {
+		previous := enforced
+		enforced = s.state.getSuspensions()
+		for _, conn := range s.members.listConnections() {
+			standing := enforced.findStanding(conn.member)
+			sendWarning(conn, previous.findStanding(conn.member), standing)
+			if standing.GetSuspended() {
+				conn.closeWithRefusal(errSuspended)
+			}
+		}
+	}
+}
+
+func sendWarning(conn *connection, previous, current *hushpb.MemberStanding) {
+	if current.GetWarnedUnixMs() > previous.GetWarnedUnixMs() {
+		conn.sendFrames(&hushpb.ServerFrame{WarnedUnixMs: current.WarnedUnixMs})
+	}
+}
+
+func (s *Shard) publishSlotDivisor(divisor uint32) {
+	if s.slotDivisor.Swap(divisor) != divisor {
+		frame := &hushpb.ServerFrame{SlotDivisor: divisor}
+		for _, conn := range s.members.listConnections() {
+			conn.sendFrames(frame)
+		}
+	}
+}

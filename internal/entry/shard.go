@@ -1,0 +1,164 @@
+package entry
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
+)
+
+// Shard is one replica of an entry shard. A submission passes through listener.go, admission.go,
+// round.go and replies.go. Indexes, directories and evictions reach members from index.go and members.go.
+type Shard struct {
+	env      *role.Environment
+	number   uint32
+	slotSize int
+	group    *replica.Group
+	state    *shardState
+	uptime   *uptime
+	metrics  shardMetrics
+	// workers counts the goroutines that Run waits for.
+	workers sync.WaitGroup
+
+	decisions *decisionFeed
+	indexes   *indexCache
+	joins     *joinForwarder
+	members   memberTable
+	// hasRecovered is true once the state includes everything committed before this replica started.
+	hasRecovered atomic.Bool
+	// isServing is true while this replica accepts members.
+	isServing   atomic.Bool
+	slotDivisor atomic.Uint32
+	demand      demandCounter
+	// sealSignal is broadcast when a round has been sealed.
+	sealSignal notify.Signal
+
+	// queue never blocks a sender, because each submission in it holds at least one of bufferSlots.
+	queue       chan *submission
+	bufferSlots *semaphore.Weighted
+
+	roundsMutex sync.Mutex
+	rounds      map[uint64]*liveRound
+}
+
+// NewShard starts this node's replica of the numbered shard and registers the Sealed stage.
+func NewShard(env *role.Environment, number uint32) (*Shard, error) {
+	s := &Shard{
+		env:         env,
+		number:      number,
+		slotSize:    memberlink.GetSlotSize(env.Network),
+		uptime:      newUptime(env),
+		metrics:     newShardMetrics(env.Metrics),
+		decisions:   newDecisionFeed(env),
+		indexes:     newIndexCache(env),
+		joins:       newJoinForwarder(env),
+		members:     memberTable{byKey: map[memberKey][]*connection{}},
+		queue:       make(chan *submission, maxBufferedSlots),
+		bufferSlots: semaphore.NewWeighted(maxBufferedSlots),
+		rounds:      map[uint64]*liveRound{},
+	}
+	s.slotDivisor.Store(1)
+	var err error
+	s.group, err = env.StartGroup(role.ShardGroup(number), func(string) (replica.StateMachine, error) {
+		s.state = newShardState(memberKeySize + s.slotSize)
+		return s.state, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	env.Dataflow.RegisterStage(dataflow.Sealed, s.computeSealed)
+	return s, nil
+}
+
+// Run implements role.Role.
+func (s *Shard) Run(ctx context.Context) error {
+	listener, err := s.env.ListenPublic()
+	if err != nil {
+		return err
+	}
+	defer s.workers.Wait()
+	s.workers.Go(func() { s.acceptConnections(ctx, listener) })
+	s.workers.Go(func() { s.decisions.followDecisions(ctx, s.publishIndexes) })
+	// The node reports a failure of the group, and then ends ctx.
+	if s.group.WaitReady(ctx) != nil || s.env.Clock.WaitUntil(ctx, s.env.Network.OpenTime(0)) != nil {
+		return nil
+	}
+	s.hasRecovered.Store(true)
+	for _, run := range []func(context.Context){
+		s.followPlans, s.followSuspensions, s.batchSubmissions, s.startRounds,
+		s.sendReports, s.monitorHealth, s.publishPublicState, s.enforceSuspensions,
+	} {
+		s.workers.Go(func() { run(ctx) })
+	}
+	return nil
+}
+
+// getLane returns the lane to which this replica admits onions.
+func (s *Shard) getLane() uint32 {
+	index := slices.Index(s.env.Topology().FindShard(s.number).GetReplicas(), s.env.NodeName)
+	return uint32(max(index, 0)) % dataflow.LaneCount
+}
+
+func (s *Shard) proposeHeader(ctx context.Context, command *hushpb.EntryShardCommand) error {
+	return proposeCommand(ctx, s.group, encodeRecord(command, 0))
+}
+
+// followPlans copies this shard's plans into its log. Every replica does so, and any one suffices.
+func (s *Shard) followPlans(ctx context.Context) {
+	var afterRound uint64
+	followStream(ctx, s.env, transport.Subscription[hushpb.WatchPlansResponse]{
+		ListNodes:   func() []string { return s.env.Topology().Control },
+		IdleTimeout: s.env.Network.RoundInterval + streamIdleMargin,
+		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchPlansResponse], error) {
+			return hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound})
+		},
+		Handle: func(response *hushpb.WatchPlansResponse) error {
+			plan := response.Plan
+			if plan == nil {
+				return nil
+			}
+			s.publishSlotDivisor(response.SlotDivisor)
+			if slices.Contains(plan.EntryShards, s.number) && s.state.viewRound(plan.Round).phase == phaseUnknown {
+				if err := s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}}); err != nil {
+					return err
+				}
+			}
+			afterRound = plan.Round
+			return nil
+		},
+	})
+}
+
+// followSuspensions copies moderation's suspension list into the log, where it outlives restarts.
+func (s *Shard) followSuspensions(ctx context.Context) {
+	followStream(ctx, s.env, transport.Subscription[hushpb.WatchSuspensionsResponse]{
+		ListNodes:   func() []string { return s.env.Store.Topology(directory.Moderation).Control },
+		IdleTimeout: suspensionIdleTimeout,
+		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchSuspensionsResponse], error) {
+			request := &hushpb.WatchSuspensionsRequest{HeldList: s.state.getSuspensions().signed}
+			return hushpb.NewModerationMembersClient(connection).WatchSuspensions(ctx, request)
+		},
+		Handle: func(response *hushpb.WatchSuspensionsResponse) error {
+			if response.List == nil {
+				return nil
+			}
+			var list hushpb.SuspensionList
+			if err := s.env.Network.Verify(directory.Moderation, response.List, &list); err != nil || list.Version <= s.state.getSuspensions().version {
+				return err
+			}
+			return s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: response.List}})
+		},
+	})
+}
