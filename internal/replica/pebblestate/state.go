@@ -6,6 +6,7 @@
 package pebblestate
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -133,6 +134,18 @@ func (s *State) Sync() (appliedIndex uint64, err error) {
 		return db.flush()
 	})
 	return appliedIndex, err
+}
+
+// Compact flushes, then rewrites the files that hold keys in [start, end), so that their overwritten and deleted
+// values leave the disk. A value survives if a View or snapshot that can read it is still open, and the old files
+// are unlinked in the background. It is safe for concurrent use.
+func (s *State) Compact(ctx context.Context, start, end []byte) error {
+	return s.useDatabase(func(db *database) error {
+		if err := db.flush(); err != nil {
+			return err
+		}
+		return db.Compact(ctx, start, end, false)
+	})
 }
 
 // Close waits for readers, flushes and closes the database.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -226,4 +227,27 @@ func FuzzDecodeSnapshot(f *testing.F) {
 			t.Errorf("decoded %d bytes from %d", decodedSize, len(data))
 		}
 	})
+}
+
+func TestCompactErasesOverwrittenValue(t *testing.T) {
+	const secret = "f3Kq9ZxW1bTn7RvYc5Hd" // incompressible, so that it appears verbatim
+	directory := t.TempDir()
+	state := openState(t, directory, Config{Apply: func(batch *pebble.Batch, _ uint64, command []byte) ([]byte, error) {
+		return nil, batch.Set([]byte("key"), command, nil)
+	}}, secret)
+	hasSecret := func() bool {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*", "*"))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			data, _ := os.ReadFile(path)
+			return bytes.Contains(data, []byte(secret))
+		})
+	}
+	if _, err := state.Sync(); !hasSecret() {
+		t.Fatalf("the value is not on disk after Sync: error %v", err)
+	}
+	_, err := state.Apply(2, []byte("replacement"))
+	requireNoError(t, errors.Join(err, state.Compact(t.Context(), []byte("k"), []byte("l")), state.Close()))
+	if hasSecret() {
+		t.Error("the overwritten value is still on disk")
+	}
 }
