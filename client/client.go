@@ -1,0 +1,276 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/session"
+)
+
+// Client is one member.
+type Client struct {
+	session *session.Session
+	network *directory.Network
+	trace   Trace
+	// getLocalTime is time.Now outside tests.
+	getLocalTime func() time.Time
+	// changed is broadcast after each transaction.
+	changed notify.Signal
+	running sync.WaitGroup
+
+	// mutex guards the remaining fields. An unexported method requires it, unless it starts a
+	// transaction or waits. Between transactions, the records below equal the store.
+	mutex sync.Mutex
+	store store.Store
+	// err is ErrClosed, or the failure after which memory and store may differ. It fails every call.
+	err       error
+	cancelRun context.CancelFunc
+	// dirtyRecords and events belong to the current transaction.
+	dirtyRecords map[record]bool
+	events       []Event
+	subscribers  map[chan Event]bool
+
+	profile       profileRecord
+	progress      progressRecord
+	conversations map[identifier]*conversationRecord
+	links         map[identifier]*linkRecord
+	readers       []*reader
+	outbox        []*outboxEntry  // In order of Number.
+	openReports   []*reportRecord // Those without a final answer.
+	requestCount  int
+	// nextExpiryMs is at most the earliest expiry of a disappearing message.
+	nextExpiryMs int64
+
+	scheduler       scheduler
+	sessionStatus   session.Status
+	publishedStatus Status
+	isBackground    bool
+	readCount       uint64
+	syncCount       int // The number of calls of Sync in progress.
+}
+
+// profileVersion is the version of the records in a store, and so of a backup.
+const profileVersion = 1
+
+type profileRecord struct {
+	Version    int
+	Name       string
+	MemberSeed [32]byte
+	MemberKey  [32]byte
+	// Identity is the X3DH identity key.
+	Identity    ratchet.KeyPair
+	BucketValue uint32
+	// Membership is nil until Join has succeeded.
+	Membership *session.Membership
+	// BlockedMembers holds fingerprints.
+	BlockedMembers []string
+	WarnedUnixMs   uint64
+	// RestoredRound is when the profile was last restored from a backup, or 0.
+	RestoredRound uint64
+}
+
+func (*profileRecord) getKey() []byte { return tableProfile.buildKey() }
+
+// progressRecord is saved with every other record, so a round that changes nothing else costs no write.
+type progressRecord struct {
+	// The cursors account for every write in the member's bucket up to IndexRound, and for every
+	// broadcast write up to BroadcastRound.
+	IndexRound, BroadcastRound uint64
+	// FilledRound is the newest round whose slots were filled.
+	FilledRound uint64
+	SweepRound  uint64
+}
+
+func (*progressRecord) getKey() []byte { return tableProgress.buildKey() }
+
+// Join redeems an invite code and creates a profile with the given display name. It retries until
+// ctx ends. After a failure it can be called again, and then uses the same member key.
+func Join(ctx context.Context, options Options, inviteCode, name string) (*Client, error) {
+	name, err := normalizeName(name)
+	if err != nil {
+		return nil, err
+	}
+	return openClient(options, true, func(c *Client, shared *session.Shared) error {
+		if err := c.update(func() error { return c.createProfile(name) }); err != nil {
+			return err
+		}
+		membership, err := session.Join(ctx, shared, inviteCode, ed25519.NewKeyFromSeed(c.profile.MemberSeed[:]))
+		if err != nil {
+			return err
+		}
+		return c.update(func() error { return c.completeProfile(membership, shared) })
+	})
+}
+
+var errProfileExists = fmt.Errorf("a profile %w in this directory", ErrExists)
+
+func (c *Client) createProfile(name string) error {
+	if !c.loadValue(c.profile.getKey(), &c.profile) {
+		var bucketValue [4]byte
+		rand.Read(bucketValue[:])
+		c.profile = profileRecord{Version: profileVersion, Identity: ratchet.GenerateKeyPair(), BucketValue: binary.BigEndian.Uint32(bucketValue[:])}
+		c.profile.MemberSeed, c.profile.MemberKey = franking.GenerateKey()
+	} else if c.profile.Membership != nil {
+		return errProfileExists
+	}
+	c.profile.Name = name
+	c.saveRecord(&c.profile)
+	return nil
+}
+
+func (c *Client) completeProfile(membership session.Membership, shared *session.Shared) error {
+	c.profile.Membership = &membership
+	c.progress.IndexRound = max(membership.JoinRound, 1) - 1
+	c.progress.BroadcastRound = c.progress.IndexRound
+	c.saveRecord(&c.profile)
+	return c.createSession(shared)
+}
+
+// HasProfile reports whether Join or Restore has created a store in profileDirectory. It needs no passphrase.
+func HasProfile(profileDirectory string) bool { return store.Exists(profileDirectory) }
+
+// Open loads an existing profile, and locks it until Close. It does not use the network.
+func Open(options Options) (*Client, error) { return openClient(options, false, loadClient) }
+
+func loadClient(c *Client, shared *session.Shared) error {
+	return c.update(func() error { return c.loadProfile(shared) })
+}
+
+// openClient opens the store, and calls initialize to create or load the profile.
+func openClient(options Options, mayCreate bool, initialize func(*Client, *session.Shared) error) (*Client, error) {
+	backend := store.NewMemory()
+	if options.Directory != "" {
+		var err error
+		if backend, err = store.Open(options.Directory, options.Passphrase, mayCreate); err != nil {
+			return nil, fmt.Errorf("open %s: %w", options.Directory, err)
+		}
+	}
+	return newClient(options, backend, initialize)
+}
+
+func newClient(options Options, backend store.Store, initialize func(*Client, *session.Shared) error) (*Client, error) {
+	c := &Client{
+		store: backend, getLocalTime: time.Now, sessionStatus: session.Status{State: session.StateOffline},
+		conversations: map[identifier]*conversationRecord{}, links: map[identifier]*linkRecord{}, dirtyRecords: map[record]bool{},
+	}
+	if options.getLocalTime != nil {
+		c.getLocalTime = options.getLocalTime
+	}
+	if options.Trace != nil {
+		c.trace = *options.Trace
+	}
+	if options.Shared == nil {
+		options.Shared = NewShared()
+	}
+	if err := initialize(c, (*session.Shared)(options.Shared)); err != nil {
+		return nil, errors.Join(err, backend.Close())
+	}
+	return c, nil
+}
+
+// loadProfile reads everything but messages and finished reports, so its cost does not grow with history.
+func (c *Client) loadProfile(shared *session.Shared) error {
+	if !c.loadValue(c.profile.getKey(), &c.profile) || c.profile.Membership == nil {
+		return ErrNoProfile
+	}
+	if c.profile.Version != profileVersion {
+		return fmt.Errorf("the profile has version %d, expected %d", c.profile.Version, profileVersion)
+	}
+	c.loadValue(c.progress.getKey(), &c.progress)
+	if err := c.createSession(shared); err != nil {
+		return err
+	}
+	for _, conversation := range listValues[conversationRecord](c, tableConversations.buildKey()) {
+		c.conversations[conversation.ID] = conversation
+		if err := c.loadGroupState(conversation); err != nil {
+			return err
+		}
+		c.updateReaders(conversation)
+	}
+	for _, link := range listValues[linkRecord](c, tableLinks.buildKey()) {
+		c.watchLink(link)
+	}
+	c.outbox = listValues[outboxEntry](c, tableOutbox.buildKey())
+	c.openReports = listValues[reportRecord](c, tableOpenReports.buildKey())
+	c.requestCount = len(c.listKeys(tableRequests.buildKey()))
+	return nil
+}
+
+func (c *Client) createSession(shared *session.Shared) (err error) {
+	c.session, err = session.New(session.Config{
+		Shared: shared, Membership: *c.profile.Membership, MemberKey: ed25519.NewKeyFromSeed(c.profile.MemberSeed[:]),
+		Handler: sessionHandler{c}, BucketValue: c.profile.BucketValue,
+		NextIndexRound: c.progress.IndexRound + 1, LastFilledRound: c.progress.FilledRound,
+	})
+	if err != nil {
+		return err
+	}
+	c.network = c.session.Store().Network
+	return nil
+}
+
+// Run keeps the member online until ctx ends, the client is closed, or its store fails. It
+// reconnects by itself. It may be called again after it returns.
+func (c *Client) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := c.startRun(cancel); err != nil {
+		return err
+	}
+	defer c.running.Done()
+	runErr := c.session.Run(ctx)
+	return c.update(func() error {
+		c.cancelRun, c.sessionStatus = nil, session.Status{State: session.StateOffline}
+		for round := range c.scheduler.tasks {
+			c.finishRound(round, nil)
+		}
+		return runErr
+	})
+}
+
+func (c *Client) startRun(cancel context.CancelFunc) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return c.err
+	}
+	if c.cancelRun != nil {
+		return fmt.Errorf("%w: the client is already running", ErrNotAllowed)
+	}
+	c.cancelRun = cancel
+	c.running.Add(1)
+	return nil
+}
+
+// Close ends Run, closes the subscriptions and releases the profile.
+func (c *Client) Close() error {
+	err := c.update(func() error { c.saveRecord(&c.progress); return nil })
+	c.mutex.Lock()
+	wasClosed := errors.Is(c.err, ErrClosed)
+	c.stopClient(ErrClosed)
+	c.mutex.Unlock()
+	c.running.Wait()
+	if wasClosed {
+		return nil
+	}
+	return errors.Join(err, c.store.Close())
+}
+
+// getNetworkTime returns the entry's time if that is known, and otherwise the local time.
+func (c *Client) getNetworkTime() time.Time {
+	if now, ok := c.session.Now(); ok {
+		return now
+	}
+	return c.getLocalTime()
+}

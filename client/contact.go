@@ -1,0 +1,264 @@
+package client
+
+import (
+	"cmp"
+	"crypto/sha512"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.mau.fi/libsignal/fingerprint"
+	"golang.org/x/crypto/curve25519"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/textcode"
+)
+
+const (
+	labelContactChannel = "hush/v1/contact/channel\x00"
+	labelSafetyNumber   = "hush/v1/contact/safety-number\x00"
+
+	// minResetInterval limits how often undecryptable messages start a new session.
+	minResetInterval = 10 * time.Minute
+)
+
+type contactRecord struct {
+	MemberKey, IdentityKey [32]byte
+	BucketValue            uint32
+	// The channel keys depend only on the two members' permanent keys. So they survive the loss of
+	// every session, and two members who add each other at the same time get one conversation.
+	SendingKey, ReceivingKey channel.Key
+	Sessions                 ratchet.Sessions
+	// PeerSequence and TimerSequence are the highest sequence numbers of the contact's payloads and timers.
+	PeerSequence, TimerSequence       uint64
+	OwnTimerSeconds, PeerTimerSeconds uint32
+	NextResetRound                    uint64
+	IsVerified                        bool
+}
+
+// AddContact sends a request to the owner of a contact link, with this member's display name and an
+// optional note. localName is optional too. Messages can be sent at once: the contact sees them on accepting.
+func (c *Client) AddContact(link, localName, note string) (Conversation, error) {
+	return evaluate(c, func() (Conversation, error) {
+		var body contactLinkBody
+		header, err := c.parseLink(textcode.ContactLink, link, &body)
+		if err != nil {
+			return Conversation{}, err
+		}
+		conversation, err := c.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue)
+		if err != nil {
+			return Conversation{}, errInvalidLink
+		}
+		if existing := c.conversations[conversation.ID]; existing != nil {
+			return Conversation{}, fmt.Errorf("a conversation with this member %w (ID %s, state %s)", ErrExists, existing.ID, existing.State)
+		}
+		conversation.State = ConversationPending
+		payload, payloadErr := c.newRequestPayload(note)
+		conversation.Name, err = c.normalizeLocalName(localName, conversation.ID)
+		if err := cmp.Or(err, payloadErr, c.checkCanSend(conversation)); err != nil {
+			return Conversation{}, err
+		}
+		payload.Control = &hushpb.Payload_ContactRequest{ContactRequest: &hushpb.ContactRequest{
+			MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue,
+			FirstRound: channel.FindPeriod(c.network, c.getCurrentRound(), true).FirstRound,
+		}}
+		contact := conversation.Contact
+		if contact.Sessions, err = contact.Sessions.Initiate(c.getParties(contact), body.PreKey); err != nil {
+			return Conversation{}, err
+		}
+		// sealPayload would store the conversation, which must wait until nothing can fail.
+		ciphertext := c.encryptForContact(contact, c.encodePayload(conversation, payload))
+		envelope, err := header.sealRequest(slices.Concat(c.profile.Identity.Public[:], ciphertext))
+		if err != nil {
+			return Conversation{}, err
+		}
+		c.addConversation(conversation)
+		c.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
+		return c.presentConversation(conversation), nil
+	})
+}
+
+// newContactConversation derives a conversation, and does not add it. It fails for an identityKey of small order.
+func (c *Client) newContactConversation(memberKey, identityKey [32]byte, bucketValue uint32) (*conversationRecord, error) {
+	secret, err := curve25519.X25519(c.profile.Identity.Private[:], identityKey[:])
+	if err != nil {
+		return nil, err
+	}
+	own, peer := slices.Concat(c.profile.MemberKey[:], c.profile.Identity.Public[:]), slices.Concat(memberKey[:], identityKey[:])
+	contact := &contactRecord{
+		MemberKey: memberKey, IdentityKey: identityKey, BucketValue: bucketValue,
+		SendingKey:   symmetric.ComputeMAC(secret, []byte(labelContactChannel), c.network.ID[:], own, peer),
+		ReceivingKey: symmetric.ComputeMAC(secret, []byte(labelContactChannel), c.network.ID[:], peer, own),
+	}
+	lowerKey := min(string(contact.SendingKey[:]), string(contact.ReceivingKey[:]))
+	return &conversationRecord{ID: deriveIdentifier([]byte(lowerKey)), Contact: contact}, nil
+}
+
+func (c *Client) getParties(contact *contactRecord) ratchet.Parties {
+	return ratchet.Parties{Own: c.profile.Identity, Peer: contact.IdentityKey}
+}
+
+// receiveContactRequest takes plaintext, which is the requester's identity key and a ratchet ciphertext.
+func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvelope, plaintext []byte) bool {
+	if len(plaintext) < 32 {
+		return false
+	}
+	parties := ratchet.Parties{Own: c.profile.Identity, Peer: [32]byte(plaintext)}
+	decryption, err := ratchet.Sessions{}.Decrypt(parties, link.PreKey, plaintext[32:])
+	if err != nil {
+		return false
+	}
+	payload, _ := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
+	request := payload.GetContactRequest()
+	message := c.verifyRequest(envelope, payload, request.GetMemberKey())
+	if message == nil {
+		return false
+	}
+	conversation, err := c.newContactConversation(message.Author, parties.Peer, request.BucketValue)
+	if err != nil {
+		return false
+	}
+	if existing := c.conversations[conversation.ID]; existing == nil {
+		conversation.State = ConversationRequested
+		c.addConversation(conversation)
+	} else if conversation = existing; conversation.Contact == nil {
+		return false
+	}
+	if message.Round <= c.profile.RestoredRound {
+		decryption.Sessions = decryption.Sessions.MarkReceiveOnly() // The lost profile may have answered in it.
+	}
+	conversation.Contact.Sessions = conversation.Contact.Sessions.Prepend(decryption.Sessions[0])
+	c.insertName(conversation, message, message.Content.Name)
+	c.saveConversation(conversation)
+	if conversation.State == ConversationRequested {
+		c.putRequest(message, requestRecord{FirstRound: request.FirstRound})
+	} else {
+		c.acceptContact(conversation, request.FirstRound) // We have already added or accepted this member.
+	}
+	return true
+}
+
+// acceptContact answers a request, and reads what the requester has sent since firstRound.
+func (c *Client) acceptContact(conversation *conversationRecord, firstRound uint64) {
+	conversation.State = ConversationActive
+	c.saveConversation(conversation)
+	c.updateReaders(conversation)
+	c.probeChannel(c.findReader(conversation.ID, conversation.Contact.ReceivingKey), firstRound, c.progress.IndexRound)
+	c.sendPayload(conversation, c.newNamePayload())
+}
+
+// encryptForContact starts a session if there is none to send in. Its prekey is the contact's identity key.
+func (c *Client) encryptForContact(contact *contactRecord, plaintext []byte) (ciphertext []byte) {
+	var err error
+	if !contact.Sessions.CanSend() {
+		contact.Sessions, err = contact.Sessions.Initiate(c.getParties(contact), contact.IdentityKey)
+	}
+	if err == nil {
+		contact.Sessions, ciphertext, err = contact.Sessions.Encrypt(plaintext)
+	}
+	if err != nil {
+		c.stopClient(fmt.Errorf("the profile is corrupt: %w", err))
+	}
+	return ciphertext
+}
+
+func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *receivedEnvelope) bool {
+	contact := conversation.Contact
+	decryption, err := contact.Sessions.Decrypt(c.getParties(contact), c.profile.Identity, envelope.data)
+	if err != nil {
+		// Only the contact can write on this channel, so one side has lost its ratchet state.
+		c.addNotice(NoticeUndecryptable, conversation.ID, c.network.CloseTime(envelope.head.Round))
+		if c.getCurrentRound() >= contact.NextResetRound {
+			c.resetSessions(conversation)
+		}
+		return false
+	}
+	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
+	if err != nil || !c.applyContactPayload(conversation, envelope, payload) {
+		return false
+	}
+	contact.Sessions = decryption.Sessions
+	if payload.Sequence > contact.PeerSequence {
+		contact.Sessions, contact.PeerSequence = contact.Sessions.Promote(decryption.SessionIndex), payload.Sequence
+	}
+	c.saveRecord(conversation)
+	return true
+}
+
+func (c *Client) applyContactPayload(conversation *conversationRecord, envelope *receivedEnvelope, payload *hushpb.Payload) bool {
+	contact := conversation.Contact
+	if len(payload.Content) == 0 {
+		if timer, ok := payload.Control.(*hushpb.Payload_TimerSeconds); ok && payload.Sequence > contact.TimerSequence {
+			contact.PeerTimerSeconds, contact.TimerSequence = timer.TimerSeconds, payload.Sequence
+			c.saveConversation(conversation)
+		}
+		return true
+	}
+	switch message := c.verifyContent(envelope, payload, contact.MemberKey); {
+	case message == nil:
+		return false
+	case message.Content.Kind == franking.KindText:
+		c.insertText(conversation, message)
+	case message.Content.Kind == franking.KindDisplayName:
+		c.insertName(conversation, message, message.Content.Text)
+	}
+	if conversation.State == ConversationPending {
+		conversation.State = ConversationActive
+		c.saveConversation(conversation)
+	}
+	return true
+}
+
+// resetSessions stops sending in the existing sessions, and moves the contact to a new one.
+func (c *Client) resetSessions(conversation *conversationRecord) {
+	contact := conversation.Contact
+	contact.Sessions = contact.Sessions.MarkReceiveOnly()
+	contact.NextResetRound = c.getCurrentRound() + c.network.CountRounds(minResetInterval)
+	c.saveRecord(conversation)
+	if c.checkCanSend(conversation) == nil {
+		c.sendTimer(conversation)
+	}
+}
+
+// GetSafetyNumber returns 60 digits, in groups of five, that are the same for both members only if
+// each holds the other's true keys. They compare it over a channel that they trust.
+func (c *Client) GetSafetyNumber(conversationID string) (safetyNumber string, err error) {
+	err = c.updateContact(conversationID, func(conversation *conversationRecord) error {
+		hashKeys := func(memberKey, identityKey [32]byte) []byte {
+			sum := sha512.Sum512(slices.Concat([]byte(labelSafetyNumber), c.network.ID[:], memberKey[:], identityKey[:]))
+			return sum[:]
+		}
+		own, peer := hashKeys(c.profile.MemberKey, c.profile.Identity.Public), hashKeys(conversation.Contact.MemberKey, conversation.Contact.IdentityKey)
+		var groups []string
+		for digits := range slices.Chunk([]byte(fingerprint.NewDisplay(own, peer).DisplayText()), 5) {
+			groups = append(groups, string(digits))
+		}
+		safetyNumber = strings.Join(groups, " ")
+		return nil
+	})
+	return safetyNumber, err
+}
+
+// SetVerified records whether the safety number was compared.
+func (c *Client) SetVerified(conversationID string, isVerified bool) error {
+	return c.updateContact(conversationID, func(conversation *conversationRecord) error {
+		conversation.Contact.IsVerified = isVerified
+		c.saveConversation(conversation)
+		return nil
+	})
+}
+
+// updateContact is updateConversation for a direct conversation.
+func (c *Client) updateContact(conversationID string, change func(*conversationRecord) error) error {
+	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		if conversation.Contact == nil {
+			return fmt.Errorf("%w: the conversation is a group, not a contact", ErrInvalidArgument)
+		}
+		return change(conversation)
+	})
+}

@@ -1,0 +1,202 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"hushmarket.example/hush/franking"
+)
+
+type conversationRecord struct {
+	ID            identifier
+	State         ConversationState
+	Name          string
+	DisplayName   string
+	DisplayNameID identifier
+	// Sequence is that of our newest payload, and LastPosition that of the newest message.
+	Sequence, LastPosition uint64
+	UnreadCount            int
+	UpdatedMs              int64
+	IsPinned               bool
+	// Exactly one of Contact and Group is set.
+	Contact *contactRecord
+	Group   *groupRecord
+
+	servedRound uint64
+}
+
+func (r *conversationRecord) getKey() []byte { return tableConversations.buildKey(r.ID[:]) }
+
+// ListConversations returns the contacts and groups: the pinned ones, and then by newest activity.
+// It leaves out unanswered requests, which [Client.ListRequests] returns.
+func (c *Client) ListConversations() ([]Conversation, error) {
+	return evaluate(c, func() ([]Conversation, error) {
+		conversations := []Conversation{}
+		for _, stored := range c.conversations {
+			if stored.State != ConversationRequested {
+				conversations = append(conversations, c.presentConversation(stored))
+			}
+		}
+		slices.SortFunc(conversations, func(a, b Conversation) int {
+			switch {
+			case a.IsPinned == b.IsPinned:
+				return cmp.Or(b.UpdatedAt.Compare(a.UpdatedAt), cmp.Compare(a.ID, b.ID))
+			case a.IsPinned:
+				return -1
+			}
+			return 1
+		})
+		return conversations, nil
+	})
+}
+
+// FindConversation returns the conversation with the given ID or local name, or else the only one
+// with that display name. It ignores letter case and surrounding spaces.
+func (c *Client) FindConversation(nameOrID string) (Conversation, error) {
+	return evaluate(c, func() (Conversation, error) {
+		if stored := cmp.Or(c.conversations[parseIdentifier(nameOrID)], c.findByLocalName(nameOrID)); stored != nil {
+			return c.presentConversation(stored), nil
+		}
+		var match *conversationRecord
+		for _, stored := range c.conversations {
+			if stored.State == ConversationRequested || !isSameName(stored.DisplayName, nameOrID) {
+				continue
+			}
+			if match != nil {
+				return Conversation{}, fmt.Errorf("%w: several conversations are called %.40q; use an ID or a local name", ErrInvalidArgument, nameOrID)
+			}
+			match = stored
+		}
+		if match == nil {
+			return Conversation{}, fmt.Errorf("conversation %.40q %w", nameOrID, ErrNotFound)
+		}
+		return c.presentConversation(match), nil
+	})
+}
+
+// SetLocalName names a conversation in this profile only. An empty name removes the local name.
+func (c *Client) SetLocalName(conversationID, name string) error {
+	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		name, err := c.normalizeLocalName(name, conversation.ID)
+		if err == nil {
+			conversation.Name = name
+			c.saveConversation(conversation)
+		}
+		return err
+	})
+}
+
+// SetPinned pins or unpins a conversation. Pinned conversations are listed first, and catch up first.
+func (c *Client) SetPinned(conversationID string, isPinned bool) error {
+	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		conversation.IsPinned = isPinned
+		c.saveConversation(conversation)
+		return nil
+	})
+}
+
+// DeleteConversation erases a conversation's keys, messages, evidence and unsent messages. Nobody is
+// told. A group must be left first. Reports that were already made continue.
+func (c *Client) DeleteConversation(conversationID string) error {
+	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		if conversation.Group != nil && conversation.Group.state != nil {
+			return fmt.Errorf("%w: leave the group first, and stay online until that is sent", ErrNotAllowed)
+		}
+		c.deleteConversation(conversation)
+		return nil
+	})
+}
+
+func (c *Client) deleteConversation(conversation *conversationRecord) {
+	id := conversation.ID
+	for _, list := range []table{tableHistory, tableNames} {
+		for _, message := range listValues[messageRecord](c, list.buildKey(id[:])) {
+			c.deleteMessage(message)
+		}
+	}
+	c.deleteRequests(tableRequests.buildKey(id[:]))
+	c.deletePrefix(tableAuthors.buildKey(id[:]))
+	c.removeEntries(c.listEntries(conversation)...)
+	c.setWatches(id)
+	c.deleteRecord(conversation)
+	delete(c.conversations, id)
+	c.emitEvent(Event{Kind: EventConversation, ConversationID: id.String()})
+}
+
+func (c *Client) addConversation(conversation *conversationRecord) {
+	conversation.UpdatedMs = c.getNetworkTime().UnixMilli()
+	c.conversations[conversation.ID] = conversation
+	c.saveConversation(conversation)
+	c.updateReaders(conversation)
+}
+
+// saveConversation stores conversation and tells the subscribers.
+func (c *Client) saveConversation(conversation *conversationRecord) {
+	c.saveRecord(conversation)
+	c.emitEvent(Event{Kind: EventConversation, ConversationID: conversation.ID.String()})
+}
+
+func (c *Client) getConversation(conversationID string) (*conversationRecord, error) {
+	if conversation := c.conversations[parseIdentifier(conversationID)]; conversation != nil {
+		return conversation, nil
+	}
+	return nil, fmt.Errorf("conversation %.40q %w", conversationID, ErrNotFound)
+}
+
+// updateConversation is update for a function of one conversation.
+func (c *Client) updateConversation(conversationID string, change func(*conversationRecord) error) error {
+	return c.update(func() error {
+		conversation, err := c.getConversation(conversationID)
+		if err != nil {
+			return err
+		}
+		return change(conversation)
+	})
+}
+
+func isSameName(stored, typed string) bool {
+	return stored != "" && strings.EqualFold(stored, norm.NFC.String(strings.TrimSpace(typed)))
+}
+
+func (c *Client) findByLocalName(name string) *conversationRecord {
+	for _, conversation := range c.conversations {
+		if isSameName(conversation.Name, name) {
+			return conversation
+		}
+	}
+	return nil
+}
+
+// normalizeLocalName validates name, which may be empty, as the local name of conversation ownerID.
+func (c *Client) normalizeLocalName(name string, ownerID identifier) (string, error) {
+	if strings.TrimSpace(name) == "" {
+		return "", nil
+	}
+	if other := c.findByLocalName(name); other != nil && other.ID != ownerID {
+		return "", fmt.Errorf("a conversation named %.40q %w", other.Name, ErrExists)
+	}
+	return normalizeName(name)
+}
+
+func (c *Client) presentConversation(stored *conversationRecord) Conversation {
+	conversation := Conversation{
+		ID: stored.ID.String(), IsGroup: stored.Group != nil, State: stored.State, Name: stored.Name,
+		DisplayName: stored.DisplayName, DisplayNameID: stored.DisplayNameID.String(), UnreadCount: stored.UnreadCount,
+		UpdatedAt: time.UnixMilli(stored.UpdatedMs), IsPinned: stored.IsPinned, CanSend: c.checkCanSend(stored) == nil,
+	}
+	if contact := stored.Contact; contact != nil {
+		conversation.Member, conversation.IsVerified = franking.FormatFingerprint(contact.MemberKey), contact.IsVerified
+		conversation.IsBlocked = c.isBlocked(contact.MemberKey)
+		conversation.OwnTimerSeconds, conversation.PeerTimerSeconds = contact.OwnTimerSeconds, contact.PeerTimerSeconds
+	} else if g := stored.Group; stored.State == ConversationActive {
+		conversation.MemberCount, conversation.IsAdmin = len(g.state.Roster)-len(g.Departed), c.isAdmin(stored)
+		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.state.IsAnnouncementOnly, g.MayBeStale
+		conversation.PendingChangeCount = len(g.Intents)
+	}
+	return conversation
+}

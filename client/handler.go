@@ -1,0 +1,87 @@
+package client
+
+import (
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/session"
+)
+
+// sessionHandler turns each call from the session into one transaction.
+type sessionHandler struct{ *Client }
+
+func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotCount int) ([]session.Slot, error) {
+	return evaluate(h.Client, func() ([]session.Slot, error) { return h.fillSlots(round, keys, slotCount), nil })
+}
+
+func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
+	return h.update(func() error {
+		if h.trace.Receipt != nil {
+			h.trace.Receipt(receipt.Round, receipt.SlotCount, receipt.Latency)
+		}
+		h.scheduler.receiptRound = max(h.scheduler.receiptRound, receipt.Round)
+		for _, started := range h.scheduler.tasks[receipt.Round] {
+			if started.handleReceipt != nil {
+				started.handleReceipt()
+			}
+		}
+		return nil
+	})
+}
+
+func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
+	return h.update(func() error {
+		if h.trace.Outcome != nil {
+			h.trace.Outcome(outcome.Round, outcome.Kind.String())
+		}
+		h.finishRound(outcome.Round, outcome.Results)
+		return nil
+	})
+}
+
+// HandleDecision changes no state. Rounds are decided in order, so the answer to a query already
+// proves that all earlier attempts are final.
+func (h sessionHandler) HandleDecision(decision *hushpb.Decision) error {
+	if h.trace.Decision != nil {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.trace.Decision(decision.Round, decision.PreviousRound, decision.Committed)
+	}
+	return nil
+}
+
+func (h sessionHandler) HandleIndex(index session.Index) error {
+	return h.update(func() error {
+		if index.IsBroadcast {
+			h.applyBroadcastIndex(index)
+		} else {
+			h.applyBucketIndex(index)
+		}
+		return nil
+	})
+}
+
+func (h sessionHandler) HandleMembership(membership session.Membership) error {
+	return h.update(func() error {
+		h.profile.Membership = &membership
+		h.resumeReaders()
+		h.saveRecord(&h.profile)
+		return nil
+	})
+}
+
+func (h sessionHandler) HandleStatus(status session.Status) error {
+	return h.update(func() error {
+		if status.State != h.sessionStatus.State {
+			h.readCount = 0
+		}
+		h.sessionStatus = status
+		if status.WarnedUnixMs > h.profile.WarnedUnixMs {
+			h.profile.WarnedUnixMs = status.WarnedUnixMs
+			h.saveRecord(&h.profile)
+			h.addNotice(NoticeWarning, identifier{}, time.UnixMilli(int64(status.WarnedUnixMs)))
+		}
+		return nil
+	})
+}

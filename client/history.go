@@ -1,0 +1,159 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
+)
+
+// ListMessages returns a page of a conversation's history, oldest first. Each author's messages are
+// in the order in which that author sent them, so a late message may be inserted before others.
+func (c *Client) ListMessages(conversationID string, page Page) ([]Message, error) {
+	return c.listPage(tableHistory, conversationID, page)
+}
+
+// ListNames returns the display names, group names and requests that a conversation has received,
+// oldest first. A name that its author has since changed is still here, and still reportable.
+func (c *Client) ListNames(conversationID string) ([]Message, error) {
+	return c.listPage(tableNames, conversationID, Page{})
+}
+
+func (c *Client) listPage(list table, conversationID string, page Page) ([]Message, error) {
+	return evaluate(c, func() ([]Message, error) {
+		conversation, err := c.getConversation(conversationID)
+		if err != nil {
+			return nil, err
+		}
+		span := store.SelectPrefix(list.buildKey(conversation.ID[:]))
+		span.IsDescending = true
+		if page.BeforeID != "" {
+			boundary, err := c.getHistoryMessage(conversation.ID, page.BeforeID)
+			if err != nil {
+				return nil, err
+			}
+			span.End = boundary.buildKey()
+		}
+		messages := []Message{}
+		for stored := range scanValues[messageRecord](c, span) {
+			if messages = append(messages, c.presentMessage(stored)); len(messages) == page.Limit {
+				break
+			}
+		}
+		slices.Reverse(messages)
+		return messages, nil
+	})
+}
+
+// GetMessage returns a text, a name or a request.
+func (c *Client) GetMessage(messageID string) (Message, error) {
+	return evaluate(c, func() (Message, error) {
+		stored, err := c.getMessage(messageID)
+		if err != nil {
+			return Message{}, err
+		}
+		return c.presentMessage(stored), nil
+	})
+}
+
+// GetQuotedMessage returns the message that reply quotes, if that is in the same history.
+func (c *Client) GetQuotedMessage(reply Message) (Message, error) {
+	return evaluate(c, func() (Message, error) {
+		stored, err := c.getHistoryMessage(parseIdentifier(reply.ConversationID), reply.ReplyTo)
+		if err != nil {
+			return Message{}, err
+		}
+		return c.presentMessage(stored), nil
+	})
+}
+
+// SearchMessages returns the texts that contain query, newest first, ignoring letter case and accents.
+// It searches every conversation if conversationID is empty. A positive limit bounds the result.
+func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Message, error) {
+	if query = foldText(strings.TrimSpace(query)); query == "" {
+		return nil, fmt.Errorf("%w: the search query is empty", ErrInvalidArgument)
+	}
+	prefix := tableHistory.buildKey()
+	if conversationID != "" {
+		conversation, err := evaluate(c, func() (*conversationRecord, error) { return c.getConversation(conversationID) })
+		if err != nil {
+			return nil, err
+		}
+		prefix = tableHistory.buildKey(conversation.ID[:])
+	}
+	// Each batch is a transaction of its own, so that a long search does not delay a round.
+	const batchSize = 2000
+	matches, span := []Message{}, store.SelectPrefix(prefix)
+	for scannedCount := batchSize; scannedCount == batchSize; {
+		scannedCount = 0
+		if err := c.update(func() error {
+			for stored := range scanValues[messageRecord](c, span) {
+				if strings.Contains(foldText(stored.Content.Text), query) {
+					matches = append(matches, c.presentMessage(stored))
+				}
+				if scannedCount++; scannedCount == batchSize {
+					span.Start = append(stored.buildKey(), 0)
+					break
+				}
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	slices.Reverse(matches)
+	slices.SortStableFunc(matches, func(a, b Message) int { return b.Time.Compare(a.Time) })
+	return matches[:min(cmp.Or(max(limit, 0), len(matches)), len(matches))], nil
+}
+
+// foldText removes letter case and accents.
+func foldText(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r > unicode.MaxASCII && unicode.Is(unicode.Mn, r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, norm.NFD.String(text))
+}
+
+// MarkRead marks a history as read up to and including lastMessageID, or wholly if that is empty.
+// It starts the timers of disappearing messages, so pass the last message that the member has seen.
+func (c *Client) MarkRead(conversationID, lastMessageID string) error {
+	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		span := store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(conversation.ID[:])))
+		if lastMessageID != "" {
+			last, err := c.getHistoryMessage(conversation.ID, lastMessageID)
+			if err != nil {
+				return err
+			}
+			span.End = tableUnread.buildKey(last.buildKey(), []byte{0})
+		}
+		for _, message := range c.listReferencedMessages(span) {
+			c.clearUnread(message)
+			c.startTimer(message)
+			c.putMessage(message)
+		}
+		return nil
+	})
+}
+
+// DeleteMessage erases a text and its evidence from this profile only.
+func (c *Client) DeleteMessage(messageID string) error {
+	return c.update(func() error {
+		message, err := c.getMessage(messageID)
+		if err != nil {
+			return err
+		}
+		if !message.State.IsFinal() || message.Content.Kind != franking.KindText {
+			return fmt.Errorf("%w: only a delivered or failed text can be deleted", ErrNotAllowed)
+		}
+		c.deleteMessage(message)
+		return nil
+	})
+}

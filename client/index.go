@@ -1,0 +1,106 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/session"
+)
+
+const (
+	// progressSaveRounds bounds the rounds whose indexes are downloaded again after a crash.
+	progressSaveRounds = 256
+	// backgroundProbeInterval is the least time between probes of the groups in the background.
+	backgroundProbeInterval = 10 * time.Minute
+)
+
+var matcherPool = sync.Pool{New: func() any { return new(channel.Matcher) }}
+
+func (c *Client) applyBucketIndex(index session.Index) {
+	previousRound := c.progress.IndexRound
+	// A round is lost if its hints have expired, or if its messages are too old to be shown.
+	if firstRound := max(index.FirstRound, c.getFirstLiveRound(max(index.LastRound, c.sessionStatus.SyncRound))); firstRound > previousRound+1 {
+		c.addNotice(NoticeMissedMessages, identifier{}, c.network.OpenTime(firstRound))
+	}
+	c.matchHints(index, previousRound)
+	c.progress.IndexRound = max(previousRound, index.LastRound)
+	if previousRound/progressSaveRounds != c.progress.IndexRound/progressSaveRounds {
+		c.saveRecord(&c.progress)
+		c.sweepTransients()
+	}
+	if c.isBackground && c.needsBackgroundProbe() {
+		c.probeBroadcastChannels(c.progress.IndexRound)
+		c.releaseRetiredChannels()
+	}
+}
+
+func (c *Client) applyBroadcastIndex(index session.Index) {
+	if index.FirstRound > c.progress.BroadcastRound+1 {
+		c.probeBroadcastChannels(index.FirstRound - 1)
+	}
+	c.matchHints(index, c.progress.BroadcastRound)
+	c.progress.BroadcastRound = max(c.progress.BroadcastRound, index.LastRound)
+	c.releaseRetiredChannels()
+}
+
+// matchHints gives the readers their hints of the rounds after previousRound.
+func (c *Client) matchHints(index session.Index, previousRound uint64) {
+	usesIndex := func(r *reader) bool { return r.isBroadcast() == index.IsBroadcast }
+	if !slices.ContainsFunc(c.readers, usesIndex) {
+		return
+	}
+	matcher := matcherPool.Get().(*channel.Matcher)
+	defer matcherPool.Put(matcher)
+	for _, hints := range index.Rounds {
+		if hints.Round <= previousRound {
+			continue
+		}
+		matcher.Reset(hints.Round, hints.Hints)
+		for _, r := range c.readers {
+			if !usesIndex(r) {
+				continue
+			}
+			matcher.Match(r.hintKey, func(isDaily bool) {
+				if isDaily || r.kind == channelContact {
+					c.updateCursor(r, channel.FindPeriod(c.network, hints.Round, isDaily), func(cursor *channel.Cursor) { cursor.AddHint(hints.Round) })
+				}
+			})
+		}
+	}
+}
+
+// probeBroadcastChannels replaces the broadcast hints up to lastRound, which the client did not stream, with probes.
+func (c *Client) probeBroadcastChannels(lastRound uint64) {
+	firstRound := c.progress.BroadcastRound + 1
+	for _, r := range c.readers {
+		if !r.isBroadcast() {
+			continue
+		}
+		c.probeChannel(r, firstRound, lastRound)
+		if conversation := c.conversations[r.ownerID]; firstRound < c.getFirstLiveRound(lastRound) {
+			conversation.Group.MayBeStale = true
+			c.saveConversation(conversation)
+		}
+	}
+	c.progress.BroadcastRound = max(c.progress.BroadcastRound, lastRound)
+}
+
+func (c *Client) needsBackgroundProbe() bool {
+	interval := c.network.CountRounds(backgroundProbeInterval + rand.N(backgroundProbeInterval))
+	return c.syncCount > 0 || c.progress.BroadcastRound < c.sessionStatus.SyncRound ||
+		c.progress.BroadcastRound+interval < c.progress.IndexRound ||
+		slices.ContainsFunc(c.outbox, func(entry *outboxEntry) bool { return entry.Route.Kind == routePost })
+}
+
+// getFirstLiveRound returns the oldest round whose messages may first be shown in currentRound.
+func (c *Client) getFirstLiveRound(currentRound uint64) uint64 {
+	return currentRound - min(currentRound, c.network.CountRounds(directory.MessageLifetime))
+}
+
+func (c *Client) isExpired(round uint64) bool {
+	return round < c.getFirstLiveRound(c.getCurrentRound())
+}

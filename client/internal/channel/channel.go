@@ -1,0 +1,69 @@
+// Package channel turns a shared key into a sequence of mailboxes: their addresses, the hints that
+// announce writes to them, the sealed fragments that they hold, and a reader's cursors.
+// It does no I/O and reads no clock.
+package channel
+
+import (
+	"encoding/binary"
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	labelAddress = "hush/v1/channel/address\x00"
+	labelHint    = "hush/v1/channel/hint\x00"
+	labelRecord  = "hush/v1/channel/record\x00"
+)
+
+// Key is the secret of a channel. Every holder can read and write all of its mailboxes.
+type Key [32]byte
+
+// Period is the range of rounds in which writes go to one mailbox of a channel.
+type Period struct{ FirstRound, LastRound uint64 }
+
+// FindPeriod returns the period that contains round: a day if isDaily, and otherwise ten minutes.
+func FindPeriod(network *directory.Network, round uint64, isDaily bool) Period {
+	duration := 10 * time.Minute
+	if isDaily {
+		duration = 24 * time.Hour
+	}
+	roundCount := max(network.CountRounds(duration), 1)
+	firstRound := round - round%roundCount
+	return Period{firstRound, firstRound + roundCount - 1}
+}
+
+// Mailbox identifies one mailbox.
+type Mailbox struct {
+	Key    Key
+	Period Period
+}
+
+// DeriveAddress returns the mailbox's secret address.
+func (m Mailbox) DeriveAddress() [onion.AddressSize]byte { return m.derive(labelAddress) }
+
+func (m Mailbox) derive(label string) [32]byte {
+	input := binary.BigEndian.AppendUint64([]byte(label), m.Period.FirstRound)
+	return symmetric.ComputeMAC(m.Key[:], binary.BigEndian.AppendUint64(input, m.Period.LastRound))
+}
+
+// Seal encrypts fragment into a record body of bodySize bytes. The write ID is the synthetic IV, so
+// authentication takes no room in the body, and a retry has the same write ID. A different generation
+// gives a different write ID for the same fragment.
+func (m Mailbox) Seal(fragment Fragment, generation uint8, bodySize int) (writeID [onion.WriteIDSize]byte, body []byte) {
+	buffer := make([]byte, symmetric.Overhead+bodySize)
+	fragment.encode(buffer[symmetric.Overhead:], generation)
+	symmetric.Seal(m.derive(labelRecord), nil, buffer)
+	return [onion.WriteIDSize]byte(buffer), buffer[symmetric.Overhead:]
+}
+
+// Open is the inverse of Seal. It fails for a record from anyone who knows only the address.
+func (m Mailbox) Open(writeID [onion.WriteIDSize]byte, body []byte) (Fragment, bool) {
+	plaintext, ok := symmetric.Open(m.derive(labelRecord), nil, append(writeID[:], body...))
+	if !ok {
+		return Fragment{}, false
+	}
+	return parseFragment(plaintext)
+}

@@ -1,0 +1,121 @@
+package channel
+
+import (
+	"bytes"
+	"slices"
+
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	// maxHintCount bounds Cursor.HintRounds. The next reply's record count accounts for dropped hints.
+	maxHintCount = 256
+	// readWindow bounds how far past Cursor.NextIndex a read may start, and so the buffered records.
+	readWindow = 64
+)
+
+// Cursor decides which records of one mailbox to read, and yields each once, in the mailbox's order,
+// whichever replies are lost or reordered. The exported fields are its durable state.
+type Cursor struct {
+	Period Period
+	// NextIndex is the index of the first record that has not been consumed.
+	NextIndex uint64
+	// RecordCount is the size of the mailbox after CountRound, the newest round with a reply.
+	RecordCount, CountRound uint64
+	// HintRounds is ascending, and holds a round after CountRound for each expected further record.
+	HintRounds []uint64
+	// OldestRound is a lower bound on the round of record NextIndex, while CountPending is not 0.
+	OldestRound uint64
+
+	inFlight map[uint64]bool
+	buffered map[uint64]*onion.Record
+}
+
+// CountPending returns the number of records that are expected and not consumed.
+func (c *Cursor) CountPending() uint64 {
+	return max(c.RecordCount, c.NextIndex) - c.NextIndex + uint64(len(c.HintRounds))
+}
+
+// AddHint records that round probably stored a record. A false hint costs one read.
+func (c *Cursor) AddHint(round uint64) { c.expectRecord(round, round) }
+
+// AddProbe records that the hints from firstRound to lastRound are unknown. It costs at most one read.
+func (c *Cursor) AddProbe(firstRound, lastRound uint64) {
+	if count := len(c.HintRounds); count > 0 {
+		c.HintRounds[count-1] = max(c.HintRounds[count-1], lastRound)
+		c.OldestRound = min(c.OldestRound, max(firstRound, c.CountRound+1))
+		return
+	}
+	c.expectRecord(firstRound, lastRound)
+}
+
+func (c *Cursor) expectRecord(firstRound, lastRound uint64) {
+	if lastRound <= c.CountRound {
+		return
+	}
+	if firstRound = max(firstRound, c.CountRound+1); c.CountPending() == 0 || firstRound < c.OldestRound {
+		c.OldestRound = firstRound
+	}
+	position, _ := slices.BinarySearch(c.HintRounds, lastRound)
+	c.HintRounds = slices.Insert(c.HintRounds, position, lastRound)
+	c.HintRounds = c.HintRounds[max(len(c.HintRounds)-maxHintCount, 0):]
+}
+
+// StartRead returns the start index of a read to send, if one is needed. FinishRead must follow.
+func (c *Cursor) StartRead(recordsPerReply int) (startIndex uint64, ok bool) {
+	for index, end := c.NextIndex, c.NextIndex+min(c.CountPending(), readWindow); index < end; index++ {
+		if c.inFlight[index] {
+			index += uint64(recordsPerReply) - 1
+		} else if c.buffered[index] == nil {
+			if c.inFlight == nil {
+				c.inFlight, c.buffered = map[uint64]bool{}, map[uint64]*onion.Record{}
+			}
+			c.inFlight[index] = true
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// FinishRead takes the result of a read in round. Any kind but onion.ResultRecords makes it repeat.
+func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
+	delete(c.inFlight, startIndex)
+	if result.Kind != onion.ResultRecords {
+		return
+	}
+	if round > c.CountRound {
+		c.RecordCount, c.CountRound = result.RecordCount, round
+		c.HintRounds = slices.DeleteFunc(c.HintRounds, func(hintRound uint64) bool { return hintRound <= round })
+	}
+	// The records before the first one returned have expired.
+	firstRetained := result.RecordCount
+	for _, record := range result.Records {
+		firstRetained = min(firstRetained, record.Index)
+		if record.Index >= c.NextIndex {
+			record.Body, record.Trailer = bytes.Clone(record.Body), bytes.Clone(record.Trailer)
+			c.buffered[record.Index] = &record
+		}
+	}
+	if firstRetained > startIndex {
+		c.NextIndex = max(c.NextIndex, firstRetained)
+	}
+	c.raiseOldestRound(0)
+}
+
+// PeekRecord returns record NextIndex, or nil if it has not arrived.
+func (c *Cursor) PeekRecord() *onion.Record { return c.buffered[c.NextIndex] }
+
+// ConsumeRecord advances past the record that PeekRecord returned.
+func (c *Cursor) ConsumeRecord() {
+	round := c.PeekRecord().Round
+	delete(c.buffered, c.NextIndex)
+	c.NextIndex++
+	c.raiseOldestRound(round)
+}
+
+func (c *Cursor) raiseOldestRound(round uint64) {
+	if c.NextIndex >= c.RecordCount {
+		round = c.CountRound + 1
+	}
+	c.OldestRound = max(c.OldestRound, round)
+}

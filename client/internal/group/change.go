@@ -1,0 +1,113 @@
+package group
+
+import (
+	"crypto/rand"
+	"crypto/sha512"
+	"crypto/subtle"
+	"errors"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/curvebatch"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/onion"
+)
+
+const secretSize = 16
+
+// ErrRemoved means that a valid change removes the member who applies it.
+var ErrRemoved = errors.New("group: the change removes this member")
+
+// BuildChange returns the change that removes the members with removedKeys, then adds or updates
+// updated, and sets the announcement-only flag.
+func (s *State) BuildChange(updated []Member, removedKeys [][32]byte, isAnnouncementOnly bool) (*hushpb.GroupChange, error) {
+	change := &hushpb.GroupChange{BaseVersion: s.Version, IsAnnouncementOnly: isAnnouncementOnly, Roster: encodeRoster(updated)}
+	for _, memberKey := range removedKeys {
+		change.RemovedMemberKeys = append(change.RemovedMemberKeys, memberKey[:])
+	}
+	roster, err := updateRoster(s.Roster, change.Roster, change.RemovedMemberKeys)
+	if err != nil || len(removedKeys) == 0 {
+		return change, err
+	}
+
+	ephemeralPrivate, ephemeralPublic := onion.GenerateKey()
+	points, sharedKeys := make([][32]byte, len(roster)), make([][32]byte, len(roster))
+	for i, member := range roster {
+		point, err := new(edwards25519.Point).SetBytes(member.AuthorKey[:])
+		if err != nil {
+			return nil, ErrInvalid
+		}
+		points[i] = [32]byte(point.BytesMontgomery())
+	}
+	curvebatch.X25519(sharedKeys, slices.Repeat([][32]byte{ephemeralPrivate}, len(roster)), points)
+	secret := make([]byte, secretSize)
+	rand.Read(secret)
+	change.EphemeralKey = ephemeralPublic[:]
+	for i, member := range roster {
+		change.WrappedSecrets = append(change.WrappedSecrets, maskSecret(secret, sharedKeys[i], change.EphemeralKey, member)...)
+	}
+	return change, nil
+}
+
+// ApplyChange returns the next version, as the member with memberKey and authorSeed computes it.
+// envelope is the post that carried change, and author its verified author.
+func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope []byte, memberKey, authorSeed [32]byte) (*State, error) {
+	if !author.IsAdmin || change.BaseVersion != s.Version {
+		return nil, ErrInvalid
+	}
+	roster, err := updateRoster(s.Roster, change.Roster, change.RemovedMemberKeys)
+	hasRemoval := len(change.RemovedMemberKeys) > 0
+	if err != nil || hasRemoval && (len(change.EphemeralKey) != 32 || len(change.WrappedSecrets) != len(roster)*secretSize) {
+		return nil, ErrInvalid
+	}
+	ownIndex := findIndex(roster, memberKey)
+	if ownIndex < 0 || roster[ownIndex].AuthorKey != franking.DerivePublicKey(authorSeed) {
+		return nil, ErrRemoved
+	}
+	secret := make([]byte, secretSize)
+	if hasRemoval {
+		scalar, sharedKeys := sha512.Sum512(authorSeed[:]), make([][32]byte, 1)
+		curvebatch.X25519(sharedKeys, [][32]byte{[32]byte(scalar[:])}, [][32]byte{[32]byte(change.EphemeralKey)})
+		secret = maskSecret(change.WrappedSecrets[ownIndex*secretSize:][:secretSize], sharedKeys[0], change.EphemeralKey, roster[ownIndex])
+	}
+	key := symmetric.ComputeMAC(s.Key[:], []byte(labelNextKey), secret, envelope)
+	return &State{s.Version + 1, key, change.IsAnnouncementOnly, roster}, nil
+}
+
+// maskSecret wraps or unwraps secret for member. The admin's signature authenticates the result.
+func maskSecret(secret []byte, sharedKey [32]byte, ephemeralKey []byte, member Member) []byte {
+	mask := symmetric.ComputeMAC(sharedKey[:], []byte(labelWrap), ephemeralKey, member.AuthorKey[:])
+	subtle.XORBytes(mask[:], mask[:], secret)
+	return mask[:secretSize]
+}
+
+// updateRoster returns roster without removedKeys, and then with the encoded entries added or updated.
+// An entry cannot replace an author key, whose holder would keep the group key: that takes a removal.
+func updateRoster(roster []Member, entries []byte, removedKeys [][]byte) ([]Member, error) {
+	if len(entries)%rosterEntrySize != 0 || len(entries) > MaxSize*rosterEntrySize {
+		return nil, ErrInvalid
+	}
+	isRemoved := map[string]bool{}
+	for _, memberKey := range removedKeys {
+		isRemoved[string(memberKey)] = true
+	}
+	roster = slices.DeleteFunc(slices.Clone(roster), func(member Member) bool { return isRemoved[string(member.MemberKey[:])] })
+	for entry := range slices.Chunk(entries, rosterEntrySize) {
+		member := Member{MemberKey: [32]byte(entry), AuthorKey: [32]byte(entry[32:]), IsAdmin: entry[64] != 0}
+		switch index := findIndex(roster, member.MemberKey); {
+		case index < 0 && franking.ValidatePublicKey(member.AuthorKey) == nil:
+			roster = append(roster, member)
+		case index >= 0 && roster[index].AuthorKey == member.AuthorKey:
+			roster[index] = member
+		default:
+			return nil, ErrInvalid
+		}
+	}
+	if len(roster) > MaxSize || !slices.ContainsFunc(roster, func(member Member) bool { return member.IsAdmin }) {
+		return nil, ErrInvalid
+	}
+	return roster, nil
+}

@@ -1,0 +1,136 @@
+// Package group is the replicated state of a group: its roster, its settings and its key.
+//
+// Each version of the state has its own key, and so its own channel. The first valid change on that
+// channel produces the next version. Every member reads the channel in the same order, so all agree
+// without further coordination. A new member cannot derive earlier keys, and a removed member cannot
+// derive later ones. The package does no I/O.
+package group
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// MaxSize is the most members of a group.
+const MaxSize = 1000
+
+const (
+	labelPost     = "hush/v1/group/post\x00"
+	labelSnapshot = "hush/v1/group/snapshot\x00"
+	labelNextKey  = "hush/v1/group/next-key\x00"
+	labelWrap     = "hush/v1/group/wrap\x00"
+
+	rosterEntrySize = 32 + 32 + 1
+	// A post is a prefix of the author's member key || signature || payload.
+	authorPrefixSize = 4
+	postHeaderSize   = authorPrefixSize + ed25519.SignatureSize
+)
+
+// ErrInvalid means that a snapshot or a change is malformed, or breaks a rule of the group.
+var ErrInvalid = errors.New("group: invalid snapshot or change")
+
+// Member is an entry of the roster.
+type Member struct {
+	MemberKey [32]byte
+	// AuthorKey is the member's Ed25519 key in this group. It verifies posts, and its Montgomery
+	// form receives new secrets. The member key never signs it, so a post proves nothing to an outsider.
+	AuthorKey [32]byte
+	IsAdmin   bool
+}
+
+// State is one version of a group. It is immutable.
+type State struct {
+	Version            uint64
+	Key                channel.Key
+	IsAnnouncementOnly bool
+	// Roster has distinct member keys and at least one admin.
+	Roster []Member
+}
+
+// NewState returns the first version of a group.
+func NewState(roster ...Member) *State {
+	state := &State{Roster: roster}
+	rand.Read(state.Key[:])
+	return state
+}
+
+// FindMember returns the roster's entry for memberKey.
+func (s *State) FindMember(memberKey [32]byte) (Member, bool) {
+	if index := findIndex(s.Roster, memberKey); index >= 0 {
+		return s.Roster[index], true
+	}
+	return Member{}, false
+}
+
+func findIndex(roster []Member, memberKey [32]byte) int {
+	return slices.IndexFunc(roster, func(member Member) bool { return member.MemberKey == memberKey })
+}
+
+// SignPost returns the envelope of payload, by the member whose author key has the seed authorSeed.
+func SignPost(groupID []byte, memberKey, authorSeed [32]byte, payload []byte) []byte {
+	signature := ed25519.Sign(ed25519.NewKeyFromSeed(authorSeed[:]), encodePostStatement(groupID, memberKey, payload))
+	return slices.Concat(memberKey[:authorPrefixSize], signature, payload)
+}
+
+// VerifyPost returns the payload of envelope and the member who signed it.
+func (s *State) VerifyPost(groupID, envelope []byte) (author Member, payload []byte, ok bool) {
+	if len(envelope) < postHeaderSize {
+		return Member{}, nil, false
+	}
+	prefix, signature, payload := envelope[:authorPrefixSize], envelope[authorPrefixSize:postHeaderSize], envelope[postHeaderSize:]
+	for i := range s.Roster {
+		if member := &s.Roster[i]; bytes.HasPrefix(member.MemberKey[:], prefix) &&
+			ed25519.Verify(member.AuthorKey[:], encodePostStatement(groupID, member.MemberKey, payload), signature) {
+			return *member, payload, true
+		}
+	}
+	return Member{}, nil, false
+}
+
+func encodePostStatement(groupID []byte, memberKey [32]byte, payload []byte) []byte {
+	return slices.Concat([]byte(labelPost), groupID, memberKey[:], payload)
+}
+
+// EncodeSnapshot returns the encoding of s for new members.
+func (s *State) EncodeSnapshot() []byte {
+	return hushpb.Marshal(&hushpb.GroupSnapshot{
+		Version: s.Version, Key: s.Key[:], IsAnnouncementOnly: s.IsAnnouncementOnly, Roster: encodeRoster(s.Roster),
+	})
+}
+
+// DeriveSnapshotKey returns the key of the channel that carries snapshot. It also authenticates the snapshot.
+func DeriveSnapshotKey(snapshot []byte) channel.Key {
+	return sha256.Sum256(append([]byte(labelSnapshot), snapshot...))
+}
+
+// ParseSnapshot is the inverse of State.EncodeSnapshot.
+func ParseSnapshot(encoded []byte) (*State, error) {
+	snapshot, err := hushpb.Unmarshal[hushpb.GroupSnapshot](encoded)
+	if err != nil || len(snapshot.Key) != len(channel.Key{}) {
+		return nil, ErrInvalid
+	}
+	roster, err := updateRoster(nil, snapshot.Roster, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &State{snapshot.Version, channel.Key(snapshot.Key), snapshot.IsAnnouncementOnly, roster}, nil
+}
+
+func encodeRoster(roster []Member) []byte {
+	encoded := make([]byte, 0, len(roster)*rosterEntrySize)
+	for _, member := range roster {
+		var adminFlag byte
+		if member.IsAdmin {
+			adminFlag = 1
+		}
+		encoded = append(append(append(encoded, member.MemberKey[:]...), member.AuthorKey[:]...), adminFlag)
+	}
+	return encoded
+}

@@ -1,0 +1,52 @@
+// Package store is the client's transactional, ordered key-value store. It has two backends: an
+// encrypted SQLite file, and memory. Neither is safe for concurrent use.
+package store
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+)
+
+// Errors of Open.
+var (
+	ErrNotFound        = errors.New("no profile exists")
+	ErrLocked          = errors.New("the profile is in use by another process")
+	ErrWrongPassphrase = errors.New("wrong passphrase")
+)
+
+// Store always has one open transaction, which sees its own writes.
+//
+// Errors are sticky. After the first, reads return nothing, writes do nothing, and every Commit
+// returns that error. The failed transaction is then either wholly durable or wholly lost, so the
+// caller must close the store and recover by opening it again.
+type Store interface {
+	// Get returns the value of key, or nil. The caller must not modify it.
+	Get(key []byte) []byte
+	// Put sets key to the non-empty value. It takes ownership of both slices.
+	Put(key, value []byte)
+	Delete(key []byte)
+	// Scan yields the keys in span with their values. The caller must not modify them, and must not
+	// call Put or Delete until the iteration ends.
+	Scan(span Span) iter.Seq2[[]byte, []byte]
+	// Commit makes the writes since the previous Commit durable, atomically.
+	Commit() error
+	// Close discards uncommitted writes.
+	Close() error
+}
+
+// Span selects the keys from Start, inclusive, to End, exclusive.
+type Span struct {
+	Start, End   []byte
+	IsDescending bool
+}
+
+// SelectPrefix returns the ascending span of the keys that start with prefix, which must hold a byte below 0xff.
+func SelectPrefix(prefix []byte) Span {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return Span{Start: prefix, End: end}
+}

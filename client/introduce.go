@@ -1,0 +1,79 @@
+package client
+
+import (
+	"fmt"
+
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// Introduce makes two clients of this process contacts, and returns the conversation's ID. It runs the
+// key agreement and one ratchet round trip without the network, for load generators and tests. It
+// exchanges no display names, because those must be franked.
+func Introduce(first, second *Client) (conversationID string, err error) {
+	if first == second || first.network.ID != second.network.ID {
+		return "", fmt.Errorf("%w: expected two members of one network", ErrInvalidArgument)
+	}
+	directions := [][2]*Client{{first, second}, {second, first}}
+	for _, direction := range directions {
+		c, peer := direction[0], &direction[1].profile // These fields of a profile never change.
+		if err := c.update(func() error {
+			conversation, err := c.newContactConversation(peer.MemberKey, peer.Identity.Public, peer.BucketValue)
+			if err != nil {
+				return err
+			}
+			if conversationID = conversation.ID.String(); c.conversations[conversation.ID] != nil {
+				return fmt.Errorf("a conversation with this member %w", ErrExists)
+			}
+			conversation.State = ConversationActive
+			c.addConversation(conversation)
+			return nil
+		}); err != nil {
+			return "", err
+		}
+	}
+	for _, direction := range directions {
+		sender, recipient, envelope := direction[0], direction[1], new(receivedEnvelope)
+		if err := sender.updateContact(conversationID, func(conversation *conversationRecord) error {
+			envelope.data = sender.sealPayload(conversation, &hushpb.Payload{})
+			return nil
+		}); err != nil {
+			return "", err
+		}
+		if err := recipient.updateContact(conversationID, func(conversation *conversationRecord) error {
+			if !recipient.receiveFromContact(conversation, envelope) {
+				return ratchet.ErrUndecryptable
+			}
+			return nil
+		}); err != nil {
+			return "", err
+		}
+	}
+	return conversationID, nil
+}
+
+// IntroduceGroup creates a group of distinct clients of this process without the network, for load
+// generators and tests. It returns the conversation's ID.
+func IntroduceGroup(name string, admin *Client, others []*Client) (conversationID string, err error) {
+	if name, err = normalizeName(name); err != nil {
+		return "", err
+	}
+	clients := append([]*Client{admin}, others...)
+	roster, authorSeeds := make([]group.Member, len(clients)), map[*Client][32]byte{}
+	for i, c := range clients {
+		roster[i] = group.Member{MemberKey: c.profile.MemberKey, IsAdmin: c == admin}
+		authorSeeds[c], roster[i].AuthorKey = franking.GenerateKey()
+	}
+	if len(clients) > MaxGroupSize || len(authorSeeds) != len(clients) {
+		return "", fmt.Errorf("%w: expected at most %d distinct members", ErrInvalidArgument, MaxGroupSize)
+	}
+	id, state := generateIdentifier(), group.NewState(roster...)
+	for _, c := range clients {
+		if err := c.update(func() error { c.addGroup(id, name, authorSeeds[c], state); return nil }); err != nil {
+			return "", err
+		}
+	}
+	return id.String(), nil
+}

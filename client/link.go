@@ -1,0 +1,175 @@
+package client
+
+import (
+	"cmp"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/internal/textcode"
+)
+
+const (
+	linkVersion      = 1
+	labelLinkChannel = "hush/v1/link/channel\x00"
+	labelLinkRequest = "hush/v1/link/request\x00"
+)
+
+// linkHeader starts the payload of every link. The fields are encoded in order, big-endian.
+type linkHeader struct {
+	NetworkPrefix [4]byte
+	MemberKey     [32]byte
+	BucketValue   uint32
+	// SealingKey is unique to the link. It hides each request from the link's other holders.
+	SealingKey [32]byte
+}
+
+// contactLinkBody follows the header of a contact link. The body of a group link is the group's identifier.
+type contactLinkBody struct{ IdentityKey, PreKey [32]byte }
+
+func (h linkHeader) deriveChannelKey() channel.Key {
+	return sha256.Sum256(append([]byte(labelLinkChannel), h.SealingKey[:]...))
+}
+
+func (h linkHeader) getRoute() route { return route{routeRequest, h.deriveChannelKey(), h.BucketValue} }
+
+func (h linkHeader) sealRequest(plaintext []byte) ([]byte, error) {
+	key, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(h.SealingKey[:])
+	if err != nil {
+		return nil, errInvalidLink
+	}
+	sealed, err := hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(labelLinkRequest), plaintext)
+	if err != nil {
+		return nil, errInvalidLink
+	}
+	return sealed, nil
+}
+
+var errInvalidLink = fmt.Errorf("%w: the link is malformed", ErrInvalidArgument)
+
+// parseLink decodes a pasted link, whose body must have the type that body points to.
+func (c *Client) parseLink(kind textcode.Kind, text string, body any) (header linkHeader, err error) {
+	payload, err := textcode.Decode(kind, linkVersion, text)
+	if err != nil {
+		return header, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	headerSize, headerErr := binary.Decode(payload, binary.BigEndian, &header)
+	bodySize, bodyErr := binary.Decode(payload[headerSize:], binary.BigEndian, body)
+	switch {
+	case headerErr != nil || bodyErr != nil || headerSize+bodySize != len(payload):
+		return header, errInvalidLink
+	case header.NetworkPrefix != [4]byte(c.network.ID[:]):
+		return header, fmt.Errorf("%w: the link belongs to another network", ErrInvalidArgument)
+	case header.MemberKey == c.profile.MemberKey:
+		return header, fmt.Errorf("%w: the link is your own", ErrInvalidArgument)
+	}
+	return header, nil
+}
+
+type linkRecord struct {
+	ID          identifier
+	GroupID     identifier // Zero for a contact link.
+	Label       string
+	IsSingleUse bool
+	// PreKey is the X3DH prekey of a contact link.
+	SealingKey, PreKey ratchet.KeyPair
+	CreatedMs          int64
+	RequestCount       int
+}
+
+func (r *linkRecord) getKey() []byte { return tableLinks.buildKey(r.ID[:]) }
+
+func (r *linkRecord) openRequest(sealed []byte) ([]byte, error) {
+	key, err := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(r.SealingKey.Private[:])
+	if err != nil {
+		return nil, err
+	}
+	return hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(labelLinkRequest), sealed)
+}
+
+// CreateLink returns a new contact link, or a new invitation to a group in which this member is an
+// admin. Requests arrive at this member, who must accept each.
+func (c *Client) CreateLink(options LinkOptions) (Link, error) {
+	return evaluate(c, func() (_ Link, err error) {
+		if len(c.links) >= MaxLinkCount {
+			return Link{}, fmt.Errorf("%w: the profile has %d links; revoke one first", ErrLimitExceeded, len(c.links))
+		}
+		if options.Label != "" {
+			if options.Label, err = normalizeName(options.Label); err != nil {
+				return Link{}, err
+			}
+		}
+		if options.GroupID != "" {
+			if _, err := c.getAdministeredGroup(options.GroupID); err != nil {
+				return Link{}, err
+			}
+		}
+		link := &linkRecord{
+			ID: generateIdentifier(), GroupID: parseIdentifier(options.GroupID), Label: options.Label, IsSingleUse: options.IsSingleUse,
+			SealingKey: ratchet.GenerateKeyPair(), PreKey: ratchet.GenerateKeyPair(), CreatedMs: c.getNetworkTime().UnixMilli(),
+		}
+		c.watchLink(link)
+		c.saveRecord(link)
+		c.emitEvent(Event{Kind: EventLinks})
+		return c.presentLink(link), nil
+	})
+}
+
+// ListLinks returns the unrevoked links, oldest first.
+func (c *Client) ListLinks() ([]Link, error) {
+	return evaluate(c, func() ([]Link, error) {
+		links := []Link{}
+		for _, link := range c.links {
+			links = append(links, c.presentLink(link))
+		}
+		slices.SortFunc(links, func(a, b Link) int { return cmp.Or(a.CreatedAt.Compare(b.CreatedAt), cmp.Compare(a.ID, b.ID)) })
+		return links, nil
+	})
+}
+
+// RevokeLink erases a link's private keys. Requests that were not yet read are lost. Existing contacts stay.
+func (c *Client) RevokeLink(linkID string) error {
+	return c.update(func() error {
+		link := c.links[parseIdentifier(linkID)]
+		if link == nil {
+			return fmt.Errorf("link %.16q %w", linkID, ErrNotFound)
+		}
+		c.revokeLink(link)
+		return nil
+	})
+}
+
+func (c *Client) watchLink(link *linkRecord) {
+	c.links[link.ID] = link
+	c.setWatches(link.ID, watch{channelLink, c.buildLinkHeader(link).deriveChannelKey()})
+}
+
+func (c *Client) revokeLink(link *linkRecord) {
+	delete(c.links, link.ID)
+	c.setWatches(link.ID)
+	c.deleteRecord(link)
+	c.emitEvent(Event{Kind: EventLinks})
+}
+
+func (c *Client) buildLinkHeader(link *linkRecord) linkHeader {
+	return linkHeader{[4]byte(c.network.ID[:]), c.profile.MemberKey, c.profile.BucketValue, link.SealingKey.Public}
+}
+
+func (c *Client) presentLink(link *linkRecord) Link {
+	kind, body := textcode.GroupLink, link.GroupID[:]
+	if link.GroupID.isZero() {
+		kind, body = textcode.ContactLink, slices.Concat(c.profile.Identity.Public[:], link.PreKey.Public[:])
+	}
+	header, _ := binary.Append(nil, binary.BigEndian, c.buildLinkHeader(link)) // A fixed-size value always encodes.
+	return Link{
+		ID: link.ID.String(), Code: textcode.Encode(kind, linkVersion, append(header, body...)),
+		LinkOptions: LinkOptions{link.GroupID.String(), link.Label, link.IsSingleUse},
+		CreatedAt:   time.UnixMilli(link.CreatedMs), RequestCount: link.RequestCount,
+	}
+}

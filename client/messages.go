@@ -1,0 +1,220 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
+)
+
+// maxReorderDistance bounds how far back in a history a late message is inserted.
+const maxReorderDistance = 256
+
+// messageRecord is a text, a name or a request.
+type messageRecord struct {
+	ID             identifier
+	ConversationID identifier
+	// A conversation's messages are ordered by Position, which follows arrival, and then by the
+	// author's Sequence. A late message takes the Position of the first message that overtook it.
+	Position, Sequence uint64
+	Author             [32]byte
+	Content            franking.Content
+	State              MessageState
+	ReplyTo            identifier `cbor:",omitzero"`
+	TimeMs             int64
+	Round              uint64
+	Tag                []byte
+	IsUnread           bool   `cbor:",omitzero"`
+	TimerSeconds       uint32 `cbor:",omitzero"`
+	ExpiryMs           int64  `cbor:",omitzero"`
+
+	// evidence is set on a new incoming message.
+	evidence []byte
+}
+
+func (m *messageRecord) buildKey() []byte {
+	list := tableNames
+	if m.Content.Kind == franking.KindText {
+		list = tableHistory
+	}
+	return list.buildKey(m.ConversationID[:], encodeUint64(m.Position), encodeUint64(m.Sequence), m.ID[:])
+}
+
+// authorRecord is what one conversation knows of one author.
+type authorRecord struct {
+	// TextSequence and NameSequence are the highest sequence numbers of the author's texts and names.
+	TextSequence, NameSequence uint64
+	Name                       string
+	NameID                     identifier
+}
+
+func (c *Client) loadAuthor(conversationID identifier, memberKey [32]byte) (author authorRecord) {
+	c.loadValue(tableAuthors.buildKey(conversationID[:], memberKey[:]), &author)
+	return author
+}
+
+func (c *Client) putAuthor(conversationID identifier, memberKey [32]byte, author authorRecord) {
+	c.store.Put(tableAuthors.buildKey(conversationID[:], memberKey[:]), store.Encode(author))
+}
+
+// insertText adds a text to the history in its author's order. It never waits for an earlier message.
+func (c *Client) insertText(conversation *conversationRecord, message *messageRecord) {
+	if author := c.loadAuthor(conversation.ID, message.Author); message.Sequence < author.TextSequence {
+		message.Position = c.findOvertakingPosition(conversation, message)
+	} else {
+		author.TextSequence = message.Sequence
+		c.putAuthor(conversation.ID, message.Author, author)
+	}
+	if conversation.Contact != nil {
+		message.TimerSeconds = conversation.Contact.getAgreedTimer()
+	}
+	kind := EventMessageState
+	if message.Author != c.profile.MemberKey {
+		kind, message.IsUnread = EventMessageReceived, true
+		conversation.UnreadCount++
+	}
+	conversation.UpdatedMs = max(conversation.UpdatedMs, message.TimeMs)
+	c.insertMessage(conversation, message)
+	c.emitMessage(kind, message)
+}
+
+// findOvertakingPosition returns the position of the author's first text that follows late, or 0.
+func (c *Client) findOvertakingPosition(conversation *conversationRecord, late *messageRecord) (position uint64) {
+	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
+	span.IsDescending = true
+	distance := 0
+	for other := range scanValues[messageRecord](c, span) {
+		if distance++; distance > maxReorderDistance || other.Author == late.Author && other.Sequence <= late.Sequence {
+			break
+		}
+		if other.Author == late.Author {
+			position = other.Position
+		}
+	}
+	return position
+}
+
+// insertName records an author's display name. Earlier names stay reportable, unless message repeats one.
+func (c *Client) insertName(conversation *conversationRecord, message *messageRecord, name string) {
+	author := c.loadAuthor(conversation.ID, message.Author)
+	c.insertMessage(conversation, message)
+	if message.Sequence < author.NameSequence {
+		return
+	}
+	if previous := c.findMessage(author.NameID); previous != nil && previous.Content == message.Content {
+		c.deleteMessage(previous)
+	}
+	author.Name, author.NameID, author.NameSequence = name, message.ID, message.Sequence
+	c.putAuthor(conversation.ID, message.Author, author)
+	if conversation.Contact != nil {
+		conversation.DisplayName, conversation.DisplayNameID = name, message.ID
+	}
+	c.saveConversation(conversation)
+}
+
+func (c *Client) insertMessage(conversation *conversationRecord, message *messageRecord) {
+	if message.ConversationID = conversation.ID; message.Position == 0 {
+		conversation.LastPosition++
+		message.Position = conversation.LastPosition
+	}
+	c.saveRecord(conversation)
+	c.putMessage(message)
+	id := message.ID
+	c.store.Put(tableMessageKeys.buildKey(id[:]), message.buildKey())
+	if message.evidence != nil {
+		c.store.Put(tableEvidence.buildKey(id[:]), message.evidence)
+	}
+	if message.IsUnread {
+		c.store.Put(tableUnread.buildKey(message.buildKey()), id[:])
+	}
+}
+
+func (c *Client) putMessage(message *messageRecord) {
+	c.store.Put(message.buildKey(), store.Encode(message))
+}
+
+func (c *Client) findMessage(id identifier) *messageRecord {
+	message := new(messageRecord)
+	if key := c.store.Get(tableMessageKeys.buildKey(id[:])); key == nil || !c.loadValue(key, message) {
+		return nil
+	}
+	return message
+}
+
+func (c *Client) getMessage(messageID string) (*messageRecord, error) {
+	if message := c.findMessage(parseIdentifier(messageID)); message != nil {
+		return message, nil
+	}
+	return nil, fmt.Errorf("message %.40q %w", messageID, ErrNotFound)
+}
+
+func (c *Client) getHistoryMessage(conversationID identifier, messageID string) (*messageRecord, error) {
+	message, err := c.getMessage(messageID)
+	if err == nil && (message.ConversationID != conversationID || message.Content.Kind != franking.KindText) {
+		return nil, fmt.Errorf("message %.40q %w in this conversation", messageID, ErrNotFound)
+	}
+	return message, err
+}
+
+// listReferencedMessages returns the messages whose IDs are the values in span.
+func (c *Client) listReferencedMessages(span store.Span) (messages []*messageRecord) {
+	for _, id := range c.store.Scan(span) {
+		if message := c.findMessage(identifier(id)); message != nil {
+			messages = append(messages, message)
+		}
+	}
+	return messages
+}
+
+func (c *Client) clearUnread(message *messageRecord) {
+	conversation := c.conversations[message.ConversationID]
+	if message.IsUnread {
+		message.IsUnread = false
+		conversation.UnreadCount--
+		c.store.Delete(tableUnread.buildKey(message.buildKey()))
+	}
+	c.saveConversation(conversation)
+}
+
+func (c *Client) deleteMessage(message *messageRecord) {
+	c.clearUnread(message)
+	c.store.Delete(message.buildKey())
+	c.store.Delete(message.buildExpiryKey())
+	c.store.Delete(tableMessageKeys.buildKey(message.ID[:]))
+	c.store.Delete(tableEvidence.buildKey(message.ID[:]))
+}
+
+func (c *Client) emitMessage(kind EventKind, stored *messageRecord) {
+	message := c.presentMessage(stored)
+	c.emitEvent(Event{Kind: kind, ConversationID: message.ConversationID, Message: &message})
+}
+
+func (c *Client) presentMessage(stored *messageRecord) Message {
+	message := Message{
+		ID: stored.ID.String(), ConversationID: stored.ConversationID.String(), Kind: stored.Content.Kind.String(),
+		Direction: Outgoing, State: stored.State, Sender: franking.FormatFingerprint(stored.Author), SenderName: c.profile.Name,
+		Text: stored.Content.Text, ReplyTo: stored.ReplyTo.String(), Time: time.UnixMilli(stored.TimeMs),
+		IsUnread: stored.IsUnread, Round: stored.Round, Tag: stored.Tag, TimerSeconds: stored.TimerSeconds,
+	}
+	if stored.Author != c.profile.MemberKey {
+		message.Direction, message.SenderName = Incoming, c.findSenderName(stored)
+		message.ReportableUntil = message.Time.Add(directory.MessageLifetime)
+	}
+	if stored.ExpiryMs != 0 {
+		message.ExpiresAt = time.UnixMilli(stored.ExpiryMs)
+	}
+	return message
+}
+
+func (c *Client) findSenderName(message *messageRecord) string {
+	if message.Content.Kind == franking.KindContactRequest {
+		return message.Content.Name
+	}
+	if conversation := c.conversations[message.ConversationID]; conversation.Contact != nil {
+		return cmp.Or(conversation.Name, conversation.DisplayName)
+	}
+	return c.loadAuthor(message.ConversationID, message.Author).Name
+}

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"time"
+
+	"hushmarket.example/hush/internal/session"
+)
+
+// Options says where a profile is kept and how its client runs.
+type Options struct {
+	// Directory holds the encrypted profile. If it is empty, the profile exists only in memory.
+	Directory string
+	// Passphrase encrypts the profile. It is required with Directory.
+	Passphrase string
+	// Shared, if set, is used in common with other clients of the same network in this process.
+	Shared *Shared
+	Trace  *Trace
+
+	// getLocalTime replaces time.Now in tests.
+	getLocalTime func() time.Time
+}
+
+// Shared lets the clients of one process share verified documents and build their onions in batches.
+type Shared session.Shared
+
+// NewShared returns an empty Shared. It needs no closing.
+func NewShared() *Shared { return (*Shared)(session.NewShared()) }
+
+// Trace holds hooks for load generators and history checkers. Any may be nil. They are called in
+// order with the client's mutex held, so they must be quick and must not call the client.
+type Trace struct {
+	// Event receives what a subscriber receives.
+	Event func(Event)
+	// Attempt reports a write that was put in a slot.
+	Attempt func(Attempt)
+	// Receipt reports a verified receipt for slotCount slots, cover included.
+	Receipt func(round uint64, slotCount int, latency time.Duration)
+	// Outcome ends a round that held more than cover: "replied", "aborted", "refused" or "unknown".
+	Outcome func(round uint64, kind string)
+	// Decision reports a verified decision. No round between previousRound and round was opened.
+	Decision func(round, previousRound uint64, isCommitted bool)
+}
+
+// Attempt is one try to write one fragment of a text message.
+type Attempt struct {
+	MessageID     string
+	Round         uint64
+	FragmentIndex int
+	FragmentCount int
+}

@@ -1,0 +1,290 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/onion"
+)
+
+// maxAttemptCount is the number of receipts for one fragment of a text after which the client stops
+// writing it, and queries instead. An attempt without a receipt does not count.
+const maxAttemptCount = 8
+
+// routeKind values are part of the disk format.
+type routeKind uint8
+
+const (
+	routeContact  routeKind = 1 // The conversation's sending channel.
+	routePost     routeKind = 2 // The group's channel at the time of the attempt.
+	routeRequest  routeKind = 3 // A link's channel.
+	routeWelcome  routeKind = 4 // The channel that a group request named.
+	routeChange   routeKind = 5 // The channel of the group version that a change applies to.
+	routeSnapshot routeKind = 6 // A snapshot's channel.
+)
+
+// route says where an envelope goes.
+type route struct {
+	Kind routeKind
+	// Key is unused for routePost, and BucketValue for the routes of the broadcast index.
+	Key         channel.Key
+	BucketValue uint32
+}
+
+// outboxEntry is an envelope that is not yet stored in its mailbox (I7).
+type outboxEntry struct {
+	Number         uint64
+	ConversationID identifier
+	// MessageID is set for a text, which can fail. Any other envelope is retried without limit.
+	MessageID identifier
+	Route     route
+	// Seed and Content frank the head fragment. They are empty for a control message.
+	Seed      franking.Seed
+	Content   []byte
+	Fragments []*outboxFragment
+	// StoredRound is the round that stored the head fragment.
+	StoredRound uint64
+
+	readyRound uint64
+	isRemoved  bool
+}
+
+func (e *outboxEntry) getKey() []byte { return tableOutbox.buildKey(encodeUint64(e.Number)) }
+
+type outboxFragment struct {
+	Fragment channel.Fragment
+	// AttemptRound is the round of the newest attempt, or 0 if every attempt is known to have failed.
+	// It is durable before the attempt is sent. Mailbox and Generation, which determine the address
+	// and the write ID, change only while it is 0, so the fragment is stored at most once.
+	AttemptRound uint64
+	Mailbox      channel.Mailbox
+	Generation   uint8
+	ReceiptCount int
+	IsStored     bool
+
+	isInFlight bool
+	retryRound uint64
+}
+
+func (c *Client) checkOutboxSpace() error {
+	if len(c.outbox) >= MaxOutboxSize {
+		return fmt.Errorf("%w: the outbox holds %d unsent messages", ErrLimitExceeded, len(c.outbox))
+	}
+	return nil
+}
+
+// enqueueEnvelope queues envelope, which carries payload. payload is nil for a snapshot.
+func (c *Client) enqueueEnvelope(conversation *conversationRecord, destination route, envelope []byte, payload *hushpb.Payload) *outboxEntry {
+	entry := &outboxEntry{ConversationID: conversation.ID, Route: destination, Content: payload.GetContent(), readyRound: c.progress.FilledRound + 1}
+	copy(entry.Seed[:], payload.GetSeed())
+	if len(c.outbox) > 0 {
+		entry.Number = c.outbox[len(c.outbox)-1].Number + 1
+	}
+	for _, fragment := range channel.Split(envelope, c.network.OnionLayout.RecordBodySize, destination.Kind != routePost) {
+		entry.Fragments = append(entry.Fragments, &outboxFragment{Fragment: fragment})
+	}
+	c.outbox = append(c.outbox, entry)
+	c.saveRecord(entry)
+	return entry
+}
+
+// listEntries returns the conversation's entries, or only those on the given routes.
+func (c *Client) listEntries(conversation *conversationRecord, kinds ...routeKind) (entries []*outboxEntry) {
+	for _, entry := range c.outbox {
+		if entry.ConversationID == conversation.ID && (len(kinds) == 0 || slices.Contains(kinds, entry.Route.Kind)) {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+func (c *Client) removeEntries(entries ...*outboxEntry) {
+	for _, entry := range entries {
+		entry.isRemoved = true
+		c.deleteRecord(entry)
+	}
+	c.outbox = slices.DeleteFunc(c.outbox, func(entry *outboxEntry) bool { return entry.isRemoved })
+}
+
+func (c *Client) appendWriteFlows(flows []flow) []flow {
+	type flowKey struct {
+		conversationID identifier
+		isBulk         bool
+	}
+	queues := map[flowKey]*[]*outboxEntry{}
+	for _, entry := range c.outbox {
+		key := flowKey{entry.ConversationID, entry.Route.Kind == routeWelcome || entry.Route.Kind == routeSnapshot}
+		if queues[key] == nil {
+			queue, conversation := new([]*outboxEntry), c.conversations[entry.ConversationID]
+			queues[key] = queue
+			flows = append(flows, flow{key.isBulk, entry.readyRound, &conversation.servedRound, func(plan *roundPlan) *task {
+				return c.startNextFragment(plan, conversation, *queue)
+			}})
+		}
+		*queues[key] = append(*queues[key], entry)
+	}
+	return flows
+}
+
+// startNextFragment returns a write or a query for the first fragment of entries that needs one.
+func (c *Client) startNextFragment(plan *roundPlan, conversation *conversationRecord, entries []*outboxEntry) *task {
+	for _, entry := range entries {
+		for index, fragment := range entry.Fragments {
+			if fragment.IsStored || fragment.isInFlight || plan.round < fragment.retryRound || plan.round <= fragment.AttemptRound {
+				continue
+			}
+			mailbox, canWrite := c.findMailbox(conversation, entry.Route, plan.round)
+			if fragment.AttemptRound != 0 && (entry.isExhausted(fragment) || canWrite && mailbox != fragment.Mailbox) {
+				return c.startOperation(plan, entry, fragment, onion.OperationQuery)
+			}
+			if canWrite {
+				fragment.Mailbox = mailbox
+				return c.startWrite(plan, entry, index)
+			}
+		}
+	}
+	return nil
+}
+
+func (e *outboxEntry) isExhausted(fragment *outboxFragment) bool {
+	return !e.MessageID.isZero() && fragment.ReceiptCount >= maxAttemptCount
+}
+
+// findMailbox returns the mailbox to which destination leads in round, and false if the write must wait.
+func (c *Client) findMailbox(conversation *conversationRecord, destination route, round uint64) (channel.Mailbox, bool) {
+	if destination.Kind == routePost {
+		if !c.canPost(conversation, round) {
+			return channel.Mailbox{}, false
+		}
+		destination.Key = conversation.Group.state.Key
+	}
+	// A contact who has not yet accepted ignores our hints, and will find daily mailboxes by probing.
+	isDaily := destination.Kind != routeContact || conversation.State == ConversationPending
+	return channel.Mailbox{Key: destination.Key, Period: channel.FindPeriod(c.network, round, isDaily)}, true
+}
+
+func (c *Client) startOperation(plan *roundPlan, entry *outboxEntry, fragment *outboxFragment, kind onion.OperationKind) *task {
+	fragment.isInFlight = true
+	started := &task{handleResult: func(result *onion.Result) { c.finishOperation(entry, fragment, kind, plan.round, result) }}
+	operation := &started.slot.Operation
+	operation.Kind, operation.Address = kind, fragment.Mailbox.DeriveAddress()
+	operation.WriteID, operation.Body = fragment.Mailbox.Seal(fragment.Fragment, fragment.Generation, c.network.OnionLayout.RecordBodySize)
+	return started
+}
+
+func (c *Client) startWrite(plan *roundPlan, entry *outboxEntry, index int) *task {
+	fragment := entry.Fragments[index]
+	fragment.AttemptRound = plan.round
+	c.saveRecord(entry)
+
+	started := c.startOperation(plan, entry, fragment, onion.OperationWrite)
+	started.handleReceipt = func() { c.countReceipt(entry, fragment) }
+	if index == 0 {
+		started.slot.Seed, started.slot.Content = entry.Seed, entry.Content
+	}
+	operation := &started.slot.Operation
+	switch entry.Route.Kind {
+	case routePost, routeChange, routeSnapshot:
+		operation.Bucket = onion.BucketBroadcast
+	default:
+		operation.Bucket = directory.BucketOf(entry.Route.BucketValue, plan.keys.BucketBits)
+	}
+	ordinal := (plan.firstOrdinal + len(plan.tasks)) % channel.OrdinalCount
+	isDaily := fragment.Mailbox.Period == channel.FindPeriod(c.network, plan.round, true)
+	operation.Hint = fragment.Mailbox.Key.DeriveHintKey().ComputeHint(plan.round, ordinal, isDaily)
+
+	if c.trace.Attempt != nil && !entry.MessageID.isZero() {
+		c.trace.Attempt(Attempt{entry.MessageID.String(), plan.round, index, len(entry.Fragments)})
+	}
+	return started
+}
+
+func (c *Client) countReceipt(entry *outboxEntry, fragment *outboxFragment) {
+	if entry.isRemoved {
+		return
+	}
+	fragment.ReceiptCount++
+	c.saveRecord(entry)
+	lacksReceipt := func(other *outboxFragment) bool { return other.ReceiptCount == 0 && !other.IsStored }
+	if fragment.ReceiptCount == 1 && !slices.ContainsFunc(entry.Fragments, lacksReceipt) {
+		c.setMessageState(entry, MessageSaved)
+	}
+}
+
+// finishOperation acts only on the mailbox's answer. A refusal, an abort and a timeout all lead to a retry.
+func (c *Client) finishOperation(entry *outboxEntry, fragment *outboxFragment, kind onion.OperationKind, round uint64, result *onion.Result) {
+	fragment.isInFlight = false
+	switch {
+	case entry.isRemoved:
+	case result.Kind == onion.ResultStored:
+		c.acknowledgeFragment(entry, fragment, result)
+	case result.Kind == onion.ResultAbsent && kind == onion.OperationQuery:
+		fragment.AttemptRound = 0
+		c.saveRecord(entry)
+		if entry.isExhausted(fragment) {
+			c.finishEntry(entry, MessageFailed)
+		}
+	default:
+		fragment.retryRound = round + 1 + rand.N(uint64(min(fragment.ReceiptCount, maxAttemptCount))+1)
+	}
+}
+
+// acknowledgeFragment checks the trailer exactly when the recipient does, so both reach the same result.
+func (c *Client) acknowledgeFragment(entry *outboxEntry, fragment *outboxFragment, result *onion.Result) {
+	c.saveRecord(entry)
+	if fragment.Fragment.IsHead && len(entry.Content) > 0 {
+		if _, ok := c.verifyTrailer(result.Round, entry.Seed, entry.Content, result.Trailer, c.profile.MemberKey); !ok {
+			fragment.AttemptRound = 0
+			fragment.Generation++
+			if !entry.MessageID.isZero() {
+				c.finishEntry(entry, MessageFailed)
+			}
+			return
+		}
+		entry.StoredRound = result.Round
+	}
+	fragment.IsStored = true
+	if !slices.ContainsFunc(entry.Fragments, func(other *outboxFragment) bool { return !other.IsStored }) {
+		c.finishEntry(entry, MessageDelivered)
+	}
+}
+
+// abandonEntry stops further writes of entry. A text that may be stored is settled by queries.
+func (c *Client) abandonEntry(entry *outboxEntry) {
+	isAbsent := func(fragment *outboxFragment) bool { return !fragment.IsStored && fragment.AttemptRound == 0 }
+	if entry.MessageID.isZero() || slices.ContainsFunc(entry.Fragments, isAbsent) {
+		c.finishEntry(entry, MessageFailed)
+		return
+	}
+	for _, fragment := range entry.Fragments {
+		fragment.ReceiptCount = maxAttemptCount
+	}
+	c.saveRecord(entry)
+}
+
+func (c *Client) finishEntry(entry *outboxEntry, state MessageState) {
+	c.removeEntries(entry)
+	c.setMessageState(entry, state)
+	if conversation := c.conversations[entry.ConversationID]; conversation.Group != nil {
+		c.reconcileGroup(conversation)
+	}
+}
+
+func (c *Client) setMessageState(entry *outboxEntry, state MessageState) {
+	message := c.findMessage(entry.MessageID)
+	if message == nil {
+		return
+	}
+	if message.State = state; state == MessageDelivered {
+		tag := entry.Seed.ComputeTag(entry.StoredRound, entry.Content)
+		message.Round, message.Tag = entry.StoredRound, tag[:]
+		c.startTimer(message)
+	}
+	c.putMessage(message)
+	c.emitMessage(EventMessageState, message)
+}

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"cmp"
+	"encoding/base32"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
+)
+
+// GetProfile returns this member's fingerprint and display name.
+func (c *Client) GetProfile() Profile {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return Profile{Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name}
+}
+
+// SetDisplayName changes the name that others see. Contacts and small groups are told now, and a
+// large group with this member's next post.
+func (c *Client) SetDisplayName(name string) error {
+	return c.update(func() error {
+		name, err := normalizeName(name)
+		if err = cmp.Or(err, c.checkOutboxSpace()); err != nil || name == c.profile.Name {
+			return err
+		}
+		c.profile.Name = name
+		c.saveRecord(&c.profile)
+		for _, conversation := range c.conversations {
+			if conversation.Group != nil {
+				c.invalidateAnnouncement(conversation)
+			} else if c.checkCanSend(conversation) == nil {
+				c.sendPayload(conversation, c.newNamePayload())
+			}
+		}
+		return nil
+	})
+}
+
+// normalizeName validates a name that this member typed.
+func normalizeName(name string) (string, error) {
+	name = norm.NFC.String(strings.TrimSpace(name))
+	switch {
+	case name == "":
+		return "", fmt.Errorf("%w: the name is empty", ErrInvalidArgument)
+	case len(name) > MaxNameSize:
+		return "", fmt.Errorf("%w: the name has %d bytes, and the limit is %d", ErrLimitExceeded, len(name), MaxNameSize)
+	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
+		return "", fmt.Errorf("%w: the name has a control character or invalid UTF-8", ErrInvalidArgument)
+	}
+	return name, nil
+}
+
+// SetBlocked blocks or unblocks the member with the given fingerprint, who is not told. The client
+// ignores a blocked member's messages, requests and group posts. Earlier messages stay reportable.
+func (c *Client) SetBlocked(member string, isBlocked bool) error {
+	member = normalizeFingerprint(member)
+	return c.update(func() error {
+		ownFingerprint := franking.FormatFingerprint(c.profile.MemberKey)
+		if _, err := base32.StdEncoding.DecodeString(strings.ToUpper(member)); err != nil || len(member) != len(ownFingerprint) || member == ownFingerprint {
+			return fmt.Errorf("%w: %.40q is not the fingerprint of another member", ErrInvalidArgument, member)
+		}
+		c.profile.BlockedMembers = slices.DeleteFunc(c.profile.BlockedMembers, func(other string) bool { return other == member })
+		if isBlocked {
+			c.profile.BlockedMembers = append(c.profile.BlockedMembers, member)
+		}
+		c.saveRecord(&c.profile)
+		for _, conversation := range c.conversations {
+			if conversation.Contact == nil || franking.FormatFingerprint(conversation.Contact.MemberKey) == member {
+				c.updateReaders(conversation)
+				c.saveConversation(conversation)
+			}
+		}
+		return nil
+	})
+}
+
+// ListBlocked returns the fingerprints of the blocked members.
+func (c *Client) ListBlocked() ([]string, error) {
+	return evaluate(c, func() ([]string, error) { return append([]string{}, c.profile.BlockedMembers...), nil })
+}
+
+func normalizeFingerprint(member string) string {
+	return strings.ToLower(strings.Join(strings.Fields(member), ""))
+}
+
+func (c *Client) isBlocked(memberKey [32]byte) bool {
+	return len(c.profile.BlockedMembers) > 0 && slices.Contains(c.profile.BlockedMembers, franking.FormatFingerprint(memberKey))
+}
+
+// ListNotices returns the notices that have not been dismissed, oldest first.
+func (c *Client) ListNotices() ([]Notice, error) {
+	return evaluate(c, func() ([]Notice, error) {
+		notices := []Notice{}
+		for _, notice := range listValues[Notice](c, tableNotices.buildKey()) {
+			notices = append(notices, *notice)
+		}
+		slices.SortStableFunc(notices, func(a, b Notice) int { return a.Time.Compare(b.Time) })
+		return notices, nil
+	})
+}
+
+// DismissNotice deletes a notice.
+func (c *Client) DismissNotice(noticeID string) error {
+	return c.update(func() error {
+		id := parseIdentifier(noticeID)
+		if c.store.Get(tableNotices.buildKey(id[:])) == nil {
+			return fmt.Errorf("notice %.40q %w", noticeID, ErrNotFound)
+		}
+		c.store.Delete(tableNotices.buildKey(id[:]))
+		c.emitEvent(Event{Kind: EventNotices})
+		return nil
+	})
+}
+
+// addNotice replaces any notice of the same kind and conversation, which bounds their number.
+func (c *Client) addNotice(kind NoticeKind, conversationID identifier, at time.Time) {
+	id := deriveIdentifier(append(conversationID[:], kind...))
+	c.store.Put(tableNotices.buildKey(id[:]), store.Encode(Notice{id.String(), kind, conversationID.String(), at}))
+	c.saveRecord(&c.progress)
+	c.emitEvent(Event{Kind: EventNotices})
+}

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/onion"
+)
+
+type channelKind uint8
+
+const (
+	channelContact channelKind = iota
+	channelWelcome
+	channelLink
+	channelSnapshot
+	channelGroup
+)
+
+// watch names a channel to read.
+type watch struct {
+	kind channelKind
+	key  channel.Key
+}
+
+func (w watch) isBroadcast() bool { return w.kind == channelSnapshot || w.kind == channelGroup }
+
+// reader follows one channel for a conversation or a link, its owner.
+type reader struct {
+	watch
+	ownerID identifier
+	hintKey channel.HintKey
+	// cursors holds exactly the cursors with pending reads, oldest period first. Records are consumed
+	// from the first only, so every reader of a channel sees them in the same order.
+	cursors []*channel.Cursor
+	// countRound is the newest round in which a read told the size of that round's mailbox.
+	countRound  uint64
+	servedRound uint64
+}
+
+// setWatches makes the owner's readers match watches.
+func (c *Client) setWatches(ownerID identifier, watches ...watch) {
+	c.readers = slices.DeleteFunc(c.readers, func(r *reader) bool {
+		if r.ownerID != ownerID || slices.Contains(watches, r.watch) {
+			return false
+		}
+		r.cursors = nil
+		c.deletePrefix(tableCursors.buildKey(r.ownerID[:], r.key[:]))
+		c.deletePrefix(tableIdleCursors.buildKey(r.ownerID[:], r.key[:]))
+		return true
+	})
+	for _, w := range watches {
+		if c.findReader(ownerID, w.key) == nil {
+			cursors := listValues[channel.Cursor](c, tableCursors.buildKey(ownerID[:], w.key[:]))
+			c.readers = append(c.readers, &reader{watch: w, ownerID: ownerID, hintKey: w.key.DeriveHintKey(), cursors: cursors})
+		}
+	}
+	if len(watches) == 0 {
+		c.deletePrefix(tableFragments.buildKey(ownerID[:]))
+		c.deletePrefix(tableHeads.buildKey(ownerID[:]))
+	}
+}
+
+// updateReaders makes the conversation's readers match its state.
+func (c *Client) updateReaders(conversation *conversationRecord) {
+	var watches []watch
+	if conversation.Group != nil {
+		watches = conversation.Group.listWatches()
+	} else if conversation.State != ConversationRequested && !c.isBlocked(conversation.Contact.MemberKey) {
+		watches = []watch{{channelContact, conversation.Contact.ReceivingKey}}
+	}
+	c.setWatches(conversation.ID, watches...)
+}
+
+func (c *Client) findReader(ownerID identifier, key channel.Key) *reader {
+	for _, r := range c.readers {
+		if r.ownerID == ownerID && r.key == key {
+			return r
+		}
+	}
+	return nil
+}
+
+func (r *reader) buildCursorKey(t table, period channel.Period) []byte {
+	return t.buildKey(r.ownerID[:], r.key[:], encodeUint64(period.FirstRound), encodeUint64(period.LastRound))
+}
+
+// updateCursor applies change to the cursor of period, and stores it.
+func (c *Client) updateCursor(r *reader, period channel.Period, change func(*channel.Cursor)) {
+	index, isPending := slices.BinarySearchFunc(r.cursors, period, func(cursor *channel.Cursor, period channel.Period) int {
+		return cmp.Or(cmp.Compare(cursor.Period.FirstRound, period.FirstRound), cmp.Compare(cursor.Period.LastRound, period.LastRound))
+	})
+	pendingKey, idleKey := r.buildCursorKey(tableCursors, period), r.buildCursorKey(tableIdleCursors, period)
+	if !isPending {
+		r.cursors = slices.Insert(r.cursors, index, cmp.Or(findTransient[channel.Cursor](c, idleKey), &channel.Cursor{Period: period}))
+	}
+	cursor := r.cursors[index]
+	change(cursor)
+	if cursor.CountPending() > 0 {
+		c.store.Put(pendingKey, store.Encode(cursor))
+	} else {
+		r.cursors = slices.Delete(r.cursors, index, index+1)
+		c.store.Delete(pendingKey)
+		putTransient(c, idleKey, period.LastRound, cursor)
+	}
+	c.saveRecord(&c.progress)
+}
+
+// probeChannel reads the daily mailboxes of the rounds from firstRound to lastRound, whose hints were not examined.
+func (c *Client) probeChannel(r *reader, firstRound, lastRound uint64) {
+	firstRound = max(firstRound, c.getFirstLiveRound(lastRound))
+	for r != nil && firstRound <= lastRound {
+		period := channel.FindPeriod(c.network, firstRound, true)
+		c.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.AddProbe(firstRound, min(period.LastRound, lastRound)) })
+		firstRound = period.LastRound + 1
+	}
+}
+
+// hasPendingRecord reports whether a record from round or earlier may be known and unread.
+func (r *reader) hasPendingRecord(round uint64) bool {
+	return slices.ContainsFunc(r.cursors, func(cursor *channel.Cursor) bool { return cursor.OldestRound <= round })
+}
+
+func (c *Client) isPaused(r *reader) bool {
+	return r.kind == channelLink && c.requestCount >= MaxRequestCount
+}
+
+// appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
+// among the probes of a catch-up.
+func (c *Client) appendReadFlows(flows []flow) []flow {
+	var unpinned []flow
+	for _, r := range c.readers {
+		if len(r.cursors) == 0 || c.isPaused(r) {
+			continue
+		}
+		reads := flow{r.kind != channelContact, r.cursors[0].OldestRound, &r.servedRound, func(plan *roundPlan) *task { return c.startRead(r, plan.round) }}
+		if conversation := c.conversations[r.ownerID]; conversation != nil && conversation.IsPinned {
+			flows = append(flows, reads)
+		} else {
+			unpinned = append(unpinned, reads)
+		}
+	}
+	rand.Shuffle(len(unpinned), func(i, j int) { unpinned[i], unpinned[j] = unpinned[j], unpinned[i] })
+	return append(flows, unpinned...)
+}
+
+func (c *Client) startRead(r *reader, round uint64) *task {
+	for _, cursor := range r.cursors {
+		startIndex, ok := cursor.StartRead(c.network.OnionLayout.RecordsPerReply)
+		if !ok {
+			continue
+		}
+		address := channel.Mailbox{Key: r.key, Period: cursor.Period}.DeriveAddress()
+		return &task{
+			slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}},
+			handleResult: func(result *onion.Result) {
+				if !slices.Contains(r.cursors, cursor) {
+					return
+				}
+				if result.Kind == onion.ResultRecords && round <= cursor.Period.LastRound {
+					r.countRound = max(r.countRound, round)
+				}
+				c.updateCursor(r, cursor.Period, func(cursor *channel.Cursor) { cursor.FinishRead(startIndex, round, result) })
+				c.consumeRecords(r)
+			},
+		}
+	}
+	return nil
+}
+
+// consumeRecords processes the records that are next in order. A record's effects and the advance
+// of its cursor are in one transaction, so a crash neither loses nor repeats it.
+func (c *Client) consumeRecords(r *reader) {
+	for len(r.cursors) > 0 && r.cursors[0].PeekRecord() != nil {
+		period, next := r.cursors[0].Period, r.cursors[0].PeekRecord()
+		if next.Round < period.FirstRound || next.Round > period.LastRound {
+			c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
+			continue // No honest client writes outside the period, and such a record has no agreed order.
+		}
+		if !c.isExpired(next.Round) && len(c.session.Store().ListDirectories(next.Round)) == 0 {
+			return // Discarding it would lose a delivered message. resumeReaders tries again.
+		}
+		c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
+		c.readCount++
+		c.receiveRecord(r, channel.Mailbox{Key: r.key, Period: period}, next)
+	}
+}
+
+// resumeReaders processes the records that waited for a directory.
+func (c *Client) resumeReaders() {
+	for _, r := range slices.Clone(c.readers) {
+		c.consumeRecords(r)
+	}
+}

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/onion"
+)
+
+// A record passes through these steps: open the fragment, assemble the envelope, discard a
+// duplicate, decrypt and authenticate by the channel's kind, and verify the franking.
+
+// headRecord is the first fragment of an envelope, with what the mailbox stored beside it.
+type headRecord struct {
+	Fragment channel.Fragment
+	WriteID  [onion.WriteIDSize]byte
+	Round    uint64
+	Trailer  []byte
+}
+
+// receivedEnvelope is a complete envelope that is not yet authenticated.
+type receivedEnvelope struct {
+	id   identifier
+	data []byte
+	head headRecord
+	// completionRound is the round of the record that completed the envelope.
+	completionRound uint64
+}
+
+func (c *Client) receiveRecord(r *reader, mailbox channel.Mailbox, stored *onion.Record) {
+	fragment, ok := mailbox.Open(stored.WriteID, stored.Body)
+	if !ok || r.kind == channelGroup && c.conversations[r.ownerID].Group.isChannelClosed(r.key, stored.Round) {
+		return
+	}
+	if fragment.IsHead {
+		c.assembleEnvelope(r, headRecord{fragment, stored.WriteID, stored.Round, stored.Trailer}, stored.Round)
+		return
+	}
+	digest := fragment.ComputeDigest()
+	putTransient(c, r.buildFragmentKey(tableFragments, fragment, digest), stored.Round, fragment)
+	waitingPrefix := r.buildFragmentKey(tableHeads, fragment, digest)
+	waitingHeads := listValues[transientValue[headRecord]](c, waitingPrefix)
+	c.deletePrefix(waitingPrefix)
+	for _, head := range waitingHeads {
+		if c.findReader(r.ownerID, r.key) == r { // An envelope can close its own channel.
+			c.assembleEnvelope(r, head.Value, stored.Round)
+		}
+	}
+}
+
+// buildFragmentKey returns the key of digest in the envelope that fragment belongs to. A post may span
+// a group's channels. A change must not: only the order within one channel is the same for all members.
+func (r *reader) buildFragmentKey(t table, fragment channel.Fragment, digest channel.Digest) []byte {
+	var scope channel.Key
+	if fragment.IsChannelBound {
+		scope = r.key
+	}
+	return t.buildKey(r.ownerID[:], scope[:], digest[:])
+}
+
+func (c *Client) assembleEnvelope(r *reader, head headRecord, round uint64) {
+	var fragmentKeys [][]byte
+	data, missing := channel.Assemble(head.Fragment, func(digest channel.Digest) *channel.Fragment {
+		key := r.buildFragmentKey(tableFragments, head.Fragment, digest)
+		fragmentKeys = append(fragmentKeys, key)
+		return findTransient[channel.Fragment](c, key)
+	})
+	if missing != nil {
+		putTransient(c, append(r.buildFragmentKey(tableHeads, head.Fragment, *missing), head.WriteID[:]...), head.Round, head)
+		return
+	}
+	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round}
+	if len(data) == 0 || c.isReceived(envelope.id) || !c.receiveEnvelope(r, envelope) {
+		return
+	}
+	c.markReceived(envelope.id)
+	// In a group, a member could otherwise consume another's fragments with an envelope of its own.
+	if r.kind != channelGroup {
+		for _, key := range fragmentKeys {
+			c.store.Delete(key)
+		}
+	}
+}
+
+// receiveEnvelope reports whether envelope was valid. An invalid one changes no conversation, so its
+// sender can repeat it, which an honest sender does if a hop damaged its trailer.
+func (c *Client) receiveEnvelope(r *reader, envelope *receivedEnvelope) bool {
+	conversation := c.conversations[r.ownerID]
+	switch r.kind {
+	case channelContact:
+		return c.receiveFromContact(conversation, envelope)
+	case channelLink:
+		return c.receiveRequest(c.links[r.ownerID], envelope)
+	case channelWelcome:
+		return c.receiveWelcome(conversation, envelope)
+	case channelSnapshot:
+		return c.receiveSnapshot(conversation, envelope)
+	default:
+		return c.receivePost(conversation, r.key, envelope)
+	}
+}
+
+func (c *Client) isReceived(id identifier) bool {
+	return c.store.Get(tableReceived.buildKey(id[:])) != nil || c.store.Get(tableMessageKeys.buildKey(id[:])) != nil
+}
+
+func (c *Client) markReceived(id identifier) {
+	putTransient(c, tableReceived.buildKey(id[:]), c.getCurrentRound(), true)
+}
+
+// verifyContent is the only source of incoming messages, and so enforces I1. It returns nil unless
+// the content of payload is reportable against author, now.
+func (c *Client) verifyContent(envelope *receivedEnvelope, payload *hushpb.Payload, author [32]byte) *messageRecord {
+	content, err := franking.ParseContent(payload.Content)
+	round := envelope.head.Round
+	if err != nil || content.Kind == franking.KindControl || len(payload.Seed) != franking.SeedSize || c.isExpired(round) {
+		return nil
+	}
+	report, ok := c.verifyTrailer(round, franking.Seed(payload.Seed), payload.Content, envelope.head.Trailer, author)
+	if !ok {
+		return nil
+	}
+	evidence, err := report.Encode()
+	if err != nil {
+		return nil
+	}
+	tag := report.Seed.ComputeTag(round, payload.Content)
+	message := &messageRecord{
+		ID: envelope.id, Sequence: payload.Sequence, Author: author, Content: content, State: MessageDelivered,
+		TimeMs: c.network.CloseTime(round).UnixMilli(), Round: round, Tag: tag[:], evidence: evidence,
+	}
+	if len(payload.ReplyTo) == len(message.ReplyTo) {
+		message.ReplyTo = identifier(payload.ReplyTo)
+	}
+	return message
+}
+
+func (c *Client) verifyTrailer(round uint64, seed franking.Seed, content, trailer []byte, author [32]byte) (franking.Report, bool) {
+	for _, keys := range c.session.Store().ListDirectories(round) {
+		verifier := franking.Verifier{Network: c.network.ID, HopKeys: keys.FrankingKeys}
+		if report, err := verifier.VerifyMessage(round, seed, content, trailer, author); err == nil {
+			return report, true
+		}
+	}
+	return franking.Report{}, false
+}

@@ -1,0 +1,215 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	// verdictTimeoutRounds is the wait for a verdict before the first resend. It doubles with each attempt.
+	verdictTimeoutRounds = 32
+	maxBackoffExponent   = 7
+	// A probe follows the previous one after a random part of a quarter of the report's age, up to maxProbeInterval.
+	maxProbeInterval = time.Hour
+	// lateProbeSpreadRounds spreads the probes for resolutions that fell due while the client was
+	// offline. In the catch-up burst, the exit could link them with each other and with the member's reads.
+	lateProbeSpreadRounds = 64
+)
+
+type reportRecord struct {
+	ID, MessageID identifier
+	Filing        reportwire.Filing
+	Preview       ReportPreview
+	CreatedMs     int64
+	// Sending is the attempt in progress, if any. Submitted is the first complete attempt: its rounds
+	// prove that the report was in time.
+	Sending, Submitted *reportAttempt
+	// SubmittedRound completed the newest attempt. Another starts at ResendRound, unless there is a verdict.
+	SubmittedRound, ResendRound uint64
+	NextProbeRound              uint64
+	NextAnswerIndex             uint64
+	// Answer is the highest-ranking answer so far. It is never "unavailable".
+	Answer    reportwire.Answer
+	IsOverdue bool
+
+	isProbing bool
+	// probedRound is the newest round in which a probe reached the end of the answers. While it is
+	// less than requestedProbeRound, probes do not wait.
+	probedRound, requestedProbeRound uint64
+}
+
+func (r *reportRecord) getKey() []byte {
+	if r.Answer.IsFinal() {
+		return tableFinalReports.buildKey(r.ID[:])
+	}
+	return tableOpenReports.buildKey(r.ID[:])
+}
+
+func (r *reportRecord) hasVerdict() bool { return r.Answer.Signed != nil }
+
+type reportAttempt struct {
+	Number          uint32
+	DirectorySerial uint64
+	// Writes is nil once the attempt is complete. Acknowledgements parallels it.
+	Writes           []onion.Operation
+	Acknowledgements []Acknowledgement
+
+	// inFlightMask has a bit for each of the at most 64 writes.
+	inFlightMask uint64
+}
+
+func (a *reportAttempt) findCompletionRound() (round uint64, isComplete bool) {
+	for _, acknowledgement := range a.Acknowledgements {
+		if acknowledgement.Signature == nil {
+			return 0, false
+		}
+		round = max(round, acknowledgement.Round)
+	}
+	return round, true
+}
+
+func (c *Client) appendReportFlow(flows []flow) []flow {
+	if len(c.openReports) == 0 {
+		return flows
+	}
+	return append(flows, flow{isBulk: true, servedRound: &c.scheduler.reportServedRound, startTask: func(plan *roundPlan) *task {
+		for _, hasVerdict := range []bool{false, true} {
+			for _, report := range c.openReports {
+				if report.hasVerdict() != hasVerdict {
+					continue
+				}
+				if started := c.startProbe(report, plan.round); started != nil {
+					return started
+				}
+				if started := c.startReportWrite(report, plan); started != nil {
+					return started
+				}
+			}
+		}
+		return nil
+	}})
+}
+
+func (c *Client) startReportWrite(report *reportRecord, plan *roundPlan) *task {
+	// A resend waits for a probe, because the verdict may have arrived while the client was offline.
+	if report.hasVerdict() || report.Sending == nil && report.probedRound < report.ResendRound {
+		return nil
+	}
+	if report.Sending == nil {
+		writes, err := report.Filing.Seal(c.network, plan.keys)
+		if err != nil {
+			c.stopClient(fmt.Errorf("seal a report: %w", err))
+			return nil
+		}
+		report.Sending = &reportAttempt{
+			Number: report.Filing.Attempt, DirectorySerial: plan.keys.Serial, Writes: writes, Acknowledgements: make([]Acknowledgement, len(writes)),
+		}
+		report.Filing.Attempt++
+		c.saveRecord(report)
+	}
+	attempt := report.Sending
+	for index, write := range attempt.Writes {
+		if attempt.Acknowledgements[index].Signature == nil && attempt.inFlightMask&(1<<index) == 0 {
+			attempt.inFlightMask |= 1 << index
+			return &task{slot: session.Slot{Operation: write}, handleResult: func(result *onion.Result) {
+				attempt.inFlightMask &^= 1 << index
+				if report.Sending == attempt && result.Kind == onion.ResultStored &&
+					reportwire.VerifyAcknowledgement(c.network, write, result.Round, result.Signature) == nil {
+					attempt.Acknowledgements[index] = Acknowledgement{result.Round, bytes.Clone(result.Signature)}
+					c.completeAttempt(report)
+				}
+			}}
+		}
+	}
+	return nil
+}
+
+// completeAttempt starts the wait for a verdict if every write is acknowledged.
+func (c *Client) completeAttempt(report *reportRecord) {
+	c.saveRecord(report)
+	attempt := report.Sending
+	lastRound, isComplete := attempt.findCompletionRound()
+	if !isComplete {
+		return
+	}
+	report.Sending, attempt.Writes, report.SubmittedRound = nil, nil, lastRound
+	report.ResendRound = lastRound + verdictTimeoutRounds<<min(attempt.Number, maxBackoffExponent)
+	report.NextProbeRound = lastRound + reportwire.AnswerDelayRounds + rand.N[uint64](2)
+	if report.Submitted == nil {
+		report.Submitted = attempt
+		c.saveReport(report)
+	}
+}
+
+func (c *Client) startProbe(report *reportRecord, round uint64) *task {
+	if report.Submitted == nil || report.isProbing {
+		return nil
+	}
+	if report.hasVerdict() && !c.isBackground && round > report.NextProbeRound+lateProbeSpreadRounds {
+		report.NextProbeRound = round + rand.N[uint64](lateProbeSpreadRounds)
+	}
+	if round < report.NextProbeRound && report.probedRound >= report.requestedProbeRound {
+		return nil
+	}
+	report.isProbing = true
+	address := report.Filing.Secret.DeriveAnswerSecret().DeriveAddress()
+	return &task{
+		slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: report.NextAnswerIndex}},
+		handleResult: func(result *onion.Result) {
+			if report.isProbing = false; result.Kind == onion.ResultRecords {
+				c.finishProbe(report, round, result)
+			}
+		},
+	}
+}
+
+func (c *Client) finishProbe(report *reportRecord, round uint64, result *onion.Result) {
+	for _, stored := range result.Records {
+		report.NextAnswerIndex = stored.Index + 1
+		if answer, err := reportwire.OpenAnswer(c.network, report.Filing.Secret.DeriveAnswerSecret(), report.Filing.Report, stored.Body); err == nil {
+			c.applyAnswer(report, answer, round)
+		}
+	}
+	c.saveRecord(report)
+	if len(result.Records) > 0 && report.NextAnswerIndex < result.RecordCount {
+		return
+	}
+	// A mailbox whose records have all expired starts again at index 0.
+	report.NextAnswerIndex, report.probedRound = min(report.NextAnswerIndex, result.RecordCount), round
+	interval := min((round-min(round, report.SubmittedRound))/4, c.network.CountRounds(maxProbeInterval))
+	report.NextProbeRound = round + 1 + interval/2 + rand.N(interval/2+2)
+	if report.hasVerdict() && !report.Answer.IsFinal() && !report.IsOverdue && round > report.Answer.DueRound {
+		report.IsOverdue = true
+		c.saveReport(report)
+	}
+}
+
+func (c *Client) applyAnswer(report *reportRecord, answer reportwire.Answer, round uint64) {
+	switch {
+	case answer.Verdict == franking.VerdictUnavailable:
+		report.ResendRound = min(report.ResendRound, round+1<<min(report.Filing.Attempt, maxBackoffExponent))
+	case answer.Verdict == franking.VerdictExpired && c.answersLateResend(report, answer):
+		// Moderation still owes the verdict on the first attempt.
+	case answer.Supersedes(report.Answer):
+		c.deleteRecord(report) // A final answer changes its key.
+		report.Answer, report.Sending = answer, nil
+		c.saveReport(report)
+		c.openReports = slices.DeleteFunc(c.openReports, func(open *reportRecord) bool { return open.Answer.IsFinal() })
+	}
+}
+
+// answersLateResend reports whether answer is to a later attempt than the first, which was in time.
+func (c *Client) answersLateResend(report *reportRecord, answer reportwire.Answer) bool {
+	parsed, err := franking.ParseReport(report.Filing.Report)
+	submittedRound, _ := report.Submitted.findCompletionRound()
+	return err == nil && answer.ReportRound > submittedRound && submittedRound < parsed.Round+c.network.CountRounds(directory.ReportWindow)
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/onion"
+)
+
+// The session decides how many slots a round has (I10). This file decides what goes in them.
+//
+// Work is divided into flows: the reads of one channel, the writes of one conversation, or the
+// reports. Flows take turns, the one that has waited longest first, so a long message or a flooding
+// contact delays a short message by one turn. Interactive flows precede bulk flows, except that bulk
+// flows get one slot after maxStarvedRounds rounds without any.
+const maxStarvedRounds = 3
+
+// task is the use of one slot.
+type task struct {
+	slot session.Slot
+	// handleReceipt may be nil.
+	handleReceipt func()
+	// handleResult is called once, unless the process ends. The kind is onion.ResultNone without an authentic reply.
+	handleResult func(*onion.Result)
+}
+
+type flow struct {
+	isBulk bool
+	// readyRound is the round since which the flow has had work. *servedRound is its last turn.
+	readyRound  uint64
+	servedRound *uint64
+	// startTask returns nil if the flow has no more work for this round.
+	startTask func(*roundPlan) *task
+}
+
+// roundPlan is a round whose slots are being filled.
+type roundPlan struct {
+	round uint64
+	keys  *directory.Directory
+	tasks []*task
+	// firstOrdinal is random, so that the writers of a shared channel seldom pick the same hint ordinals.
+	firstOrdinal int
+}
+
+type scheduler struct {
+	// tasks holds the tasks of the rounds that have no outcome yet.
+	tasks             map[uint64][]*task
+	starvedRoundCount int
+	reportServedRound uint64
+	// receiptRound and replyRound are the newest rounds with a receipt, and with an authentic reply.
+	receiptRound, replyRound uint64
+}
+
+func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount int) []session.Slot {
+	c.progress.FilledRound = round
+	flows := c.appendReportFlow(c.appendWriteFlows(c.appendReadFlows(nil)))
+	if len(flows) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(flows, func(a, b flow) int {
+		return cmp.Compare(max(a.readyRound, *a.servedRound), max(b.readyRound, *b.servedRound))
+	})
+	plan := &roundPlan{round: round, keys: keys, firstOrdinal: rand.N(channel.OrdinalCount)}
+	isBulkServed := c.scheduler.starvedRoundCount >= maxStarvedRounds && plan.serveFlows(flows, true, min(slotCount, 1))
+	plan.serveFlows(flows, false, slotCount)
+	if c.scheduler.starvedRoundCount++; isBulkServed || len(plan.tasks) < slotCount {
+		c.scheduler.starvedRoundCount = 0
+	}
+	plan.serveFlows(flows, true, slotCount)
+	if len(plan.tasks) == 0 {
+		return nil
+	}
+
+	if c.scheduler.tasks == nil {
+		c.scheduler.tasks = map[uint64][]*task{}
+	}
+	c.scheduler.tasks[round] = plan.tasks
+	slots := make([]session.Slot, len(plan.tasks))
+	for i, started := range plan.tasks {
+		slots[i] = started.slot
+	}
+	return slots
+}
+
+// serveFlows gives turns to the flows of one class until the plan has taskLimit tasks. It reports whether it added any.
+func (p *roundPlan) serveFlows(flows []flow, isBulk bool, taskLimit int) bool {
+	initialCount := len(p.tasks)
+	for previousCount := -1; previousCount < len(p.tasks); {
+		previousCount = len(p.tasks)
+		for _, candidate := range flows {
+			if candidate.isBulk != isBulk || len(p.tasks) >= taskLimit {
+				continue
+			}
+			if started := candidate.startTask(p); started != nil {
+				p.tasks, *candidate.servedRound = append(p.tasks, started), p.round
+			}
+		}
+	}
+	return len(p.tasks) > initialCount
+}
+
+// finishRound ends the tasks of round. results is nil if no replies arrived.
+func (c *Client) finishRound(round uint64, results []onion.Result) {
+	for i, started := range c.scheduler.tasks[round] {
+		result := &onion.Result{}
+		if i < len(results) && results[i].Kind != onion.ResultNone {
+			result, c.scheduler.replyRound = &results[i], max(c.scheduler.replyRound, round)
+		}
+		started.handleResult(result)
+	}
+	delete(c.scheduler.tasks, round)
+}
+
+// getCurrentRound returns the newest round that the mailbox tier is known to have reached.
+func (c *Client) getCurrentRound() uint64 {
+	return max(c.scheduler.replyRound, c.progress.IndexRound, c.progress.BroadcastRound)
+}

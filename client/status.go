@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/internal/session"
+)
+
+// GetStatus returns the state of the connection and the progress of a catch-up.
+func (c *Client) GetStatus() Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.computeStatus()
+}
+
+// GetTraffic returns the totals since the client was opened.
+func (c *Client) GetTraffic() Traffic { return Traffic(c.session.Traffic()) }
+
+// SetBackground selects the background schedule, with one slot in 32 rounds, or the foreground
+// schedule, which is the default. The entry sees which one a member uses.
+func (c *Client) SetBackground(isBackground bool) {
+	_ = c.update(func() error { // A stopped client has no schedule.
+		c.isBackground = isBackground
+		c.session.SetBackground(isBackground)
+		return nil
+	})
+}
+
+// Boost uses the most slots that a member may have, for duration. Call it only at the user's request:
+// it shows the entry that the member probably has much to send or to read at that time.
+func (c *Client) Boost(duration time.Duration) { c.session.Boost(duration) }
+
+// Sync blocks until everything that was delivered to this member before the call has been read. It needs Run.
+func (c *Client) Sync(ctx context.Context) error {
+	c.mutex.Lock()
+	c.syncCount++
+	previousRound := max(c.progress.FilledRound, c.scheduler.receiptRound)
+	c.mutex.Unlock()
+	defer func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.syncCount--
+	}()
+
+	// A receipt for a round that was filled after the call proves that this round was still open.
+	// So whatever had been committed is in an earlier round, whichever clocks are wrong.
+	var lastRound uint64
+	return c.waitUntil(ctx, func() bool {
+		if lastRound == 0 && c.scheduler.receiptRound > previousRound {
+			lastRound = c.scheduler.receiptRound - 1
+		}
+		return lastRound != 0 && c.hasReadThrough(lastRound)
+	})
+}
+
+// Flush blocks until the outbox is empty, this member's group changes have taken effect, and its
+// reports are submitted. It needs Run.
+func (c *Client) Flush(ctx context.Context) error { return c.waitUntil(ctx, c.isFlushed) }
+
+func (c *Client) isFlushed() bool {
+	for _, conversation := range c.conversations {
+		if conversation.Group != nil && len(conversation.Group.Intents) > 0 {
+			return false
+		}
+	}
+	return len(c.outbox) == 0 && !slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return report.Submitted == nil })
+}
+
+// hasReadThrough reports whether every record for this member from round or earlier has been processed.
+func (c *Client) hasReadThrough(round uint64) bool {
+	return c.progress.IndexRound >= round && !slices.ContainsFunc(c.readers, func(r *reader) bool {
+		return r.isBroadcast() && c.progress.BroadcastRound < round || r.hasPendingRecord(round) && !c.isPaused(r)
+	})
+}
+
+func (c *Client) computeStatus() Status {
+	status := Status{
+		State: c.sessionStatus.State.String(), Cause: c.sessionStatus.Cause, CompletedReadCount: c.readCount, OutboxSize: len(c.outbox),
+		IsBackground: c.isBackground, IsBoosted: c.sessionStatus.IsBoosted, IsOverloaded: c.sessionStatus.SlotDivisor > 1,
+	}
+	for _, r := range c.readers {
+		for _, cursor := range r.cursors {
+			status.PendingReadCount += cursor.CountPending()
+		}
+	}
+	if syncRound := c.sessionStatus.SyncRound; c.sessionStatus.State == session.StateOnline && !c.hasReadThrough(syncRound) {
+		status.IsCatchingUp, status.PendingIndexRounds = true, syncRound-min(syncRound, c.progress.IndexRound)
+	}
+	return status
+}

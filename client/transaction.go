@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"hushmarket.example/hush/client/internal/store"
+)
+
+// update runs change as one transaction, and then publishes its events. There is no rollback, so
+// change validates before it modifies. A failure of the store stops the client.
+func (c *Client) update(change func() error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.changed.Broadcast()
+	if c.err != nil {
+		return c.err
+	}
+	c.deleteExpiredMessages()
+	err := change()
+	c.commitRecords()
+	if c.err != nil {
+		return c.err
+	}
+	c.publishEvents()
+	return err
+}
+
+// evaluate is update for a function with a result.
+func evaluate[T any](c *Client, compute func() (T, error)) (result T, err error) {
+	if err = c.update(func() (err error) { result, err = compute(); return err }); err != nil {
+		return *new(T), err
+	}
+	return result, nil
+}
+
+// waitUntil blocks until condition, which runs under the mutex and only reads, returns true.
+func (c *Client) waitUntil(ctx context.Context, condition func() bool) error {
+	var clientErr error
+	if err := c.changed.WaitUntil(ctx, func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		clientErr = c.err
+		return clientErr != nil || condition()
+	}); err != nil {
+		return err
+	}
+	return clientErr
+}
+
+func (c *Client) commitRecords() {
+	if c.err != nil {
+		return
+	}
+	if len(c.dirtyRecords) > 0 {
+		c.saveRecord(&c.progress)
+		for dirty := range c.dirtyRecords {
+			c.store.Put(dirty.getKey(), store.Encode(dirty))
+		}
+		clear(c.dirtyRecords)
+	}
+	if err := c.store.Commit(); err != nil {
+		c.stopClient(fmt.Errorf("the profile's store failed, and must be opened again: %w", err))
+	}
+}
+
+// stopClient makes every current and later call return err.
+func (c *Client) stopClient(err error) {
+	c.err = err
+	if c.cancelRun != nil {
+		c.cancelRun()
+	}
+	for events := range c.subscribers {
+		c.removeSubscriber(events)
+	}
+	c.changed.Broadcast()
+}
+
+// Subscribe returns a channel of the events from now on, and a function that ends the subscription.
+// The client closes the channel when it stops, or when the subscriber is more than capacity events
+// behind. To recover from the latter, subscribe again and reload what you display.
+func (c *Client) Subscribe(capacity int) (<-chan Event, func()) {
+	events := make(chan Event, max(capacity, 1))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.subscribers == nil {
+		c.subscribers = map[chan Event]bool{}
+	}
+	c.subscribers[events] = true
+	if c.err != nil {
+		c.removeSubscriber(events)
+	}
+	return events, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.removeSubscriber(events)
+	}
+}
+
+func (c *Client) removeSubscriber(events chan Event) {
+	if c.subscribers[events] {
+		delete(c.subscribers, events)
+		close(events)
+	}
+}
+
+func (c *Client) emitEvent(event Event) {
+	if count := len(c.events); count == 0 || c.events[count-1] != event {
+		c.events = append(c.events, event)
+	}
+}
+
+func (c *Client) publishEvents() {
+	if status := c.computeStatus(); status != c.publishedStatus {
+		c.publishedStatus = status
+		c.emitEvent(Event{Kind: EventStatus, Status: new(status)})
+	}
+	for _, event := range c.events {
+		if c.trace.Event != nil {
+			c.trace.Event(event)
+		}
+		for events := range c.subscribers {
+			select {
+			case events <- event:
+			default:
+				c.removeSubscriber(events)
+			}
+		}
+	}
+	c.events = nil
+}

@@ -1,0 +1,350 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
+)
+
+// Limits. Sizes are in bytes.
+const (
+	MaxTextSize  = franking.MaxTextSize
+	MaxNameSize  = franking.MaxNameSize
+	MaxGroupSize = group.MaxSize
+	// MaxOutboxSize is the most unsent messages, and separately the most reports without a final answer.
+	MaxOutboxSize = 4096
+	// MaxLinkCount is the most unrevoked links.
+	MaxLinkCount = 256
+	// MaxRequestCount is the most unanswered requests. Further ones stay in their mailbox meanwhile.
+	MaxRequestCount = 2000
+)
+
+// Errors that callers can test with errors.Is.
+var (
+	ErrNoProfile       = store.ErrNotFound
+	ErrLocked          = store.ErrLocked
+	ErrWrongPassphrase = store.ErrWrongPassphrase
+	ErrClosed          = errors.New("client is closed")
+	ErrNotFound        = errors.New("not found")
+	ErrExists          = errors.New("already exists")
+	ErrInvalidArgument = errors.New("invalid argument")
+	// ErrNotAllowed means that the member's role, or the state of the object, forbids the operation.
+	ErrNotAllowed    = errors.New("not allowed")
+	ErrLimitExceeded = errors.New("limit exceeded")
+)
+
+// Profile describes this member.
+type Profile struct {
+	// Member is the fingerprint of the member key, as moderators see it.
+	Member string `json:"member"`
+	Name   string `json:"name"`
+}
+
+// ConversationState says what a member can do in a conversation.
+type ConversationState string
+
+// The states of a conversation.
+const (
+	// ConversationPending awaits the answer to our request. A direct conversation allows sending.
+	ConversationPending ConversationState = "pending"
+	// ConversationRequested awaits [Client.AcceptRequest].
+	ConversationRequested ConversationState = "requested"
+	ConversationActive    ConversationState = "active"
+	ConversationLeft      ConversationState = "left"
+	ConversationRemoved   ConversationState = "removed"
+)
+
+// Conversation is a contact or a group. Its ID is the same for all of its members.
+type Conversation struct {
+	ID      string            `json:"id"`
+	IsGroup bool              `json:"is_group"`
+	State   ConversationState `json:"state"`
+	// Name is the local name, which is unique and never sent. It may be empty.
+	Name string `json:"name"`
+	// DisplayName is the contact's or the group's own name. Report it as message DisplayNameID.
+	DisplayName   string    `json:"display_name"`
+	DisplayNameID string    `json:"display_name_id,omitempty"`
+	UnreadCount   int       `json:"unread_count"`
+	UpdatedAt     time.Time `json:"updated_at"`
+	IsPinned      bool      `json:"is_pinned"`
+	CanSend       bool      `json:"can_send"`
+
+	// Member is the contact's fingerprint.
+	Member    string `json:"member,omitempty"`
+	IsBlocked bool   `json:"is_blocked,omitempty"`
+	// IsVerified records that the safety numbers were compared.
+	IsVerified bool `json:"is_verified,omitempty"`
+	// Messages disappear only while OwnTimerSeconds and PeerTimerSeconds are equal and not 0.
+	OwnTimerSeconds  uint32 `json:"own_timer_seconds,omitempty"`
+	PeerTimerSeconds uint32 `json:"peer_timer_seconds,omitempty"`
+
+	MemberCount        int  `json:"member_count,omitempty"`
+	IsAdmin            bool `json:"is_admin,omitempty"`
+	IsAnnouncementOnly bool `json:"is_announcement_only,omitempty"`
+	// PendingChangeCount is the number of this admin's changes that have not yet taken effect.
+	PendingChangeCount int `json:"pending_change_count,omitempty"`
+	// MayBeStale means that the member was offline past retention and has received nothing in the
+	// group since. If the group changed its key in that time, the member must join it again.
+	MayBeStale bool `json:"may_be_stale,omitempty"`
+}
+
+// GroupMember is an entry of a group's roster.
+type GroupMember struct {
+	Member string `json:"member"`
+	// DisplayName is empty until the member has announced it. Report it as message DisplayNameID.
+	DisplayName   string `json:"display_name"`
+	DisplayNameID string `json:"display_name_id,omitempty"`
+	IsAdmin       bool   `json:"is_admin"`
+	IsSelf        bool   `json:"is_self"`
+	IsBlocked     bool   `json:"is_blocked"`
+}
+
+// Direction says who sent a message.
+type Direction string
+
+// The directions.
+const (
+	Incoming Direction = "in"
+	Outgoing Direction = "out"
+)
+
+// MessageState is the progress of a message. Incoming messages are always MessageDelivered.
+type MessageState string
+
+// The states of a message, in order.
+const (
+	// MessageQueued means that the message is in the outbox.
+	MessageQueued MessageState = "queued"
+	// MessageSaved means that the entry has signed a receipt for every fragment.
+	MessageSaved MessageState = "saved"
+	// MessageDelivered means that the recipient's mailbox holds the message, with a valid trailer.
+	MessageDelivered MessageState = "delivered"
+	// MessageFailed means that the recipient will never see the message. See [Client.RetryMessage].
+	MessageFailed MessageState = "failed"
+)
+
+// IsFinal reports whether s is MessageDelivered or MessageFailed.
+func (s MessageState) IsFinal() bool { return s == MessageDelivered || s == MessageFailed }
+
+// Message is one reportable item. Its ID is the same for the sender and every recipient.
+type Message struct {
+	ID             string `json:"id"`
+	ConversationID string `json:"conversation_id"`
+	// Kind is "text" in a history. [Client.ListNames] returns the kinds "display_name",
+	// "group_name" and "contact_request".
+	Kind      string       `json:"kind"`
+	Direction Direction    `json:"direction"`
+	State     MessageState `json:"state"`
+	// Sender is the author's fingerprint.
+	Sender string `json:"sender"`
+	// SenderName is the author's local or display name, if known. For a request, it is the name in it.
+	SenderName string `json:"sender_name"`
+	Text       string `json:"text"`
+	// ReplyTo is the ID of the quoted message. Resolve it with [Client.GetQuotedMessage].
+	ReplyTo string `json:"reply_to,omitempty"`
+	// Time is when the mailbox stored an incoming message, or when an outgoing one was queued.
+	Time     time.Time `json:"time"`
+	IsUnread bool      `json:"is_unread,omitempty"`
+	// Round and Tag are the stored round and the franking tag, once the message is delivered.
+	Round uint64 `json:"round,omitempty"`
+	Tag   []byte `json:"-"`
+	// ReportableUntil is set on incoming messages.
+	ReportableUntil time.Time `json:"reportable_until,omitzero"`
+	// TimerSeconds is not 0 for a disappearing message. ExpiresAt is set once its timer has started.
+	TimerSeconds uint32    `json:"timer_seconds,omitempty"`
+	ExpiresAt    time.Time `json:"expires_at,omitzero"`
+}
+
+// Page selects part of a history. The zero value selects all of it.
+type Page struct {
+	// BeforeID, if set, selects the messages that precede that message.
+	BeforeID string `json:"before_id"`
+	// Limit, if positive, keeps only that many of the newest selected messages.
+	Limit int `json:"limit"`
+}
+
+// LinkOptions describes a new link.
+type LinkOptions struct {
+	// GroupID, if set, makes the link an invitation to that group instead of a contact link.
+	GroupID string `json:"group_id,omitempty"`
+	// Label is a local description.
+	Label string `json:"label,omitempty"`
+	// IsSingleUse revokes the link at its first request.
+	IsSingleUse bool `json:"is_single_use"`
+}
+
+// Link lets its holder send this member a request.
+type Link struct {
+	ID string `json:"id"`
+	// Code is the text to hand out, or to show as a QR code.
+	Code string `json:"code"`
+	LinkOptions
+	CreatedAt    time.Time `json:"created_at"`
+	RequestCount int       `json:"request_count"`
+}
+
+// Request asks to become a contact, or to join a group. Report it as message ID.
+type Request struct {
+	ID             string    `json:"id"`
+	ConversationID string    `json:"conversation_id"`
+	IsGroup        bool      `json:"is_group"`
+	Member         string    `json:"member"`
+	Name           string    `json:"name"`
+	Note           string    `json:"note"`
+	Time           time.Time `json:"time"`
+}
+
+// Category is the reporter's classification of a message.
+type Category string
+
+// The categories. The empty Category means CategoryOther.
+const (
+	CategoryOther      Category = "other"
+	CategorySpam       Category = "spam"
+	CategoryHarassment Category = "harassment"
+	CategoryThreat     Category = "threat"
+)
+
+// ReportState is the progress of a report.
+type ReportState string
+
+// The states of a report. Each state after ReportQueued rests on a verified signature.
+const (
+	ReportQueued ReportState = "queued"
+	// ReportSubmitted means that the mailbox operator has acknowledged every fragment.
+	ReportSubmitted ReportState = "submitted"
+	// ReportVerified means that moderation has opened a case, which is due at Report.DueAt.
+	ReportVerified ReportState = "verified"
+	// ReportOverdue means that the client has asked for the resolution after Report.DueAt, and found none.
+	ReportOverdue  ReportState = "overdue"
+	ReportResolved ReportState = "resolved"
+	ReportRejected ReportState = "rejected"
+	ReportExpired  ReportState = "expired"
+)
+
+// Report is the status of a report that this member made.
+type Report struct {
+	ID string `json:"id"`
+	// MessageID is empty for a report from [Client.SubmitEncodedReport].
+	MessageID string      `json:"message_id,omitempty"`
+	Category  Category    `json:"category"`
+	State     ReportState `json:"state"`
+	// Verdict is "verified", "rejected", "expired" or "entry_fault", or empty until there is one.
+	Verdict string `json:"verdict"`
+	// Resolution is "dismissed", "warned" or "suspended" in state ReportResolved.
+	Resolution string    `json:"resolution,omitempty"`
+	CreatedAt  time.Time `json:"created_at"`
+	DueAt      time.Time `json:"due_at,omitzero"`
+	// Preview outlives the message.
+	Preview ReportPreview `json:"preview,omitzero"`
+}
+
+// ReportPreview is all that a report reveals to a moderator, apart from its category.
+type ReportPreview struct {
+	Sender string `json:"sender"`
+	Kind   string `json:"kind"`
+	// Name is the name in a request.
+	Name            string    `json:"name,omitempty"`
+	Text            string    `json:"text"`
+	Time            time.Time `json:"time"`
+	ReportableUntil time.Time `json:"reportable_until"`
+}
+
+// ReportProof lets a third party check that a report was submitted, and how it was answered.
+type ReportProof struct {
+	Report   []byte   `json:"report"`
+	Category Category `json:"category"`
+	// Secret, Attempt and DirectorySerial determine the fragments that Acknowledgements cover.
+	Secret           []byte            `json:"secret"`
+	Attempt          uint32            `json:"attempt"`
+	DirectorySerial  uint64            `json:"directory_serial"`
+	Acknowledgements []Acknowledgement `json:"acknowledgements"`
+	// Answer is moderation's newest signed answer, if any.
+	Answer []byte `json:"answer,omitempty"`
+}
+
+// Acknowledgement is the mailbox operator's signature on one fragment of a report.
+type Acknowledgement struct {
+	Round     uint64 `json:"round"`
+	Signature []byte `json:"signature"`
+}
+
+// NoticeKind says what a Notice tells the member.
+type NoticeKind string
+
+// The kinds of notice.
+const (
+	// NoticeMissedMessages means that the member was offline past retention: unread messages from
+	// before Notice.Time are lost.
+	NoticeMissedMessages NoticeKind = "missed_messages"
+	// NoticeUndecryptable means that a contact's message could not be decrypted, which happens after
+	// a restore. The session repairs itself, but the contact must send that message again.
+	NoticeUndecryptable NoticeKind = "undecryptable"
+	// NoticeWarning means that a moderator warned this member at Notice.Time.
+	NoticeWarning NoticeKind = "warning"
+)
+
+// Notice is a statement by the client itself. It stays until [Client.DismissNotice].
+type Notice struct {
+	ID             string     `json:"id"`
+	Kind           NoticeKind `json:"kind"`
+	ConversationID string     `json:"conversation_id,omitempty"`
+	Time           time.Time  `json:"time"`
+}
+
+// Status describes the connection and the work that remains.
+type Status struct {
+	// State is "connecting", "online", "offline" or "suspended".
+	State string `json:"state"`
+	// Cause explains the state "offline".
+	Cause string `json:"cause,omitempty"`
+	// IsCatchingUp is true until all that was written before the client came online has been read.
+	IsCatchingUp bool `json:"is_catching_up"`
+	// PendingIndexRounds is the number of rounds whose hints the catch-up has yet to examine.
+	PendingIndexRounds uint64 `json:"pending_index_rounds"`
+	// CompletedReadCount and PendingReadCount are the records read since coming online, and the
+	// records known to remain.
+	CompletedReadCount uint64 `json:"completed_read_count"`
+	PendingReadCount   uint64 `json:"pending_read_count"`
+	OutboxSize         int    `json:"outbox_size"`
+	IsBackground       bool   `json:"is_background"`
+	IsBoosted          bool   `json:"is_boosted"`
+	// IsOverloaded means that the entry has reduced every member's slot rate.
+	IsOverloaded bool `json:"is_overloaded"`
+}
+
+// Traffic counts bytes on the wire, TLS included.
+type Traffic struct {
+	SentBytes     uint64 `json:"sent_bytes"`
+	ReceivedBytes uint64 `json:"received_bytes"`
+}
+
+// EventKind says what changed.
+type EventKind string
+
+// The kinds of event.
+const (
+	// EventMessageReceived adds the incoming Event.Message to a history.
+	EventMessageReceived EventKind = "message_received"
+	// EventMessageState reports that the outgoing Event.Message is new, or has a new state.
+	EventMessageState EventKind = "message_state"
+	// EventConversation means that a conversation was added or deleted, or that its properties,
+	// members, requests or existing messages changed.
+	EventConversation EventKind = "conversation"
+	EventLinks        EventKind = "links"
+	EventNotices      EventKind = "notices"
+	EventReport       EventKind = "report"
+	EventStatus       EventKind = "status"
+)
+
+// Event describes a committed change. Subscribers share its pointers and must not write through them.
+type Event struct {
+	Kind           EventKind `json:"kind"`
+	ConversationID string    `json:"conversation_id,omitempty"`
+	Message        *Message  `json:"message,omitempty"`
+	Report         *Report   `json:"report,omitempty"`
+	Status         *Status   `json:"status,omitempty"`
+}
