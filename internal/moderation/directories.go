@@ -93,23 +93,18 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 	if err != nil {
 		return nil, err
 	}
-	keys, newest := cache.DeriveKeys(epoch), findEpochDirectory(s.env.Store, epoch)
+	keys, keyIndex := cache.DeriveKeys(epoch), 0
 	if len(keys.Sealing) == 0 {
 		return nil, status.Errorf(codes.OutOfRange, "the opening keys of epoch %d are erased", epoch)
 	}
-	command, moderationKey := &hushpb.ModerationCommand_PublishKeys{Hop: hop, Keys: request.Keys}, keys.Sealing[0].Public
-	if newest != nil {
-		command.Newest = newest.Signed
-		// The entry keeps one envelope key for each franking key, so only new entry keys can replace a lost ratchet.
-		hasNewEntryKeys := hop == directory.Entry && [32]byte(hopKeys.FrankingKey) != newest.FrankingKeys[0]
-		if !hasNewEntryKeys || keys.FindIndex(newest.ModerationKey) >= 0 {
-			moderationKey = newest.ModerationKey
-		}
+	command := &hushpb.ModerationCommand_PublishKeys{Hop: hop, Keys: request.Keys}
+	if newest := findEpochDirectory(s.env.Store, epoch); newest != nil {
+		command.Newest, keyIndex = newest.Signed, max(keys.FindIndex(newest.ModerationKey), 0)
 	}
 	command.Template = &hushpb.Directory{
 		Serial:        slices.Max(append(s.env.Store.Summarize().DirectorySerials, s.getNowUnixMs()-1)) + 1,
 		Epoch:         epoch,
-		ModerationKey: moderationKey[:],
+		ModerationKey: keys.Sealing[keyIndex].Public[:],
 		BucketBits:    computeBucketBits(s.env.Topology().ActiveMemberCount),
 	}
 	if err := s.commitKeys(ctx, command); err != nil {
@@ -118,9 +113,24 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 	if hop != directory.Entry {
 		return &hushpb.PublishKeysResponse{}, nil
 	}
-	keyIndex := keys.FindIndex(moderationKey)
+	return s.releaseEnvelopeKey(hopKeys)
+}
+
+// releaseEnvelopeKey answers the entry only once a directory records which ratchet the key is from.
+// Otherwise the loss of that ratchet would go unnoticed, and would look like the entry's fault.
+func (s *directoryService) releaseEnvelopeKey(entryKeys *hushpb.HopKeys) (*hushpb.PublishKeysResponse, error) {
+	cache, err := s.loadKeys()
+	if err != nil {
+		return nil, err
+	}
+	issued := findEpochDirectory(s.env.Store, entryKeys.Epoch)
+	if issued == nil || issued.FrankingKeys[0] != [32]byte(entryKeys.FrankingKey) {
+		return nil, status.Errorf(codes.Unavailable, "another hop has not yet published its keys for epoch %d", entryKeys.Epoch)
+	}
+	keys := cache.DeriveKeys(issued.Epoch)
+	keyIndex := keys.FindIndex(issued.ModerationKey)
 	if keyIndex < 0 {
-		return nil, status.Errorf(codes.Unavailable, "the opening keys of epoch %d are lost: import a key backup", epoch)
+		return nil, status.Errorf(codes.Unavailable, "the opening keys of epoch %d are lost: import a key backup", issued.Epoch)
 	}
 	return &hushpb.PublishKeysResponse{EnvelopeKey: keys.Envelope[keyIndex][:]}, nil
 }

@@ -49,23 +49,22 @@ func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets)
 
 // IsPublished reports whether applying command would change nothing.
 func (v *View) IsPublished(command *hushpb.ModerationCommand_PublishKeys) bool {
-	record, needsDirectory := v.mergeHopKeys(command)
-	return !needsDirectory && proto.Equal(record, get[hushpb.EpochDirectories](v, buildEpochKey(command.Template.Epoch)))
+	record, issued := v.mergeHopKeys(command)
+	return issued == nil && proto.Equal(record, get[hushpb.EpochDirectories](v, buildEpochKey(command.Template.Epoch)))
 }
 
 func (t *transaction) publishKeys(command *hushpb.ModerationCommand_PublishKeys) {
-	record, needsDirectory := t.mergeHopKeys(command)
-	if issued := command.Template; needsDirectory {
-		issued.Serial, issued.HopKeys = max(issued.Serial, t.Totals.LastSerial+1), record.HopKeys
+	record, issued := t.mergeHopKeys(command)
+	if issued != nil {
 		t.Totals.LastSerial = issued.Serial
 		record.Directories = append(record.Directories, t.Sign(issued))
 	}
 	t.put(buildEpochKey(command.Template.Epoch), record)
 }
 
-// mergeHopKeys returns the epoch's record with the documents of command added, and whether it then
-// has all five hops' keys and differs from its newest directory.
-func (v *View) mergeHopKeys(command *hushpb.ModerationCommand_PublishKeys) (record *hushpb.EpochDirectories, needsDirectory bool) {
+// mergeHopKeys returns the epoch's record with the documents of command added. It also returns a
+// directory to issue if the record then has five hops' keys that differ from its newest directory's.
+func (v *View) mergeHopKeys(command *hushpb.ModerationCommand_PublishKeys) (record *hushpb.EpochDirectories, issued *hushpb.Directory) {
 	record = decode[hushpb.EpochDirectories](v, v.getBytes(buildEpochKey(command.Template.Epoch)))
 	for len(record.HopKeys) < len(directory.Hops) {
 		record.HopKeys = append(record.HopKeys, new(hushpb.Signed))
@@ -78,10 +77,19 @@ func (v *View) mergeHopKeys(command *hushpb.ModerationCommand_PublishKeys) (reco
 		newest, record.HopKeys, record.Directories = known, slices.Clone(known.HopKeys), append(record.Directories, command.Newest)
 	}
 	record.HopKeys[command.Hop-directory.Entry] = command.Keys
-	isComplete := !slices.ContainsFunc(record.HopKeys, func(keys *hushpb.Signed) bool { return len(keys.Signature) == 0 })
-	isIssued := bytes.Equal(newest.ModerationKey, command.Template.ModerationKey) &&
-		slices.EqualFunc(newest.HopKeys, record.HopKeys, func(a, b *hushpb.Signed) bool { return bytes.Equal(a.Payload, b.Payload) })
-	return record, isComplete && !isIssued
+
+	isMissing := func(keys *hushpb.Signed) bool { return len(keys.Signature) == 0 }
+	areEqual := func(a, b *hushpb.Signed) bool { return bytes.Equal(a.Payload, b.Payload) }
+	if slices.ContainsFunc(record.HopKeys, isMissing) || slices.EqualFunc(newest.HopKeys, record.HopKeys, areEqual) {
+		return record, nil
+	}
+	issued = proto.CloneOf(command.Template)
+	issued.Serial, issued.HopKeys = max(issued.Serial, v.Totals.LastSerial+1), record.HopKeys
+	if len(newest.HopKeys) > 0 && areEqual(newest.HopKeys[0], issued.HopKeys[0]) {
+		// The entry keeps one envelope key for each of its key sets, so only a new set can change the ratchet.
+		issued.ModerationKey = newest.ModerationKey
+	}
+	return record, issued
 }
 
 func (t *transaction) expire(command *hushpb.ModerationCommand_Expire) {
