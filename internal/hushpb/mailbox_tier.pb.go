@@ -76,7 +76,7 @@ func (x *WatchShardRoundsRequest) GetLastDecision() *Decision {
 	return nil
 }
 
-// WatchShardRoundsResponse is processed in field order. An empty one is a heartbeat.
+// WatchShardRoundsResponse sets one of its fields.
 type WatchShardRoundsResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Decisions []*Decision            `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
@@ -461,8 +461,8 @@ type ExportRecordsRequest struct {
 	Shard             uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	AddressPartitions []byte                 `protobuf:"bytes,2,opt,name=address_partitions,json=addressPartitions,proto3" json:"address_partitions,omitempty"`
 	Cursor            *ExportCursor          `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The replica first waits until it has applied this round.
-	MinRound      uint64 `protobuf:"varint,4,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
+	// The last round to export: the caller's last decision, so that imported and staged records never share a round.
+	LastRound     uint64 `protobuf:"varint,4,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,9 +518,9 @@ func (x *ExportRecordsRequest) GetCursor() *ExportCursor {
 	return nil
 }
 
-func (x *ExportRecordsRequest) GetMinRound() uint64 {
+func (x *ExportRecordsRequest) GetLastRound() uint64 {
 	if x != nil {
-		return x.MinRound
+		return x.LastRound
 	}
 	return 0
 }
@@ -1770,7 +1770,7 @@ func (x *MailboxShardCommand_Stage) GetRecords() []*StoredRecord {
 	return nil
 }
 
-// Decide applies decisions in order, up to the first that commits a staged round.
+// Decide applies decisions in order. It halts at a lost round above accepted_loss_round.
 type MailboxShardCommand_Decide struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Decisions         []*Decision            `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
@@ -2028,12 +2028,13 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\fmigration_id\x18\x02 \x01(\x04R\vmigrationId\"\x18\n" +
 	"\x16ReportImportedResponse\"+\n" +
 	"\x13GetShardHeadRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xa7\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xa9\x01\n" +
 	"\x14ExportRecordsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12-\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x15.hush.v1.ExportCursorR\x06cursor\x12\x1b\n" +
-	"\tmin_round\x18\x04 \x01(\x04R\bminRound\"\xa8\x01\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x15.hush.v1.ExportCursorR\x06cursor\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x04 \x01(\x04R\tlastRound\"\xa8\x01\n" +
 	"\x15ExportRecordsResponse\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.hush.v1.StoredRecordR\arecords\x12/\n" +
 	"\areports\x18\x02 \x03(\v2\x15.hush.v1.ReportRecordR\areports\x12-\n" +

@@ -1,0 +1,141 @@
+package controlstate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/mailbox/kv"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	// MeanDummyHintCount is the mean of the geometric distribution from which the number of dummy
+	// hints of each bucket and committed round is drawn. With 1 s rounds, each unit costs a client
+	// 0.43 MB a day. See journal/mailbox-index.md.
+	MeanDummyHintCount = 2
+	// NoiseSeedSize is the size of MailboxControlCommand.Open.noise_seed.
+	NoiseSeedSize = 32
+	// SegmentRounds is the length of the aligned round ranges in which a bucket's hints are stored
+	// together. An Index holds hints of one segment only, which bounds its size.
+	SegmentRounds = 1024
+
+	stagedHintSize = 4 + onion.HintSize
+)
+
+type hint = [onion.HintSize]byte
+
+// AppendStagedHint appends a write's hint in the format of StagedReport.hints.
+func AppendStagedHint(hints []byte, write *onion.Operation) []byte {
+	if write.Bucket == onion.BucketNone || write.Bucket == onion.BucketReport {
+		return hints
+	}
+	return append(binary.BigEndian.AppendUint32(hints, write.Bucket), write.Hint[:]...)
+}
+
+func (t transaction) takeStagedHints(round uint64) (hints []byte) {
+	for key, loadValue := range t.Scan(kv.BuildKey(stagedHintTable, round), kv.BuildKey(stagedHintTable, round+1)) {
+		hints = append(hints, loadValue()...)
+		t.Delete(key)
+	}
+	return hints
+}
+
+// storeHints adds dummies to the hints of a committed round, and stores them by bucket.
+func (t transaction) storeHints(decision *hushpb.Decision, open *hushpb.MailboxControlCommand_Open, stagedHints []byte) {
+	if bucketBits, _ := findBucketBits(t.head, decision.Round); bucketBits != open.BucketBits {
+		t.head.BucketBitsChanges = append(t.head.BucketBitsChanges,
+			&hushpb.MailboxControlHead_BucketBitsChange{FirstRound: decision.PreviousRound + 1, BucketBits: open.BucketBits})
+	}
+	hintsByBucket := map[uint32][]hint{}
+	for ; len(stagedHints) >= stagedHintSize; stagedHints = stagedHints[stagedHintSize:] {
+		bucket := binary.BigEndian.Uint32(stagedHints)
+		hintsByBucket[bucket] = append(hintsByBucket[bucket], hint(stagedHints[4:]))
+	}
+	// ChaCha8Rand is a specified, cryptographically strong generator, so all replicas draw the same dummies.
+	noise := rand.NewChaCha8([NoiseSeedSize]byte(open.NoiseSeed))
+	for _, bucket := range listBuckets(open.BucketBits) {
+		hints := hintsByBucket[bucket]
+		for noise.Uint64()%(MeanDummyHintCount+1) != 0 {
+			hints = append(hints, hint(binary.BigEndian.AppendUint64(nil, noise.Uint64())))
+		}
+		// Sorting hides which hints are dummies. A repeated hint would be recognizably real.
+		slices.SortFunc(hints, func(a, b hint) int { return bytes.Compare(a[:], b[:]) })
+		var value []byte
+		for _, sorted := range slices.Compact(hints) {
+			value = append(value, sorted[:]...)
+		}
+		if len(value) > 0 {
+			t.Set(buildIndexKey(bucket, decision.Round), value)
+		}
+	}
+}
+
+// listBuckets returns the members' buckets, and then the broadcast bucket.
+func listBuckets(bucketBits uint32) (buckets []uint32) {
+	for bucket := range uint32(1) << bucketBits {
+		buckets = append(buckets, bucket)
+	}
+	return append(buckets, onion.BucketBroadcast)
+}
+
+func buildIndexKey(bucket uint32, round uint64) []byte {
+	key := binary.BigEndian.AppendUint32(kv.BuildKey(indexTable, round/SegmentRounds), bucket)
+	return binary.BigEndian.AppendUint16(key, uint16(round%SegmentRounds))
+}
+
+// findBucketBits returns the bucket_bits of a decided round, and the last decided round before they change.
+func findBucketBits(head *Head, round uint64) (bucketBits uint32, lastRound uint64) {
+	for _, change := range head.BucketBitsChanges {
+		if change.FirstRound > round {
+			return bucketBits, change.FirstRound - 1
+		}
+		bucketBits = change.BucketBits
+	}
+	return bucketBits, head.LastDecision.GetRound()
+}
+
+// BuildRoundIndexes returns the index of every bucket, the broadcast bucket last, for the rounds
+// from decision's previous round + 1 to its own.
+func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision) (indexes []*hushpb.Index) {
+	if decision.Round < head.FirstRetainedRound {
+		reader.SetError(fmt.Errorf("the hints of round %d have expired", decision.Round))
+	}
+	bucketBits, _ := findBucketBits(head, decision.Round)
+	for _, bucket := range listBuckets(bucketBits) {
+		index := &hushpb.Index{Bucket: bucket, BucketBits: bucketBits, FirstRound: decision.PreviousRound + 1, LastRound: decision.Round}
+		if hints := reader.Get(buildIndexKey(bucket, decision.Round)); hints != nil {
+			index.Rounds = []*hushpb.IndexRound{{Offset: index.LastRound - index.FirstRound, Hints: bytes.Clone(hints)}}
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// BuildRangeIndex returns the first Index that covers the retained, decided rounds of a range, or
+// nil if there are none. It ends with the range, at a change of bucket_bits, or with the first
+// segment that has a decision, so that a gap of any length takes one Index.
+func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRound, lastRound uint64) *hushpb.Index {
+	firstRound = max(firstRound, head.FirstRetainedRound, 1)
+	decisions := ListDecisions(reader, firstRound-1, 1)
+	if firstRound > lastRound || len(decisions) == 0 {
+		return nil
+	}
+	segmentStart := decisions[0].Round / SegmentRounds * SegmentRounds
+	bucketBits, lastRoundWithBits := findBucketBits(head, firstRound)
+	index := &hushpb.Index{
+		Bucket:     directory.BucketOf(bucketPrefix, bucketBits),
+		BucketBits: bucketBits,
+		FirstRound: firstRound,
+		LastRound:  min(lastRound, lastRoundWithBits, segmentStart+SegmentRounds-1),
+	}
+	for key, loadValue := range reader.Scan(buildIndexKey(index.Bucket, decisions[0].Round), append(buildIndexKey(index.Bucket, index.LastRound), 0)) {
+		round := segmentStart + uint64(binary.BigEndian.Uint16(key[len(key)-2:]))
+		index.Rounds = append(index.Rounds, &hushpb.IndexRound{Offset: round - firstRound, Hints: bytes.Clone(loadValue())})
+	}
+	return index
+}

@@ -1,0 +1,171 @@
+// Package kv gives the mailbox state machines a compact interface to Pebble.
+//
+// Errors are sticky, as in bufio.Writer: after the first one, reads find nothing and writes do
+// nothing, and Read or Write returns it. The caller must then discard whatever it computed.
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+)
+
+// NumberKeySize is the size of a key from BuildKey without its suffixes.
+const NumberKeySize = 1 + 8
+
+// minItemsPerWorker keeps the setup cost of a goroutine and its iterator small.
+const minItemsPerWorker = 128
+
+// BuildKey returns a key that sorts by table, then by number, then by the suffixes.
+func BuildKey(table byte, number uint64, suffixes ...[]byte) []byte {
+	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), table), number)
+	for _, suffix := range suffixes {
+		key = append(key, suffix...)
+	}
+	return key
+}
+
+// ParseKey is the inverse of BuildKey.
+func ParseKey(key []byte) (number uint64, suffix []byte) {
+	return binary.BigEndian.Uint64(key[1:]), key[NumberKeySize:]
+}
+
+// Reader reads from a snapshot or a batch. It is not safe for concurrent use: see RunParallel.
+type Reader struct {
+	source pebble.Reader
+	// lookups serves Get. Unlike pebble.Reader.Get, an iterator keeps its blocks between nearby
+	// keys and can use the last level's bloom filters. It is nil until needed, and after a write.
+	lookups *pebble.Iterator
+	err     error
+}
+
+// Read calls read with a Reader on source, and returns the first error.
+func Read(source pebble.Reader, read func(*Reader)) error {
+	reader := &Reader{source: source}
+	read(reader)
+	reader.closeLookups()
+	return reader.err
+}
+
+// SetError records err, unless it is nil or another error came first.
+func (r *Reader) SetError(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+func (r *Reader) openLookups() {
+	if r.lookups == nil && r.err == nil {
+		r.lookups, r.err = r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	}
+}
+
+func (r *Reader) closeLookups() {
+	if r.lookups != nil {
+		r.SetError(r.lookups.Close())
+		r.lookups = nil
+	}
+}
+
+// Get returns the value of key, or nil. The value is valid until the next Get or write.
+func (r *Reader) Get(key []byte) []byte {
+	if r.openLookups(); r.err != nil {
+		return nil
+	}
+	// With the default comparer, a key's prefix is the whole key.
+	if !r.lookups.SeekPrefixGE(key) {
+		r.SetError(r.lookups.Error())
+		return nil
+	}
+	value, err := r.lookups.ValueAndErr()
+	r.SetError(err)
+	return value
+}
+
+// GetMessage decodes the value of key into message, and reports whether the key exists.
+func (r *Reader) GetMessage(key []byte, message proto.Message) bool {
+	value := r.Get(key)
+	r.SetError(proto.Unmarshal(value, message))
+	return value != nil
+}
+
+// Scan yields each key in [start, end) and a function that loads its value. Both are valid for one
+// iteration. The scan does not see writes made during it.
+func (r *Reader) Scan(start, end []byte) iter.Seq2[[]byte, func() []byte] {
+	return func(yield func([]byte, func() []byte) bool) {
+		if r.err != nil || bytes.Compare(start, end) >= 0 {
+			return
+		}
+		iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if err != nil {
+			r.SetError(err)
+			return
+		}
+		loadValue := func() []byte {
+			value, err := iterator.ValueAndErr()
+			r.SetError(err)
+			return value
+		}
+		for isValid := iterator.First(); isValid && r.err == nil && yield(iterator.Key(), loadValue); {
+			isValid = iterator.Next()
+		}
+		r.SetError(iterator.Close())
+	}
+}
+
+// RunParallel splits items into contiguous ranges and processes them concurrently. Each call gets
+// its own Reader, on which it may call only Get.
+func RunParallel[T any](r *Reader, items []T, process func(*Reader, []T)) {
+	var readers []*Reader
+	var workers sync.WaitGroup
+	for chunk := range slices.Chunk(items, max(minItemsPerWorker, len(items)/runtime.GOMAXPROCS(0)+1)) {
+		// A batch's iterators may be used concurrently, but not created or closed concurrently.
+		reader := &Reader{source: r.source, err: r.err}
+		reader.openLookups()
+		readers = append(readers, reader)
+		workers.Go(func() { process(reader, chunk) })
+	}
+	workers.Wait()
+	for _, reader := range readers {
+		reader.closeLookups()
+		r.SetError(reader.err)
+	}
+}
+
+// Writer adds to an indexed batch, and reads its own writes.
+type Writer struct {
+	*Reader
+	batch *pebble.Batch
+}
+
+// Write calls write with a Writer on batch, and returns the first error.
+func Write(batch *pebble.Batch, write func(Writer)) error {
+	return Read(batch, func(reader *Reader) { write(Writer{reader, batch}) })
+}
+
+// Set stores value, which must not be empty. Neither argument may be a result of Get.
+func (w Writer) Set(key, value []byte) {
+	if w.closeLookups(); w.err == nil {
+		w.err = w.batch.Set(key, value, nil)
+	}
+}
+
+// Delete removes key.
+func (w Writer) Delete(key []byte) {
+	if w.closeLookups(); w.err == nil {
+		w.err = w.batch.Delete(key, nil)
+	}
+}
+
+// DeleteRange removes the keys in [start, end).
+func (w Writer) DeleteRange(start, end []byte) {
+	if w.closeLookups(); w.err == nil && bytes.Compare(start, end) < 0 {
+		w.err = w.batch.DeleteRange(start, end, nil)
+	}
+}

@@ -1,0 +1,36 @@
+// Package mailbox implements the two roles of the mailbox tier.
+//
+// A [Shard] stages each round's writes for its share of the addresses, and answers reads. [Control]
+// decides whether each round commits, and signs the decisions and the indexes. Together they promise
+// that a round is visible completely or not at all (invariant I6), and that a write ID is stored at
+// most once in a mailbox (I7). A group that has lost committed state halts instead of answering.
+//
+// This package holds the clocks, sockets and goroutines. The replicated logic is in controlstate
+// and shardstate. docs/mailbox.md describes the tier.
+package mailbox
+
+import "time"
+
+// Local tuning choices. None is part of the protocol.
+const (
+	// retryDelay separates the attempts of a background step that failed.
+	retryDelay = 100 * time.Millisecond
+	// readinessInterval is how often a waiting handler checks that its replica still has a leader.
+	readinessInterval = 100 * time.Millisecond
+	// maxStreamDelay is how late a stream's message for a round may be before another replica is tried.
+	maxStreamDelay = 500 * time.Millisecond
+	// maxClockSkew is how far the entry's clock may be ahead before its rounds are refused.
+	maxClockSkew = time.Second
+
+	exportTimeout         = 30 * time.Second
+	maxIndexResponseBytes = 256 << 10
+	// maxConcurrentChunks bounds the Stage commands that one round has in flight.
+	maxConcurrentChunks = 16
+)
+
+// Numbers on which replicas or callers must agree.
+const (
+	maxAnswerBatch = 4096
+	batchBytes     = 1 << 20
+	batchKeys      = 4096
+)

@@ -1,0 +1,58 @@
+package shardstate
+
+import (
+	"bytes"
+
+	"hushmarket.example/hush/internal/mailbox/kv"
+)
+
+// eraseIntervalRounds spaces the erase passes, to keep Pebble's range tombstones few.
+const eraseIntervalRounds = 16
+
+func subtractRounds(round, count uint64) uint64 { return round - min(round, count) }
+
+// findEraseEnd returns the round below which no result can show a record. It is derived from a
+// committed round, which every hop and the control group checked against their clocks (invariant I9).
+func (c Config) findEraseEnd(head *Head) uint64 {
+	var round uint64
+	if len(head.CommittedRounds) > 0 {
+		round = head.CommittedRounds[0].Round
+	} else if head.LastDecision.GetCommitted() {
+		round = head.LastDecision.Round
+	}
+	return subtractRounds(round, c.LifetimeRounds) / eraseIntervalRounds * eraseIntervalRounds
+}
+
+// IsEraseDue reports whether an Erase command has work to do.
+func (c Config) IsEraseDue(head *Head) bool {
+	return len(head.EraseKey) > 0 || c.findEraseEnd(head) > head.EraseEndRound
+}
+
+// eraseExpired continues a pass over the expired records' keys, which name the mailboxes to trim.
+// It reads no record bytes: the pass ends by deleting their range.
+func (t transaction) eraseExpired() {
+	if !t.IsEraseDue(t.head) {
+		return
+	}
+	if len(t.head.EraseKey) == 0 {
+		t.head.EraseKey, t.head.EraseEndRound = kv.BuildKey(recordTable, t.head.EraseEndRound), t.findEraseEnd(t.head)
+	}
+	end, keyCount := kv.BuildKey(recordTable, t.head.EraseEndRound), 0
+	for key := range t.Scan(t.head.EraseKey, end) {
+		if keyCount++; keyCount > t.BatchKeys {
+			t.head.EraseKey = bytes.Clone(key)
+			return
+		}
+		// A record has no link if its partition has moved away.
+		mailbox, _ := parseRecordKey(key)
+		if e := loadExtent(t.Reader, mailbox); e.first < e.end {
+			if oldest := loadLink(t.Reader, mailbox, e.first); oldest.round < t.head.EraseEndRound {
+				t.removeFirstLink(mailbox, &e, oldest)
+				t.storeExtent(mailbox, e)
+			}
+		}
+	}
+	t.head.EraseKey = nil
+	t.DeleteRange([]byte{recordTable}, end)
+	t.DeleteRange([]byte{reportTable}, kv.BuildKey(reportTable, subtractRounds(t.head.EraseEndRound, t.ReportRounds-t.LifetimeRounds)))
+}

@@ -1,0 +1,117 @@
+package shardstate
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/onion"
+)
+
+// inputIndexSize is the size of the exit's input index, which precedes each operation and each result.
+const inputIndexSize = 4
+
+// Operation is one element of the exit's output.
+type Operation struct {
+	onion.Operation
+	// element is the whole element, and position its index in the part of exit partition part.
+	element        []byte
+	part, position int
+}
+
+// Input holds a shard's operations of one round. It is immutable.
+type Input struct {
+	// Operations is sorted by address and then by content, so its order is independent of the hops'.
+	Operations []*Operation
+	partSizes  []int
+}
+
+// ParseInput decodes the shard's part of each of the exit's Peel tasks. The result aliases parts.
+func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
+	input, trailerOffset := new(Input), inputIndexSize+c.Layout.OperationSize()
+	for partIndex, part := range parts {
+		input.partSizes = append(input.partSizes, len(part.Elements))
+		operations := make([]Operation, len(part.Elements))
+		for position, element := range part.Elements {
+			if len(element) < trailerOffset {
+				return nil, fmt.Errorf("an operation of exit partition %d has %d bytes, expected at least %d", partIndex, len(element), trailerOffset)
+			}
+			operation, err := c.Layout.ParseOperation(element[inputIndexSize:trailerOffset])
+			expectedSize := trailerOffset
+			if operation.Kind == onion.OperationWrite {
+				expectedSize += c.Layout.TrailerSize
+			}
+			if err != nil || operation.Kind == onion.OperationNoop || len(element) != expectedSize {
+				return nil, fmt.Errorf("exit partition %d: %w", partIndex, onion.ErrMalformedOperation)
+			}
+			operations[position] = Operation{operation, element, partIndex, position}
+			input.Operations = append(input.Operations, &operations[position])
+		}
+	}
+	slices.SortFunc(input.Operations, func(a, b *Operation) int {
+		if order := bytes.Compare(a.Address[:], b.Address[:]); order != 0 {
+			return order
+		}
+		return bytes.Compare(a.element[inputIndexSize:], b.element[inputIndexSize:])
+	})
+	return input, nil
+}
+
+// SplitStageCommands returns one function for each command that stages the writes of input and the
+// answers of assignment. There is at least one. They may be called concurrently and applied in any
+// order. Of several writes with the same address and write ID, the first in input is staged.
+func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *Input) (builders []func() *Command) {
+	var writes []*Operation
+	for _, answer := range assignment.Answers {
+		writes = append(writes, &Operation{Operation: onion.Operation{
+			Address: address(answer.Address), WriteID: writeID(answer.WriteId), Bucket: onion.BucketNone, Body: answer.Body,
+		}})
+	}
+	for _, operation := range input.Operations {
+		if operation.Kind == onion.OperationWrite {
+			writes = append(writes, operation)
+		}
+	}
+	compareKeys := func(a, b *Operation) int {
+		return cmp.Or(bytes.Compare(a.Address[:], b.Address[:]), bytes.Compare(a.WriteID[:], b.WriteID[:]))
+	}
+	slices.SortStableFunc(writes, compareKeys)
+	writes = slices.CompactFunc(writes, func(a, b *Operation) bool { return compareKeys(a, b) == 0 })
+
+	planDigest := dataflow.HashPlan(assignment.Plan)
+	chunkCount := len(writes)*c.getValueSize()/c.BatchBytes + 1
+	for chunkIndex := range chunkCount {
+		builders = append(builders, func() *Command {
+			return &Command{Command: &hushpb.MailboxShardCommand_Stage_{Stage: &hushpb.MailboxShardCommand_Stage{
+				Round:             assignment.Plan.Round,
+				PlanDigest:        planDigest[:],
+				AddressPartitions: assignment.AddressPartitions,
+				ChunkIndex:        uint32(chunkIndex),
+				ChunkCount:        uint32(chunkCount),
+				Records:           c.encodeRecords(writes[chunkIndex*len(writes)/chunkCount : (chunkIndex+1)*len(writes)/chunkCount]),
+			}}}
+		})
+	}
+	return builders
+}
+
+func (c Config) encodeRecords(writes []*Operation) []*hushpb.StoredRecord {
+	records, values := make([]*hushpb.StoredRecord, len(writes)), make([]byte, len(writes)*c.getValueSize())
+	for index, write := range writes {
+		value := values[index*c.getValueSize():][:c.getValueSize()]
+		if write.Bucket == onion.BucketReport {
+			value[reportFlagOffset], value[fragmentCountOffset] = 1, byte(reportwire.CountFragments(write.Body))
+		}
+		body, trailer := c.splitValue(value)
+		copy(body, write.Body)
+		if write.element != nil { // An answer has a zero trailer.
+			copy(trailer, write.element[len(write.element)-len(trailer):])
+		}
+		records[index] = &hushpb.StoredRecord{Address: write.Address[:], WriteId: write.WriteID[:], Value: value}
+	}
+	return records
+}
