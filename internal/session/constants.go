@@ -5,7 +5,7 @@ import "time"
 // The slot schedule (I10). Every client must use the same numbers, or the entry could tell them apart.
 const (
 	catchUpRoundCount      = 12
-	foregroundSlotCount    = 2
+	ForegroundSlotCount    = 2
 	backgroundPeriodRounds = 32
 )
 

@@ -21,7 +21,7 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 		s.schedule.divisor = frame.SlotDivisor
 	}
 	s.updateStatus(func(status *Status) {
-		status.SlotDivisor, status.WarnedUnixMs = s.schedule.divisor, max(status.WarnedUnixMs, 0 /*WARNED*/)
+		status.SlotDivisor, status.WarnedUnixMs = s.schedule.divisor, max(status.WarnedUnixMs, frame.WarnedUnixMs)
 	})
 	if frame.Welcome != nil || frame.PublicState != nil {
 		s.publishMembership()

@@ -24,7 +24,7 @@ func newSchedule(isBackground bool) schedule {
 
 // takeSlots returns the number of slots in round, and counts the round against the catch-up burst.
 func (s *schedule) takeSlots(round uint64, now instant) int {
-	slotCount, periodRounds := uint64(foregroundSlotCount), uint64(s.divisor)
+	slotCount, periodRounds := uint64(ForegroundSlotCount), uint64(s.divisor)
 	switch {
 	case s.catchUpRoundsLeft > 0 || now < s.boostEnd:
 		slotCount = directory.MaxSlotsPerRound

@@ -1,6 +1,6 @@
 // Package history defines the record of a benchmark run: everything that its clients sent and got
 // back, and every fault. A file holds one slice of one run, as Zstandard-compressed JSON Lines: a
-// Header, then Events in the order in which they were recorded. A cause precedes its effects.
+// Header, then Events in the order in which they were recorded. Each member's events are in order.
 //
 // Members, messages, groups and reports have numbers, from 1, that are unique over all slices. All
 // events of one member, message or report are in one file.
@@ -37,7 +37,7 @@ const (
 	TypeMember Type = "member"
 	// TypeStart precedes every send and report. Its Time, which is still to come, starts the first phase.
 	TypeStart Type = "start"
-	// TypeStatus is a change of Member's connection: State, SlotDivisor, and Detail for the cause.
+	// TypeStatus is a change of Member's connection: State, IsOverloaded, and Detail for the cause.
 	TypeStatus Type = "status"
 	// TypeSend is a message given to Member's client: Message, Recipients, Group, Size, Hash.
 	// Time is the scheduled time, even if the generator was late.
@@ -111,7 +111,7 @@ type Event struct {
 	Fragment      int               `json:"fragment,omitempty"`
 	FragmentCount int               `json:"fragment_count,omitempty"`
 	SlotCount     int               `json:"slot_count,omitempty"`
-	SlotDivisor   uint32            `json:"slot_divisor,omitempty"`
+	IsOverloaded  bool              `json:"overloaded,omitempty"`
 	Size          uint64            `json:"size,omitempty"`
 	Hash          string            `json:"hash,omitempty"`
 	Tag           string            `json:"tag,omitempty"`

@@ -1,0 +1,74 @@
+package load
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/session"
+)
+
+// floodBoost outlasts any run: a flooding member always uses the per-member slot limit.
+const floodBoost = 365 * 24 * time.Hour
+
+func (g *Generator) connectFlooder(ctx context.Context, index int) error {
+	seed, publicKey := franking.GenerateKey()
+	memberKey := ed25519.NewKeyFromSeed(seed[:])
+	membership, err := session.Join(ctx, g.getSessionShared(), g.InviteCode, memberKey)
+	if err != nil {
+		return err
+	}
+	number := g.Plan.Workload.Members.Count + g.Plan.Slice.ComputeNumber(index)
+	f := &flooder{participant: participant{generator: g, number: number, presence: workload.PresenceFlooding}, slotsByRound: map[uint64][]floodSlot{}}
+	f.recordEvent(history.Event{Type: history.TypeMember, Presence: f.presence, Fingerprint: franking.FormatFingerprint(publicKey)})
+	connection, err := session.New(session.Config{Shared: g.getSessionShared(), Membership: membership, MemberKey: memberKey, Handler: f, IsBackground: true})
+	if err != nil {
+		return err
+	}
+	connection.Boost(floodBoost)
+	g.flooders[index] = f
+	f.startConnection(connection.Run)
+	return f.waitUntilOnline(ctx)
+}
+
+// generateFlood gives reports to the flooding members in turn. All kinds derive from genuine reports,
+// so the flood starts when the first message has been read, early in the warm-up.
+func (g *Generator) generateFlood(ctx context.Context, start time.Time) error {
+	if len(g.flooders) == 0 {
+		return nil
+	}
+	load, flood := g.Plan.Workload, g.Plan.Workload.Flood
+	var kinds workload.Distribution[string]
+	kinds.AddValue(history.ReportGenuine, flood.Genuine)
+	kinds.AddValue(history.ReportForged, flood.Forged)
+	kinds.AddValue(history.ReportAltered, flood.Altered)
+	kinds.AddValue(history.ReportReplayed, flood.Replayed)
+	rate := flood.Rate * float64(len(g.flooders)) / float64(flood.Members)
+	random, reportCount := load.NewRandom("flood content", g.Plan.Slice.Index), 0
+	for at := range workload.DrawArrivals(load.NewRandom("flood times", g.Plan.Slice.Index), rate, -load.Warmup, load.SumDurations()) {
+		scheduled := start.Add(at)
+		err := notify.Sleep(ctx, time.Until(scheduled))
+		if err != nil {
+			return err
+		}
+		source, kind := g.evidence.takeEvidence(random, kinds.DrawValue(random))
+		switch kind {
+		case "":
+			continue
+		case history.ReportAltered:
+			source.encoded = alterReport(random, source.encoded)
+		case history.ReportForged:
+			if source.encoded, err = forgeReport(random, source.encoded); err != nil {
+				return err
+			}
+		}
+		reporter := g.flooders[reportCount%len(g.flooders)]
+		reporter.addReport(reporter.recordReport(scheduled, kind, source.messageNumber), source.encoded)
+		reportCount++
+	}
+	return nil
+}

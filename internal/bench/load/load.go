@@ -1,0 +1,174 @@
+// Package load runs the simulated members of one slice of a workload, and records all that they send
+// and get back. Each is a client.Client with its own keys, certificate and TLS connection. The package
+// judges no answer: that is done from the history.
+//
+// A run calls SetUp, Generate, Drain and Close, in that order.
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/session"
+)
+
+const (
+	// connectConcurrency bounds the members that are joining, or connecting, at one time.
+	connectConcurrency = 256
+	pollInterval       = 20 * time.Millisecond
+	// boostedBacklog is the number of outstanding answers from which a member is boosted for the drain.
+	boostedBacklog = 32
+)
+
+// Config describes a Generator.
+type Config struct {
+	Plan       *workload.Plan
+	Network    *directory.Network
+	InviteCode string
+	History    *history.Writer
+}
+
+// Generator is the population of one slice.
+type Generator struct {
+	Config
+	shared *client.Shared
+	// members parallels Plan.Members.
+	members  []*member
+	flooders []*flooder
+	evidence evidencePool
+	// conversationIDs maps a conversationKey to the ID that the clients use.
+	conversationIDs sync.Map
+	// decisions is the set of decisions that have been recorded.
+	decisions sync.Map
+
+	// lifetime is the context of the members' connections.
+	lifetime    context.Context
+	stopMembers context.CancelFunc
+	running     sync.WaitGroup
+
+	joinedCount, introducedCount, connectedCount, onionCount atomic.Int64
+	sentCount, readCount, reportCount, verdictCount          atomic.Int64
+}
+
+// New returns a Generator without members.
+func New(config Config) *Generator {
+	generator := &Generator{Config: config, shared: client.NewShared()}
+	generator.lifetime, generator.stopMembers = context.WithCancel(context.Background())
+	return generator
+}
+
+// Close disconnects all members. No event is recorded after it returns.
+func (g *Generator) Close() {
+	g.stopMembers()
+	g.running.Wait()
+}
+
+// FormatProgress returns one line of counters.
+func (g *Generator) FormatProgress() string {
+	if g.sentCount.Load()+g.reportCount.Load() == 0 {
+		return fmt.Sprintf("%d joined, %d of %d contacts made, %d connected, %d onions saved",
+			g.joinedCount.Load(), g.introducedCount.Load(), len(g.Plan.Contacts), g.connectedCount.Load(), g.onionCount.Load())
+	}
+	return fmt.Sprintf("%d of %d sent, %d read, %d of %d reports answered, %d onions saved",
+		g.sentCount.Load(), len(g.Plan.Sends), g.readCount.Load(), g.verdictCount.Load(), g.reportCount.Load(), g.onionCount.Load())
+}
+
+// Generate offers the load of the warm-up, which precedes start, and of the phases. The load is
+// open-loop: nothing is sent later because an earlier answer is slow.
+func (g *Generator) Generate(ctx context.Context, start time.Time) error {
+	var group errgroup.Group
+	group.Go(func() error { return g.generateMessages(ctx, start) })
+	group.Go(func() error { return g.generateFlood(ctx, start) })
+	group.Go(func() error { return g.measureTraffic(ctx, start) })
+	return group.Wait()
+}
+
+func (g *Generator) generateMessages(ctx context.Context, start time.Time) error {
+	for index, send := range g.Plan.Sends {
+		scheduled := start.Add(send.At)
+		if err := notify.Sleep(ctx, time.Until(scheduled)); err != nil {
+			return err
+		}
+		g.members[send.Sender].startSend(index, scheduled)
+	}
+	return nil
+}
+
+func (g *Generator) measureTraffic(ctx context.Context, start time.Time) error {
+	if err := notify.Sleep(ctx, time.Until(start)); err != nil {
+		return err
+	}
+	initialSizes := make([]uint64, len(g.members))
+	for index, member := range g.members {
+		initialSizes[index] = member.countBytes()
+	}
+	if err := notify.Sleep(ctx, time.Until(start.Add(g.Plan.Workload.SumDurations()))); err != nil {
+		return err
+	}
+	for index, member := range g.members {
+		if member.presence != workload.PresenceOffline {
+			member.recordEvent(history.Event{Type: history.TypeTraffic, Size: member.countBytes() - initialSizes[index]})
+		}
+	}
+	return nil
+}
+
+// Drain waits for the online members' outstanding answers, and then connects the offline members until
+// they have theirs. It gives up when ctx ends.
+func (g *Generator) Drain(ctx context.Context) {
+	var online []*participant
+	var offline []*member
+	for _, member := range g.members {
+		if member.presence == workload.PresenceOffline {
+			offline = append(offline, member)
+			continue
+		}
+		online = append(online, &member.participant)
+		if member.outstandingCount.Load() >= boostedBacklog {
+			member.client.Boost(g.Plan.Workload.DrainTimeout)
+		}
+	}
+	for _, flooder := range g.flooders {
+		online = append(online, &flooder.participant)
+	}
+	for _, participant := range online {
+		participant.waitForAnswers(ctx)
+	}
+
+	// The members who are catching up, at 16 slots each, add at most half of the online members' load.
+	var group errgroup.Group
+	group.SetLimit(max(len(online)/16, 16))
+	for _, member := range offline {
+		if member.outstandingCount.Load() > 0 && ctx.Err() == nil {
+			group.Go(func() error {
+				disconnect := member.startConnection(member.client.Run)
+				defer disconnect()
+				member.waitForAnswers(ctx)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // No goroutine returns an error.
+}
+
+func (g *Generator) getSessionShared() *session.Shared { return (*session.Shared)(g.shared) }
+
+func (g *Generator) recordDecision(round, previousRound uint64, isCommitted bool) {
+	type decision struct {
+		round, previousRound uint64
+		isCommitted          bool
+	}
+	if _, isRecorded := g.decisions.LoadOrStore(decision{round, previousRound, isCommitted}, nil); !isRecorded {
+		g.History.RecordEvent(history.Event{Type: history.TypeDecision, Round: round, PreviousRound: previousRound, IsCommitted: isCommitted})
+	}
+}

@@ -1,0 +1,177 @@
+package load
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/notify"
+)
+
+// member is a simulated member who chats through the public client.
+type member struct {
+	participant
+	client *client.Client
+
+	// The maps are keyed by message ID. Only the trace hooks use them, and the client serializes those.
+	unfinishedMessages map[string]uint64
+	reports            map[string]*sampledReport
+}
+
+type sampledReport struct {
+	number  uint64
+	verdict string
+}
+
+func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
+	m := &member{
+		participant:        participant{generator: g, number: g.Plan.Slice.ComputeNumber(index), presence: g.Plan.Members[index]},
+		unfinishedMessages: map[string]uint64{},
+		reports:            map[string]*sampledReport{},
+	}
+	trace := &client.Trace{Event: m.handleEvent, Attempt: m.handleAttempt, Receipt: m.recordReceipt, Outcome: m.recordOutcome, Decision: g.recordDecision}
+	if m.client, err = client.Join(ctx, client.Options{Shared: g.shared, Trace: trace}, g.InviteCode, fmt.Sprintf("member %d", m.number)); err != nil {
+		return err
+	}
+	m.recordEvent(history.Event{Type: history.TypeMember, Presence: m.presence, Fingerprint: m.client.GetProfile().Member})
+	g.members[index] = m
+	g.joinedCount.Add(1)
+	return nil
+}
+
+func (m *member) countBytes() uint64 {
+	traffic := m.client.GetTraffic()
+	return traffic.SentBytes + traffic.ReceivedBytes
+}
+
+// findSend returns the planned message with the given number.
+func (g *Generator) findSend(number uint64) (workload.Send, bool) {
+	if index := (number - 1) / uint64(g.Plan.Slice.Count); index < uint64(len(g.Plan.Sends)) {
+		return g.Plan.Sends[index], true
+	}
+	return workload.Send{}, false
+}
+
+// startSend does not wait for the client.
+func (m *member) startSend(index int, scheduled time.Time) {
+	g := m.generator
+	send, number := g.Plan.Sends[index], uint64(g.Plan.Slice.ComputeNumber(index))
+	text := g.Plan.Workload.BuildText(number, send.Size)
+	event := history.Event{Type: history.TypeSend, Message: number, Size: uint64(send.Size), Hash: history.HashText(text)}
+	if send.Group != workload.NoGroup {
+		event.Group = g.Plan.Slice.ComputeNumber(send.Group)
+	}
+	for _, recipient := range g.Plan.ListRecipients(send) {
+		event.Recipients = append(event.Recipients, g.members[recipient].number)
+		g.members[recipient].outstandingCount.Add(1)
+	}
+	m.outstandingCount.Add(1)
+	m.recordEventAt(scheduled, event)
+	g.sentCount.Add(1)
+
+	g.running.Go(func() {
+		conversationID, _ := g.conversationIDs.Load(buildConversationKey(send.Group, send.Sender, send.Recipient))
+		for {
+			// A full outbox is client queueing, and so part of the message's latency.
+			if _, err := m.client.Send(conversationID.(string), text); !errors.Is(err, client.ErrLimitExceeded) {
+				m.recordError("send", err)
+				return
+			}
+			if notify.Sleep(g.lifetime, g.Network.RoundInterval) != nil {
+				return
+			}
+		}
+	})
+}
+
+func (m *member) handleAttempt(attempt client.Attempt) {
+	m.recordEvent(history.Event{
+		Type:          history.TypeAttempt,
+		Message:       m.unfinishedMessages[attempt.MessageID],
+		Round:         attempt.Round,
+		Fragment:      attempt.FragmentIndex,
+		FragmentCount: attempt.FragmentCount,
+	})
+}
+
+func (m *member) handleEvent(event client.Event) {
+	switch event.Kind {
+	case client.EventMessageState:
+		m.handleState(event.Message)
+	case client.EventMessageReceived:
+		m.handleRead(event.Message)
+	case client.EventReport:
+		m.handleReport(event.Report)
+	case client.EventStatus:
+		m.recordStatus(connectionStatus{event.Status.State, event.Status.Cause, event.Status.IsOverloaded})
+	}
+}
+
+func (m *member) handleState(message *client.Message) {
+	g, number := m.generator, workload.ParseMessageNumber(message.Text)
+	m.recordEvent(history.Event{Type: history.TypeState, Message: number, State: string(message.State), Round: message.Round, Tag: hex.EncodeToString(message.Tag)})
+	if !message.State.IsFinal() {
+		m.unfinishedMessages[message.ID] = number
+		return
+	}
+	delete(m.unfinishedMessages, message.ID)
+	if send, isPlanned := g.findSend(number); isPlanned && message.State == client.MessageFailed {
+		for _, recipient := range g.Plan.ListRecipients(send) {
+			g.members[recipient].outstandingCount.Add(-1)
+		}
+	}
+	m.outstandingCount.Add(-1)
+	g.running.Go(func() { m.deleteMessage(message.ID) })
+}
+
+func (m *member) handleRead(message *client.Message) {
+	g, number := m.generator, workload.ParseMessageNumber(message.Text)
+	m.recordEvent(history.Event{
+		Type:        history.TypeRead,
+		Message:     number,
+		Fingerprint: message.Sender,
+		Hash:        history.HashText(message.Text),
+		Round:       message.Round,
+		Tag:         hex.EncodeToString(message.Tag),
+	})
+	send, _ := g.findSend(number)
+	if send.IsReported {
+		m.reports[message.ID] = &sampledReport{number: m.recordReport(time.Now(), history.ReportSampled, number)}
+	}
+	m.outstandingCount.Add(-1)
+	g.readCount.Add(1)
+
+	g.running.Go(func() {
+		if send.IsReported {
+			_, err := m.client.SubmitReport(message.ID, client.CategoryHarassment)
+			m.recordError("submit a report", err)
+		} else if len(g.flooders) > 0 && g.evidence.hasRoom() {
+			if encoded, err := m.client.ExportReport(message.ID); err != nil {
+				m.recordError("export a report", err)
+			} else {
+				g.evidence.addEvidence(evidence{number, encoded})
+			}
+		}
+		m.deleteMessage(message.ID)
+	})
+}
+
+// deleteMessage keeps the memory of a long run constant.
+func (m *member) deleteMessage(messageID string) {
+	m.recordError("delete a message", m.client.DeleteMessage(messageID))
+}
+
+func (m *member) handleReport(status *client.Report) {
+	if report := m.reports[status.MessageID]; report != nil && status.Verdict != report.verdict {
+		m.recordVerdict(report.number, status.Verdict)
+		if report.verdict == "" {
+			m.finishReport()
+		}
+		report.verdict = status.Verdict
+	}
+}

@@ -1,0 +1,108 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/session"
+)
+
+// participant is what chatting and flooding members have in common.
+type participant struct {
+	generator *Generator
+	number    int
+	presence  workload.Presence
+	// outstandingCount is the number of final states, reads and verdicts that are still expected.
+	outstandingCount atomic.Int64
+	status           atomic.Pointer[connectionStatus]
+	statusChanged    notify.Signal
+}
+
+type connectionStatus struct {
+	state, cause string
+	isOverloaded bool
+}
+
+func (p *participant) recordEvent(event history.Event) { p.recordEventAt(time.Now(), event) }
+
+func (p *participant) recordEventAt(at time.Time, event history.Event) {
+	event.Member = p.number
+	p.generator.History.RecordEventAt(at, event)
+}
+
+// recordError does nothing if err is nil.
+func (p *participant) recordError(operation string, err error) {
+	if err != nil {
+		p.recordEvent(history.Event{Type: history.TypeError, Detail: fmt.Sprintf("%s: %v", operation, err)})
+	}
+}
+
+func (p *participant) recordReceipt(round uint64, slotCount int, latency time.Duration) {
+	p.generator.onionCount.Add(int64(slotCount))
+	p.recordEvent(history.Event{Type: history.TypeReceipt, Round: round, SlotCount: slotCount, Latency: latency})
+}
+
+func (p *participant) recordOutcome(round uint64, kind string) {
+	p.recordEvent(history.Event{Type: history.TypeOutcome, Round: round, State: kind})
+}
+
+func (p *participant) recordStatus(status connectionStatus) {
+	if previous := p.status.Swap(&status); previous == nil || *previous != status {
+		p.recordEvent(history.Event{Type: history.TypeStatus, State: status.state, IsOverloaded: status.isOverloaded, Detail: status.cause})
+		p.statusChanged.Broadcast()
+	}
+}
+
+// recordReport returns the number of a new report.
+func (p *participant) recordReport(scheduled time.Time, kind string, messageNumber uint64) uint64 {
+	number := uint64(p.generator.Plan.Slice.ComputeNumber(int(p.generator.reportCount.Add(1) - 1)))
+	p.outstandingCount.Add(1)
+	p.recordEventAt(scheduled, history.Event{Type: history.TypeReport, Report: number, Kind: kind, Message: messageNumber})
+	return number
+}
+
+func (p *participant) recordVerdict(reportNumber uint64, verdict string) {
+	p.recordEvent(history.Event{Type: history.TypeVerdict, Report: reportNumber, State: verdict})
+}
+
+func (p *participant) finishReport() {
+	p.generator.verdictCount.Add(1)
+	p.outstandingCount.Add(-1)
+}
+
+// startConnection calls run until the generator closes or disconnect is called.
+func (p *participant) startConnection(run func(context.Context) error) (disconnect func()) {
+	ctx, cancel := context.WithCancel(p.generator.lifetime)
+	p.generator.running.Go(func() {
+		if err := run(ctx); ctx.Err() == nil {
+			p.recordError("run", err)
+		}
+	})
+	return cancel
+}
+
+func (p *participant) waitUntilOnline(ctx context.Context) error {
+	var status connectionStatus
+	err := p.statusChanged.WaitUntil(ctx, func() bool {
+		if current := p.status.Load(); current != nil {
+			status = *current
+		}
+		return status.state == session.StateOnline.String()
+	})
+	if err != nil {
+		return fmt.Errorf("state is %q, cause %q: %w", status.state, status.cause, err)
+	}
+	p.generator.connectedCount.Add(1)
+	return nil
+}
+
+// waitForAnswers returns when nothing is outstanding or ctx ends.
+func (p *participant) waitForAnswers(ctx context.Context) {
+	for p.outstandingCount.Load() > 0 && notify.Sleep(ctx, pollInterval) == nil {
+	}
+}

@@ -1,0 +1,89 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/bench/workload"
+)
+
+// stepTimeout bounds one member's join, and its first connection.
+const stepTimeout = time.Minute
+
+// SetUp joins the members, makes their contacts and groups, and connects those who are online.
+func (g *Generator) SetUp(ctx context.Context) error {
+	g.members = make([]*member, len(g.Plan.Members))
+	g.flooders = make([]*flooder, g.Plan.Slice.CountShare(g.Plan.Workload.Flood.Members))
+	// The online members stand for ones who connected long ago.
+	g.getSessionShared().SkipCatchUp(true)
+	defer g.getSessionShared().SkipCatchUp(false)
+	for _, step := range []struct {
+		description        string
+		count, concurrency int
+		run                func(ctx context.Context, index int) error
+	}{
+		{"join a member", len(g.members), connectConcurrency, g.joinMember},
+		{"make a contact", len(g.Plan.Contacts), runtime.GOMAXPROCS(0), g.introduceContact},
+		{"make a group", len(g.Plan.Groups), runtime.GOMAXPROCS(0), g.introduceGroup},
+		{"connect a member", len(g.members), connectConcurrency, g.connectMember},
+		{"connect a flooding member", len(g.flooders), connectConcurrency, g.connectFlooder},
+	} {
+		group, stepContext := errgroup.WithContext(ctx)
+		group.SetLimit(step.concurrency)
+		for index := 0; index < step.count && stepContext.Err() == nil; index++ {
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(stepContext, stepTimeout)
+				defer cancel()
+				return step.run(ctx, index)
+			})
+		}
+		if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+			return fmt.Errorf("%s: %w", step.description, err)
+		}
+	}
+	return nil
+}
+
+// conversationKey names a group, or a pair of members in ascending order.
+type conversationKey struct{ group, firstMember, secondMember int }
+
+func buildConversationKey(group, sender, recipient int) conversationKey {
+	if group != workload.NoGroup {
+		return conversationKey{group: group}
+	}
+	return conversationKey{group, min(sender, recipient), max(sender, recipient)}
+}
+
+func (g *Generator) introduceContact(_ context.Context, index int) error {
+	pair := g.Plan.Contacts[index]
+	conversationID, err := client.Introduce(g.members[pair[0]].client, g.members[pair[1]].client)
+	g.conversationIDs.Store(buildConversationKey(workload.NoGroup, pair[0], pair[1]), conversationID)
+	g.introducedCount.Add(1)
+	return err
+}
+
+func (g *Generator) introduceGroup(_ context.Context, index int) error {
+	var clients []*client.Client
+	for _, member := range g.Plan.Groups[index] {
+		clients = append(clients, g.members[member].client)
+	}
+	conversationID, err := client.IntroduceGroup(fmt.Sprintf("group %d", g.Plan.Slice.ComputeNumber(index)), clients[0], clients[1:])
+	g.conversationIDs.Store(conversationKey{group: index}, conversationID)
+	return err
+}
+
+func (g *Generator) connectMember(ctx context.Context, index int) error {
+	member := g.members[index]
+	if member.presence == workload.PresenceOffline {
+		return nil
+	}
+	member.client.SetBackground(member.presence == workload.PresenceBackground)
+	member.startConnection(member.client.Run)
+	return member.waitUntilOnline(ctx)
+}

@@ -1,0 +1,129 @@
+package summary
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/workload"
+)
+
+// never is the time of something that has not happened.
+const never = time.Duration(math.MaxInt64)
+
+// sliceState follows the members, messages and reports of one history file.
+type sliceState struct {
+	*totals
+	// start is the file's time of the start of the first phase.
+	start      time.Duration
+	isComplete bool
+	members    map[int]*member
+	messages   map[uint64]*message
+	reports    map[uint64]*report
+	isSampled  map[string]bool // by process name
+}
+
+type member struct {
+	presence    workload.Presence
+	fingerprint string
+	// connectedAt is the time of the first status after the start.
+	connectedAt      time.Duration
+	offeredSlotCount int
+	isOverSlotRate   bool
+}
+
+func newSliceState(totals *totals) *sliceState {
+	return &sliceState{
+		totals:    totals,
+		start:     never,
+		members:   map[int]*member{},
+		messages:  map[uint64]*message{},
+		reports:   map[uint64]*report{},
+		isSampled: map[string]bool{},
+	}
+}
+
+func (s *sliceState) getMember(number int) *member {
+	if s.members[number] == nil {
+		s.members[number] = &member{connectedAt: never}
+	}
+	return s.members[number]
+}
+
+func (s *sliceState) addEvent(event history.Event) {
+	if event.Type == history.TypeStart {
+		s.start = event.Time
+	}
+	event.Time -= s.start // Events of the set-up get very negative times.
+	isAfterSetup := event.Time >= -s.workload.Warmup
+	switch event.Type {
+	case history.TypeMember:
+		member := s.getMember(event.Member)
+		member.presence, member.fingerprint = event.Presence, event.Fingerprint
+		s.Members[string(event.Presence)]++
+	case history.TypeStatus:
+		s.WasOverloaded = s.WasOverloaded || event.IsOverloaded
+		if member := s.getMember(event.Member); isAfterSetup {
+			member.connectedAt = min(member.connectedAt, event.Time)
+		}
+	case history.TypeSend:
+		s.addSend(event)
+	case history.TypeAttempt, history.TypeState, history.TypeRead:
+		s.addMessageEvent(event)
+	case history.TypeReport:
+		s.reports[event.Report] = &report{reporter: event.Member, kind: event.Kind, filedAt: event.Time, answeredAt: never}
+	case history.TypeVerdict:
+		s.addVerdict(event)
+	case history.TypeReceipt:
+		if isAfterSetup {
+			s.addSample(Receipt, event.Time-event.Latency, event.Time)
+			s.OnionsPerSecond += s.computeRate(event.Time, float64(event.SlotCount))
+		}
+	case history.TypeOutcome:
+		s.Outcomes[event.State]++
+	case history.TypeDecision:
+		if held, isHeld := s.decisions[event.Round]; isHeld && (held.IsCommitted != event.IsCommitted || held.PreviousRound != event.PreviousRound) {
+			s.addViolation("conflicting_decisions", "round %d has two different signed decisions", event.Round)
+		} else if isAfterSetup {
+			s.decisions[event.Round] = event
+		}
+	case history.TypeFault:
+		s.faults = append(s.faults, event)
+	case history.TypeUsage:
+		s.addUsage(event)
+	case history.TypeReference:
+		s.references = append(s.references, sample{event.Time, Latency(event.CPU)})
+	case history.TypeTraffic:
+		s.trafficBytes[string(s.getMember(event.Member).presence)] += event.Size
+	case history.TypeError:
+		s.addViolation("error", "%s", event.Detail)
+	case history.TypeEnd:
+		s.isComplete = true
+	}
+}
+
+func (s *sliceState) addUsage(event history.Event) {
+	usage := s.Roles[event.Kind]
+	if name := strings.Join(event.Nodes, ","); !s.isSampled[name] {
+		s.isSampled[name] = true
+		usage.ProcessCount++
+	}
+	usage.Cores += s.computeRate(event.Time, event.CPU.Seconds())
+	usage.PeakBytes = max(usage.PeakBytes, event.Size)
+	s.Roles[event.Kind] = usage
+}
+
+func (s *sliceState) finishSlice() {
+	if !s.isComplete {
+		s.addViolation("interrupted", "a history has no end event")
+	}
+	s.classifyMembers()
+	for number, message := range s.messages {
+		s.checkMessage(number, message)
+		s.sampleMessage(message)
+	}
+	for number, report := range s.reports {
+		s.finishReport(number, report)
+	}
+}

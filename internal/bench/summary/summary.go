@@ -1,0 +1,132 @@
+// Package summary checks every answer in the histories of a run, and computes the run's figures.
+// It needs nothing but the history files.
+package summary
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"hushmarket.example/hush/internal/bench/history"
+)
+
+// Version is the version of the JSON encoding of a Summary.
+const Version = 1
+
+// The keys of Summary.Latencies. docs/benchmarking.md defines them.
+const (
+	SendToRead             = "send_to_read"
+	SendToReadOneFragment  = "send_to_read_one_fragment"
+	SendToReadOverSlotRate = "send_to_read_over_slot_rate"
+	ConnectToRead          = "connect_to_read"
+	SendToAttempt          = "send_to_attempt"
+	SendToDelivered        = "send_to_delivered"
+	Receipt                = "receipt"
+	Verdict                = "verdict"
+	VerdictOverSlotRate    = "verdict_over_slot_rate"
+	FloodVerdict           = "flood_verdict"
+)
+
+var latencyNames = []string{SendToRead, SendToReadOneFragment, SendToReadOverSlotRate, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, VerdictOverSlotRate, FloodVerdict}
+
+// Summary is the result of a run. Rates, latencies and usage cover the phases. Counts and violations
+// also cover the warm-up and the drain.
+type Summary struct {
+	Version         int     `json:"version"`
+	Workload        string  `json:"workload"`
+	Seed            uint64  `json:"seed"`
+	DurationSeconds float64 `json:"duration_seconds"`
+	// The figures describe IncludedSlices of the run's TotalSlices.
+	IncludedSlices int `json:"included_slices"`
+	TotalSlices    int `json:"total_slices"`
+
+	// Members is keyed by presence, and by "over_slot_rate".
+	Members map[string]int `json:"members"`
+	// Messages is keyed by "sent", "delivered", "failed" and "read".
+	Messages map[string]int `json:"messages"`
+	// Verdicts is keyed by report kind and verdict, as in "forged/rejected".
+	Verdicts map[string]int `json:"verdicts"`
+	// Rounds is keyed by "committed", "aborted", "skipped", and "epochs" for the epochs that they span.
+	Rounds map[string]int `json:"rounds"`
+	// Outcomes counts how the submissions with real slots ended.
+	Outcomes map[string]int `json:"outcomes"`
+	// WasOverloaded means that the entry reduced the slot rate at some time.
+	WasOverloaded bool `json:"overloaded"`
+
+	MessagesPerSecond float64                `json:"messages_per_second"`
+	OnionsPerSecond   float64                `json:"onions_per_second"`
+	VerdictsPerSecond float64                `json:"verdicts_per_second"`
+	Latencies         map[string]Percentiles `json:"latencies"`
+	Faults            []Fault                `json:"faults"`
+
+	// Roles is keyed by operator, and by history.GeneratorRole.
+	Roles         map[string]Usage `json:"roles"`
+	XMicroseconds float64          `json:"x_microseconds"`
+	// The server costs are set only if all slices are included and the servers were sampled.
+	ServerMicrosecondsPerOnion float64 `json:"server_microseconds_per_onion,omitempty"`
+	ServerXPerOnion            float64 `json:"server_x_per_onion,omitempty"`
+	// ClientBytesPerSecond is the mean of bytes sent plus bytes received, keyed by presence.
+	ClientBytesPerSecond map[string]float64 `json:"client_bytes_per_second"`
+
+	ViolationCount int `json:"violation_count"`
+	// Violations is keyed by kind.
+	Violations map[string]*Violation `json:"violations"`
+}
+
+// Fault gives the latencies of the requests that were scheduled in the 30 s around a fault's start.
+type Fault struct {
+	AtSeconds float64                `json:"at_seconds"`
+	Kind      string                 `json:"kind"`
+	Nodes     []string               `json:"nodes"`
+	Latencies map[string]Percentiles `json:"latencies"`
+}
+
+// Usage describes the processes of one role.
+type Usage struct {
+	ProcessCount int `json:"process_count"`
+	// Cores is their total CPU time per second.
+	Cores float64 `json:"cores"`
+	// PeakBytes is the largest sampled resident size of any one of them.
+	PeakBytes uint64 `json:"peak_bytes"`
+}
+
+// Violation counts the wrong or missing answers of one kind.
+type Violation struct {
+	Count   int    `json:"count"`
+	Example string `json:"example"`
+}
+
+// SummarizeFiles merges the history files of one run.
+func SummarizeFiles(paths ...string) (*Summary, error) {
+	if len(paths) == 0 {
+		return nil, errors.New("no history file was given")
+	}
+	totals := newTotals()
+	for _, path := range paths {
+		if err := totals.addFile(path); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return totals.finishSummary(), nil
+}
+
+func (t *totals) addFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	reader, err := history.NewReader(file)
+	if err != nil {
+		return err
+	}
+	if err := t.addHeader(reader.Header); err != nil {
+		return err
+	}
+	slice := newSliceState(t)
+	if err := reader.ReadEvents(slice.addEvent); err != nil {
+		return err
+	}
+	slice.finishSlice()
+	return nil
+}

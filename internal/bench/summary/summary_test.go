@@ -1,0 +1,136 @@
+package summary
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/directory"
+)
+
+const testWorkload = "version = 1\nwarmup = '0s'\nmembers.count = 3\n[[phase]]\nduration = '10s'\n"
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// writeHistory writes one of sliceCount slices. Members 1 and 2 are online, and 3 is offline.
+func writeHistory(t *testing.T, sliceIndex, sliceCount int, events ...history.Event) string {
+	network, err := directory.NewNetwork(time.Unix(0, 0), slices.Repeat([]ed25519.PublicKey{make([]byte, 32)}, 7), directory.NewDefaultParameters())
+	requireNoError(t, err)
+	file, err := os.Create(filepath.Join(t.TempDir(), "history"))
+	requireNoError(t, err)
+	defer file.Close()
+	writer, err := history.NewWriter(file, history.Header{Workload: testWorkload, Genesis: network.Genesis, Slice: workload.Slice{Index: sliceIndex, Count: sliceCount}})
+	requireNoError(t, err)
+	start := time.Now().Add(time.Hour)
+	for _, event := range append([]history.Event{
+		{Type: history.TypeMember, Member: 1, Presence: workload.PresenceForeground, Fingerprint: "sender"},
+		{Type: history.TypeMember, Member: 2, Presence: workload.PresenceForeground},
+		{Type: history.TypeMember, Member: 3, Presence: workload.PresenceOffline},
+		{Type: history.TypeStart},
+	}, events...) {
+		writer.RecordEventAt(start.Add(event.Time), event)
+	}
+	requireNoError(t, writer.Close())
+	return file.Name()
+}
+
+// buildDelivery returns the send, the acknowledgement and the read of a message.
+func buildDelivery(number uint64, recipient int, sentAt, readAt time.Duration) []history.Event {
+	return []history.Event{
+		{Time: sentAt, Type: history.TypeSend, Member: 1, Message: number, Recipients: []int{recipient}, Hash: "hash"},
+		{Time: readAt, Type: history.TypeState, Member: 1, Message: number, State: "delivered", Round: 5, Tag: "tag"},
+		{Time: readAt, Type: history.TypeRead, Member: recipient, Message: number, Hash: "hash", Fingerprint: "sender", Round: 5, Tag: "tag"},
+	}
+}
+
+func TestEachWrongAnswerIsAViolation(t *testing.T) {
+	const state, read, report, verdict, decision, end, spare = 1, 2, 3, 4, 5, 6, 7
+	for _, test := range []struct {
+		expected []string
+		alter    func(events []history.Event)
+	}{
+		{nil, func([]history.Event) {}},
+		{[]string{"duplicate_read"}, func(e []history.Event) { e[spare] = e[read] }},
+		{[]string{"unread_message"}, func(e []history.Event) { e[read] = e[spare] }},
+		{[]string{"unread_message", "wrong_text"}, func(e []history.Event) { e[read].Hash = "other" }},
+		{[]string{"unread_message", "wrong_author"}, func(e []history.Event) { e[read].Fingerprint = "other" }},
+		{[]string{"unread_message", "wrong_recipient"}, func(e []history.Event) { e[read].Member = 3 }},
+		{[]string{"unknown_message", "unread_message"}, func(e []history.Event) { e[read].Message = 9 }},
+		{[]string{"second_tag"}, func(e []history.Event) { e[read].Tag = "other" }},
+		{[]string{"unfinished_message"}, func(e []history.Event) { e[state].State = "saved" }},
+		{[]string{"false_failure"}, func(e []history.Event) { e[state].State = "failed" }},
+		{[]string{"failed_message"}, func(e []history.Event) { e[state].State, e[read] = "failed", e[spare] }},
+		{[]string{"state_changed"}, func(e []history.Event) { e[spare] = e[state]; e[spare].State = "failed" }},
+		{[]string{"wrong_verdict"}, func(e []history.Event) { e[verdict].State = "rejected" }},
+		{[]string{"wrong_verdict"}, func(e []history.Event) { e[report].Kind = history.ReportForged }},
+		{[]string{"wrong_verdict"}, func(e []history.Event) { e[report].Kind = history.ReportAltered }},
+		{[]string{"unanswered_report"}, func(e []history.Event) { e[verdict].State = "unavailable" }},
+		{[]string{"conflicting_decisions"}, func(e []history.Event) { e[spare] = e[decision]; e[spare].IsCommitted = false }},
+		{[]string{"error"}, func(e []history.Event) { e[spare].Type = history.TypeError }},
+		{[]string{"interrupted"}, func(e []history.Event) { e[end] = e[spare] }},
+	} {
+		events := append(buildDelivery(1, 2, 0, time.Second),
+			history.Event{Type: history.TypeReport, Member: 2, Report: 1, Kind: history.ReportSampled},
+			history.Event{Type: history.TypeVerdict, Member: 2, Report: 1, State: "verified"},
+			history.Event{Type: history.TypeDecision, Round: 5, IsCommitted: true},
+			history.Event{Type: history.TypeEnd}, history.Event{})
+		test.alter(events)
+		summary, err := SummarizeFiles(writeHistory(t, 0, 1, events...))
+		requireNoError(t, err)
+		if kinds := slices.Sorted(maps.Keys(summary.Violations)); !slices.Equal(kinds, test.expected) || summary.ViolationCount != len(kinds) {
+			t.Errorf("violations are %v, expected %v", kinds, test.expected)
+		}
+	}
+}
+
+func TestFiguresOfMergedSlices(t *testing.T) {
+	first := writeHistory(t, 0, 2, slices.Concat(
+		buildDelivery(1, 2, -time.Second, 8*time.Second), // before the first phase
+		buildDelivery(2, 2, time.Second, 2*time.Second),
+		buildDelivery(3, 2, time.Second, 3*time.Second),
+		buildDelivery(4, 2, time.Second, 2*time.Second)[:2], // never read
+		[]history.Event{{Time: 20 * time.Second, Type: history.TypeStatus, Member: 3}},
+		buildDelivery(5, 3, time.Second, 24*time.Second),
+		[]history.Event{
+			{Time: time.Second, Type: history.TypeReceipt, SlotCount: 10_000, Latency: time.Millisecond},
+			{Time: time.Second, Type: history.TypeUsage, Kind: "hop1", CPU: time.Second},
+			{Time: time.Second, Type: history.TypeUsage, Kind: history.GeneratorRole, CPU: time.Second},
+			{Time: time.Second, Type: history.TypeReference, CPU: 50 * time.Microsecond},
+		})...)
+	var overSlotRate []history.Event
+	for number := range uint64(21) { // 10 rounds have 20 slots
+		overSlotRate = append(overSlotRate, buildDelivery(number+10, 2, 0, 7*time.Second)...)
+	}
+	summary, err := SummarizeFiles(first, writeHistory(t, 1, 2, overSlotRate...))
+	requireNoError(t, err)
+	for name, expected := range map[string]string{
+		SendToRead:             `{"count":3,"p50_ms":2000.0,"p99_ms":"inf","max_ms":"inf"}`,
+		SendToReadOverSlotRate: `{"count":21,"p50_ms":7000.0,"p99_ms":7000.0,"max_ms":7000.0}`,
+		ConnectToRead:          `{"count":1,"p50_ms":4000.0,"p99_ms":4000.0,"max_ms":4000.0}`,
+	} {
+		if encoded, _ := json.Marshal(summary.Latencies[name]); string(encoded) != expected {
+			t.Errorf("%s is %s, expected %s", name, encoded, expected)
+		}
+	}
+	if expected := map[string]int{"sent": 26, "delivered": 26, "failed": 0, "read": 25}; !maps.Equal(summary.Messages, expected) {
+		t.Errorf("message counts are %v, expected %v", summary.Messages, expected)
+	}
+	if summary.OnionsPerSecond != 1000 || summary.ServerXPerOnion != 2 {
+		t.Errorf("%v onions/s at %v X, expected 1000 at 2", summary.OnionsPerSecond, summary.ServerXPerOnion)
+	}
+	if _, err := SummarizeFiles(first, first); err == nil {
+		t.Error("one slice was accepted twice")
+	}
+}

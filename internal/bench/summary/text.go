@@ -1,0 +1,76 @@
+package summary
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// WriteText writes the summary as tables.
+func (s *Summary) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printRow := func(format string, arguments ...any) { fmt.Fprintf(table, format+"\n", arguments...) }
+
+	printRow("workload\t%q, seed %d, %g s, %d of %d slices", s.Workload, s.Seed, s.DurationSeconds, s.IncludedSlices, s.TotalSlices)
+	printRow("members\t%s", formatCounts(s.Members))
+	printRow("messages\t%s", formatCounts(s.Messages))
+	printRow("verdicts\t%s", formatCounts(s.Verdicts))
+	printRow("rounds\t%s", formatCounts(s.Rounds))
+	printRow("submissions\t%s; slot rate reduced: %t", formatCounts(s.Outcomes), s.WasOverloaded)
+	printRow("throughput\t%.0f messages/s, %.0f onions/s, %.0f verdicts/s", s.MessagesPerSecond, s.OnionsPerSecond, s.VerdictsPerSecond)
+	if s.ServerXPerOnion > 0 {
+		printRow("server CPU\t%.2f X per onion (%.0f µs; X is %.1f µs)", s.ServerXPerOnion, s.ServerMicrosecondsPerOnion, s.XMicroseconds)
+	}
+	for _, presence := range slices.Sorted(maps.Keys(s.ClientBytesPerSecond)) {
+		rate := s.ClientBytesPerSecond[presence]
+		printRow("%s client\t%.0f bytes/s, %.2f MB/hour, %.1f MB/day", presence, rate, rate*3600/1e6, rate*86400/1e6)
+	}
+
+	printRow("\nLATENCY\tCOUNT\tP50 MS\tP99 MS\tMAX MS")
+	for _, name := range latencyNames {
+		if latency := s.Latencies[name]; latency.Count > 0 {
+			printRow("%s\t%d\t%v\t%v\t%v", name, latency.Count, latency.P50, latency.P99, latency.Max)
+		}
+	}
+	if len(s.Faults) > 0 {
+		printRow("\nFAULT\tAT\tSEND TO READ P50/P99/MAX MS\tRECEIPT\tVERDICT")
+	}
+	for _, fault := range s.Faults {
+		target := fmt.Sprintf("%d nodes", len(fault.Nodes))
+		if len(fault.Nodes) <= 3 {
+			target = strings.Join(fault.Nodes, " ")
+		}
+		printRow("%s %s\t%.1f s\t%s\t%s\t%s", fault.Kind, target, fault.AtSeconds,
+			formatPercentiles(fault.Latencies[SendToRead]), formatPercentiles(fault.Latencies[Receipt]), formatPercentiles(fault.Latencies[Verdict]))
+	}
+	printRow("\nROLE\tPROCESSES\tCORES\tPEAK MB PER PROCESS")
+	for _, role := range slices.Sorted(maps.Keys(s.Roles)) {
+		printRow("%s\t%d\t%.2f\t%d", role, s.Roles[role].ProcessCount, s.Roles[role].Cores, s.Roles[role].PeakBytes/1e6)
+	}
+	printRow("\n%d violations", s.ViolationCount)
+	for _, kind := range slices.Sorted(maps.Keys(s.Violations)) {
+		printRow("%s\t%d\tfor example: %s", kind, s.Violations[kind].Count, s.Violations[kind].Example)
+	}
+	return table.Flush()
+}
+
+func formatCounts(counts map[string]int) string {
+	if len(counts) == 0 {
+		return "none"
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[name], name))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func formatPercentiles(latency Percentiles) string {
+	if latency.Count == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%v / %v / %v", latency.P50, latency.P99, latency.Max)
+}

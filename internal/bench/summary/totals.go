@@ -1,0 +1,151 @@
+package summary
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/directory"
+)
+
+const faultWindow = 30 * time.Second
+
+// totals accumulates what is common to all slices. Its times are measured from the start of the first phase.
+type totals struct {
+	Summary
+	header   history.Header
+	workload *workload.Workload
+	network  *directory.Network
+	duration time.Duration
+
+	isSliceIncluded map[int]bool
+	samples         map[string][]sample
+	references      []sample
+	decisions       map[uint64]history.Event
+	faults          []history.Event
+	trafficBytes    map[string]uint64
+}
+
+func newTotals() *totals {
+	return &totals{
+		Summary: Summary{
+			Version:              Version,
+			Members:              map[string]int{"over_slot_rate": 0},
+			Messages:             map[string]int{"sent": 0, "delivered": 0, "failed": 0, "read": 0},
+			Verdicts:             map[string]int{},
+			Rounds:               map[string]int{"committed": 0, "aborted": 0, "skipped": 0},
+			Outcomes:             map[string]int{},
+			Faults:               []Fault{},
+			Roles:                map[string]Usage{},
+			ClientBytesPerSecond: map[string]float64{},
+			Violations:           map[string]*Violation{},
+		},
+		isSliceIncluded: map[int]bool{},
+		samples:         map[string][]sample{},
+		decisions:       map[uint64]history.Event{},
+		trafficBytes:    map[string]uint64{},
+	}
+}
+
+func (t *totals) addHeader(header history.Header) (err error) {
+	if t.workload == nil {
+		if t.workload, err = workload.Parse(header.Workload); err != nil {
+			return err
+		}
+		if t.network, err = directory.ParseNetwork(header.Genesis); err != nil {
+			return err
+		}
+		t.header, t.duration = header, t.workload.SumDurations()
+	}
+	if header.Workload != t.header.Workload || header.Slice.Count != t.header.Slice.Count || !bytes.Equal(header.Genesis, t.header.Genesis) {
+		return errors.New("its workload, slice count or network differs from that of the first file")
+	}
+	if t.isSliceIncluded[header.Slice.Index] {
+		return fmt.Errorf("slice %d was given twice", header.Slice.Index)
+	}
+	t.isSliceIncluded[header.Slice.Index] = true
+	return nil
+}
+
+func (t *totals) addViolation(kind, format string, arguments ...any) {
+	if t.Violations[kind] == nil {
+		t.Violations[kind] = &Violation{Example: fmt.Sprintf(format, arguments...)}
+	}
+	t.Violations[kind].Count++
+	t.ViolationCount++
+}
+
+// addSample takes never as the end of an unanswered request.
+func (t *totals) addSample(name string, start, end time.Duration) {
+	latency := Infinite
+	if end != never {
+		latency = Latency(end - start)
+	}
+	t.samples[name] = append(t.samples[name], sample{start, latency})
+}
+
+// computeRate returns what an amount at the given time contributes to a rate per second over the phases.
+func (t *totals) computeRate(at time.Duration, amount float64) float64 {
+	if at < 0 || at >= t.duration {
+		return 0
+	}
+	return amount / t.duration.Seconds()
+}
+
+func (t *totals) computeLatencies(names []string, from, to time.Duration) map[string]Percentiles {
+	latencies := map[string]Percentiles{}
+	for _, name := range names {
+		if percentiles := computePercentiles(t.samples[name], from, to); percentiles.Count > 0 {
+			latencies[name] = percentiles
+		}
+	}
+	return latencies
+}
+
+func (t *totals) finishSummary() *Summary {
+	t.Workload, t.Seed, t.DurationSeconds = t.workload.Name, t.workload.Seed, t.duration.Seconds()
+	t.IncludedSlices, t.TotalSlices = len(t.isSliceIncluded), t.header.Slice.Count
+	t.Latencies = t.computeLatencies(latencyNames, 0, t.duration)
+	if offline := computePercentiles(t.samples[ConnectToRead], 0, never); offline.Count > 0 {
+		t.Latencies[ConnectToRead] = offline
+	}
+	for _, fault := range t.faults {
+		latencies := t.computeLatencies([]string{SendToRead, Receipt, Verdict}, max(fault.Time-faultWindow/2, 0), fault.Time+faultWindow/2)
+		t.Faults = append(t.Faults, Fault{AtSeconds: fault.Time.Seconds(), Kind: fault.Kind, Nodes: fault.Nodes, Latencies: latencies})
+	}
+	t.countRounds()
+	for presence, size := range t.trafficBytes {
+		t.ClientBytesPerSecond[presence] = float64(size) / float64(t.Members[presence]) / t.DurationSeconds
+	}
+
+	t.XMicroseconds = float64(computePercentiles(t.references, 0, t.duration).P50) / float64(time.Microsecond)
+	if t.IncludedSlices == t.TotalSlices && t.OnionsPerSecond > 0 && t.XMicroseconds > 0 {
+		for role, usage := range t.Roles {
+			if role != history.GeneratorRole {
+				t.ServerMicrosecondsPerOnion += usage.Cores * 1e6 / t.OnionsPerSecond
+			}
+		}
+		t.ServerXPerOnion = t.ServerMicrosecondsPerOnion / t.XMicroseconds
+	}
+	summary := t.Summary
+	return &summary
+}
+
+func (t *totals) countRounds() {
+	epochs := map[uint64]bool{}
+	for round, decision := range t.decisions {
+		if decision.IsCommitted {
+			t.Rounds["committed"]++
+			epochs[t.network.EpochOf(round)] = true
+		} else {
+			t.Rounds["aborted"]++
+		}
+		if _, isKnown := t.decisions[decision.PreviousRound]; isKnown {
+			t.Rounds["skipped"] += int(round - decision.PreviousRound - 1)
+		}
+	}
+	t.Rounds["epochs"] = len(epochs)
+}
