@@ -47,7 +47,7 @@ func (n *Node) TransferLeadership() bool { return n.isLeader() && n.transferLead
 
 func (n *Node) transferLeadership(minMatchIndex uint64) bool {
 	target, desired := raft.None, n.config.Members()
-	for _, member := range n.log.getMembership().GetMembers() {
+	for _, member := range n.log.membership.GetMembers() {
 		isEligible := member.Id != n.id && !member.IsLearner && n.isActive(member) && slices.Contains(desired, member.Name)
 		if matchIndex := n.getMatchIndex(member.Id); isEligible && matchIndex >= minMatchIndex {
 			target, minMatchIndex = member.Id, matchIndex+1

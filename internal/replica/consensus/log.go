@@ -18,9 +18,8 @@ type memoryLog struct {
 	initialState *raftpb.HardState
 	// slots has consecutive indexes and is never empty. slots[0] holds only the position before the first entry.
 	slots []slot
-	// memberships lists the applied memberships in index order, from the one in effect at slots[0]. That one is
-	// nil until a new replica receives its first snapshot.
-	memberships []*hushpb.ReplicaMembership
+	// The memberships at slots[0] and in Raft's configuration. Both are nil until a new replica's first snapshot.
+	baseMembership, membership *hushpb.ReplicaMembership
 }
 
 type slot struct {
@@ -31,7 +30,7 @@ type slot struct {
 func newMemoryLog(stored *hushpb.ReplicaRecord, appliedIndex uint64) *memoryLog {
 	l := &memoryLog{
 		initialState: &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), appliedIndex))},
-		memberships:  []*hushpb.ReplicaMembership{stored.GetCheckpoint().GetMembership()},
+		membership:   stored.GetCheckpoint().GetMembership(),
 	}
 	l.reset(stored.GetCheckpoint())
 	l.append(decodeEntries(stored.GetEntries()))
@@ -44,6 +43,7 @@ func newMemoryLog(stored *hushpb.ReplicaRecord, appliedIndex uint64) *memoryLog 
 }
 
 func (l *memoryLog) reset(checkpoint *hushpb.ReplicaCheckpoint) {
+	l.baseMembership = checkpoint.GetMembership()
 	l.slots = []slot{{Entry: &raftpb.Entry{Term: new(checkpoint.GetTerm()), Index: new(checkpoint.GetIndex())}}}
 }
 
@@ -57,9 +57,9 @@ func (l *memoryLog) append(entries []*raftpb.Entry) {
 
 // compact drops the entries up to and including index.
 func (l *memoryLog) compact(index uint64) {
+	l.baseMembership = l.newCheckpoint(index).Membership
 	l.slots = slices.Clone(l.slots[index-l.getBaseIndex():])
 	l.slots[0].Entry = &raftpb.Entry{Term: new(l.slots[0].GetTerm()), Index: &index}
-	l.memberships = l.memberships[l.findMembership(index):]
 }
 
 func (l *memoryLog) getBaseIndex() uint64 { return l.slots[0].GetIndex() }
@@ -91,29 +91,32 @@ func (l *memoryLog) findSuffixStart(lastIndex, maxSize uint64) uint64 {
 	return l.slots[offset].GetIndex()
 }
 
-func (l *memoryLog) getMembership() *hushpb.ReplicaMembership {
-	return l.memberships[len(l.memberships)-1]
-}
-
-// findMembership returns the offset in memberships of the one in effect at index.
-func (l *memoryLog) findMembership(index uint64) int {
-	return sort.Search(len(l.memberships), func(i int) bool { return l.memberships[i].GetIndex() > index }) - 1
-}
-
-func (l *memoryLog) applyMembershipChange(entry *raftpb.Entry) *raftpb.ConfChange {
+func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChange, *hushpb.ReplicaMembership) {
 	change := mustUnmarshal(entry.Data, &raftpb.ConfChange{})
 	membership := mustUnmarshal(change.Context, &hushpb.ReplicaMembership{})
 	membership.Index = entry.GetIndex()
-	l.memberships = append(l.memberships, membership)
+	return change, membership
+}
+
+func (l *memoryLog) applyMembershipChange(entry *raftpb.Entry) *raftpb.ConfChange {
+	change, membership := decodeMembershipChange(entry)
+	l.membership = membership
 	return change
 }
 
+// newCheckpoint describes a stored and committed index, which need not be applied yet.
 func (l *memoryLog) newCheckpoint(index uint64) *hushpb.ReplicaCheckpoint {
-	return &hushpb.ReplicaCheckpoint{Term: l.getPosition(index).term, Index: index, Membership: l.memberships[l.findMembership(index)]}
+	checkpoint := &hushpb.ReplicaCheckpoint{Term: l.getPosition(index).term, Index: index, Membership: l.baseMembership}
+	for _, slot := range l.slots[:index-l.getBaseIndex()+1] {
+		if slot.GetType() == raftpb.EntryConfChange {
+			_, checkpoint.Membership = decodeMembershipChange(slot.Entry)
+		}
+	}
+	return checkpoint
 }
 
 func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return l.initialState, toConfState(l.getMembership()), nil
+	return l.initialState, toConfState(l.membership), nil
 }
 
 func (l *memoryLog) FirstIndex() (uint64, error) { return l.getBaseIndex() + 1, nil }

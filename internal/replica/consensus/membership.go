@@ -10,26 +10,32 @@ import (
 
 // reconciler is the leader's state for moving the membership towards Config.Members, one change at a time.
 type reconciler struct {
-	leaderStartTick    int
-	pendingChangeIndex uint64 // the log index of the last proposed change
-	promotionIndex     uint64 // the commit index at the previous tick; a learner that has reached it is promoted
+	leaderStartTick int
+	// lastChange is the entry of the last proposed change. The leader accepts no proposal until it is applied. So a
+	// replica that holds a later command also knows that the change is committed, and recovery can disregard the log
+	// of any replica that does not know itself to be a voter.
+	lastChange     position
+	promotionIndex uint64 // the commit index at the previous tick; a learner that has reached it is promoted
 }
 
 func (n *Node) reconcileMembership() {
 	promotionIndex := n.promotionIndex
 	n.promotionIndex = n.raft.BasicStatus().GetCommit()
 	if !n.isLeader() || n.getServingTerm() == 0 {
-		n.leaderStartTick, n.pendingChangeIndex = n.now, 0
+		n.leaderStartTick = n.now
 		return
 	}
-	desired, membership := n.config.Members(), n.log.getMembership()
-	if n.applied.index < n.pendingChangeIndex || len(desired) == 0 {
+	desired, membership := n.config.Members(), n.log.membership
+	if len(desired) == 0 {
 		return
 	}
 	hasAllDesiredVoters := !slices.ContainsFunc(desired, func(name string) bool {
 		member := findMemberByName(membership, name)
 		return member == nil || member.IsLearner
 	})
+	if !hasAllDesiredVoters && n.now%probeTicks == 0 {
+		n.sendProbes() // A new node probes only the desired names, which need not include this leader.
+	}
 	for _, member := range membership.Members {
 		activeID, isDesired := n.getActiveID(member.Name), slices.Contains(desired, member.Name)
 		isReplaced := activeID != 0 && activeID != member.Id
@@ -56,7 +62,7 @@ func (n *Node) reconcileMembership() {
 
 // proposeChange puts the whole resulting membership in the entry, because Raft's own configuration has no names.
 func (n *Node) proposeChange(changeType raftpb.ConfChangeType, id uint64, name string) {
-	members := slices.DeleteFunc(slices.Clone(n.log.getMembership().Members), func(member *hushpb.ReplicaMember) bool {
+	members := slices.DeleteFunc(slices.Clone(n.log.membership.Members), func(member *hushpb.ReplicaMember) bool {
 		return member.Id == id
 	})
 	if changeType != raftpb.ConfChangeRemoveNode {
@@ -64,7 +70,7 @@ func (n *Node) proposeChange(changeType raftpb.ConfChangeType, id uint64, name s
 	}
 	change := &raftpb.ConfChange{Type: &changeType, NodeId: &id, Context: mustMarshal(&hushpb.ReplicaMembership{Members: members})}
 	if n.raft.ProposeConfChange(change) == nil {
-		n.pendingChangeIndex = n.last.index + 1
+		n.lastChange = position{n.last.term, n.last.index + 1}
 		n.config.Logger.Info("proposed a membership change", "type", changeType.String(), "peer", name)
 	}
 }
@@ -86,7 +92,7 @@ func (n *Node) isActive(member *hushpb.ReplicaMember) bool {
 
 func (n *Node) hasActiveQuorumWithout(excluded *hushpb.ReplicaMember) bool {
 	voterCount, activeCount := 0, 0
-	for _, member := range n.log.getMembership().Members {
+	for _, member := range n.log.membership.Members {
 		if member != excluded && !member.IsLearner {
 			voterCount++
 			if n.isActive(member) {

@@ -89,6 +89,7 @@ type Node struct {
 	pendingWrites     [][]func() // for each incomplete write, the actions that wait for it
 	deferredCount     int        // total length of pendingWrites' elements
 	writeProgressTick int
+	durableMembership *hushpb.ReplicaMembership
 	applied           position // the last completed Task
 
 	election
@@ -140,6 +141,7 @@ func NewNode(config Config) (*Node, error) {
 		n.id, n.hasRecovered = toValidID(config.Random.Uint64()), true
 	}
 	n.last, n.applied = n.log.getLast(), n.log.getPosition(config.AppliedIndex)
+	n.durableMembership = n.log.membership
 	var err error
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        n.id,
@@ -219,9 +221,8 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message) {
 	status := n.raft.BasicStatus()
 	switch message.GetType() {
 	case raftpb.MsgProp, raftpb.MsgReadIndex:
-		if status.RaftState != raft.StateLeader {
-			return // The origin retries; forwarding again would only add duplicates.
-		}
+		n.receiveForwardedRequest(message)
+		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= status.GetTerm() {
 			n.resetElectionTimer(0)
@@ -239,7 +240,7 @@ func (n *Node) step(message *raftpb.Message) { _ = n.raft.Step(message) }
 
 // ReportUnreachable reports that messages to the node name were lost.
 func (n *Node) ReportUnreachable(name string) {
-	if member := findMemberByName(n.log.getMembership(), name); member != nil {
+	if member := findMemberByName(n.log.membership, name); member != nil {
 		n.raft.ReportUnreachable(member.Id)
 	}
 }
@@ -250,7 +251,7 @@ func (n *Node) newMessage(toName string) *hushpb.ReplicaMessage {
 
 // resolveName returns the node name of a Raft ID, or "". A lagging replica may not have its leader as a member.
 func (n *Node) resolveName(id uint64) string {
-	if member := findMemberByID(n.log.getMembership(), id); member != nil || id == raft.None {
+	if member := findMemberByID(n.log.membership, id); member != nil || id == raft.None {
 		return member.GetName()
 	}
 	for name, peer := range n.peers {
@@ -278,7 +279,7 @@ type Status struct {
 // Status returns the current status.
 func (n *Node) Status() Status {
 	raftStatus := n.raft.BasicStatus()
-	self := findMemberByID(n.log.getMembership(), n.id)
+	self := findMemberByID(n.durableMembership, n.id)
 	status := Status{
 		IsReady: n.isCurrent() && self != nil && !self.IsLearner && raftStatus.Lead != raft.None &&
 			n.completedReadID >= n.readinessReadID,
@@ -290,7 +291,7 @@ func (n *Node) Status() Status {
 		CompletedReadID: n.completedReadID,
 		CheckpointIndex: n.checkpoint.GetIndex(),
 		ReplaySize:      n.log.getSize(n.checkpoint.GetIndex(), n.applied.index),
-		Membership:      n.log.getMembership(),
+		Membership:      n.log.membership,
 	}
 	if status.IsLeader && n.applied.term == status.Term {
 		status.LeaderTerm = status.Term

@@ -29,7 +29,7 @@ type Command struct {
 // TakeOutput returns the actions accumulated since the last call.
 func (n *Node) TakeOutput() Output {
 	for n.submitRead(); n.raft.HasReady(); n.submitRead() {
-		ready := n.raft.Ready()
+		ready, previousMembership := n.raft.Ready(), n.log.membership
 		n.confirmReads(ready.ReadStates)
 		var appendMessage, applyMessage *raftpb.Message
 		var voteRequests []*raftpb.Message
@@ -57,6 +57,11 @@ func (n *Node) TakeOutput() Output {
 			}
 			responses := appendMessage.Responses
 			n.deferUntilDurable(func() { n.deliverMessages(responses...) })
+		}
+		if membership := n.log.membership; membership != previousMembership {
+			// Save the commit index now. If power loss erased it everywhere, a new voter would be a learner again.
+			n.emitWrite(nil, false)
+			n.deferUntilDurable(func() { n.durableMembership = membership })
 		}
 		if len(voteRequests) > 0 {
 			// Recovery relies on a candidate remembering every term in which it requested votes.
@@ -98,9 +103,7 @@ func (n *Node) appendToLog(message *raftpb.Message) {
 			n.emitCheckpointTask(record.Checkpoint)
 		}
 		n.log.append(entries)
-		if !n.log.getLast().isBefore(n.voteFloor) {
-			n.voteFloor = position{}
-		}
+		n.clearReachedVoteFloor()
 	})
 }
 
@@ -165,9 +168,9 @@ func (n *Node) CompleteTask(task Task) {
 	if task.LastIndex <= n.applied.index {
 		return
 	}
-	isNewTerm := task.lastTerm != n.applied.term
+	previousTerm := n.getServingTerm()
 	n.applied = position{task.lastTerm, task.LastIndex}
-	if isNewTerm {
+	if n.getServingTerm() != previousTerm {
 		n.submitProposals()
 	}
 }

@@ -27,13 +27,11 @@ type recovery struct {
 type probeRound struct {
 	nonce     uint64
 	startTick int
-	// currentIDs has a key for each node name that responded. The value is its Raft ID if it was current, else 0.
-	currentIDs map[string]uint64
-	minTerm    uint64 // not 0 in a round that skips a term
+	responses map[string]*hushpb.ReplicaMessage // by node name
+	minTerm   uint64                            // not 0 in a round that skips a term
 
 	// Maximums over the local state and the responses.
 	term       uint64
-	last       position
 	membership *hushpb.ReplicaMembership
 }
 
@@ -42,8 +40,8 @@ func (n *Node) isCurrent() bool { return n.hasRecovered && n.voteFloor == positi
 
 func (n *Node) startProbeRound() {
 	n.round = &probeRound{
-		nonce: n.config.Random.Uint64(), startTick: n.now, currentIDs: map[string]uint64{},
-		term: n.raft.BasicStatus().GetTerm(), last: n.knownCommit, membership: n.log.getMembership(),
+		nonce: n.config.Random.Uint64(), startTick: n.now, responses: map[string]*hushpb.ReplicaMessage{},
+		term: n.raft.BasicStatus().GetTerm(), membership: n.log.membership,
 	}
 	n.evaluateProbeRound()
 }
@@ -64,7 +62,7 @@ func (n *Node) tickRecovery() {
 }
 
 func (n *Node) sendProbes() {
-	probe, membership := &hushpb.ReplicaProbe{}, n.log.getMembership()
+	probe, membership := &hushpb.ReplicaProbe{}, n.log.membership
 	if n.round != nil {
 		probe.Nonce, probe.MinTerm, membership = n.round.nonce, n.round.minTerm, n.round.membership
 	}
@@ -98,12 +96,14 @@ func (n *Node) receiveProbe(message *hushpb.ReplicaMessage, probe *hushpb.Replic
 	n.output = n.TakeOutput() // Emits the write of a new term, which the response must wait for.
 
 	status := n.raft.BasicStatus()
-	response := n.newMessage(message.FromName)
-	response.Body = &hushpb.ReplicaMessage_ProbeResponse{ProbeResponse: &hushpb.ReplicaProbeResponse{
-		Nonce: probe.Nonce, Term: status.GetTerm(), Last: n.last.encode(), Commit: n.applied.encode(),
-		Membership: n.log.getMembership(), IsCurrent: n.isCurrent(),
-	}}
-	n.deferUntilDurable(func() { n.output.Messages = append(n.output.Messages, response) })
+	response := &hushpb.ReplicaProbeResponse{Nonce: probe.Nonce, Term: status.GetTerm(), Last: n.last.encode(), IsCurrent: n.isCurrent()}
+	n.deferUntilDurable(func() {
+		commit := n.log.newCheckpoint(max(status.GetCommit(), n.applied.index))
+		response.Commit, response.Membership = position{commit.Term, commit.Index}.encode(), commit.Membership
+		envelope := n.newMessage(message.FromName)
+		envelope.Body = &hushpb.ReplicaMessage_ProbeResponse{ProbeResponse: response}
+		n.output.Messages = append(n.output.Messages, envelope)
+	})
 }
 
 func (n *Node) receiveProbeResponse(message *hushpb.ReplicaMessage, response *hushpb.ReplicaProbeResponse) {
@@ -113,12 +113,8 @@ func (n *Node) receiveProbeResponse(message *hushpb.ReplicaMessage, response *hu
 	if round == nil || response.Nonce != round.nonce {
 		return
 	}
-	round.currentIDs[message.FromName] = 0
-	if response.IsCurrent {
-		round.currentIDs[message.FromName] = message.FromId
-	}
+	round.responses[message.FromName] = message
 	round.term = max(round.term, response.Term)
-	round.last = maxPosition(round.last, decodePosition(response.Last))
 	if response.Membership.GetIndex() > round.membership.GetIndex() {
 		round.membership = response.Membership
 	}
@@ -143,9 +139,9 @@ func (n *Node) evaluateProbeRound() {
 		if !member.IsLearner {
 			voterCount++
 		}
-		if id, hasResponded := round.currentIDs[member.Name]; !hasResponded && member.Name != n.config.Name {
+		if response := round.responses[member.Name]; response == nil && member.Name != n.config.Name {
 			silentCount++
-		} else if id != member.Id {
+		} else if response.GetFromId() != member.Id || !response.GetProbeResponse().IsCurrent {
 			suspectCount++
 		}
 	}
@@ -164,7 +160,7 @@ func (n *Node) evaluateProbeRound() {
 		// A silent member may hold this replica's acknowledgement in round.term, or its vote in the next term, and
 		// complete a quorum with it later. Move the responders past round.term, then read their logs again.
 		round.minTerm, round.nonce = round.term+1, n.config.Random.Uint64()
-		clear(round.currentIDs)
+		clear(round.responses)
 		n.sendProbes()
 	}
 }
@@ -174,12 +170,22 @@ func (n *Node) finishProbeRound() {
 	n.round, n.hasRecovered = nil, true
 	n.fenceTerm = max(n.fenceTerm, round.term, round.minTerm)
 	n.advanceTerm(n.fenceTerm)
-	n.voteFloor, n.voteFloorTick = position{}, n.now
-	if n.log.getLast().isBefore(round.last) {
-		n.voteFloor = round.last
+	n.voteFloor, n.voteFloorTick = n.knownCommit, n.now
+	for _, member := range round.membership.Members {
+		// Only a voter can be elected, so a floor from any other log could block every election.
+		if response := round.responses[member.Name]; !member.IsLearner && response.GetFromId() == member.Id {
+			n.voteFloor = maxPosition(n.voteFloor, decodePosition(response.GetProbeResponse().Last))
+		}
 	}
+	n.clearReachedVoteFloor()
 	// Pre-vote makes an early campaign harmless if there is a leader.
 	n.campaignTick = n.now + probeTicks + n.config.Random.IntN(electionJitterTicks)
+}
+
+func (n *Node) clearReachedVoteFloor() {
+	if !n.log.getLast().isBefore(n.voteFloor) {
+		n.voteFloor = position{}
+	}
 }
 
 // enforceRecovery reports whether Raft may process message, and removes what it must not trust.

@@ -11,9 +11,10 @@ import (
 
 const (
 	// requestHeaderSize covers the session ID and the request ID, which start every proposal and read context.
-	requestHeaderSize = 16
-	maxProposalCount  = 16384
-	maxProposalsSize  = 128 << 20
+	requestHeaderSize   = 16
+	maxProposalCount    = 16384
+	maxProposalsSize    = 128 << 20
+	maxHeldRequestCount = 256
 )
 
 // requests retries local proposals and reads until they complete.
@@ -22,6 +23,7 @@ type requests struct {
 	lastProposalID uint64
 	proposals      map[uint64]*proposal
 	proposalsSize  int
+	heldRequests   []*raftpb.Message // forwarded to this leader while it was not serving
 
 	// completedReadID <= confirmedReadID <= submittedReadID <= lastReadID. A read index covers all lower IDs.
 	lastReadID, submittedReadID, confirmedReadID, completedReadID uint64
@@ -75,14 +77,32 @@ func (n *Node) RemoveProposal(proposalID uint64) {
 
 // getServingTerm returns the current term if it has a leader and an applied entry, and else 0. At that point every
 // proposal that an earlier leader committed has been applied, so retrying the others rarely makes a duplicate.
+// It also returns 0 on a leader whose membership change is pending.
 func (n *Node) getServingTerm() uint64 {
-	if status := n.raft.BasicStatus(); status.Lead == raft.None || n.applied.term != status.GetTerm() {
+	status := n.raft.BasicStatus()
+	if status.Lead == raft.None || n.applied.term != status.GetTerm() || n.applied.isBefore(n.lastChange) {
 		return 0
 	}
 	return n.applied.term
 }
 
+// receiveForwardedRequest handles a follower's MsgProp or MsgReadIndex. If it is dropped, the follower retries.
+func (n *Node) receiveForwardedRequest(message *raftpb.Message) {
+	switch {
+	case !n.isLeader():
+	case n.getServingTerm() != 0:
+		n.step(message)
+	case len(n.heldRequests) < maxHeldRequestCount:
+		n.heldRequests = append(n.heldRequests, message)
+	}
+}
+
 func (n *Node) submitProposals() {
+	heldRequests := n.heldRequests
+	n.heldRequests = nil
+	for _, message := range heldRequests {
+		n.receiveForwardedRequest(message)
+	}
 	term := n.getServingTerm()
 	for _, id := range slices.Sorted(maps.Keys(n.proposals)) {
 		if !n.submitProposal(n.proposals[id], term) {

@@ -46,6 +46,9 @@ func runSchedule(seed uint64, isRecoveryDisabled bool) (s *simulator, failure an
 			s.startHost(h)
 		}
 	}
+	if isRecoveryDisabled {
+		return s, nil // Only safety is of interest.
+	}
 	s.lossPercent = 0
 	s.healFaults()
 	for _, h := range s.hosts {
@@ -109,10 +112,14 @@ func (s *simulator) injectFault(h *host) {
 			s.crashHost(h)
 		}
 	case fault == "old disk" && h.bootCount > 0 && s.canDamageDisk(h):
-		s.replaceDisk(h, h.backups[s.random.IntN(len(h.backups))])
 		if leader := s.findLeader(); leader != nil && s.drawChance(50) {
-			s.partitionHosts(leader)
+			// Replicate to a small set that includes h, then isolate the leader as h forgets the entry.
+			s.partitionHosts(leader, h, other)
+			s.proposeCommand(leader)
+			s.runTicks(3)
+			s.partitionHosts(leader, other)
 		}
+		s.replaceDisk(h, h.backups[s.random.IntN(len(h.backups))])
 		s.startHost(h)
 	case fault == "empty disk" && h.bootCount > 0 && s.canDamageDisk(h):
 		s.wipeDisk(h)

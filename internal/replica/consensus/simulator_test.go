@@ -29,12 +29,13 @@ type disk struct {
 func (d disk) clone() disk { return disk{slices.Clone(d.records), maps.Clone(d.snapshots)} }
 
 type host struct {
-	name      string
-	disk      disk
-	backups   []disk
-	process   *process // nil while down
-	bootCount int
-	isDamaged bool // its disk was lost or rolled back, and it has not been ready since
+	name           string
+	disk           disk
+	backups        []disk
+	process        *process // nil while down
+	bootCount      int
+	isClockStopped bool
+	isDamaged      bool // its disk was lost or rolled back, and it has not been ready since
 }
 
 type process struct {
@@ -216,7 +217,7 @@ func (s *simulator) runStep() {
 		if p == nil {
 			continue
 		}
-		if (s.stepCount+i)%stepsPerTick == 0 {
+		if (s.stepCount+i)%stepsPerTick == 0 && !h.isClockStopped {
 			p.node.Tick()
 			s.flushOutput(h)
 		}
@@ -322,7 +323,8 @@ func (s *simulator) describeHosts() (description string) {
 	for _, h := range s.hosts {
 		if h.process != nil {
 			n := h.process.node
-			description += fmt.Sprintf("\n%s: id=%d last=%v recovered=%v floor=%v %+v", h.name, n.id, n.last, n.hasRecovered, n.voteFloor, n.Status())
+			description += fmt.Sprintf("\n%s: id=%d last=%v recovered=%v floor=%v desired=%v proposals=%d reads=%d %+v",
+				h.name, n.id, n.last, n.hasRecovered, n.voteFloor, slices.Contains(s.desired, h.name), len(n.proposals), len(h.process.reads), n.Status())
 		}
 	}
 	return description

@@ -28,7 +28,7 @@ func (n *Node) Checkpoint(index uint64, retention Retention) {
 		return // A snapshot from the leader has superseded index.
 	}
 	compactIndex := n.log.findSuffixStart(index, retention.MinSize)
-	for _, member := range n.log.getMembership().GetMembers() {
+	for _, member := range n.log.membership.GetMembers() {
 		if n.isLeader() && n.isActive(member) {
 			compactIndex = min(compactIndex, n.getMatchIndex(member.Id))
 		}
@@ -76,7 +76,7 @@ func (n *Node) ReportSnapshot(request SnapshotRequest, isDelivered bool) {
 func (n *Node) acceptSnapshot(snapshot *raftpb.Snapshot) {
 	n.checkpoint = mustUnmarshal(snapshot.Data, &hushpb.ReplicaCheckpoint{})
 	n.last = position{n.checkpoint.Term, n.checkpoint.Index}
-	n.log.memberships = append(n.log.memberships, n.checkpoint.Membership)
+	n.log.membership = n.checkpoint.Membership
 	n.readinessReadID = n.RequestRead()
 	for _, pending := range n.proposals {
 		pending.term = 0 // If the snapshot covers its entry, only another Apply can give the caller a result.

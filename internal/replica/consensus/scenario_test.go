@@ -1,0 +1,159 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+
+	"hushmarket.example/hush/internal/hushpb"
+)
+
+// startScenario returns a converged group, its leader and its followers. The simulator panics on a violation or timeout.
+func startScenario(seed uint64, voterCount int) (s *simulator, leader *host, followers []*host) {
+	s = newSimulator(seed, voterCount, false)
+	s.runUntil("the group converges", s.isConverged)
+	leader = s.findLeader()
+	return s, leader, slices.DeleteFunc(slices.Clone(s.hosts[:voterCount]), func(h *host) bool { return h == leader })
+}
+
+func (s *simulator) commitCommand(h *host) (tickCount int) {
+	expected := h.process.resultCount + 1
+	s.proposeCommand(h)
+	return s.runUntil("a command commits", func() bool { return h.process.resultCount >= expected })
+}
+
+func (s *simulator) restartHost(h *host) {
+	s.crashHost(h)
+	s.startHost(h)
+}
+
+func TestFollowerRestartCausesNoElection(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		s, leader, followers := startScenario(1, voterCount)
+		expected := leader.process.node.Status().Term
+		s.restartHost(followers[0])
+		s.commitCommand(followers[0])
+		if term := leader.process.node.Status().LeaderTerm; term != expected {
+			t.Errorf("%d voters: leader term = %d, expected %d", voterCount, term, expected)
+		}
+	}
+}
+
+func TestOldDiskDoesNotElectStaleLog(t *testing.T) {
+	for _, isLeaderHeard := range []bool{false, true} {
+		s, leader, followers := startScenario(1, 3)
+		restored, backup := followers[0], followers[0].disk.clone()
+		s.partitionHosts(leader, restored)
+		s.commitCommand(leader)
+		s.replaceDisk(restored, backup)
+		s.startHost(restored)
+		for s.partitionHosts(); isLeaderHeard && !restored.process.node.hasRecovered; s.runStep() {
+			s.blockedLinks[[2]string{leader.name, followers[1].name}] = true
+		}
+		s.crashHost(leader)
+		s.packets = nil
+		s.runTicks(200)
+		if elected := s.findLeader(); elected != nil {
+			t.Errorf("isLeaderHeard %v: %s was elected without the committed entry", isLeaderHeard, elected.name)
+		}
+		s.partitionHosts()
+		s.startHost(leader)
+		s.commitCommand(restored)
+	}
+}
+
+// An isolated leader holds an acknowledgement that its sender then forgets. It must not complete a quorum with it.
+func TestForgottenAcknowledgementCannotCommit(t *testing.T) {
+	s, leader, followers := startScenario(1, 5)
+	restored, backup := followers[0], followers[0].disk.clone()
+	s.partitionHosts(leader, restored)
+	s.proposeCommand(leader)
+	s.runTicks(3)
+	s.replaceDisk(restored, backup)
+	s.partitionHosts(leader)
+	s.startHost(restored)
+	for _, h := range s.hosts {
+		h.isClockStopped = h != restored // No timeout may depose the leader.
+	}
+	s.runUntil("recovery completes", func() bool { return restored.process.node.hasRecovered })
+	s.partitionHosts(leader, followers[1])
+	leader.isClockStopped = false
+	s.runTicks(50)
+	if leader.process.resultCount != 0 {
+		t.Error("an entry on 2 of 5 disks was committed")
+	}
+}
+
+func TestFiveVotersRecoverOneWhileAnotherIsDown(t *testing.T) {
+	s, leader, followers := startScenario(1, 5)
+	s.crashHost(followers[0])
+	s.restartHost(followers[1])
+	s.commitCommand(followers[1])
+	s.crashHost(leader)
+	s.commitCommand(followers[1])
+}
+
+func TestFailoverDuration(t *testing.T) {
+	var tickCounts []int
+	for seed := range uint64(200) {
+		s, leader, followers := startScenario(seed, 3)
+		s.crashHost(leader)
+		tickCounts = append(tickCounts, s.commitCommand(followers[0]))
+	}
+	slices.Sort(tickCounts)
+	// The simulated network and disks add about 6 ticks to the election timeout.
+	if median := tickCounts[len(tickCounts)/2]; median > electionTicks+8 {
+		t.Errorf("median failover takes %d ticks", median)
+	}
+}
+
+func TestStalledDiskLosesLeadership(t *testing.T) {
+	s, leader, followers := startScenario(1, 3)
+	leader.process.isDiskStalled = true
+	s.commitCommand(followers[0])
+	s.runTicks(2 * stalledWriteTicks)
+	if !slices.Contains(followers, s.findLeader()) {
+		t.Errorf("expected a follower to be the leader:%s", s.describeHosts())
+	}
+}
+
+func TestDeadReplicaIsReplaced(t *testing.T) {
+	s, leader, followers := startScenario(1, 3)
+	spare := s.hosts[3]
+	s.crashHost(leader)
+	s.desired = []string{followers[0].name, followers[1].name, spare.name}
+	s.startHost(spare)
+	s.runUntil("the spare is a voter", s.isConverged)
+	s.crashHost(followers[0])
+	s.commitCommand(spare)
+}
+
+func TestEmptyDisksNeverFormGroup(t *testing.T) {
+	for emptyCount := 2; emptyCount <= 3; emptyCount++ {
+		s, _, _ := startScenario(1, 3)
+		for _, h := range s.hosts[:emptyCount] {
+			s.wipeDisk(h)
+			s.startHost(h)
+		}
+		if s.runTicks(300); s.findLeader() != nil {
+			t.Errorf("a group with %d empty disks has a leader", emptyCount)
+		}
+	}
+}
+
+func TestIncarnationsDoNotMix(t *testing.T) {
+	s, obsolete, followers := startScenario(1, 3)
+	for _, h := range followers {
+		s.wipeDisk(h)
+		h.disk.records = []*hushpb.ReplicaRecord{NewBootstrapRecord(h.name, s.desired, 2)}
+		s.startHost(h)
+	}
+	s.runTicks(100)
+	if node := followers[0].process.node; node.hasRecovered || node.last.index != BootstrapIndex {
+		t.Fatalf("a new replica accepted state from the obsolete one:%s", s.describeHosts())
+	}
+	clear(s.leaderByTerm)
+	clear(s.termByIndex)
+	s.wipeDisk(obsolete)
+	s.startHost(obsolete)
+	s.commitCommand(obsolete)
+}
