@@ -96,7 +96,8 @@ func (m *Moderation) eraseOldKeys(ctx context.Context) error {
 		}); err != nil || readError != nil {
 			return errors.Join(err, readError)
 		}
-		if err := m.group.EraseHistory(ctx); err != nil {
+		start, end := state.GetKeyringRange()
+		if err := errors.Join(m.group.EraseHistory(ctx), m.database.Compact(ctx, start, end)); err != nil {
 			return err
 		}
 		erasedEpoch = floorEpoch

@@ -16,8 +16,14 @@ func NewIntakeInterval(startUnixMs uint64) *hushpb.IntakeInterval {
 	return &hushpb.IntakeInterval{StartUnixMs: startUnixMs, Counts: make([]uint64, franking.VerdictEntryFault+1)}
 }
 
-// GetCursor returns where a shard's intake resumes. New keys restart it from round 0, because
+// restartIntake invalidates every cursor and count after the keyring has gained keys, because
 // reports that could not be opened or decided before may be decidable now.
+func (t *transaction) restartIntake() {
+	t.Totals.KeyGeneration++
+	t.recordError(t.batch.DeleteRange(chartTable.buildKey(), computePrefixEnd(chartTable.buildKey()), nil))
+}
+
+// GetCursor returns where a shard's intake resumes.
 func (v *View) GetCursor(shard uint32) *hushpb.IntakeCursor {
 	cursor := get[hushpb.IntakeCursor](v, buildCursorKey(shard))
 	if cursor == nil || cursor.KeyGeneration != v.Totals.KeyGeneration {

@@ -38,7 +38,7 @@ func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets)
 		added = keyring.Advance(added, t.Totals.FloorEpoch)
 		if !slices.ContainsFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(held, added) }) {
 			ratchets = append(slices.DeleteFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(added, held) }), added)
-			t.Totals.KeyGeneration++
+			t.restartIntake()
 		}
 	}
 	t.put(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
