@@ -201,8 +201,8 @@ func (e *fakeEntry) mixSubmission(message *hushpb.Submission, result onion.Resul
 	return operations, replies
 }
 
-// RecordingHandler fills slots with Fill, and copies events to channels. The cluster tests use it too.
-type RecordingHandler struct {
+// recordingHandler fills slots with Fill, and copies events to channels.
+type recordingHandler struct {
 	Fill     func(round uint64) []Slot
 	Receipts chan Receipt
 	Outcomes chan Outcome
@@ -210,10 +210,10 @@ type RecordingHandler struct {
 	Statuses chan Status
 }
 
-// RunRecordedSession runs a session until the test ends.
-func RunRecordedSession(t testing.TB, config Config, fill func(round uint64) []Slot) (*Session, *RecordingHandler) {
+// runRecordedSession runs a session until the test ends.
+func runRecordedSession(t testing.TB, config Config, fill func(round uint64) []Slot) (*Session, *recordingHandler) {
 	const capacity = 4096
-	handler := &RecordingHandler{fill, make(chan Receipt, capacity), make(chan Outcome, capacity), make(chan Index, capacity), make(chan Status, capacity)}
+	handler := &recordingHandler{fill, make(chan Receipt, capacity), make(chan Outcome, capacity), make(chan Index, capacity), make(chan Status, capacity)}
 	config.Handler = handler
 	session, err := New(config)
 	requireNoError(t, err)
@@ -232,18 +232,18 @@ func recordValue[T any](values chan<- T, value T) error {
 	return nil
 }
 
-func (h *RecordingHandler) FillSlots(round uint64, _ *directory.Directory, _ int) ([]Slot, error) {
+func (h *recordingHandler) FillSlots(round uint64, _ *directory.Directory, _ int) ([]Slot, error) {
 	return h.Fill(round), nil
 }
-func (h *RecordingHandler) HandleReceipt(value Receipt) error     { return recordValue(h.Receipts, value) }
-func (h *RecordingHandler) HandleOutcome(value Outcome) error     { return recordValue(h.Outcomes, value) }
-func (h *RecordingHandler) HandleIndex(value Index) error         { return recordValue(h.Indexes, value) }
-func (h *RecordingHandler) HandleStatus(value Status) error       { return recordValue(h.Statuses, value) }
-func (h *RecordingHandler) HandleDecision(*hushpb.Decision) error { return nil }
-func (h *RecordingHandler) HandleMembership(Membership) error     { return nil }
+func (h *recordingHandler) HandleReceipt(value Receipt) error     { return recordValue(h.Receipts, value) }
+func (h *recordingHandler) HandleOutcome(value Outcome) error     { return recordValue(h.Outcomes, value) }
+func (h *recordingHandler) HandleIndex(value Index) error         { return recordValue(h.Indexes, value) }
+func (h *recordingHandler) HandleStatus(value Status) error       { return recordValue(h.Statuses, value) }
+func (h *recordingHandler) HandleDecision(*hushpb.Decision) error { return nil }
+func (h *recordingHandler) HandleMembership(Membership) error     { return nil }
 
 // startMember runs the session of a member of bucket 0xa.
-func (e *fakeEntry) startMember(nextIndexRound uint64, fill func(round uint64) []Slot) (*Session, *RecordingHandler) {
+func (e *fakeEntry) startMember(nextIndexRound uint64, fill func(round uint64) []Slot) (*Session, *recordingHandler) {
 	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
 	membership := Membership{
 		Genesis:     e.network.Genesis,
@@ -251,5 +251,5 @@ func (e *fakeEntry) startMember(nextIndexRound uint64, fill func(round uint64) [
 		PublicState: hushpb.Marshal(e.documents),
 	}
 	config := Config{Shared: NewShared(), Membership: membership, MemberKey: privateKey, BucketValue: 0xabcdef01, NextIndexRound: nextIndexRound}
-	return RunRecordedSession(e.t, config, fill)
+	return runRecordedSession(e.t, config, fill)
 }

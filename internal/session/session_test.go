@@ -31,7 +31,7 @@ func receiveRealSubmission(t *testing.T, entry *fakeEntry) received[*hushpb.Subm
 	}
 }
 
-func receiveOutcome(t *testing.T, handler *RecordingHandler, round uint64) Outcome {
+func receiveOutcome(t *testing.T, handler *recordingHandler, round uint64) Outcome {
 	for {
 		if outcome := receiveValue(t, handler.Outcomes); outcome.Round == round {
 			return outcome
@@ -39,7 +39,7 @@ func receiveOutcome(t *testing.T, handler *RecordingHandler, round uint64) Outco
 	}
 }
 
-func waitForState(t *testing.T, handler *RecordingHandler, expected State) {
+func waitForState(t *testing.T, handler *recordingHandler, expected State) {
 	for receiveValue(t, handler.Statuses).State != expected {
 	}
 }
@@ -118,6 +118,10 @@ func TestFailoverResubmitsTheSameBytes(t *testing.T) {
 			for second.link == first.link || second.message.Round != first.message.Round {
 				second = receiveValue(t, entry.submissions)
 			}
+			if !first.message.FirstAttempt {
+				t.Error("the first attempt is not marked")
+			}
+			first.message.FirstAttempt = false
 			if second.link.replicaName == first.link.replicaName || !proto.Equal(first.message, second.message) {
 				t.Fatal("expected the same submission at another replica")
 			}
