@@ -109,7 +109,7 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 		return false
 	}
 	parties := ratchet.Parties{Own: c.profile.Identity, Peer: [32]byte(plaintext)}
-	decryption, err := ratchet.Sessions{}.Decrypt(parties, link.PreKey, plaintext[32:])
+	decryption, err := ratchet.Sessions{}.Decrypt(parties, []ratchet.KeyPair{link.PreKey}, plaintext[32:])
 	if err != nil {
 		return false
 	}
@@ -169,7 +169,12 @@ func (c *Client) encryptForContact(contact *contactRecord, plaintext []byte) (ci
 
 func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *receivedEnvelope) bool {
 	contact := conversation.Contact
-	decryption, err := contact.Sessions.Decrypt(c.getParties(contact), c.profile.Identity, envelope.data)
+	// If both members added each other, the contact's first message can precede its request.
+	preKeys := []ratchet.KeyPair{c.profile.Identity}
+	for _, link := range c.links {
+		preKeys = append(preKeys, link.PreKey)
+	}
+	decryption, err := contact.Sessions.Decrypt(c.getParties(contact), preKeys, envelope.data)
 	if err != nil {
 		// Only the contact can write on this channel, so one side has lost its ratchet state.
 		c.addNotice(NoticeUndecryptable, conversation.ID, c.network.CloseTime(envelope.head.Round))

@@ -179,7 +179,7 @@ func (c *Client) getActiveGroup(groupID string) (*conversationRecord, error) {
 // canPost reports whether the group's key is recent enough to post under in round.
 func (c *Client) canPost(conversation *conversationRecord, round uint64) bool {
 	g := conversation.Group
-	if g.state == nil || slices.ContainsFunc(g.Intents, func(i intent) bool { return i.Kind == intentRemove }) {
+	if g.state == nil || !g.ProposalID.isZero() { // An admin's posts follow its own changes.
 		return false
 	}
 	r, requiredRound := c.findReader(conversation.ID, g.state.Key), round-min(round, maxGroupLagRounds)

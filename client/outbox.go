@@ -230,7 +230,7 @@ func (c *Client) finishOperation(entry *outboxEntry, fragment *outboxFragment, k
 			c.finishEntry(entry, MessageFailed)
 		}
 	default:
-		fragment.retryRound = round + 1 + rand.N(uint64(min(fragment.ReceiptCount, maxAttemptCount))+1)
+		fragment.retryRound = round + 1 + rand.N(uint64(max(min(fragment.ReceiptCount, maxAttemptCount), 1)))
 	}
 }
 

@@ -7,7 +7,6 @@
 package ratchet
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -25,8 +24,10 @@ import (
 // The first byte of a ciphertext, which is also its version.
 const (
 	typeNormal = 1
-	// typeInitial is followed by the base key. An initiator uses it until it has had an answer.
-	typeInitial = 2
+	// typeInitial is followed by the first byte of the prekey, and the base key. An initiator uses it
+	// until it has had an answer.
+	typeInitial       = 2
+	initialHeaderSize = 1 + 1 + 32
 )
 
 const maxSessionCount = 4
@@ -52,7 +53,8 @@ type Parties struct {
 // Session is one run of the ratchet.
 type Session struct {
 	// BaseKey is the initiator's ephemeral key, which identifies the session.
-	BaseKey [32]byte
+	BaseKey      [32]byte
+	PreKeyPrefix byte
 	// IsUnanswered is set at the initiator until it decrypts a message in this session.
 	IsUnanswered bool
 	// IsReceiveOnly is set on state that may have been rolled back, whose sending keys may be used.
@@ -82,11 +84,11 @@ func (s Sessions) Initiate(parties Parties, preKey [32]byte) (Sessions, error) {
 	}
 	state.SetSenderChain(ratchetKey, sending.ChainKey)
 	state.SetRootKey(sending.RootKey)
-	return s.Prepend(Session{BaseKey: baseKey.Public, IsUnanswered: true, State: state.Serialize()}), nil
+	return s.Prepend(Session{BaseKey: baseKey.Public, PreKeyPrefix: preKey[0], IsUnanswered: true, State: state.Serialize()}), nil
 }
 
-// respond returns the session that a peer initiated with baseKey.
-func respond(parties Parties, preKey KeyPair, baseKey [32]byte) (Session, error) {
+// acceptSession returns the session that a peer initiated with baseKey.
+func acceptSession(parties Parties, preKey KeyPair, baseKey [32]byte) (Session, error) {
 	state := newState(parties, baseKey)
 	parameters := signalratchet.NewEmptyReceiverParameters()
 	parameters.SetOurIdentityKeyPair(convertIdentity(parties.Own))
@@ -131,7 +133,7 @@ func (s Sessions) Encrypt(plaintext []byte) (updated Sessions, ciphertext []byte
 	updated = slices.Clone(s)
 	updated[0].State = state.Serialize()
 	if s[0].IsUnanswered {
-		return updated, slices.Concat([]byte{typeInitial}, s[0].BaseKey[:], message.Serialize()), nil
+		return updated, slices.Concat([]byte{typeInitial, s[0].PreKeyPrefix}, s[0].BaseKey[:], message.Serialize()), nil
 	}
 	return updated, append([]byte{typeNormal}, message.Serialize()...), nil
 }
@@ -144,40 +146,53 @@ type Decryption struct {
 	SessionIndex int
 }
 
-// Decrypt decrypts ciphertext. If it initiates a session with preKey, that becomes the sending session.
-func (s Sessions) Decrypt(parties Parties, preKey KeyPair, ciphertext []byte) (Decryption, error) {
-	var baseKey []byte
-	switch {
-	case len(ciphertext) > 33 && ciphertext[0] == typeInitial:
-		baseKey, ciphertext = ciphertext[1:33], ciphertext[33:]
-	case len(ciphertext) > 1 && ciphertext[0] == typeNormal:
-		ciphertext = ciphertext[1:]
-	default:
+// Decrypt decrypts ciphertext. If it initiates a session with one of preKeys, that becomes the sending session.
+func (s Sessions) Decrypt(parties Parties, preKeys []KeyPair, ciphertext []byte) (Decryption, error) {
+	if len(ciphertext) > 0 && ciphertext[0] == typeNormal {
+		for index := range s {
+			if decryption, err := s.decryptInSession(index, ciphertext[1:]); err == nil {
+				return decryption, nil
+			}
+		}
+	}
+	if len(ciphertext) < initialHeaderSize || ciphertext[0] != typeInitial {
 		return Decryption{}, ErrUndecryptable
 	}
-	message, err := protocol.NewSignalMessageFromBytes(ciphertext, messageSerializer{})
-	if err != nil {
-		return Decryption{}, ErrUndecryptable
+	preKeyPrefix, baseKey, message := ciphertext[1], [32]byte(ciphertext[2:]), ciphertext[initialHeaderSize:]
+	if index := s.findSession(baseKey); index >= 0 {
+		return s.decryptInSession(index, message)
 	}
-	isCandidate := func(candidate Session) bool { return baseKey == nil || bytes.Equal(candidate.BaseKey[:], baseKey) }
-	if baseKey != nil && !slices.ContainsFunc(s, isCandidate) {
-		created, err := respond(parties, preKey, [32]byte(baseKey))
+	for _, preKey := range preKeys {
+		if preKey.Public[0] != preKeyPrefix {
+			continue
+		}
+		created, err := acceptSession(parties, preKey, baseKey)
 		if err != nil {
 			return Decryption{}, err
 		}
-		s = s.Prepend(created)
-	}
-	for i, candidate := range s {
-		if !isCandidate(candidate) {
-			continue
-		}
-		if state, plaintext, err := decryptWithState(candidate.State, message); err == nil {
-			s = slices.Clone(s)
-			s[i].State, s[i].IsUnanswered = state, false
-			return Decryption{Plaintext: plaintext, Sessions: s, SessionIndex: i}, nil
+		if decryption, err := s.Prepend(created).decryptInSession(0, message); err == nil {
+			return decryption, nil
 		}
 	}
 	return Decryption{}, ErrUndecryptable
+}
+
+func (s Sessions) findSession(baseKey [32]byte) int {
+	return slices.IndexFunc(s, func(candidate Session) bool { return candidate.BaseKey == baseKey })
+}
+
+func (s Sessions) decryptInSession(index int, encoded []byte) (Decryption, error) {
+	message, err := protocol.NewSignalMessageFromBytes(encoded, messageSerializer{})
+	if err != nil {
+		return Decryption{}, ErrUndecryptable
+	}
+	state, plaintext, err := decryptWithState(s[index].State, message)
+	if err != nil {
+		return Decryption{}, ErrUndecryptable
+	}
+	s = slices.Clone(s)
+	s[index].State, s[index].IsUnanswered = state, false
+	return Decryption{Plaintext: plaintext, Sessions: s, SessionIndex: index}, nil
 }
 
 // Promote makes the session at index the sending session, unless it is receive-only. Two ends that
@@ -198,7 +213,10 @@ func (s Sessions) MarkReceiveOnly() Sessions {
 	return s
 }
 
-// Prepend makes first the sending session, and drops the oldest session if there are too many.
+// Prepend makes first the sending session, unless s holds it already. It may drop the oldest session.
 func (s Sessions) Prepend(first Session) Sessions {
+	if s.findSession(first.BaseKey) >= 0 {
+		return s
+	}
 	return append(Sessions{first}, s[:min(len(s), maxSessionCount-1)]...)
 }

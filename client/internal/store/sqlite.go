@@ -88,7 +88,8 @@ func (s *sqliteStore) connect(directory, passphrase string) error {
 	if s.connection, err = sqlite3.Open(uri.String()); err != nil {
 		return err
 	}
-	if err := s.connection.Exec(fmt.Sprintf("PRAGMA hexkey = '%x'; PRAGMA temp_store = MEMORY", key)); err != nil {
+	// Until a statement has read the header, EnableChecksums finds none and rewrites the whole file.
+	if err := s.connection.Exec(fmt.Sprintf("PRAGMA hexkey = '%x'; PRAGMA temp_store = MEMORY; PRAGMA schema_version", key)); err != nil {
 		return err
 	}
 	// Adiantum does not authenticate, but any change scrambles a whole page, which then fails its checksum.

@@ -1,0 +1,296 @@
+package client
+
+import (
+	"crypto/rand"
+	"slices"
+	"strings"
+	"testing"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/textcode"
+	"hushmarket.example/hush/onion"
+)
+
+// invalidTrailers are the trailers that honest hops produce for a dishonest sender's onion.
+var invalidTrailers = map[string]func(s *simulation, sender, accomplice *member, slot session.Slot) []byte{
+	"wrong mask": func(s *simulation, sender, _ *member, slot session.Slot) []byte {
+		masks := slot.Seed.DeriveMaskSeeds(s.round)
+		masks[s.round%franking.HopCount][0] ^= 1
+		return s.chain.RunHops(s.chain.SignTag(sender.getPrivateKey(), s.round, slot.Seed.ComputeTag(s.round, slot.Content)), masks, nil)
+	},
+	"wrong tag": func(s *simulation, sender, _ *member, slot session.Slot) []byte {
+		return s.chain.BuildTrailer(sender.getPrivateKey(), s.round, slot.Seed, newContentPayload(franking.Content{Kind: franking.KindText, Text: "polite"}).Content)
+	},
+	"wrong round": func(s *simulation, sender, _ *member, slot session.Slot) []byte {
+		return s.chain.RunHops(s.chain.SignTag(sender.getPrivateKey(), s.round, slot.Seed.ComputeTag(s.round-1, slot.Content)), slot.Seed.DeriveMaskSeeds(s.round-1), nil)
+	},
+	"another account": func(s *simulation, _, accomplice *member, slot session.Slot) []byte {
+		return s.chain.BuildTrailer(accomplice.getPrivateKey(), s.round, slot.Seed, slot.Content)
+	},
+}
+
+func TestUnreportableContentIsNeverShown(t *testing.T) {
+	for name, buildTrailer := range invalidTrailers {
+		t.Run(name, func(t *testing.T) {
+			s, victim, sender, id := newContactPair(t)
+			accomplice, stranger := s.addMember("Accomplice"), s.addMember("Stranger")
+			groupID := s.createGroup(sender, victim, accomplice)
+			ownGroupID, abusiveGroupID := requireValue(victim.CreateGroup("Own")).ID, requireValue(sender.CreateGroup("abuse")).ID
+			requireValue(victim.JoinGroup(requireValue(sender.CreateLink(LinkOptions{GroupID: abusiveGroupID})).Code, "", ""))
+			s.runUntilIdle()
+
+			for _, m := range []*member{sender, stranger} {
+				m.buildTrailer = func(slot session.Slot) []byte { return buildTrailer(s, m, accomplice, slot) }
+				m.slotCount = 16
+			}
+			sender.sendText(id, "abuse")
+			sender.sendText(groupID, "abuse")
+			requireNoError(sender.SetDisplayName("abuse"))
+			requireNoError(sender.RenameGroup(groupID, "abuse"))
+			requireValue(sender.AcceptRequest(requireValue(sender.ListRequests())[0].ID, ""))
+			requireValue(stranger.AddContact(requireValue(victim.CreateLink(LinkOptions{})).Code, "", "abuse"))
+			requireValue(stranger.JoinGroup(requireValue(victim.CreateLink(LinkOptions{GroupID: ownGroupID})).Code, "", "abuse"))
+			s.runRounds(6)
+			sender.isOffline, stranger.isOffline = true, true
+			s.runUntilIdle()
+			countShown := func() (count int) {
+				for _, list := range []table{tableHistory, tableNames} {
+					for _, message := range listValues[messageRecord](victim.Client, list.buildKey()) {
+						count += strings.Count(message.Content.Text, "abuse")
+					}
+				}
+				return count
+			}
+			expectEqual(t, "shown items", countShown(), 0)
+			expectError(t, getError(victim.FindConversation("abuse")), ErrNotFound)
+
+			// The control: the same names and requests, franked honestly, are shown.
+			sender.isOffline, stranger.isOffline, sender.buildTrailer, stranger.buildTrailer = false, false, nil, nil
+			s.runUntilIdle()
+			expectEqual(t, "shown items", countShown(), 7)
+		})
+	}
+}
+
+func TestWithheldFragmentShowsNothing(t *testing.T) {
+	s, victim, sender, id := newContactPair(t)
+	sender.sendText(id, strings.Repeat("abuse ", 200))
+	sender.outbox[0].Fragments[2].IsStored = true
+	sender.sendText(id, "later")
+	s.runUntilIdle()
+	s.expectTexts(victim, id, "later")
+}
+
+func TestGarbageAndDuplicateRecordsAreSkipped(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.alterSlot = func(_ *member, slot *session.Slot) {
+		if write := slot.Operation; write.Kind == onion.OperationWrite {
+			for _, earlier := range s.mailboxes[write.Address] {
+				earlier.Index = uint64(len(s.mailboxes[write.Address]))
+				s.mailboxes[write.Address] = append(s.mailboxes[write.Address], earlier)
+			}
+			rand.Read(write.WriteID[:])
+			s.appendRecord(write, nil)
+		}
+	}
+	for _, text := range []string{"one", "two"} {
+		alice.sendText(id, text)
+		s.runUntilIdle()
+	}
+	s.expectTexts(bob, id, "one", "two")
+	expectEqual(t, "notice count", len(requireValue(bob.ListNotices())), 0)
+}
+
+// enqueuePost queues envelope on the channel with key, bypassing every check of the API.
+func (m *member) enqueuePost(groupID string, key channel.Key, envelope []byte, payload *hushpb.Payload) (entry *outboxEntry) {
+	requireNoError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
+		entry = m.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, envelope, payload)
+		return nil
+	}))
+	return entry
+}
+
+func (m *member) getGroup(groupID string) *groupRecord {
+	return m.conversations[parseIdentifier(groupID)].Group
+}
+
+func (m *member) signPost(groupID string, claimed *member, payload []byte) []byte {
+	id := parseIdentifier(groupID)
+	return group.SignPost(id[:], claimed.profile.MemberKey, m.getGroup(groupID).AuthorSeed, payload)
+}
+
+func TestGroupMembersCannotBeShownDifferentContent(t *testing.T) {
+	s := newSimulation(t)
+	sender, first, second := s.addMember("Sender"), s.addMember("First"), s.addMember("Second")
+	groupID := s.createGroup(sender, first, second)
+	second.isOffline = true
+	sender.sendText(groupID, "polite")
+	seed := sender.outbox[0].Seed
+	s.runUntilIdle()
+
+	// The mailbox colludes, and serves the second member another body with the same seed and trailer.
+	payload := newContentPayload(franking.Content{Kind: franking.KindText, Text: "abuse"})
+	payload.Seed = seed[:]
+	mailbox := channel.Mailbox{Key: sender.getGroup(groupID).state.Key, Period: channel.FindPeriod(s.network, s.round, true)}
+	records, bodySize := s.mailboxes[mailbox.DeriveAddress()], s.network.OnionLayout.RecordBodySize
+	last := &records[len(records)-1]
+	last.WriteID, last.Body = mailbox.Seal(channel.Split(sender.signPost(groupID, sender, hushpb.Marshal(payload)), bodySize, false)[0], 0, bodySize)
+	second.isOffline = false
+	s.runUntilIdle()
+	s.expectTexts(first, groupID, "polite")
+	s.expectTexts(second, groupID)
+}
+
+func TestAdminCannotPostAsAnotherMember(t *testing.T) {
+	s := newSimulation(t)
+	admin, reader, framed := s.addMember("Admin"), s.addMember("Reader"), s.addMember("Framed")
+	groupID := s.createGroup(admin, reader)
+	requireNoError(admin.updateConversation(groupID, func(conversation *conversationRecord) error {
+		authorKey := franking.DerivePublicKey(conversation.Group.AuthorSeed)
+		return admin.approveGroupRequest(conversation, framed.profile.MemberKey, requestRecord{AuthorKey: authorKey})
+	}))
+	s.runUntilIdle()
+	expectEqual(t, "member count", reader.findConversation(groupID).MemberCount, 3)
+	for _, claimed := range []*member{framed, admin} {
+		payload := newContentPayload(franking.Content{Kind: franking.KindText, Text: "by " + claimed.profile.Name})
+		admin.enqueuePost(groupID, admin.getGroup(groupID).state.Key, admin.signPost(groupID, claimed, hushpb.Marshal(payload)), payload)
+	}
+	s.runUntilIdle()
+	s.expectTexts(reader, groupID, "by Admin")
+}
+
+func TestRecipientsEnforceAdminRules(t *testing.T) {
+	s := newSimulation(t)
+	admin, intruder := s.addMember("Admin"), s.addMember("Intruder")
+	groupID := s.createGroup(admin, intruder)
+	requireNoError(admin.SetAnnouncementOnly(groupID, true))
+	s.runUntilIdle()
+	expectError(t, getError(intruder.Send(groupID, "text")), ErrNotAllowed)
+	expectError(t, intruder.RenameGroup(groupID, "Mine"), ErrNotAllowed)
+	state := intruder.getGroup(groupID).state
+	for _, payload := range []*hushpb.Payload{
+		newContentPayload(franking.Content{Kind: franking.KindText, Text: "text"}),
+		newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: "Mine"}),
+		{Control: &hushpb.Payload_GroupChange{GroupChange: requireValue(state.BuildChange(nil, nil, false))}},
+	} {
+		intruder.enqueuePost(groupID, state.Key, intruder.signPost(groupID, intruder, hushpb.Marshal(payload)), payload)
+	}
+	admin.sendText(groupID, "announcement")
+	s.runUntilIdle()
+	s.expectTexts(admin, groupID, "announcement")
+	s.expectTexts(intruder, groupID, "announcement")
+	expectEqual(t, "IsAnnouncementOnly", admin.findConversation("Tenants").IsAnnouncementOnly, true)
+}
+
+// A removed member copies a fragment of its removal to the previous channel, which a lagging reader still follows.
+func TestCopiedFragmentCannotHideAChange(t *testing.T) {
+	s := newSimulation(t)
+	admin, reader, removed := s.addMember("Admin"), s.addMember("Reader"), s.addMember("Removed")
+	groupID := requireValue(IntroduceGroup("Large", admin.Client, append(s.addOfflineClients(150), reader.Client, removed.Client)))
+	previousKey := admin.getGroup(groupID).state.Key
+	reader.isOffline, removed.isOffline = true, true
+	requireNoError(admin.SetAnnouncementOnly(groupID, true))
+	s.runUntilIdle()
+	requireNoError(admin.RemoveGroupMember(groupID, removed.GetProfile().Member))
+	fragments := admin.outbox[0].Fragments
+	admin.sendText(groupID, "after the removal")
+	s.runUntilIdle()
+	copies := admin.enqueuePost(groupID, previousKey, []byte("filler"), nil)
+	for generation := range 20 {
+		for _, fragment := range fragments[1:] {
+			copies.Fragments = append(copies.Fragments, &outboxFragment{Fragment: fragment.Fragment, Generation: uint8(generation)})
+		}
+	}
+	s.runUntilIdle()
+	// Only the head of the change gets through until the copies have been read.
+	changeAddress := fragments[0].Mailbox.DeriveAddress()
+	s.alterSlot = func(_ *member, slot *session.Slot) {
+		if slot.Operation.Address == changeAddress && slot.Operation.StartIndex > 0 {
+			*slot = session.Slot{}
+		}
+	}
+	reader.isOffline = false
+	s.runRounds(40)
+	s.alterSlot = nil
+	s.runUntilIdle()
+	s.expectTexts(reader, groupID, "after the removal")
+}
+
+func FuzzLink(f *testing.F) {
+	s := newSimulation(f)
+	owner, m := s.addMember("Owner"), s.addMember("Member")
+	for _, groupID := range []string{"", requireValue(owner.CreateGroup("Group")).ID} {
+		code := requireValue(owner.CreateLink(LinkOptions{GroupID: groupID})).Code
+		f.Add(requireValue(textcode.Decode(textcode.DetectKind(code), linkVersion, code)))
+	}
+	f.Add(slices.Concat(s.network.ID[:4], make([]byte, 132)))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		payload = slices.Clone(payload)
+		copy(payload, s.network.ID[:4])
+		for kind, useLink := range map[textcode.Kind]func(link, localName, note string) (Conversation, error){textcode.ContactLink: m.AddContact, textcode.GroupLink: m.JoinGroup} {
+			if conversation, err := useLink(textcode.Encode(kind, linkVersion, payload), "", ""); err == nil {
+				requireNoError(m.DeleteConversation(conversation.ID))
+			} else {
+				expectError(t, err, ErrInvalidArgument)
+			}
+			expectEqual(t, "remaining state", len(m.outbox)+len(m.readers)+len(m.listKeys(tableConversations.buildKey())), 0)
+		}
+		m.events = nil
+	})
+}
+
+// FuzzPayload delivers authentic envelopes with arbitrary plaintext on every kind of channel.
+func FuzzPayload(f *testing.F) {
+	key := make([]byte, 32)
+	for _, payload := range []*hushpb.Payload{
+		newContentPayload(franking.Content{Kind: franking.KindText, Text: "text"}),
+		newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: "name"}),
+		{Content: []byte{1, 3, 0, 'g'}, Seed: key, Control: &hushpb.Payload_GroupWelcome{GroupWelcome: &hushpb.GroupWelcome{SnapshotKey: key, Round: 1<<64 - 1}}},
+		{Control: &hushpb.Payload_GroupRequest{GroupRequest: &hushpb.GroupRequest{MemberKey: key, AuthorKey: key, WelcomeKey: key}}},
+		{Control: &hushpb.Payload_ContactRequest{ContactRequest: &hushpb.ContactRequest{MemberKey: key}}},
+		{Control: &hushpb.Payload_GroupChange{GroupChange: &hushpb.GroupChange{RemovedMemberKeys: [][]byte{key}, EphemeralKey: key, WrappedSecrets: key}}},
+		{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}},
+		{Sequence: 1, Control: &hushpb.Payload_TimerSeconds{TimerSeconds: 1}},
+	} {
+		f.Add(hushpb.Marshal(payload))
+	}
+	f.Add([]byte{0xff})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		s := newSimulation(t)
+		victim, sender := s.addMember("Victim"), s.addMember("Sender")
+		victim.slotCount, sender.slotCount, encoded = 16, 16, encoded[:min(len(encoded), 2*MaxTextSize)]
+		id := requireValue(Introduce(victim.Client, sender.Client))
+		groupID := requireValue(IntroduceGroup("Group", sender.Client, []*Client{victim.Client}))
+		pendingID := requireValue(sender.CreateGroup("Pending")).ID
+		requireValue(victim.JoinGroup(requireValue(sender.CreateLink(LinkOptions{GroupID: pendingID})).Code, "", ""))
+		var body contactLinkBody
+		contactLink := requireValue(sender.parseLink(textcode.ContactLink, requireValue(victim.CreateLink(LinkOptions{})).Code, &body))
+		ownLink := requireValue(victim.CreateLink(LinkOptions{GroupID: requireValue(victim.CreateGroup("Own")).ID}))
+		groupLink := requireValue(sender.parseLink(textcode.GroupLink, ownLink.Code, new(identifier)))
+
+		payload, _ := hushpb.Unmarshal[hushpb.Payload](encoded)
+		requireNoError(sender.updateContact(id, func(conversation *conversationRecord) error {
+			contact := conversation.Contact
+			_, initial, err := requireValue(contact.Sessions.Initiate(sender.getParties(contact), body.PreKey)).Encrypt(encoded)
+			for destination, envelope := range map[route][]byte{
+				{Kind: routeContact, Key: contact.SendingKey}:                            sender.encryptForContact(contact, encoded),
+				{Kind: routeSnapshot, Key: sender.getGroup(groupID).state.Key}:           sender.signPost(groupID, sender, encoded),
+				{Kind: routeWelcome, Key: victim.getGroup(pendingID).Joining.WelcomeKey}: encoded,
+				groupLink.getRoute():   requireValue(groupLink.sealRequest(encoded)),
+				contactLink.getRoute(): requireValue(contactLink.sealRequest(slices.Concat(sender.profile.Identity.Public[:], initial))),
+			} {
+				sender.enqueueEnvelope(conversation, destination, envelope, payload)
+			}
+			return err
+		}))
+		s.runUntilIdle()
+		s.restartMember(victim)
+		for conversationID := range victim.conversations {
+			s.expectReportable(victim, conversationID.String())
+		}
+	})
+}

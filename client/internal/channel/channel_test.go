@@ -1,0 +1,119 @@
+package channel
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"hushmarket.example/hush/onion"
+)
+
+const bodySize = 512
+
+func FuzzFragments(f *testing.F) {
+	for _, size := range []int{1, 508, 509, 984, 985} {
+		f.Add(bytes.Repeat([]byte{fragmentVersion<<versionShift | flagLast, 0, 0}, size)[:size])
+	}
+	f.Fuzz(func(t *testing.T, envelope []byte) {
+		if fragment, ok := parseFragment(envelope); ok && len(fragment.Data) > len(envelope)-fragmentHeaderSize {
+			t.Fatalf("parsed %d bytes of data from %d bytes", len(fragment.Data), len(envelope))
+		}
+		envelope = envelope[:min(len(envelope), MaxEnvelopeSize)]
+		mailbox, opened := Mailbox{Key: Key{1}}, map[Digest]*Fragment{}
+		fragments := Split(envelope, bodySize, true)
+		for _, fragment := range fragments {
+			writeID, body := mailbox.Seal(fragment, 0, bodySize)
+			if _, ok := (Mailbox{Key: Key{1}, Period: Period{0, 1}}).Open(writeID, body); ok {
+				t.Fatal("a record opened in another mailbox")
+			}
+			parsed, _ := mailbox.Open(writeID, body)
+			opened[parsed.ComputeDigest()] = &parsed
+		}
+		assembled, missing := Assemble(*opened[fragments[0].ComputeDigest()], func(digest Digest) *Fragment { return opened[digest] })
+		if missing != nil || !bytes.Equal(assembled, envelope) {
+			t.Fatalf("assembled %d bytes, expected %d", len(assembled), len(envelope))
+		}
+	})
+}
+
+func TestHintsCountWrites(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		key, round := Key{1}.DeriveHintKey(), rapid.Uint64().Draw(t, "round")
+		hints, expected := [][]byte{}, map[bool]int{}
+		for ordinal := range OrdinalCount {
+			foreign, stale := Key{2}.DeriveHintKey().ComputeHint(round, ordinal, false), key.ComputeHint(round-1, ordinal, false)
+			hints = append(hints, foreign[:], stale[:])
+			if isDaily := rapid.Bool().Draw(t, "isDaily"); rapid.Bool().Draw(t, "isStored") {
+				own := key.ComputeHint(round, ordinal, isDaily)
+				hints = append(hints, own[:])
+				expected[isDaily]++
+			}
+		}
+		slices.SortFunc(hints, bytes.Compare)
+		var matcher Matcher
+		matcher.Reset(round, slices.Concat(slices.CompactFunc(hints, bytes.Equal)...))
+		matcher.Match(key, func(isDaily bool) { expected[isDaily]-- })
+		if expected[false] != 0 || expected[true] != 0 {
+			t.Fatalf("the match counts differ from the write counts by %v", expected)
+		}
+	})
+}
+
+func TestCursorYieldsEachRecordOnceInOrder(t *testing.T) {
+	type reply struct {
+		startIndex, round uint64
+		result            onion.Result
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		recordsPerReply, expiredCount := rapid.IntRange(1, 3).Draw(t, "recordsPerReply"), rapid.Uint64Range(0, 2).Draw(t, "expiredCount")
+		cursor, records, nextIndex := &Cursor{}, make([]onion.Record, expiredCount), expiredCount
+		var replies []reply
+		for round := uint64(1); round <= 20 || cursor.CountPending() > 0; round++ {
+			if round > 200 {
+				t.Fatalf("the cursor is still pending: %+v", cursor)
+			}
+			drawCount := func(label string, limit int) int {
+				if round > 20 {
+					return 0
+				}
+				return rapid.IntRange(0, limit).Draw(t, label)
+			}
+			writeCount := drawCount("writeCount", 3)
+			for range writeCount {
+				records = append(records, onion.Record{Index: uint64(len(records)), Round: round})
+			}
+			// There may be more hints than writes, or fewer, or a probe instead.
+			hintCount := drawCount("hintCount", 3)
+			for range hintCount {
+				cursor.AddHint(round)
+			}
+			if hintCount == 0 && writeCount > 0 {
+				cursor.AddProbe(1, round)
+			}
+			for range 2 - drawCount("unavailableSlotCount", 2) {
+				if start, ok := cursor.StartRead(recordsPerReply); ok {
+					tail := records[min(max(start, expiredCount), uint64(len(records))):]
+					result := onion.Result{Kind: onion.ResultRecords, RecordCount: uint64(len(records)), Records: tail[:min(len(tail), recordsPerReply)]}
+					if drawCount("isLost", 1) == 1 {
+						result = onion.Result{}
+					}
+					replies = append(replies, reply{start, round, result})
+				}
+			}
+			for delayedCount := drawCount("delayedCount", 3); len(replies) > delayedCount; replies = replies[:len(replies)-1] {
+				last := replies[len(replies)-1]
+				for cursor.FinishRead(last.startIndex, last.round, &last.result); cursor.PeekRecord() != nil; nextIndex++ {
+					if index := cursor.PeekRecord().Index; index != nextIndex {
+						t.Fatalf("the cursor yields record %d, expected %d", index, nextIndex)
+					}
+					cursor.ConsumeRecord()
+				}
+			}
+			if nextIndex < uint64(len(records)) && (cursor.CountPending() == 0 || cursor.OldestRound > records[nextIndex].Round) {
+				t.Fatalf("the cursor %+v misses the record %+v", cursor, records[nextIndex])
+			}
+		}
+	})
+}

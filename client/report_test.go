@@ -1,0 +1,87 @@
+package client
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/onion"
+)
+
+// answerReport writes an answer, signed by signer, to the intake with the given index.
+func (s *simulation) answerReport(index int, signer directory.Operator, verdict franking.Verdict, resolution reportwire.Resolution) {
+	report := s.intake[index]
+	answer := &hushpb.ReportAnswer{ReportHash: reportwire.HashReport(report.Report), Verdict: uint32(verdict), ReportRound: report.round, Resolution: uint32(resolution)}
+	if verdict == franking.VerdictVerified {
+		answer.DueRound = report.round + s.network.CountRounds(reportwire.ReviewPeriod)
+	}
+	sealed := reportwire.SealAnswer(s.network, report.AnswerSecret, s.network.Sign(s.identityKeys[signer], answer))
+	s.appendRecord(onion.Operation{Address: [32]byte(sealed.Address), WriteID: [16]byte(sealed.WriteId), Body: sealed.Body}, nil)
+}
+
+func newSubmittedReport(t *testing.T) (s *simulation, reporter *member, getReport func() Report) {
+	s, alice, bob, id := newContactPair(t)
+	message := alice.sendText(id, "threat")
+	s.runUntilIdle()
+	expectError(t, getError(alice.SubmitReport(message.ID, "")), ErrNotAllowed)
+	expectError(t, getError(bob.SubmitReport(message.ID, "unknown")), ErrInvalidArgument)
+	expectEqual(t, "state", requireValue(bob.SubmitReport(message.ID, CategoryThreat)).State, ReportQueued)
+	s.runUntilIdle()
+	expectEqual(t, "state of a repeated report", requireValue(bob.SubmitReport(message.ID, CategorySpam)).State, ReportSubmitted)
+	return s, bob, func() Report { return requireValue(bob.GetReport(message.ID)) }
+}
+
+func TestReportStates(t *testing.T) {
+	s, reporter, getReport := newSubmittedReport(t)
+	preview := getReport().Preview
+	expectEqual(t, "reportable period", preview.ReportableUntil.Sub(preview.Time), 30*24*time.Hour)
+	expectEqual(t, "intake is the export", bytes.Equal(s.intake[0].Report, requireValue(reporter.ExportReport(getReport().MessageID))), true)
+	s.answerReport(0, directory.Mailbox, franking.VerdictRejected, reportwire.ResolutionNone)
+	s.runRounds(10)
+	expectEqual(t, "state after a forged answer", getReport().State, ReportSubmitted)
+	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
+	s.runUntil(func() bool { return getReport().State == ReportVerified })
+	s.skipTime(reportwire.ReviewPeriod)
+	s.restartMember(reporter)
+	s.runUntil(func() bool { return getReport().State == ReportOverdue })
+	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionWarned)
+	s.skipTime(maxProbeInterval)
+	s.runUntil(func() bool { return getReport().State == ReportResolved })
+
+	s.restartMember(reporter)
+	clear(reporter.operationCount)
+	s.runRounds(200)
+	expectEqual(t, "operation kinds after the resolution", len(reporter.operationCount), 0)
+	reports := requireValue(reporter.ListReports())
+	expectEqual(t, "report count", len(reports), 1)
+	expectEqual(t, "report", [3]string{reports[0].Verdict, reports[0].Resolution, reports[0].Preview.Text}, [3]string{"verified", "warned", "threat"})
+
+	proof := requireValue(reporter.GetReportProof(reports[0].ID))
+	filing := reportwire.Filing{Secret: reportwire.Secret(proof.Secret), Attempt: proof.Attempt, Category: reportwire.CategoryThreat, Report: proof.Report}
+	for i, write := range requireValue(filing.Seal(s.network, s.keys)) {
+		requireNoError(reportwire.VerifyAcknowledgement(s.network, write, proof.Acknowledgements[i].Round, proof.Acknowledgements[i].Signature))
+	}
+	requireValue(reportwire.VerifyAnswer(s.network, proof.Report, requireValue(hushpb.Unmarshal[hushpb.Signed](proof.Answer))))
+}
+
+func TestReportIsResentUntilAVerdict(t *testing.T) {
+	s, _, getReport := newSubmittedReport(t)
+	s.runUntil(func() bool { return len(s.intake) == 2 })
+	s.answerReport(1, directory.Moderation, franking.VerdictUnavailable, reportwire.ResolutionNone)
+	if roundCount := s.runUntil(func() bool { return len(s.intake) == 3 }); roundCount >= verdictTimeoutRounds {
+		t.Fatalf("the resend after an unavailable answer took %d rounds", roundCount)
+	}
+	s.skipTime(directory.ReportWindow)
+	s.runUntil(func() bool { return len(s.intake) == 4 })
+	s.answerReport(3, directory.Moderation, franking.VerdictExpired, reportwire.ResolutionNone)
+	s.runRounds(10)
+	expectEqual(t, "verdict after a late resend expired", getReport().Verdict, "")
+	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
+	s.runUntil(func() bool { return getReport().Verdict == "verified" })
+	s.runRounds(1000)
+	expectEqual(t, "attempt count", len(s.intake), 4)
+}

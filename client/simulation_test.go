@@ -1,0 +1,396 @@
+package client
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/franking/frankingtest"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/sealbox"
+	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/onion"
+)
+
+// tester is the part that testing.T and rapid.T have in common.
+type tester interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+}
+
+// simulation replaces the session and the servers with a sequential model. Franking is real.
+type simulation struct {
+	t             tester
+	network       *directory.Network
+	identityKeys  map[directory.Operator]ed25519.PrivateKey
+	chain         *frankingtest.Chain
+	moderationKey sealbox.KeyPair
+	keys          *directory.Directory
+	shared        *Shared
+
+	// round is the newest decided round.
+	round     uint64
+	members   []*member
+	mailboxes map[[32]byte][]onion.Record
+	hints     map[uint32][]session.RoundHints
+	// intake holds the complete reports.
+	intake []receivedReport
+
+	// chooseFault and alterSlot may be nil.
+	chooseFault func(*member) fault
+	alterSlot   func(*member, *session.Slot)
+}
+
+type receivedReport struct {
+	reportwire.Opened
+	round uint64
+}
+
+// fault is what happens to one member's submission.
+type fault int
+
+const (
+	faultNone fault = iota
+	faultRefused
+	faultAborted
+	faultRepliesLost
+	faultRepliesDelayed
+	faultFirstOnionDropped
+	faultTrailersCorrupted
+)
+
+type member struct {
+	*Client
+	backend   store.Store
+	isOffline bool
+	slotCount int
+	// delayedOutcome is delivered after the outcome of the next round.
+	delayedOutcome *session.Outcome
+	operationCount map[onion.OperationKind]int
+	events         []Event
+	// buildTrailer, if set, replaces the honest franking of this member's writes.
+	buildTrailer func(session.Slot) []byte
+}
+
+func requireValue[T any](value T, err error) T {
+	requireNoError(err)
+	return value
+}
+
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func newSimulation(t tester) *simulation {
+	s := &simulation{
+		t: t, identityKeys: map[directory.Operator]ed25519.PrivateKey{}, chain: frankingtest.NewChain(), shared: NewShared(),
+		round: 100, mailboxes: map[[32]byte][]onion.Record{}, hints: map[uint32][]session.RoundHints{},
+	}
+	var publicKeys []ed25519.PublicKey
+	for _, operator := range directory.Operators {
+		privateKey, publicKey := frankingtest.NewMember()
+		s.identityKeys[operator], publicKeys = privateKey, append(publicKeys, publicKey[:])
+	}
+	parameters := directory.NewDefaultParameters()
+	parameters.EpochRounds, parameters.OnionKeyRounds = 1<<24, 1<<24
+	s.network = requireValue(directory.NewNetwork(time.Unix(1_700_000_000, 0), publicKeys, parameters))
+	s.chain.Network, s.chain.Layout = s.network.ID, s.network.FrankingLayout
+	privateKey, publicKey := onion.GenerateKey()
+	s.moderationKey = sealbox.NewKeyPair(privateKey)
+	keys := &hushpb.Directory{Serial: 1, ModerationKey: publicKey[:]}
+	for i, hop := range directory.Hops {
+		frankingKey := franking.DerivePublicKey(s.chain.PrivateKeys[i])
+		keys.HopKeys = append(keys.HopKeys, s.network.Sign(s.identityKeys[hop], &hushpb.HopKeys{FrankingKey: frankingKey[:], OnionKeys: [][]byte{publicKey[:]}}))
+	}
+	s.keys = requireValue(s.network.ParseDirectory(s.network.Sign(s.identityKeys[directory.Moderation], keys)))
+	return s
+}
+
+func (s *simulation) buildOptions(m *member) Options {
+	return Options{
+		Shared: s.shared, Trace: &Trace{Event: func(event Event) { m.events = append(m.events, event) }},
+		getLocalTime: func() time.Time { return s.network.CloseTime(s.round) },
+	}
+}
+
+func (s *simulation) addMember(name string) *member {
+	return s.addMemberWithStore(name, store.NewMemory())
+}
+
+func (s *simulation) addMemberWithStore(name string, backend store.Store) *member {
+	m := &member{backend: backend, slotCount: 2, operationCount: map[onion.OperationKind]int{}}
+	m.Client = requireValue(newClient(s.buildOptions(m), backend, func(c *Client, shared *session.Shared) error {
+		return c.update(func() error {
+			requireNoError(c.createProfile(name))
+			certificate := s.network.Sign(s.identityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: c.profile.MemberKey[:]})
+			return c.completeProfile(session.Membership{
+				Genesis: s.network.Genesis, Certificate: hushpb.Marshal(certificate), JoinRound: s.round + 1,
+				PublicState: hushpb.Marshal(&hushpb.PublicState{Directories: []*hushpb.Signed{s.keys.Signed}}),
+			}, shared)
+		})
+	}))
+	s.members = append(s.members, m)
+	return m
+}
+
+// restartMember discards the member's memory and its uncommitted writes, as a crash does.
+func (s *simulation) restartMember(m *member) {
+	requireNoError(m.backend.Close())
+	m.Client, m.delayedOutcome = requireValue(newClient(s.buildOptions(m), m.backend, loadClient)), nil
+}
+
+// runRound ignores the handlers' errors: a stopped client returns its error from the next call too.
+func (s *simulation) runRound() {
+	s.round++
+	slots, faults, hints := map[*member][]session.Slot{}, map[*member]fault{}, map[uint32][][]byte{}
+	online := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m.isOffline || m.isBackground && s.round%32 != 0 })
+	for _, m := range online {
+		slots[m], _ = sessionHandler{m.Client}.FillSlots(s.round, s.keys, m.slotCount)
+		if len(slots[m]) > m.slotCount {
+			s.t.Fatalf("FillSlots returned %d slots, expected at most %d", len(slots[m]), m.slotCount)
+		}
+		if s.chooseFault != nil && len(slots[m]) > 0 {
+			faults[m] = s.chooseFault(m)
+		}
+		for i := range slots[m] {
+			slot := &slots[m][i]
+			if m.operationCount[slot.Operation.Kind]++; s.alterSlot != nil {
+				s.alterSlot(m, slot)
+			}
+			if faults[m] == faultRefused || faults[m] == faultAborted || faults[m] == faultFirstOnionDropped && i == 0 {
+				*slot = session.Slot{}
+			}
+			if operation := slot.Operation; operation.Kind == onion.OperationWrite && s.findRecord(operation) == nil {
+				s.appendRecord(operation, s.buildTrailer(m, *slot, faults[m]))
+				hints[operation.Bucket] = append(hints[operation.Bucket], operation.Hint[:])
+			}
+		}
+	}
+	for bucket, list := range hints {
+		slices.SortFunc(list, bytes.Compare)
+		s.hints[bucket] = append(s.hints[bucket], session.RoundHints{Round: s.round, Hints: slices.Concat(list...)})
+	}
+	for _, m := range online {
+		// The index and the replies of a round can arrive in either order.
+		if s.round%2 == 0 {
+			s.deliverIndexes(m)
+		}
+		s.deliverOutcome(m, slots[m], faults[m])
+		if s.round%2 != 0 {
+			s.deliverIndexes(m)
+		}
+	}
+}
+
+func (s *simulation) buildTrailer(m *member, slot session.Slot, injected fault) []byte {
+	if len(slot.Content) == 0 || injected == faultTrailersCorrupted {
+		return make([]byte, s.network.OnionLayout.TrailerSize)
+	}
+	if m.buildTrailer != nil {
+		return m.buildTrailer(slot)
+	}
+	return s.chain.BuildTrailer(m.getPrivateKey(), s.round, slot.Seed, slot.Content)
+}
+
+func (m *member) getPrivateKey() ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(m.profile.MemberSeed[:])
+}
+
+func (s *simulation) findRecord(operation onion.Operation) *onion.Record {
+	for _, stored := range s.mailboxes[operation.Address] {
+		if stored.WriteID == operation.WriteID {
+			return &stored
+		}
+	}
+	return nil
+}
+
+func (s *simulation) appendRecord(write onion.Operation, trailer []byte) {
+	records := s.mailboxes[write.Address]
+	records = append(records, onion.Record{Index: uint64(len(records)), Round: s.round, WriteID: write.WriteID, Body: write.Body, Trailer: trailer})
+	s.mailboxes[write.Address] = records
+	if write.Bucket == onion.BucketReport && reportwire.CountFragments(write.Body) == len(records) {
+		var bodies [][]byte
+		for _, stored := range records {
+			bodies = append(bodies, stored.Body)
+		}
+		opened := requireValue(reportwire.Open(s.network, []sealbox.KeyPair{s.moderationKey}, write.Address[:], requireValue(reportwire.Reassemble(bodies))))
+		s.intake = append(s.intake, receivedReport{opened, s.round})
+	}
+}
+
+func (s *simulation) deliverOutcome(m *member, slots []session.Slot, injected fault) {
+	handler, outcome := sessionHandler{m.Client}, session.Outcome{Round: s.round}
+	if injected != faultRefused {
+		_ = handler.HandleReceipt(session.Receipt{Round: s.round})
+	}
+	for _, slot := range slots {
+		records := s.mailboxes[slot.Operation.Address]
+		result := onion.Result{RecordCount: uint64(len(records))}
+		switch stored := s.findRecord(slot.Operation); {
+		case slot.Operation.Kind == onion.OperationNoop || injected == faultRepliesLost:
+		case slot.Operation.Kind == onion.OperationRead:
+			records = records[min(slot.Operation.StartIndex, result.RecordCount):]
+			result.Kind, result.Records = onion.ResultRecords, records[:min(len(records), s.network.OnionLayout.RecordsPerReply)]
+		case stored != nil:
+			result.Kind, result.Round, result.Trailer = onion.ResultStored, stored.Round, stored.Trailer
+			if slot.Operation.Bucket == onion.BucketReport {
+				result.Signature = s.network.Sign(s.identityKeys[directory.Mailbox], reportwire.NewAcknowledgement(slot.Operation.Address, stored.Body, stored.Round)).Signature
+			}
+		default:
+			result.Kind = onion.ResultAbsent
+		}
+		outcome.Results = append(outcome.Results, result)
+	}
+	delayed := m.delayedOutcome
+	if m.delayedOutcome = nil; injected == faultRepliesDelayed {
+		m.delayedOutcome = &outcome
+	} else {
+		_ = handler.HandleOutcome(outcome)
+	}
+	if delayed != nil {
+		_ = handler.HandleOutcome(*delayed)
+	}
+}
+
+func (s *simulation) deliverIndexes(m *member) {
+	deliverIndex := func(bucket uint32, firstRound uint64) {
+		start, _ := slices.BinarySearchFunc(s.hints[bucket], firstRound, func(h session.RoundHints, round uint64) int { return int(h.Round) - int(round) })
+		_ = sessionHandler{m.Client}.HandleIndex(session.Index{IsBroadcast: bucket != 0, FirstRound: firstRound, LastRound: s.round, Rounds: s.hints[bucket][start:]})
+	}
+	deliverIndex(0, m.progress.IndexRound+1)
+	if !m.isBackground {
+		deliverIndex(onion.BucketBroadcast, s.round)
+	}
+}
+
+func (s *simulation) runRounds(roundCount int) {
+	for range roundCount {
+		s.runRound()
+	}
+}
+
+// runUntil returns the number of rounds that condition took to hold.
+func (s *simulation) runUntil(condition func() bool) (roundCount int) {
+	s.t.Helper()
+	for ; !condition(); roundCount++ {
+		if roundCount == 3000 {
+			s.t.Fatalf("the condition is false after %d rounds", roundCount)
+		}
+		s.runRound()
+	}
+	return roundCount
+}
+
+func (s *simulation) isIdle() bool {
+	return !slices.ContainsFunc(s.members, func(m *member) bool { return !m.isOffline && (!m.isFlushed() || !m.hasReadThrough(s.round)) })
+}
+
+// runUntilIdle runs until the online members have nothing to write or read.
+func (s *simulation) runUntilIdle() int {
+	s.t.Helper()
+	return s.runUntil(s.isIdle)
+}
+
+func (s *simulation) skipTime(duration time.Duration) { s.round += s.network.CountRounds(duration) }
+
+// connectContacts runs the handshake, and returns the conversation's ID.
+func (s *simulation) connectContacts(owner, requester *member) string {
+	conversation := requireValue(requester.AddContact(requireValue(owner.CreateLink(LinkOptions{IsSingleUse: true})).Code, "", ""))
+	s.acceptRequests(owner)
+	return conversation.ID
+}
+
+func (s *simulation) acceptRequests(m *member) {
+	s.runUntilIdle()
+	for _, request := range requireValue(m.ListRequests()) {
+		requireValue(m.AcceptRequest(request.ID, ""))
+	}
+	s.runUntilIdle()
+}
+
+func (s *simulation) joinGroup(groupID string, admin *member, joiners ...*member) {
+	link := requireValue(admin.CreateLink(LinkOptions{GroupID: groupID}))
+	for _, m := range joiners {
+		requireValue(m.JoinGroup(link.Code, "", ""))
+	}
+	s.acceptRequests(admin)
+}
+
+func (s *simulation) createGroup(admin *member, joiners ...*member) string {
+	groupID := requireValue(admin.CreateGroup("Tenants")).ID
+	s.joinGroup(groupID, admin, joiners...)
+	return groupID
+}
+
+func (m *member) sendText(conversationID, text string) Message {
+	return requireValue(m.Send(conversationID, text))
+}
+
+func (m *member) getState(message Message) MessageState {
+	return requireValue(m.GetMessage(message.ID)).State
+}
+
+func (m *member) findConversation(id string) Conversation {
+	return requireValue(m.FindConversation(id))
+}
+
+func (m *member) listTexts(conversationID string) (texts []string) {
+	for _, message := range requireValue(m.ListMessages(conversationID, Page{})) {
+		texts = append(texts, message.Text)
+	}
+	return texts
+}
+
+// expectTexts checks a history, and that everything shown in the conversation is reportable (I1).
+func (s *simulation) expectTexts(m *member, conversationID string, expected ...string) {
+	s.t.Helper()
+	if texts := m.listTexts(conversationID); !slices.Equal(texts, expected) {
+		s.t.Fatalf("%s has the history %.60q, expected %.60q", m.profile.Name, texts, expected)
+	}
+	s.expectReportable(m, conversationID)
+}
+
+func (s *simulation) expectReportable(m *member, conversationID string) {
+	s.t.Helper()
+	for _, message := range append(requireValue(m.ListMessages(conversationID, Page{})), requireValue(m.ListNames(conversationID))...) {
+		if message.Direction == Outgoing {
+			continue
+		}
+		outcome := s.chain.NewVerifier().VerifyReport(requireValue(franking.ParseReport(requireValue(m.ExportReport(message.ID)))), s.chain.EnvelopeKey)
+		if outcome.Verdict != franking.VerdictVerified || franking.FormatFingerprint(outcome.Sender) != message.Sender || outcome.Content.Text != message.Text {
+			s.t.Fatalf("the report of %+v has the outcome %+v", message, outcome)
+		}
+	}
+}
+
+func expectEqual[T comparable](t tester, description string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %+v, expected %+v", description, actual, expected)
+	}
+}
+
+func expectError(t tester, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("the error is %v, expected %v", err, expected)
+	}
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+// newContactPair returns a simulation with two contacts, and their conversation's ID.
+func newContactPair(t tester) (s *simulation, alice, bob *member, conversationID string) {
+	s = newSimulation(t)
+	alice, bob = s.addMember("Alice"), s.addMember("Bob")
+	return s, alice, bob, s.connectContacts(alice, bob)
+}
