@@ -1,0 +1,122 @@
+// Package cli holds what all commands share: exit status, output in text or JSON, and secret input.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"reflect"
+	"syscall"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"hushmarket.example/hush/internal/safetext"
+)
+
+const jsonFlag = "json"
+
+// Execute runs root under a context that an interrupt cancels, prints any error, and returns the exit status.
+func Execute(root *cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second interrupt ends the process.
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetFlagErrorFunc(addUsageHint)
+	requireValidArguments(root)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintf(root.ErrOrStderr(), "%s: %s\n", root.Name(), safetext.EscapeLines(err.Error(), "  "))
+		return 1
+	}
+	return 0
+}
+
+func addUsageHint(command *cobra.Command, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nusage: %s\nrun '%s --help' for an example", err, command.UseLine(), command.CommandPath())
+}
+
+// requireValidArguments makes an unknown subcommand an error, and adds the usage to argument errors.
+func requireValidArguments(command *cobra.Command) {
+	if !command.Runnable() && command.HasParent() {
+		command.Args = cobra.NoArgs
+		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
+	if validate := command.Args; validate != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			return addUsageHint(command, validate(command, arguments))
+		}
+	}
+	for _, child := range command.Commands() {
+		requireValidArguments(child)
+	}
+}
+
+// AddJSONFlag adds the --json flag that Print reads.
+func AddJSONFlag(command *cobra.Command) {
+	command.Flags().Bool(jsonFlag, false, "print one JSON value")
+}
+
+// Print writes value if the command was given --json, and otherwise calls writeText, whose
+// tab-separated columns it aligns.
+func Print(command *cobra.Command, value any, writeText func(io.Writer)) error {
+	if isJSON, _ := command.Flags().GetBool(jsonFlag); !isJSON {
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		writeText(table)
+		return table.Flush()
+	}
+	if reflected := reflect.ValueOf(value); reflected.Kind() == reflect.Slice && reflected.IsNil() {
+		value = []any{}
+	}
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// ReadPassphrase returns the named environment variable, or else prompts on the terminal, twice if isNew.
+func ReadPassphrase(variable, prompt string, isNew bool) (string, error) {
+	if passphrase := os.Getenv(variable); passphrase != "" {
+		return passphrase, nil
+	}
+	terminal := os.Stdin
+	if controlling, err := os.Open("/dev/tty"); err == nil { // Standard input may be a pipe of message text.
+		defer controlling.Close()
+		terminal = controlling
+	}
+	if !term.IsTerminal(int(terminal.Fd())) {
+		return "", fmt.Errorf("there is no terminal to ask for the passphrase: set %s", variable)
+	}
+	passphrase, err := promptHidden(terminal, prompt+": ")
+	if err != nil || !isNew {
+		return passphrase, err
+	}
+	repeated, err := promptHidden(terminal, "Type it again: ")
+	if err == nil && repeated != passphrase {
+		err = errors.New("the two passphrases differ: run the command again")
+	}
+	return passphrase, err
+}
+
+// promptHidden reads a line in raw mode, in which Ctrl-C ends the read and the echo is restored.
+func promptHidden(terminal *os.File, prompt string) (string, error) {
+	previous, err := term.MakeRaw(int(terminal.Fd()))
+	if err != nil {
+		return "", err
+	}
+	line, err := term.NewTerminal(struct {
+		io.Reader
+		io.Writer
+	}{terminal, os.Stderr}, "").ReadPassword(prompt)
+	if errors.Is(err, io.EOF) {
+		err = errors.New("no passphrase was entered")
+	}
+	return line, errors.Join(err, term.Restore(int(terminal.Fd()), previous))
+}

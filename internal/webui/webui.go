@@ -1,0 +1,78 @@
+// Package webui serves an embedded page and its API on loopback, to one user.
+//
+// The page's URL carries a secret token in its fragment, and the page sends it as a bearer token.
+// A cookie would not do: browsers send it to every port of a host, and so to other local users'
+// servers. The token stops cross-site requests and other local users; the Host check stops DNS rebinding.
+package webui
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; connect-src 'self'; " +
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+	readHeaderTimeout = 10 * time.Second
+)
+
+// Server is a page that listens on loopback.
+type Server struct {
+	listener net.Listener
+	token    string
+	assets   http.Handler
+	api      http.Handler
+}
+
+// Listen binds port, or a free port if it is 0. Paths under /api/ go to api, which must bound the
+// bodies that it reads, and need the token. All other paths are files of assets, and are public.
+func Listen(port int, assets fs.FS, api http.Handler) (*Server, error) {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+	if err != nil {
+		return nil, fmt.Errorf("%w: choose another port with --port", err)
+	}
+	return &Server{listener: listener, token: rand.Text(), assets: http.FileServerFS(assets), api: api}, nil
+}
+
+// URL returns the address to open in a browser. It is secret.
+func (s *Server) URL() string {
+	return fmt.Sprintf("http://%s/#token=%s", s.listener.Addr(), s.token)
+}
+
+// Serve answers requests until ctx ends.
+func (s *Server) Serve(ctx context.Context) error {
+	server := &http.Server{Handler: s, ReadHeaderTimeout: readHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	header := writer.Header()
+	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	header.Set("Cross-Origin-Opener-Policy", "same-origin")
+	header.Set("Cross-Origin-Resource-Policy", "same-origin")
+	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	switch {
+	case request.Host != s.listener.Addr().String():
+		http.Error(writer, "unexpected Host header: open the URL that hush printed", http.StatusMisdirectedRequest)
+	case !strings.HasPrefix(request.URL.Path, "/api/"):
+		s.assets.ServeHTTP(writer, request)
+	case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1:
+		http.Error(writer, "missing or wrong token: open the URL that hush printed", http.StatusUnauthorized)
+	default:
+		s.api.ServeHTTP(writer, request)
+	}
+}
