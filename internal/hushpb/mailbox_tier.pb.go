@@ -1687,15 +1687,12 @@ func (x *MailboxControlHead_BucketBitsChange) GetBucketBits() uint32 {
 
 // Stage stores one chunk of a round's writes.
 type MailboxShardCommand_Stage struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Round             uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	PlanDigest        []byte                 `protobuf:"bytes,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
-	AddressPartitions []byte                 `protobuf:"bytes,3,opt,name=address_partitions,json=addressPartitions,proto3" json:"address_partitions,omitempty"`
-	ChunkIndex        uint32                 `protobuf:"varint,4,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
-	ChunkCount        uint32                 `protobuf:"varint,5,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
-	Records           []*StoredRecord        `protobuf:"bytes,6,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Round         *MailboxShardHead_Round `protobuf:"bytes,1,opt,name=round,proto3" json:"round,omitempty"`
+	ChunkIndex    uint32                  `protobuf:"varint,2,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	Records       []*StoredRecord         `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MailboxShardCommand_Stage) Reset() {
@@ -1728,23 +1725,9 @@ func (*MailboxShardCommand_Stage) Descriptor() ([]byte, []int) {
 	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16, 0}
 }
 
-func (x *MailboxShardCommand_Stage) GetRound() uint64 {
+func (x *MailboxShardCommand_Stage) GetRound() *MailboxShardHead_Round {
 	if x != nil {
 		return x.Round
-	}
-	return 0
-}
-
-func (x *MailboxShardCommand_Stage) GetPlanDigest() []byte {
-	if x != nil {
-		return x.PlanDigest
-	}
-	return nil
-}
-
-func (x *MailboxShardCommand_Stage) GetAddressPartitions() []byte {
-	if x != nil {
-		return x.AddressPartitions
 	}
 	return nil
 }
@@ -1752,13 +1735,6 @@ func (x *MailboxShardCommand_Stage) GetAddressPartitions() []byte {
 func (x *MailboxShardCommand_Stage) GetChunkIndex() uint32 {
 	if x != nil {
 		return x.ChunkIndex
-	}
-	return 0
-}
-
-func (x *MailboxShardCommand_Stage) GetChunkCount() uint32 {
-	if x != nil {
-		return x.ChunkCount
 	}
 	return 0
 }
@@ -1926,9 +1902,12 @@ type MailboxShardHead_Round struct {
 	PlanDigest        []byte                 `protobuf:"bytes,2,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
 	AddressPartitions []byte                 `protobuf:"bytes,3,opt,name=address_partitions,json=addressPartitions,proto3" json:"address_partitions,omitempty"`
 	ChunkCount        uint32                 `protobuf:"varint,4,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
-	StagedChunks      []uint32               `protobuf:"varint,5,rep,packed,name=staged_chunks,json=stagedChunks,proto3" json:"staged_chunks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// SHA-256 of the records' addresses and write IDs, so that chunks of two different inputs never combine.
+	KeyDigest []byte `protobuf:"bytes,5,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	// Empty in a command.
+	StagedChunks  []uint32 `protobuf:"varint,6,rep,packed,name=staged_chunks,json=stagedChunks,proto3" json:"staged_chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MailboxShardHead_Round) Reset() {
@@ -1987,6 +1966,13 @@ func (x *MailboxShardHead_Round) GetChunkCount() uint32 {
 		return x.ChunkCount
 	}
 	return 0
+}
+
+func (x *MailboxShardHead_Round) GetKeyDigest() []byte {
+	if x != nil {
+		return x.KeyDigest
+	}
+	return nil
 }
 
 func (x *MailboxShardHead_Round) GetStagedChunks() []uint32 {
@@ -2112,23 +2098,18 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"bucketBits\x1aG\n" +
 	"\x19FirstCommittedRoundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xce\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x05\n" +
 	"\x13MailboxShardCommand\x12:\n" +
 	"\x05stage\x18\x01 \x01(\v2\".hush.v1.MailboxShardCommand.StageH\x00R\x05stage\x12=\n" +
 	"\x06decide\x18\x02 \x01(\v2#.hush.v1.MailboxShardCommand.DecideH\x00R\x06decide\x12<\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapH\x00R\fpartitionMap\x12=\n" +
 	"\x06import\x18\x04 \x01(\v2#.hush.v1.MailboxShardCommand.ImportH\x00R\x06import\x12:\n" +
-	"\x05erase\x18\x05 \x01(\v2\".hush.v1.MailboxShardCommand.EraseH\x00R\x05erase\x1a\xe0\x01\n" +
-	"\x05Stage\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
-	"\vplan_digest\x18\x02 \x01(\fR\n" +
-	"planDigest\x12-\n" +
-	"\x12address_partitions\x18\x03 \x01(\fR\x11addressPartitions\x12\x1f\n" +
-	"\vchunk_index\x18\x04 \x01(\rR\n" +
-	"chunkIndex\x12\x1f\n" +
-	"\vchunk_count\x18\x05 \x01(\rR\n" +
-	"chunkCount\x12/\n" +
-	"\arecords\x18\x06 \x03(\v2\x15.hush.v1.StoredRecordR\arecords\x1ai\n" +
+	"\x05erase\x18\x05 \x01(\v2\".hush.v1.MailboxShardCommand.EraseH\x00R\x05erase\x1a\x90\x01\n" +
+	"\x05Stage\x125\n" +
+	"\x05round\x18\x01 \x01(\v2\x1f.hush.v1.MailboxShardHead.RoundR\x05round\x12\x1f\n" +
+	"\vchunk_index\x18\x02 \x01(\rR\n" +
+	"chunkIndex\x12/\n" +
+	"\arecords\x18\x03 \x03(\v2\x15.hush.v1.StoredRecordR\arecords\x1ai\n" +
 	"\x06Decide\x12/\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12.\n" +
 	"\x13accepted_loss_round\x18\x02 \x01(\x04R\x11acceptedLossRound\x1a\xa0\x01\n" +
@@ -2137,7 +2118,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.hush.v1.ExportRecordsRequestR\arequest\x12:\n" +
 	"\bresponse\x18\x03 \x01(\v2\x1e.hush.v1.ExportRecordsResponseR\bresponse\x1a\a\n" +
 	"\x05EraseB\t\n" +
-	"\acommand\"\xb5\x06\n" +
+	"\acommand\"\xd4\x06\n" +
 	"\x10MailboxShardHead\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12D\n" +
@@ -2150,15 +2131,17 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\terase_key\x18\b \x01(\fR\beraseKey\x12:\n" +
 	"\rpartition_map\x18\t \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x12S\n" +
 	"\x0eimport_cursors\x18\n" +
-	" \x03(\v2,.hush.v1.MailboxShardHead.ImportCursorsEntryR\rimportCursors\x1a\xb3\x01\n" +
+	" \x03(\v2,.hush.v1.MailboxShardHead.ImportCursorsEntryR\rimportCursors\x1a\xd2\x01\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vplan_digest\x18\x02 \x01(\fR\n" +
 	"planDigest\x12-\n" +
 	"\x12address_partitions\x18\x03 \x01(\fR\x11addressPartitions\x12\x1f\n" +
 	"\vchunk_count\x18\x04 \x01(\rR\n" +
-	"chunkCount\x12#\n" +
-	"\rstaged_chunks\x18\x05 \x03(\rR\fstagedChunks\x1aW\n" +
+	"chunkCount\x12\x1d\n" +
+	"\n" +
+	"key_digest\x18\x05 \x01(\fR\tkeyDigest\x12#\n" +
+	"\rstaged_chunks\x18\x06 \x03(\rR\fstagedChunks\x1aW\n" +
 	"\x12ImportCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.hush.v1.ExportCursorR\x05value:\x028\x012\xfd\x01\n" +
@@ -2257,26 +2240,27 @@ var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	29, // 34: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
 	12, // 35: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
 	18, // 36: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	11, // 37: hush.v1.MailboxShardCommand.Stage.records:type_name -> hush.v1.StoredRecord
-	29, // 38: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	8,  // 39: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	9,  // 40: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	10, // 41: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	0,  // 42: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	3,  // 43: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	5,  // 44: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	7,  // 45: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	8,  // 46: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	1,  // 47: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	4,  // 48: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	6,  // 49: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	17, // 50: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	9,  // 51: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	47, // [47:52] is the sub-list for method output_type
-	42, // [42:47] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 37: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
+	11, // 38: hush.v1.MailboxShardCommand.Stage.records:type_name -> hush.v1.StoredRecord
+	29, // 39: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	8,  // 40: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	9,  // 41: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	10, // 42: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	0,  // 43: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	3,  // 44: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	5,  // 45: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	7,  // 46: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	8,  // 47: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	1,  // 48: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	4,  // 49: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	6,  // 50: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	17, // 51: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	9,  // 52: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	48, // [48:53] is the sub-list for method output_type
+	43, // [43:48] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }

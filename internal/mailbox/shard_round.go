@@ -18,10 +18,9 @@ import (
 	"hushmarket.example/hush/internal/mailbox/kv"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
 	"hushmarket.example/hush/internal/transport"
-	"hushmarket.example/hush/onion"
 )
 
-var errStagingRefused = errors.New("the shard has staged another plan or other partitions for the round")
+var errStagingRefused = errors.New("the shard has staged different content for the round")
 
 // roundInput is a fetched Input and what identifies it.
 type roundInput struct {
@@ -67,9 +66,7 @@ func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssig
 	}
 	s.lastInput.Store(&roundInput{planDigest, assignment.AddressPartitions, input})
 	for _, operation := range input.Operations {
-		if operation.Kind == onion.OperationWrite {
-			report.Hints = controlstate.AppendStagedHint(report.Hints, &operation.Operation)
-		}
+		report.Hints = controlstate.AppendStagedHint(report.Hints, &operation.Operation)
 	}
 	return report, s.stageWrites(ctx, assignment, input)
 }
@@ -104,7 +101,8 @@ func (s *Shard) stageWrites(ctx context.Context, assignment *hushpb.RoundAssignm
 	}
 	proposers, ctx := errgroup.WithContext(ctx)
 	proposers.SetLimit(maxConcurrentChunks)
-	for _, buildCommand := range s.config.SplitStageCommands(assignment, input) {
+	round, builders := s.config.SplitStageCommands(assignment, input)
+	for _, buildCommand := range builders {
 		proposers.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -115,7 +113,7 @@ func (s *Shard) stageWrites(ctx context.Context, assignment *hushpb.RoundAssignm
 	if err := proposers.Wait(); err != nil {
 		return err
 	}
-	if !shardstate.HasStaged(s.group.head.Load(), assignment) {
+	if !shardstate.HasStaged(s.group.head.Load(), round) {
 		return errStagingRefused
 	}
 	return nil

@@ -29,9 +29,9 @@ const (
 
 type hint = [onion.HintSize]byte
 
-// AppendStagedHint appends a write's hint in the format of StagedReport.hints.
+// AppendStagedHint appends an operation's hint, if it has one, in the format of StagedReport.hints.
 func AppendStagedHint(hints []byte, write *onion.Operation) []byte {
-	if write.Bucket == onion.BucketNone || write.Bucket == onion.BucketReport {
+	if write.Kind != onion.OperationWrite || write.Bucket == onion.BucketNone || write.Bucket == onion.BucketReport {
 		return hints
 	}
 	return append(binary.BigEndian.AppendUint32(hints, write.Bucket), write.Hint[:]...)

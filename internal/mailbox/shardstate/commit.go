@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/kv"
 )
@@ -27,28 +26,34 @@ func isComplete(round *Round) bool {
 	return round != nil && len(round.StagedChunks) == int(round.ChunkCount)
 }
 
-// HasStaged reports whether all writes of exactly this assignment are staged.
-func HasStaged(head *Head, assignment *hushpb.RoundAssignment) bool {
-	round, planDigest := FindRound(head.StagedRounds, assignment.Plan.Round), dataflow.HashPlan(assignment.Plan)
-	return isComplete(round) && bytes.Equal(round.PlanDigest, planDigest[:]) && bytes.Equal(round.AddressPartitions, assignment.AddressPartitions)
+// hasSameContent reports whether two descriptions of one round match.
+func hasSameContent(a, b *Round) bool {
+	return bytes.Equal(a.PlanDigest, b.PlanDigest) && bytes.Equal(a.AddressPartitions, b.AddressPartitions) &&
+		bytes.Equal(a.KeyDigest, b.KeyDigest) && a.ChunkCount == b.ChunkCount
+}
+
+// HasStaged reports whether all chunks of exactly this round are staged.
+func HasStaged(head *Head, expected *Round) bool {
+	round := FindRound(head.StagedRounds, expected.Round)
+	return isComplete(round) && hasSameContent(round, expected)
 }
 
 func (t transaction) stageChunk(stage *hushpb.MailboxShardCommand_Stage) {
-	if t.head.LostRound != 0 || stage.Round <= t.head.LastDecision.GetRound() || t.IsImportPending(t.head, stage.Round) {
+	number := stage.Round.Round
+	if t.head.LostRound != 0 || number <= t.head.LastDecision.GetRound() || t.IsImportPending(t.head, number) {
 		return
 	}
-	round := FindRound(t.head.StagedRounds, stage.Round)
+	round := FindRound(t.head.StagedRounds, number)
 	if round == nil {
-		round = &Round{Round: stage.Round, PlanDigest: stage.PlanDigest, AddressPartitions: stage.AddressPartitions, ChunkCount: stage.ChunkCount}
+		round = stage.Round
 		t.head.StagedRounds = append(t.head.StagedRounds, round)
 	}
-	if !bytes.Equal(round.PlanDigest, stage.PlanDigest) || !bytes.Equal(round.AddressPartitions, stage.AddressPartitions) ||
-		round.ChunkCount != stage.ChunkCount || slices.Contains(round.StagedChunks, stage.ChunkIndex) {
+	if !hasSameContent(round, stage.Round) || slices.Contains(round.StagedChunks, stage.ChunkIndex) {
 		return
 	}
 	round.StagedChunks = append(round.StagedChunks, stage.ChunkIndex)
 	for _, record := range stage.Records {
-		t.Set(buildRecordKey(address(record.Address), link{stage.Round, writeID(record.WriteId)}), record.Value)
+		t.Set(buildRecordKey(address(record.Address), link{number, writeID(record.WriteId)}), record.Value)
 	}
 }
 

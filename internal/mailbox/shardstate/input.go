@@ -3,6 +3,7 @@ package shardstate
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -61,10 +62,10 @@ func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
 	return input, nil
 }
 
-// SplitStageCommands returns one function for each command that stages the writes of input and the
-// answers of assignment. There is at least one. They may be called concurrently and applied in any
-// order. Of several writes with the same address and write ID, the first in input is staged.
-func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *Input) (builders []func() *Command) {
+// SplitStageCommands describes a round, and returns a function for each command that stages the
+// writes of input and the answers of assignment. There is at least one. They may be called concurrently
+// and applied in any order. Of several writes with the same address and write ID, the first is staged.
+func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *Input) (round *Round, builders []func() *Command) {
 	var writes []*Operation
 	for _, answer := range assignment.Answers {
 		writes = append(writes, &Operation{Operation: onion.Operation{
@@ -82,21 +83,27 @@ func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *In
 	slices.SortStableFunc(writes, compareKeys)
 	writes = slices.CompactFunc(writes, func(a, b *Operation) bool { return compareKeys(a, b) == 0 })
 
-	planDigest := dataflow.HashPlan(assignment.Plan)
+	planDigest, keyHash := dataflow.HashPlan(assignment.Plan), sha256.New()
+	for _, write := range writes {
+		keyHash.Write(write.Address[:])
+		keyHash.Write(write.WriteID[:])
+	}
 	chunkCount := len(writes)*c.getValueSize()/c.BatchBytes + 1
+	round = &Round{
+		Round:             assignment.Plan.Round,
+		PlanDigest:        planDigest[:],
+		AddressPartitions: assignment.AddressPartitions,
+		ChunkCount:        uint32(chunkCount),
+		KeyDigest:         keyHash.Sum(nil),
+	}
 	for chunkIndex := range chunkCount {
 		builders = append(builders, func() *Command {
-			return &Command{Command: &hushpb.MailboxShardCommand_Stage_{Stage: &hushpb.MailboxShardCommand_Stage{
-				Round:             assignment.Plan.Round,
-				PlanDigest:        planDigest[:],
-				AddressPartitions: assignment.AddressPartitions,
-				ChunkIndex:        uint32(chunkIndex),
-				ChunkCount:        uint32(chunkCount),
-				Records:           c.encodeRecords(writes[chunkIndex*len(writes)/chunkCount : (chunkIndex+1)*len(writes)/chunkCount]),
-			}}}
+			records := c.encodeRecords(writes[chunkIndex*len(writes)/chunkCount : (chunkIndex+1)*len(writes)/chunkCount])
+			stage := &hushpb.MailboxShardCommand_Stage{Round: round, ChunkIndex: uint32(chunkIndex), Records: records}
+			return &Command{Command: &hushpb.MailboxShardCommand_Stage_{Stage: stage}}
 		})
 	}
-	return builders
+	return round, builders
 }
 
 func (c Config) encodeRecords(writes []*Operation) []*hushpb.StoredRecord {
