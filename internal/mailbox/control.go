@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/directory"
@@ -24,6 +26,7 @@ type Control struct {
 	// hasCheckedPeers is set once this process has compared the state with the entry's and the shards'.
 	hasCheckedPeers atomic.Bool
 	indexes         indexCache
+	futurePlanCount prometheus.Counter
 }
 
 // NewControl starts the replica and registers its services.
@@ -33,7 +36,10 @@ func NewControl(env *role.Environment) (*Control, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Control{env: env, group: group}
+	c := &Control{env: env, group: group, futurePlanCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "hush_mailbox_future_plans_total",
+		Help: "Refusals of a plan whose round is in the future by this operator's clock.",
+	})}
 	service := controlService{Control: c}
 	hushpb.RegisterMailboxDecisionsServer(env.Server.AllowCallers(directory.Operators...), service)
 	hushpb.RegisterMailboxRoundsServer(env.Server.AllowCallers(directory.Entry), service)
@@ -85,6 +91,7 @@ func (c *Control) followPlans(ctx context.Context) error {
 
 func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan) error {
 	if plan.Round > c.env.Network.RoundAt(c.env.Clock.Now().Add(maxClockSkew)) {
+		c.futurePlanCount.Inc()
 		return fmt.Errorf("the entry opened round %d, which is in the future: check both operators' clocks", plan.Round)
 	}
 	topology := c.env.Topology()

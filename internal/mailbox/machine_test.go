@@ -24,11 +24,8 @@ type silentLogger struct{ pebble.Logger }
 
 func (silentLogger) Infof(string, ...any) {}
 
-func newMachine[H any](t interface {
-	testingT
-	Cleanup(func())
-}, apply func(*pebble.Batch, uint64, []byte) ([]byte, error), loadHead func(*kv.Reader) *H) *machine[H] {
-	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: silentLogger{pebble.DefaultLogger}})
+func newMachine[H any](t testingT, apply func(*pebble.Batch, uint64, []byte) ([]byte, error), loadHead func(*kv.Reader) *H) *machine[H] {
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, MemTableSize: 256 << 10, Logger: silentLogger{pebble.DefaultLogger}})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, database.Close()) })
 	return &machine[H]{t: t, database: database, apply: apply, loadHead: loadHead, head: new(H)}

@@ -19,6 +19,7 @@ const exitPartitionCount = 2
 
 type testingT interface {
 	Helper()
+	Cleanup(func())
 	Fatalf(format string, arguments ...any)
 }
 

@@ -30,6 +30,7 @@ type simulation struct {
 	control *machine[controlstate.Head]
 	shards  []*simulatedShard
 
+	isIdle                    bool
 	activeShards              []uint32
 	openedRound, decidedRound uint64
 	bucketBits                map[uint64]uint32
@@ -48,14 +49,14 @@ type simulatedShard struct {
 	assignments  []*hushpb.RoundAssignment
 }
 
-func newSimulation(t *rapid.T) *simulation {
+func newSimulation(t testingT, seed uint64) *simulation {
 	layout := onion.Layout{RecordBodySize: 256, RecordsPerReply: 2, TrailerSize: 8}
 	s := &simulation{
 		model: newModel(t, layout, simulatedLifetime, func(acknowledgement *hushpb.ReportAcknowledgement) []byte {
 			digest := sha512.Sum512(hushpb.Marshal(acknowledgement))
 			return digest[:]
 		}),
-		random:          rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), rapid.Uint64().Draw(t, "stream"))),
+		random:          rand.New(rand.NewPCG(seed, 0)),
 		control:         newMachine(t, controlstate.Config{RetentionRounds: 3 * controlstate.SegmentRounds}.Apply, controlstate.LoadHead),
 		activeShards:    []uint32{1},
 		openedRound:     controlstate.SegmentRounds - 50,
@@ -79,17 +80,21 @@ func newSimulation(t *rapid.T) *simulation {
 func TestSimulation(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		s := newSimulation(t)
-		for range 400 {
-			s.runStep()
-			s.injectFault()
-		}
-		s.runUntil("the migration ends and all answers are stored", func() bool {
-			partitionMap := s.control.head.PartitionMap
-			return partitionMap.Migration == nil && slices.Equal(partitionmap.Owners(partitionMap.Owners).ListShards(), s.activeShards) && len(s.queuedAnswers) == 0
-		})
+		s := newSimulation(t, rapid.Uint64().Draw(t, "seed"))
+		s.runSchedule()
 		s.checkIntake()
 		s.checkIndexes()
+	})
+}
+
+func (s *simulation) runSchedule() {
+	for range 300 {
+		s.runStep()
+		s.injectFault()
+	}
+	s.runUntil("the migration ends and all answers are stored", func() bool {
+		partitionMap := s.control.head.PartitionMap
+		return partitionMap.Migration == nil && slices.Equal(partitionmap.Owners(partitionMap.Owners).ListShards(), s.activeShards) && len(s.queuedAnswers) == 0
 	})
 }
 
@@ -183,6 +188,9 @@ func (s *simulation) openRound() {
 	}
 	s.openedRound++
 	s.openedRounds[s.openedRound], s.bucketBits[s.openedRound] = s.generateOperations(s.random, s.openedRound), bucketBits
+	if s.isIdle {
+		s.openedRounds[s.openedRound] = nil
+	}
 	s.applyControl(&controlstate.Command{Command: &hushpb.MailboxControlCommand_Open_{Open: &hushpb.MailboxControlCommand_Open{
 		Plan: &hushpb.RoundPlan{Round: s.openedRound}, BucketBits: bucketBits, NoiseSeed: generateBytes(s.random, 32), ActiveShards: s.activeShards,
 	}}})

@@ -1,0 +1,140 @@
+package mailbox_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/mailbox/kv"
+	"hushmarket.example/hush/internal/mailbox/shardstate"
+	"hushmarket.example/hush/internal/replica/pebblestate"
+	"hushmarket.example/hush/onion"
+)
+
+// generateLoad returns count writes to new mailboxes, numbered from storedCount, and readCount
+// reads of uniformly random earlier ones.
+func (m *model) generateLoad(random *rand.Rand, storedCount, count, readCount int) dataflow.Parts {
+	var operations []operation
+	for number := range count {
+		operations = append(operations, m.generateWrite(random, sha256.Sum256(fmt.Append(nil, storedCount+number)), random.Uint32N(4)))
+	}
+	for range readCount {
+		address := sha256.Sum256(fmt.Append(nil, random.IntN(max(storedCount, 1))))
+		operations = append(operations, operation{Operation: onion.Operation{Kind: onion.OperationRead, Address: address}})
+	}
+	return m.selectParts(operations, allPartitions)
+}
+
+// BenchmarkRound measures one replicated shard, from the exit's output to the indexes and to the results.
+func BenchmarkRound(b *testing.B) {
+	for _, load := range []struct{ writeCount, readCount int }{{10, 10}, {4000, 4000}, {16_000, 16_000}, {200_000, 0}} {
+		b.Run(fmt.Sprintf("writes=%d/reads=%d", load.writeCount, load.readCount), func(b *testing.B) {
+			h := startHarness(b, 1)
+			h.runRounds(1)
+			var indexTime, resultTime time.Duration
+			for iteration := 0; b.Loop(); iteration++ {
+				parts := h.generateLoad(h.random, iteration*load.writeCount, load.writeCount, load.readCount)
+				getStartTime := sync.OnceValue(time.Now)
+				plan := h.openRound(func(_ context.Context, _ *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+					getStartTime()
+					return parts[partition:], nil
+				})
+				h.waitForDecision(plan, true)
+				indexTime += time.Since(getStartTime())
+				if elements, err := h.fetchResults(plan, 1); len(elements) != load.writeCount+load.readCount {
+					b.Fatalf("%d results, error %v", len(elements), err)
+				}
+				resultTime += time.Since(getStartTime())
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(indexTime.Seconds()*1000/float64(b.N), "ms-to-indexes")
+			b.ReportMetric(resultTime.Seconds()*1000/float64(b.N), "ms-to-results")
+		})
+	}
+}
+
+// BenchmarkStorage measures how one replica's costs grow with its record count. An op is a random read.
+func BenchmarkStorage(b *testing.B) {
+	const roundSize = 16_000
+	parameters := directory.NewDefaultParameters()
+	trailerSize := franking.Layout{CommitmentBatch: int(parameters.CommitmentBatch)}.TrailerSize()
+	layout := onion.Layout{RecordBodySize: int(parameters.RecordBodySize), RecordsPerReply: 1, TrailerSize: trailerSize}
+	config := shardstate.Config{Shard: 1, Layout: layout, LifetimeRounds: 1 << 20, BatchBytes: 1 << 20}
+	for _, roundCount := range []int{25, 250} {
+		b.Run(fmt.Sprintf("records=%d", roundCount*roundSize), func(b *testing.B) {
+			writeStatistics := vfs.NewDiskWriteStatsCollector()
+			fileSystem, closer := vfs.WithDiskHealthChecks(vfs.Default, time.Hour, writeStatistics, func(vfs.DiskSlowInfo) {})
+			defer closer.Close()
+			stateDirectory, generator, random := b.TempDir(), newModel(b, layout, 0, nil), rand.New(rand.NewPCG(1, 2))
+			stateConfig := pebblestate.Config{Apply: config.Apply, ConfigureOptions: func(options *pebble.Options) {
+				shardstate.ConfigureOptions(options)
+				options.FS = fileSystem
+			}}
+			state, err := pebblestate.Open(stateDirectory, stateConfig)
+			requireNoError(b, err)
+			var writeTime time.Duration
+			for round := range roundCount {
+				writeTime += storeRound(b, state, config, uint64(round+1), generator.generateLoad(random, round*roundSize, roundSize, 0))
+			}
+			requireNoError(b, state.Close())
+			openStart := time.Now()
+			state, err = pebblestate.Open(stateDirectory, stateConfig)
+			requireNoError(b, err)
+			defer state.Close()
+			openTime := time.Since(openStart)
+			for b.Loop() {
+				input, err := config.ParseInput(generator.generateLoad(random, roundCount*roundSize, 0, 1))
+				requireNoError(b, err)
+				requireNoError(b, state.View(func(source pebble.Reader) error {
+					return kv.Read(source, func(reader *kv.Reader) {
+						if result := config.ComputeResults(reader, uint64(roundCount), input, nil)[0].Elements[0]; len(result) < trailerSize {
+							b.Fatalf("a result of %d bytes holds no record", len(result))
+						}
+					})
+				}))
+			}
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			var writtenBytes uint64
+			for _, category := range writeStatistics.GetStats() {
+				writtenBytes += category.BytesWritten
+			}
+			recordCount := float64(roundCount * roundSize)
+			b.ReportMetric(float64(writtenBytes)/recordCount/float64(layout.RecordBodySize+trailerSize), "write-amplification")
+			b.ReportMetric(writeTime.Seconds()*1e6/recordCount, "µs/write")
+			b.ReportMetric(openTime.Seconds()*1000, "ms-to-open")
+			b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
+		})
+	}
+}
+
+// storeRound stages and commits a round, and returns the time spent in Apply.
+func storeRound(b *testing.B, state *pebblestate.State, config shardstate.Config, round uint64, parts dataflow.Parts) time.Duration {
+	input, err := config.ParseInput(parts)
+	requireNoError(b, err)
+	_, builders := config.SplitStageCommands(&hushpb.RoundAssignment{Plan: &hushpb.RoundPlan{Round: round}, AddressPartitions: allPartitions}, input)
+	var commands [][]byte
+	for _, buildCommand := range builders {
+		commands = append(commands, hushpb.Marshal(buildCommand()))
+	}
+	decide := &hushpb.MailboxShardCommand_Decide{Decisions: []*hushpb.Decision{{Round: round, Committed: true, MailboxShards: []uint32{1}}}}
+	start := time.Now()
+	for _, command := range append(commands, hushpb.Marshal(&shardstate.Command{Command: &hushpb.MailboxShardCommand_Decide_{Decide: decide}})) {
+		_, err := state.Apply(round, command)
+		requireNoError(b, err)
+	}
+	return time.Since(start)
+}

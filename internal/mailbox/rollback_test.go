@@ -1,0 +1,139 @@
+package mailbox_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
+)
+
+// restartGroup calls whileStopped while all nodes of group are stopped.
+func (h *harness) restartGroup(group role.Group, whileStopped func()) {
+	for _, name := range h.listMembers(group) {
+		h.StopNode(name)
+	}
+	whileStopped()
+	for _, name := range h.listMembers(group) {
+		h.StartNode(name)
+	}
+	h.WaitReady()
+}
+
+// editDisks restarts group, and calls edit with each stopped replica's node name and directory.
+func (h *harness) editDisks(group role.Group, edit func(nodeName, groupDirectory string) error) {
+	h.restartGroup(group, func() {
+		for _, name := range h.listMembers(group) {
+			requireNoError(h.tb, edit(name, filepath.Join(h.GetDataDirectory(name), group.Name)))
+		}
+	})
+}
+
+func saveBackup(_, groupDirectory string) error {
+	return os.CopyFS(groupDirectory+".backup", os.DirFS(groupDirectory))
+}
+
+func restoreBackup(_, groupDirectory string) error {
+	return errors.Join(os.RemoveAll(groupDirectory), os.Rename(groupDirectory+".backup", groupDirectory))
+}
+
+// waitForMetric waits until a metric is positive on some replica of group.
+func (h *harness) waitForMetric(group role.Group, metricName string) {
+	pattern := regexp.MustCompile(`(?m)^` + metricName + ` [1-9]`)
+	nodetest.WaitUntil(h.tb, metricName+" is positive", func() bool {
+		return slices.ContainsFunc(h.listMembers(group), func(name string) bool {
+			recorder := httptest.NewRecorder()
+			h.GetNode(name).NewAdminHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+			return pattern.Match(recorder.Body.Bytes())
+		})
+	})
+}
+
+func (h *harness) waitForShardHead(shard uint32, description string, condition func(*hushpb.MailboxShardHead) bool) {
+	certificate, err := transport.IssueCertificate(h.IdentityKeys[directory.Mailbox], h.ListNodes(directory.Mailbox)[0])
+	requireNoError(h.tb, err)
+	pool := transport.NewPool(h.Store, certificate)
+	defer pool.Close()
+	nodetest.WaitUntil(h.tb, description, func() bool {
+		head, err := transport.Call(h.ctx, pool, h.listMembers(role.ShardGroup(shard)), func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.MailboxShardHead, error) {
+			return hushpb.NewMailboxShardClient(connection).GetShardHead(ctx, &hushpb.GetShardHeadRequest{Shard: shard})
+		})
+		requireNoError(h.tb, err)
+		return condition(head)
+	})
+}
+
+func (h *harness) acceptLoss() {
+	h.updateTopology(func(topology *hushpb.Topology) { topology.AcceptedLossRound = h.round })
+}
+
+func TestRolledBackShardHaltsUntilLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	h, group := startHarness(t, 2), role.ShardGroup(2)
+	h.runRounds(10)
+	h.editDisks(group, saveBackup)
+	h.requireCommit(h.openRound(h.newPeelHandler(nil)), nil)
+	h.editDisks(group, restoreBackup)
+	h.waitForMetric(group, "hush_mailbox_shard_lost_round")
+
+	blocked := h.openRound(h.newPeelHandler(nil))
+	h.waitForShardHead(1, "shard 1 has staged the round", func(head *hushpb.MailboxShardHead) bool { return len(head.StagedRounds) > 0 })
+	h.abortRound(blocked)
+	h.acceptLoss()
+	h.runRounds(10)
+}
+
+func TestControlHaltsUntilLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct{ isWiped, hasEntryEvidence bool }{
+		"rolled back":            {false, true},
+		"wiped, as is the entry": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := startHarness(t, 2)
+			h.runRounds(5)
+			h.editDisks(role.ControlGroup, saveBackup)
+			h.runRounds(5)
+			if !scenario.hasEntryEvidence {
+				h.chain.updateState(func() { h.chain.lastDecision = nil })
+			}
+			h.editDisks(role.ControlGroup, func(nodeName, groupDirectory string) error {
+				if !scenario.isWiped {
+					return restoreBackup(nodeName, groupDirectory)
+				}
+				return errors.Join(os.RemoveAll(groupDirectory), role.ControlGroup.Bootstrap(h.Store.Topology(directory.Mailbox), nodeName, h.GetDataDirectory(nodeName), 2))
+			})
+			// A decision made before the loss is accepted would have the wrong previous_round.
+			delayed := h.openRound(h.newPeelHandler(nil))
+			h.waitForMetric(role.ControlGroup, "hush_mailbox_control_lost_round")
+			h.acceptLoss()
+			h.requireCommit(delayed, nil)
+			h.runRounds(10)
+		})
+	}
+}
+
+func TestEntryExposesRollbackOfWholeTier(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, 1)
+	h.runRounds(3)
+	h.editDisks(role.ControlGroup, func(nodeName, _ string) error { return saveBackup(nodeName, h.GetDataDirectory(nodeName)) })
+	h.requireCommit(h.openRound(h.newPeelHandler(nil)), nil)
+	h.editDisks(role.ControlGroup, func(nodeName, _ string) error { return restoreBackup(nodeName, h.GetDataDirectory(nodeName)) })
+	h.waitForMetric(role.ControlGroup, "hush_mailbox_control_lost_round")
+	h.acceptLoss()
+	h.runRounds(10)
+}
