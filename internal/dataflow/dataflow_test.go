@@ -1,0 +1,112 @@
+package dataflow_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/role"
+)
+
+// In round 0, this task prefers hop2-1, and then hop2-2.
+var (
+	testTask = dataflow.Task{Operator: directory.Entry + 1, Stage: dataflow.Shuffle}
+	testPlan = &hushpb.RoundPlan{PartitionCount: 1, EntryShards: []uint32{1}}
+)
+
+type testNetwork struct {
+	*nodetest.Cluster
+	engines  sync.Map
+	runCount atomic.Int32
+	expected [][]byte
+}
+
+// startNetwork calls beforeTask on hop2-1 before that node computes testTask.
+func startNetwork(t *testing.T, beforeTask func(context.Context) error) *testNetwork {
+	network := new(testNetwork)
+	for index := range 2*dataflow.ChunkSize + 1 {
+		network.expected = append(network.expected, bytes.Repeat([]byte{byte(index)}, index%7))
+	}
+	network.Cluster = nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		network.engines.Store(env.NodeName, env.Dataflow)
+		env.Dataflow.RegisterStage(testTask.Stage, func(ctx context.Context, _ *hushpb.RoundPlan, _ uint32) (output dataflow.Output, err error) {
+			network.runCount.Add(1)
+			if env.NodeName == "hop2-1" {
+				err = beforeTask(ctx)
+			}
+			return dataflow.Parts{{Elements: network.expected}}, err
+		})
+		return nil, nil
+	}})
+	for _, name := range network.ListNodes(directory.Hops...) {
+		nodetest.WaitUntil(t, name+" serves", network.GetNode(name).Clock.IsAgreed)
+	}
+	return network
+}
+
+func (n *testNetwork) fetchAs(t *testing.T, nodeName string) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	engine, _ := n.engines.Load(nodeName)
+	part, err := engine.(*dataflow.Engine).Fetch(ctx, testPlan, testTask, nil)
+	if err == nil && !slices.EqualFunc(part.Elements, n.expected, bytes.Equal) {
+		t.Fatal("the fetched part differs from the task's output")
+	}
+	return err
+}
+
+func TestFetchStartsACopyOnlyWhenNeeded(t *testing.T) {
+	for name, test := range map[string]struct {
+		beforeTask       func(context.Context) error
+		expectedCode     codes.Code
+		expectedRunCount int32
+	}{
+		"failure":     {func(context.Context) error { return errors.New("no key") }, codes.OK, 2},
+		"final error": {func(context.Context) error { return status.Error(codes.Aborted, "aborted") }, codes.Aborted, 1},
+		"slow task":   {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, codes.OK, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startNetwork(t, test.beforeTask)
+			// On a loaded machine, a false suspicion can add a copy.
+			if err := network.fetchAs(t, "hop3-1"); status.Code(err) != test.expectedCode || network.runCount.Load() < test.expectedRunCount {
+				t.Fatalf("got error %v after %d runs, expected %v after %d", err, network.runCount.Load(), test.expectedCode, test.expectedRunCount)
+			}
+		})
+	}
+}
+
+func TestOutputIsMemoized(t *testing.T) {
+	var runCount atomic.Int32
+	network := startNetwork(t, func(context.Context) error { runCount.Add(1); return nil })
+	if err := errors.Join(network.fetchAs(t, "hop3-1"), network.fetchAs(t, "hop3-2")); err != nil || runCount.Load() != 1 {
+		t.Fatalf("got error %v after %d runs on the preferred node, expected 1 run", err, runCount.Load())
+	}
+}
+
+func TestFetchPassesOverASilentNode(t *testing.T) {
+	network := startNetwork(t, nil)
+	network.StopNode("hop2-1")
+	// Like a paused process, this listener completes TCP handshakes and sends nothing.
+	listener, err := net.Listen("tcp", network.Store.Topology(testTask.Operator).FindNode("hop2-1").Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	start := time.Now()
+	if err := network.fetchAs(t, "hop3-1"); err != nil || time.Since(start) > 2*time.Second {
+		t.Fatalf("got error %v after %v, expected the part within 2s", err, time.Since(start))
+	}
+}

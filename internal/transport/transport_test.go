@@ -1,0 +1,63 @@
+package transport_test
+
+import (
+	"crypto/tls"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
+)
+
+func TestPeersAreAuthenticatedAndAuthorized(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		hushpb.RegisterHopControlServer(env.Server.AllowCallers(env.Operator), hushpb.UnimplementedHopControlServer{})
+		return nil, nil
+	}})
+	nodetest.WaitUntil(t, "hop1-1 serves", cluster.GetNode("hop1-1").Clock.IsAgreed)
+	issueCertificate := func(issuer directory.Operator, nodeName string) tls.Certificate {
+		certificate, err := transport.IssueCertificate(cluster.IdentityKeys[issuer], nodeName)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return certificate
+	}
+	for _, caller := range []struct {
+		issuer   directory.Operator
+		nodeName string
+		expected codes.Code
+	}{
+		{directory.Entry, "hop1-2", codes.Unimplemented}, // The call reached the handler.
+		{directory.Exit, "hop5-1", codes.PermissionDenied},
+		{directory.Entry, "hop1-removed", codes.Unauthenticated},
+		{directory.Exit, "hop1-2", codes.Unavailable}, // The handshake failed.
+	} {
+		pool := transport.NewPool(cluster.Store, issueCertificate(caller.issuer, caller.nodeName))
+		connection, err := pool.Dial("hop1-1")
+		if err == nil {
+			_, err = hushpb.NewHopControlClient(connection).GetRoundKeys(t.Context(), &hushpb.GetRoundKeysRequest{})
+		}
+		if pool.Close(); status.Code(err) != caller.expected {
+			t.Errorf("%+v: got %v", caller, err)
+		}
+	}
+	for _, pinned := range []struct {
+		operator   directory.Operator
+		nodeName   string
+		isAccepted bool
+	}{{directory.Entry, "hop1-1", true}, {directory.Entry, "hop1-2", false}, {directory.Exit, "", false}} {
+		config := transport.NewClientTLSConfig(cluster.Network.IdentityKey(pinned.operator), pinned.nodeName)
+		connection, err := tls.Dial("tcp", cluster.Store.Topology(directory.Entry).FindNode("hop1-1").Address, config)
+		if err == nil {
+			connection.Close()
+		}
+		if (err == nil) != pinned.isAccepted {
+			t.Errorf("%+v: got %v", pinned, err)
+		}
+	}
+}
