@@ -10,8 +10,10 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"strings"
 	"syscall"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -79,6 +81,31 @@ func Print(command *cobra.Command, value any, writeText func(io.Writer)) error {
 	encoder.SetEscapeHTML(false)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
+}
+
+// PrintTable prints rows as JSON, or else as escaped cells under header, whose columns are separated by tabs.
+func PrintTable[T any](command *cobra.Command, rows []T, header string, listCells func(T) []any) error {
+	return Print(command, rows, func(output io.Writer) {
+		if len(rows) == 0 {
+			header = "None."
+		}
+		fmt.Fprintln(output, header)
+		for _, row := range rows {
+			var cells []string
+			for _, cell := range listCells(row) {
+				cells = append(cells, safetext.Escape(fmt.Sprint(cell)))
+			}
+			fmt.Fprintln(output, strings.Join(cells, "\t"))
+		}
+	})
+}
+
+// FormatTime returns t in the local time zone, to the minute, or "-" if t is zero.
+func FormatTime(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.Local().Format("2006-01-02 15:04")
 }
 
 // ReadPassphrase returns the named environment variable, or else prompts on the terminal, twice if isNew.

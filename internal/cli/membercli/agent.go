@@ -1,0 +1,154 @@
+package membercli
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"hushmarket.example/hush/client"
+)
+
+const (
+	// socketName carries the version of the agent protocol.
+	socketName = "v1.sock"
+	// maxSocketPathLength is below every platform's limit on the path of a Unix socket.
+	maxSocketPathLength   = 100
+	maxConcurrentCommands = 64
+)
+
+type agentRequest struct {
+	Arguments []string
+	Caller    caller
+}
+
+type agentResponse struct {
+	Output, ErrorOutput []byte
+	Error               string
+}
+
+// forwardedKey is the context key of a forwardedCall.
+type forwardedKey struct{}
+
+type forwardedCall struct {
+	member *client.Client
+	caller caller
+}
+
+// RunAgent keeps member online, and runs the commands that the user's other processes forward for
+// the profile at home, until ctx ends. Its socket is in a directory that only this user can enter.
+func RunAgent(ctx context.Context, home string, member *client.Client) error {
+	path, err := getSocketPath(home)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	// member holds the profile's lock, so an existing socket is stale.
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return err
+	}
+	var handlers errgroup.Group
+	handlers.SetLimit(1 + maxConcurrentCommands)
+	ctx, cancel := context.WithCancel(ctx)
+	handlers.Go(func() error {
+		for {
+			connection, err := listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return nil
+			} else if err != nil {
+				cancel()
+				return err
+			}
+			handlers.Go(func() error {
+				answerCommand(ctx, connection, member)
+				return nil
+			})
+		}
+	})
+	if err = member.Run(ctx); ctx.Err() != nil {
+		err = nil
+	}
+	cancel()
+	return errors.Join(err, listener.Close(), handlers.Wait())
+}
+
+func answerCommand(ctx context.Context, connection net.Conn, member *client.Client) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { connection.Close() })
+	var request agentRequest
+	if gob.NewDecoder(connection).Decode(&request) != nil {
+		return
+	}
+	go func() {
+		_, _ = connection.Read(make([]byte, 1)) // It returns when the caller exits.
+		cancel()
+	}()
+	var output, errorOutput bytes.Buffer
+	root := &cobra.Command{Use: "hush", SilenceErrors: true, SilenceUsage: true}
+	AddCommands(root, "")
+	root.SetArgs(request.Arguments)
+	root.SetOut(&output)
+	root.SetErr(&errorOutput)
+	err := root.ExecuteContext(context.WithValue(ctx, forwardedKey{}, forwardedCall{member, request.Caller}))
+	response := agentResponse{Output: output.Bytes(), ErrorOutput: errorOutput.Bytes()}
+	if err != nil {
+		response.Error = err.Error()
+	}
+	_ = gob.NewEncoder(connection).Encode(response) // It fails only if the caller has exited.
+}
+
+// forwardCommand runs call in the profile's running client. It returns false if there is none.
+func forwardCommand(home string, call *invocation) (isAnswered bool, err error) {
+	path, err := getSocketPath(home)
+	if err != nil {
+		return false, nil // No agent can listen either.
+	}
+	connection, err := net.Dial("unix", path)
+	if err != nil {
+		return false, nil
+	}
+	defer connection.Close()
+	defer context.AfterFunc(call.command.Context(), func() { connection.Close() })()
+	arguments := strings.Fields(call.command.CommandPath())[1:]
+	call.command.Flags().Visit(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
+	request := agentRequest{Arguments: append(append(arguments, "--"), call.arguments...), Caller: call.caller}
+	var response agentResponse
+	if err = gob.NewEncoder(connection).Encode(request); err == nil {
+		err = gob.NewDecoder(connection).Decode(&response)
+	}
+	if err != nil {
+		return true, fmt.Errorf("the running client did not answer, so the command may or may not have taken effect: %w", err)
+	}
+	call.command.PrintErr(string(response.ErrorOutput))
+	if _, err := call.command.OutOrStdout().Write(response.Output); err != nil || response.Error == "" {
+		return true, err
+	}
+	return true, errors.New(response.Error)
+}
+
+func getSocketPath(home string) (string, error) {
+	if path := filepath.Join(home, "agent", socketName); len(path) <= maxSocketPathLength {
+		return path, nil
+	}
+	cacheDirectory, err := os.UserCacheDir()
+	digest := sha256.Sum256([]byte(home))
+	return filepath.Join(cacheDirectory, "hush", fmt.Sprintf("%x-%s", digest[:8], socketName)), err
+}

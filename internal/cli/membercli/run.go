@@ -1,0 +1,41 @@
+package membercli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/client"
+)
+
+func newRunCommand() *cobra.Command {
+	var isBackground bool
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Stay online until Ctrl-C, and serve this profile's other commands",
+		Long: "Stay online until Ctrl-C, and serve this profile's other commands.\n\n" +
+			"A client that stays online sends the same traffic whether or not you write. A command that\n" +
+			"connects by itself shows the entry server when you used it.",
+		Example: "  hush run",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			home, err := getHome(command)
+			if err != nil {
+				return err
+			}
+			options, err := readProfileOptions(home)
+			if err != nil {
+				return err
+			}
+			member, err := client.Open(options)
+			if err != nil {
+				return err
+			}
+			member.SetBackground(isBackground)
+			command.PrintErrln("Running. Press Ctrl-C to stop.")
+			return errors.Join(RunAgent(command.Context(), home, member), member.Close())
+		},
+	}
+	command.Flags().BoolVar(&isBackground, "background", false, "use far less data; messages take a minute or more")
+	return command
+}
