@@ -13,6 +13,10 @@ const (
 	provenDecay    = 0.9
 	// growthStep is added to the growth rate of the capacity by each consecutive fast round.
 	growthStep = 0.02
+	// Latencies from close to decision, in round intervals. Above fastLatency the capacity grows
+	// slowly. Above slowLatency, the limit on undecided rounds starts to skip rounds.
+	fastLatency = 2.25
+	slowLatency = 2.75
 )
 
 // roundSample describes one decided round. Times are on one monotonic clock.
@@ -30,7 +34,7 @@ type roundSample struct {
 type governor struct {
 	roundInterval time.Duration
 	capacity      float64
-	// provenSize is a decaying maximum of the sizes of the rounds that were not slow.
+	// provenSize is a decaying maximum of the sizes of the rounds that were not slow, or 0 if unknown.
 	provenSize float64
 	growthRate float64
 	// slowRounds holds the consecutive slow rounds that were opened after lastReduction.
@@ -40,7 +44,7 @@ type governor struct {
 }
 
 func newGovernor(roundInterval time.Duration, capacity uint32) *governor {
-	return &governor{roundInterval: roundInterval, capacity: float64(capacity), provenSize: float64(capacity)}
+	return &governor{roundInterval: roundInterval, capacity: float64(capacity)}
 }
 
 // observeRound takes decided rounds in order.
@@ -49,9 +53,9 @@ func (g *governor) observeRound(sample roundSample) {
 		return
 	}
 	// Short rounds do not shorten a failover or the fixed costs of the chain.
-	unit := max(g.roundInterval, time.Second)
+	unit := max(g.roundInterval, time.Second).Seconds()
 	latency := sample.decided.Sub(sample.closed)
-	if latency > 2*unit {
+	if latency.Seconds() > slowLatency*unit {
 		g.observeSlowRound(sample)
 		return
 	}
@@ -60,7 +64,7 @@ func (g *governor) observeRound(sample roundSample) {
 	}
 	g.slowRounds = nil
 	g.provenSize = max(sample.onionCount, provenDecay*g.provenSize)
-	if latency > unit*3/2 {
+	if latency.Seconds() > fastLatency*unit {
 		g.growthRate = 0
 	}
 	g.growthRate = min(g.growthRate+growthStep, 1)
@@ -73,7 +77,9 @@ func (g *governor) observeSlowRound(sample roundSample) {
 	first := g.slowRounds[0]
 	if !sample.closed.After(first.decided) {
 		throughput := g.scaleToRound(first.onionCount, first.decided.Sub(first.closed))
-		g.capacity = min(g.capacity, max(throughput, provenHeadroom*g.provenSize))
+		if g.provenSize > 0 {
+			g.capacity = min(g.capacity, max(throughput, provenHeadroom*g.provenSize))
+		}
 		return
 	}
 	onionCount, allCommitted := 0.0, first.committed
@@ -81,9 +87,12 @@ func (g *governor) observeSlowRound(sample roundSample) {
 		onionCount, allCommitted = onionCount+slow.onionCount, allCommitted && slow.committed
 	}
 	if allCommitted {
-		g.capacity = min(g.capacity, targetUtilization*g.scaleToRound(onionCount, sample.decided.Sub(first.decided)))
-	} else {
-		g.capacity /= 2 // A timeout does not measure the throughput.
+		g.capacity = targetUtilization * g.scaleToRound(onionCount, sample.decided.Sub(first.decided))
+	} else if !sample.committed {
+		// A timeout does not measure the throughput, and may be an outage. The floor decays, so that it
+		// shortens the recovery from an outage and yet follows a lasting loss of machines.
+		g.provenSize *= provenDecay
+		g.capacity = min(g.capacity, max(g.capacity, g.provenSize)/2)
 	}
 	g.slowRounds, g.lastReduction = nil, sample.decided
 }
@@ -98,7 +107,7 @@ func (g *governor) scaleToRound(onionCount float64, duration time.Duration) floa
 func (g *governor) planRound(maxCapacity uint32, demand float64) (capacity, slotDivisor uint32) {
 	sustainedDemand := min(demand, g.lastDemand)
 	g.lastDemand = demand
-	g.capacity = min(max(g.capacity, minCapacity, sustainedDemand/(2*maxSlotDivisor)), float64(maxCapacity))
+	g.capacity = min(max(g.capacity, minCapacity), float64(maxCapacity))
 	// Rounding down keeps rounds full. The quota refuses the remainder.
 	divisor := sustainedDemand / (targetUtilization * g.capacity)
 	return uint32(g.capacity), uint32(min(max(divisor, 1), maxSlotDivisor))

@@ -1,0 +1,178 @@
+package entry
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	modelThroughput  = 40_000 // onions per second, at each stage
+	modelMaxCapacity = 400_000
+	modelRoundCount  = 200
+	modelTimeout     = 10.0
+	// A disturbance lasts from disturbanceStart, in seconds.
+	disturbanceStart = 50
+)
+
+// chainModel is a pipeline of equal first-in-first-out stages, with 1 s rounds. Times are in seconds.
+type chainModel struct {
+	stageCount int
+	// baseLoad and peakLoad are the demand as a multiple of modelThroughput. The peak lasts peakRounds.
+	baseLoad, peakLoad float64
+	peakRounds         int
+	// stallDuration is how long nothing is decided.
+	stallDuration  float64
+	ignoresDivisor bool
+	hasFixedQuota  bool
+}
+
+// modelRound is the zero value if the round was skipped.
+type modelRound struct {
+	sample       roundSample
+	latency      float64
+	refusedCount float64
+	slotDivisor  uint32
+}
+
+func (m chainModel) simulateRounds() []modelRound {
+	toTime := func(seconds float64) time.Time { return time.Unix(0, int64(seconds*1e9)) }
+	g, rounds := newGovernor(time.Second, modelMaxCapacity), make([]modelRound, modelRoundCount)
+	busyUntil := make([]float64, m.stageCount)
+	var undecided []roundSample
+	var demands [modelRoundCount + 2]float64 // A round's demand is reported two rounds later.
+	slotDivisor := uint32(1)
+	for number := range rounds {
+		// Members submit late in a round, so it is useful if it opens by then.
+		opened, closed := float64(number)+0.9, float64(number+1)
+		for ; len(undecided) > 0 && undecided[0].decided.Before(toTime(opened)); undecided = undecided[1:] {
+			if !m.hasFixedQuota {
+				g.observeRound(undecided[0])
+			}
+		}
+		isOpen, capacity := len(undecided) < 3, uint32(0)
+		if isOpen {
+			capacity, slotDivisor = g.planRound(modelMaxCapacity, demands[number])
+		}
+		offered := m.baseLoad * modelThroughput
+		if number >= disturbanceStart && number < disturbanceStart+m.peakRounds {
+			offered = m.peakLoad * modelThroughput
+		}
+		if !m.ignoresDivisor {
+			offered /= float64(slotDivisor)
+		}
+		demands[number+2] = offered * float64(slotDivisor)
+		if !isOpen {
+			continue
+		}
+		size, done := min(offered, float64(capacity)), closed
+		if closed >= disturbanceStart {
+			done = max(done, disturbanceStart+m.stallDuration)
+		}
+		for stage := range busyUntil {
+			done = min(max(done, busyUntil[stage])+size/modelThroughput, closed+modelTimeout)
+			busyUntil[stage] = done
+		}
+		latency := min(done+0.1-closed, modelTimeout)
+		sample := roundSample{toTime(opened), toTime(closed), toTime(closed + latency), size, latency < modelTimeout}
+		undecided, rounds[number] = append(undecided, sample), modelRound{sample, latency, offered - size, slotDivisor}
+	}
+	return rounds
+}
+
+func computeGoodput(rounds []modelRound) (goodput float64) {
+	for _, round := range rounds {
+		if round.sample.committed {
+			goodput += round.sample.onionCount / float64(len(rounds))
+		}
+	}
+	return goodput
+}
+
+// findPeakLoad returns the highest goodput at any constant load, as a multiple of modelThroughput.
+func findPeakLoad(stageCount int) (peak float64) {
+	for load := 0.1; load < 2; load += 0.01 {
+		rounds := chainModel{stageCount: stageCount, baseLoad: load, hasFixedQuota: true}.simulateRounds()
+		peak = max(peak, computeGoodput(rounds[disturbanceStart:])/modelThroughput)
+	}
+	return peak
+}
+
+// countRecoveryRounds returns how many rounds from start pass before all are like those before the disturbance.
+func countRecoveryRounds(rounds []modelRound, start int) int {
+	for index, round := range slices.Backward(rounds[start:]) {
+		if round.slotDivisor != 1 || round.refusedCount > 0 || round.latency > 1.1*rounds[disturbanceStart-10].latency {
+			return index + 1
+		}
+	}
+	return 0
+}
+
+// The three rounds that open before any feedback can time out, so goodput is asserted from one
+// round timeout after the onset. The figure that includes the onset is logged.
+func TestGovernorKeepsGoodputUnderOverload(t *testing.T) {
+	const peakRounds = 60
+	const onsetRounds = 3 + int(modelTimeout)
+	for _, stageCount := range []int{1, 2, 6} {
+		t.Run(fmt.Sprint(stageCount, " stages"), func(t *testing.T) {
+			peak := findPeakLoad(stageCount)
+			lowestShare, lowestOverallShare, longestRecovery := 2.0, 2.0, 0
+			for duration := peakRounds / 2; duration <= peakRounds; duration++ {
+				rounds := chainModel{stageCount: stageCount, baseLoad: peak / 2, peakLoad: 3 * peak, peakRounds: duration}.simulateRounds()
+				overloaded := rounds[disturbanceStart:][:duration]
+				lowestShare = min(lowestShare, computeGoodput(overloaded[onsetRounds:])/modelThroughput/peak)
+				lowestOverallShare = min(lowestOverallShare, computeGoodput(overloaded)/modelThroughput/peak)
+				longestRecovery = max(longestRecovery, countRecoveryRounds(rounds, disturbanceStart+duration))
+				if !slices.ContainsFunc(overloaded, func(round modelRound) bool { return round.slotDivisor > 1 }) {
+					t.Errorf("an overload of %d rounds did not raise the slot divisor", duration)
+				}
+			}
+			t.Logf("goodput is at least %.0f%% of the peak (%.0f%% with the onset), and recovery takes at most %d rounds", 100*lowestShare, 100*lowestOverallShare, longestRecovery)
+			if lowestShare < 0.8 || longestRecovery > 5 {
+				t.Error("expected at least 80% and at most 5 rounds")
+			}
+		})
+	}
+}
+
+func TestGovernorEndsCongestionCollapse(t *testing.T) {
+	for _, ignoresDivisor := range []bool{false, true} {
+		model := chainModel{stageCount: 1, baseLoad: 0.5, peakLoad: 10, peakRounds: modelRoundCount, ignoresDivisor: ignoresDivisor}
+		governed := computeGoodput(model.simulateRounds()[2*disturbanceStart:]) / modelThroughput
+		model.hasFixedQuota = true
+		fixed := computeGoodput(model.simulateRounds()[2*disturbanceStart:]) / modelThroughput
+		t.Logf("ignoresDivisor=%v: goodput at 10x is %.2f, and %.2f with a fixed quota", ignoresDivisor, governed, fixed)
+		if governed < 0.8 {
+			t.Error("expected a goodput of at least 0.8")
+		}
+	}
+}
+
+func TestGovernorIgnoresFailover(t *testing.T) {
+	for _, stageCount := range []int{1, 2, 6} {
+		peak := findPeakLoad(stageCount)
+		for _, utilization := range []float64{0.01, 0.3, 0.6} {
+			for stall := 0.5; stall <= 3; stall += 0.25 {
+				for number, round := range (chainModel{stageCount: stageCount, baseLoad: utilization * peak, stallDuration: stall}).simulateRounds() {
+					if round.slotDivisor > 1 || round.refusedCount > 0 {
+						t.Fatalf("%d stages at utilization %v, stall of %v s: round %d is throttled: %+v", stageCount, utilization, stall, number, round)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestGovernorRecoversFromOutage(t *testing.T) {
+	for _, stageCount := range []int{1, 6} {
+		for _, outage := range []int{8, 15, 30, 90} {
+			rounds := chainModel{stageCount: stageCount, baseLoad: findPeakLoad(stageCount) / 2, stallDuration: float64(outage)}.simulateRounds()
+			recovery := countRecoveryRounds(rounds, disturbanceStart+outage)
+			t.Logf("%d stages, outage of %d s: recovery takes %d rounds", stageCount, outage, recovery)
+			if recovery > 10 {
+				t.Error("expected at most 10 rounds")
+			}
+		}
+	}
+}
