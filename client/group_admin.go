@@ -261,6 +261,11 @@ func (c *Client) applyChange(conversation *conversationRecord, author group.Memb
 		g.Intents = slices.DeleteFunc(g.Intents, func(i intent) bool { return i.IsProposed })
 	}
 	g.ProposalID = identifier{}
+	for _, entry := range c.listEntries(conversation, routePost) {
+		if !entry.MessageID.isZero() && conversation.State == ConversationActive && c.checkCanSend(conversation) != nil {
+			c.abandonEntry(entry)
+		}
+	}
 	if len(next.Roster)+len(change.RemovedMemberKeys) > len(previous.Roster) {
 		c.invalidateAnnouncement(conversation)
 	}

@@ -105,6 +105,19 @@ func TestRemovedMemberReadsNoLaterPost(t *testing.T) {
 	expectError(t, getError(removed.Send(id, "text")), ErrNotAllowed)
 }
 
+func TestQueuedPostFailsInAnnouncementOnlyGroup(t *testing.T) {
+	s := newSimulation(t)
+	admin, absent := s.addMember("Admin"), s.addMember("Absent")
+	id := s.createGroup(admin, absent)
+	absent.isOffline = true
+	post := absent.sendText(id, "queued offline")
+	requireNoError(admin.SetAnnouncementOnly(id, true))
+	s.runRounds(2 * maxGroupLagRounds)
+	absent.isOffline = false
+	s.runUntilIdle()
+	expectEqual(t, "state", absent.getState(post), MessageFailed)
+}
+
 func TestConcurrentAdminsConverge(t *testing.T) {
 	s := newSimulation(t)
 	var m [5]*member

@@ -31,6 +31,7 @@ func (c *Client) applyBucketIndex(index session.Index) {
 	if previousRound/progressSaveRounds != c.progress.IndexRound/progressSaveRounds {
 		c.saveRecord(&c.progress)
 		c.sweepTransients()
+		c.resumeReaders()
 	}
 	if c.isBackground && c.needsBackgroundProbe() {
 		c.probeBroadcastChannels(c.progress.IndexRound)

@@ -249,7 +249,11 @@ func (c *Client) acknowledgeFragment(entry *outboxEntry, fragment *outboxFragmen
 		entry.StoredRound = result.Round
 	}
 	fragment.IsStored = true
-	if !slices.ContainsFunc(entry.Fragments, func(other *outboxFragment) bool { return !other.IsStored }) {
+	switch {
+	case slices.ContainsFunc(entry.Fragments, func(other *outboxFragment) bool { return !other.IsStored }):
+	case !entry.MessageID.isZero() && entry.StoredRound < c.getFirstLiveRound(result.Round):
+		c.finishEntry(entry, MessageFailed) // The head is now too old to be shown.
+	default:
 		c.finishEntry(entry, MessageDelivered)
 	}
 }

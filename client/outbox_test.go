@@ -52,6 +52,16 @@ func TestOnlyEvidenceFailsAMessage(t *testing.T) {
 	}
 }
 
+func TestMessageCompletedTooLateFails(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	message := alice.sendText(id, strings.Repeat("long ", 400))
+	s.runRound()
+	s.skipTime(31 * 24 * time.Hour)
+	s.runUntilIdle()
+	expectEqual(t, "state", alice.getState(message), MessageFailed)
+	s.expectTexts(bob, id)
+}
+
 func TestFirstRetryCostsOneRound(t *testing.T) {
 	s, alice, _, id := newContactPair(t)
 	for _, injected := range slices.Repeat([]fault{faultRefused, faultAborted}, 8) {
@@ -153,7 +163,7 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 			listDelivered := func(m *member, direction Direction) (delivered []string) {
 				for _, message := range requireValue(m.ListMessages(id, Page{})) {
 					if expectEqual(t, "state is final", message.State.IsFinal(), true); message.Direction == direction && message.State == MessageDelivered {
-						delivered = append(delivered, fmt.Sprint(message.ID, message.Round, message.Tag, message.Text))
+						delivered = append(delivered, fmt.Sprintf("%s %d %x %q", message.ID, message.Round, message.Tag, message.Text))
 					}
 				}
 				return delivered

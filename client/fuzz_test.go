@@ -1,0 +1,85 @@
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/textcode"
+)
+
+func FuzzLink(f *testing.F) {
+	s := newSimulation(f)
+	owner, m := s.addMember("Owner"), s.addMember("Member")
+	for _, groupID := range []string{"", requireValue(owner.CreateGroup("Group")).ID} {
+		code := requireValue(owner.CreateLink(LinkOptions{GroupID: groupID})).Code
+		f.Add(requireValue(textcode.Decode(textcode.DetectKind(code), linkVersion, code)))
+	}
+	f.Add(slices.Concat(s.network.ID[:4], make([]byte, 132)))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		payload = slices.Clone(payload)
+		copy(payload, s.network.ID[:4])
+		for kind, useLink := range map[textcode.Kind]func(link, localName, note string) (Conversation, error){textcode.ContactLink: m.AddContact, textcode.GroupLink: m.JoinGroup} {
+			if conversation, err := useLink(textcode.Encode(kind, linkVersion, payload), "", ""); err == nil {
+				requireNoError(m.DeleteConversation(conversation.ID))
+			} else {
+				expectError(t, err, ErrInvalidArgument)
+			}
+			expectEqual(t, "remaining state", len(m.outbox)+len(m.readers)+len(m.listKeys(tableConversations.buildKey())), 0)
+		}
+		m.events = nil
+	})
+}
+
+// FuzzPayload delivers authentic envelopes with arbitrary plaintext on every kind of channel.
+func FuzzPayload(f *testing.F) {
+	key := make([]byte, 32)
+	for _, payload := range []*hushpb.Payload{
+		newContentPayload(franking.Content{Kind: franking.KindText, Text: "text"}),
+		newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: "name"}),
+		{Content: []byte{1, 3, 0, 'g'}, Seed: key, Control: &hushpb.Payload_GroupWelcome{GroupWelcome: &hushpb.GroupWelcome{SnapshotKey: key, Round: 1<<64 - 1}}},
+		{Control: &hushpb.Payload_GroupRequest{GroupRequest: &hushpb.GroupRequest{MemberKey: key, AuthorKey: key, WelcomeKey: key}}},
+		{Control: &hushpb.Payload_ContactRequest{ContactRequest: &hushpb.ContactRequest{MemberKey: key}}},
+		{Control: &hushpb.Payload_GroupChange{GroupChange: &hushpb.GroupChange{RemovedMemberKeys: [][]byte{key}, EphemeralKey: key, WrappedSecrets: key}}},
+		{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}},
+		{Sequence: 1, Control: &hushpb.Payload_TimerSeconds{TimerSeconds: 1}},
+	} {
+		f.Add(hushpb.Marshal(payload))
+	}
+	f.Add([]byte{0xff})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		s := newSimulation(t)
+		victim, sender := s.addMember("Victim"), s.addMember("Sender")
+		victim.slotCount, sender.slotCount, encoded = 16, 16, encoded[:min(len(encoded), 2*MaxTextSize)]
+		id := requireValue(Introduce(victim.Client, sender.Client))
+		groupID := requireValue(IntroduceGroup("Group", sender.Client, []*Client{victim.Client}))
+		pendingID := requireValue(sender.CreateGroup("Pending")).ID
+		requireValue(victim.JoinGroup(requireValue(sender.CreateLink(LinkOptions{GroupID: pendingID})).Code, "", ""))
+		var body contactLinkBody
+		contactLink := requireValue(sender.parseLink(textcode.ContactLink, requireValue(victim.CreateLink(LinkOptions{})).Code, &body))
+		ownLink := requireValue(victim.CreateLink(LinkOptions{GroupID: requireValue(victim.CreateGroup("Own")).ID}))
+		groupLink := requireValue(sender.parseLink(textcode.GroupLink, ownLink.Code, new(identifier)))
+
+		payload, _ := hushpb.Unmarshal[hushpb.Payload](encoded)
+		requireNoError(sender.updateContact(id, func(conversation *conversationRecord) error {
+			contact := conversation.Contact
+			_, initial, err := requireValue(contact.Sessions.Initiate(sender.getParties(contact), body.PreKey)).Encrypt(encoded)
+			for destination, envelope := range map[route][]byte{
+				{Kind: routeContact, Key: contact.SendingKey}:                            sender.encryptForContact(contact, encoded),
+				{Kind: routeSnapshot, Key: sender.getGroup(groupID).state.Key}:           sender.signPost(groupID, sender, encoded),
+				{Kind: routeWelcome, Key: victim.getGroup(pendingID).Joining.WelcomeKey}: encoded,
+				groupLink.getRoute():   requireValue(groupLink.sealRequest(encoded)),
+				contactLink.getRoute(): requireValue(contactLink.sealRequest(slices.Concat(sender.profile.Identity.Public[:], initial))),
+			} {
+				sender.enqueueEnvelope(conversation, destination, envelope, payload)
+			}
+			return err
+		}))
+		s.runUntilIdle()
+		s.restartMember(victim)
+		for conversationID := range victim.conversations {
+			s.expectReportable(victim, conversationID.String())
+		}
+	})
+}

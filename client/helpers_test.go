@@ -1,0 +1,132 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/franking"
+)
+
+func (s *simulation) runRounds(roundCount int) {
+	for range roundCount {
+		s.runRound()
+	}
+}
+
+// runUntil returns the number of rounds that condition took to hold.
+func (s *simulation) runUntil(condition func() bool) (roundCount int) {
+	s.t.Helper()
+	for ; !condition(); roundCount++ {
+		if roundCount == 3000 {
+			s.t.Fatalf("the condition is false after %d rounds", roundCount)
+		}
+		s.runRound()
+	}
+	return roundCount
+}
+
+func (s *simulation) isIdle() bool {
+	return !slices.ContainsFunc(s.members, func(m *member) bool { return !m.isOffline && (!m.isFlushed() || !m.hasReadThrough(s.round)) })
+}
+
+// runUntilIdle runs until the online members have nothing to write or read.
+func (s *simulation) runUntilIdle() int {
+	s.t.Helper()
+	return s.runUntil(s.isIdle)
+}
+
+func (s *simulation) skipTime(duration time.Duration) { s.round += s.network.CountRounds(duration) }
+
+// connectContacts runs the handshake, and returns the conversation's ID.
+func (s *simulation) connectContacts(owner, requester *member) string {
+	conversation := requireValue(requester.AddContact(requireValue(owner.CreateLink(LinkOptions{IsSingleUse: true})).Code, "", ""))
+	s.acceptRequests(owner)
+	return conversation.ID
+}
+
+func (s *simulation) acceptRequests(m *member) {
+	s.runUntilIdle()
+	for _, request := range requireValue(m.ListRequests()) {
+		requireValue(m.AcceptRequest(request.ID, ""))
+	}
+	s.runUntilIdle()
+}
+
+func (s *simulation) joinGroup(groupID string, admin *member, joiners ...*member) {
+	link := requireValue(admin.CreateLink(LinkOptions{GroupID: groupID}))
+	for _, m := range joiners {
+		requireValue(m.JoinGroup(link.Code, "", ""))
+	}
+	s.acceptRequests(admin)
+}
+
+func (s *simulation) createGroup(admin *member, joiners ...*member) string {
+	groupID := requireValue(admin.CreateGroup("Tenants")).ID
+	s.joinGroup(groupID, admin, joiners...)
+	return groupID
+}
+
+func (m *member) sendText(conversationID, text string) Message {
+	return requireValue(m.Send(conversationID, text))
+}
+
+func (m *member) getState(message Message) MessageState {
+	return requireValue(m.GetMessage(message.ID)).State
+}
+
+func (m *member) findConversation(id string) Conversation {
+	return requireValue(m.FindConversation(id))
+}
+
+func (m *member) listTexts(conversationID string) (texts []string) {
+	for _, message := range requireValue(m.ListMessages(conversationID, Page{})) {
+		texts = append(texts, message.Text)
+	}
+	return texts
+}
+
+// expectTexts checks a history, and that everything shown in the conversation is reportable (I1).
+func (s *simulation) expectTexts(m *member, conversationID string, expected ...string) {
+	s.t.Helper()
+	if texts := m.listTexts(conversationID); !slices.Equal(texts, expected) {
+		s.t.Fatalf("%s has the history %.60q, expected %.60q", m.profile.Name, texts, expected)
+	}
+	s.expectReportable(m, conversationID)
+}
+
+func (s *simulation) expectReportable(m *member, conversationID string) {
+	s.t.Helper()
+	for _, message := range append(requireValue(m.ListMessages(conversationID, Page{})), requireValue(m.ListNames(conversationID))...) {
+		if message.Direction == Outgoing {
+			continue
+		}
+		outcome := s.chain.NewVerifier().VerifyReport(requireValue(franking.ParseReport(requireValue(m.ExportReport(message.ID)))), s.chain.EnvelopeKey)
+		if outcome.Verdict != franking.VerdictVerified || franking.FormatFingerprint(outcome.Sender) != message.Sender || outcome.Content.Text != message.Text {
+			s.t.Fatalf("the report of %+v has the outcome %+v", message, outcome)
+		}
+	}
+}
+
+func expectEqual[T comparable](t tester, description string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %+v, expected %+v", description, actual, expected)
+	}
+}
+
+func expectError(t tester, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("the error is %v, expected %v", err, expected)
+	}
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+// newContactPair returns a simulation with two contacts, and their conversation's ID.
+func newContactPair(t tester) (s *simulation, alice, bob *member, conversationID string) {
+	s = newSimulation(t)
+	alice, bob = s.addMember("Alice"), s.addMember("Bob")
+	return s, alice, bob, s.connectContacts(alice, bob)
+}

@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/directory"
+)
+
+// These benchmarks run the real servers with the production parameters. Use -benchtime=1x.
+
+// burstDuration outlasts the catch-up burst of a new connection.
+const burstDuration = 15 * time.Second
+
+// joinClients returns unconnected clients, and for each the times at which it receives messages.
+func joinClients(b *testing.B, inviteCode string, count int) (clients []*client.Client, arrivals []chan time.Time) {
+	clients, arrivals = make([]*client.Client, count), make([]chan time.Time, count)
+	shared := client.NewShared()
+	var joins errgroup.Group
+	joins.SetLimit(16)
+	for i := range clients {
+		arrivals[i] = make(chan time.Time, 1024)
+		trace := &client.Trace{Event: func(event client.Event) {
+			if event.Kind == client.EventMessageReceived {
+				arrivals[i] <- time.Now()
+			}
+		}}
+		joins.Go(func() (err error) {
+			clients[i], err = client.Join(b.Context(), client.Options{Shared: shared, Trace: trace}, inviteCode, fmt.Sprint("Member ", i))
+			return err
+		})
+	}
+	requireNoError(joins.Wait())
+	return clients, arrivals
+}
+
+func runClients(b *testing.B, clients ...*client.Client) {
+	for _, c := range clients {
+		go func() { _ = c.Run(context.Background()) }()
+		b.Cleanup(func() { requireNoError(c.Close()) })
+	}
+}
+
+// measureLatency sends 20 messages at random phases of a round, and reports their latencies to all recipients.
+func measureLatency(b *testing.B, name string, sender *client.Client, conversationID string, recipients ...chan time.Time) {
+	var latencies []time.Duration
+	for range 20 {
+		time.Sleep(rand.N(time.Second))
+		start := time.Now()
+		requireValue(sender.Send(conversationID, "We meet at six."))
+		for _, arrival := range recipients {
+			latencies = append(latencies, (<-arrival).Sub(start))
+		}
+	}
+	slices.Sort(latencies)
+	b.ReportMetric(latencies[len(latencies)/2].Seconds(), name+"-p50-s")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds(), name+"-p99-s")
+}
+
+func BenchmarkNetworkGroup(b *testing.B) {
+	_, _, inviteCode := startNetwork(b, directory.NewDefaultParameters())
+	clients, arrivals := joinClients(b, inviteCode, client.MaxGroupSize)
+	admin := clients[0]
+	fullID, halfID := requireValue(client.IntroduceGroup("Full", admin, clients[1:])), requireValue(client.IntroduceGroup("Half", admin, clients[1:500]))
+	runClients(b, clients...)
+	time.Sleep(burstDuration)
+	measureLatency(b, "post", admin, fullID, arrivals[1:]...)
+
+	// The removal is complete when every remaining member has read a post under the new key.
+	start := time.Now()
+	requireNoError(admin.RemoveGroupMember(halfID, clients[1].GetProfile().Member))
+	requireValue(admin.Send(halfID, "Under the new key."))
+	for _, arrival := range arrivals[2:500] {
+		<-arrival
+	}
+	b.ReportMetric(time.Since(start).Seconds(), "removal-s")
+}
+
+// BenchmarkNetworkCatchUp has a member with 100 contacts and 20 groups. The day passes as a jump of
+// the servers' clocks, so its index is nearly empty: BenchmarkDayOfHints measures a full one.
+func BenchmarkNetworkCatchUp(b *testing.B) {
+	cluster, _, inviteCode := startNetwork(b, directory.NewDefaultParameters())
+	clients, arrivals := joinClients(b, inviteCode, 101)
+	member, contacts := clients[0], clients[1:]
+	var ids []string
+	for _, contact := range contacts {
+		ids = append(ids, requireValue(client.Introduce(member, contact)))
+	}
+	for members := range slices.Chunk(contacts, 5) {
+		requireValue(client.IntroduceGroup("Group", member, members))
+	}
+	for i := range 150 {
+		requireValue(contacts[i%100].Send(ids[i%100], "While you were away."))
+	}
+	runClients(b, contacts...)
+	for _, contact := range contacts {
+		requireNoError(contact.Flush(b.Context()))
+	}
+	cluster.SetClockOffset(24 * time.Hour)
+	time.Sleep(burstDuration)
+
+	start := time.Now()
+	runClients(b, member)
+	for range 150 {
+		<-arrivals[0]
+	}
+	b.ReportMetric(time.Since(start).Seconds(), "catch-up-s")
+	requireNoError(member.Sync(b.Context()))
+	measureLatency(b, "100-contacts", contacts[0], ids[0], arrivals[0])
+	measureLatency(b, "1-contact", member, ids[0], arrivals[1])
+}
