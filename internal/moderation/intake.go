@@ -1,8 +1,9 @@
 package moderation
 
-// Each mailbox shard has one follower. It decides a batch of reports on all cores, commits the cases,
-// writes the answers, and only then may advance the shard's cursor. The mailbox streams complete
-// reports, so no state is kept for incomplete ones, and a forged report is replicated only as a count.
+// Each mailbox shard has one follower, with two stages that overlap. The first decides a batch of
+// reports on all cores. The second commits the previous batch's cases and then writes its answers. Only
+// after both may the shard's cursor advance. The mailbox streams complete reports, so no state is kept
+// for incomplete ones, and a forged report is replicated only as a count.
 
 import (
 	"context"
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/directory"
@@ -63,9 +65,14 @@ type shardFollower struct {
 	cursor  *hushpb.IntakeCursor
 	counts  map[uint64]*hushpb.IntakeInterval
 	savedAt time.Time
+	// answering runs the second stage, which owns counts until it is waited for. After it fails, the
+	// stream is opened again from cursor.
+	answering *errgroup.Group
 }
 
 func (f *shardFollower) run(ctx context.Context) {
+	f.answering = new(errgroup.Group)
+	defer func() { _ = f.answering.Wait() }()
 	subscription := transport.Subscription[hushpb.WatchReportsResponse]{
 		ListNodes:   func() []string { return f.env.Store.Topology(directory.Mailbox).FindShard(f.shard).GetReplicas() },
 		Open:        f.openStream,
@@ -82,6 +89,10 @@ func (f *shardFollower) run(ctx context.Context) {
 }
 
 func (f *shardFollower) openStream(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchReportsResponse], error) {
+	if err := f.answering.Wait(); err != nil && ctx.Err() == nil {
+		f.env.Logger.Warn("reports could not be answered and will be decided again", "shard", f.shard, "error", err)
+	}
+	f.answering = new(errgroup.Group)
 	if err := f.readState(func(view *state.View) { f.cursor = view.GetCursor(f.shard) }); err != nil {
 		return nil, err
 	}
@@ -90,10 +101,8 @@ func (f *shardFollower) openStream(ctx context.Context, connection grpc.ClientCo
 }
 
 func (f *shardFollower) handleResponse(ctx context.Context, response *hushpb.WatchReportsResponse) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
 	for records := range slices.Chunk(response.Records, maxBatchSize) {
-		if err := f.processBatch(ctx, records); err != nil {
+		if err := f.decideBatch(ctx, records); err != nil {
 			return err
 		}
 	}
@@ -103,13 +112,23 @@ func (f *shardFollower) handleResponse(ctx context.Context, response *hushpb.Wat
 	return f.saveCursor(ctx, response.CompleteRound)
 }
 
-func (f *shardFollower) processBatch(ctx context.Context, records []*hushpb.ReportRecord) error {
+func (f *shardFollower) decideBatch(ctx context.Context, records []*hushpb.ReportRecord) error {
 	verifier, err := f.loadVerifier(ctx)
 	if err != nil {
 		return err
 	}
 	reports := make([]decidedReport, len(records))
 	runParallel(len(records), func(index int) { reports[index] = f.decideRecord(verifier, records[index]) })
+	if err := f.answering.Wait(); err != nil {
+		return err
+	}
+	f.answering.Go(func() error { return f.answerBatch(ctx, records, reports) })
+	return nil
+}
+
+func (f *shardFollower) answerBatch(ctx context.Context, records []*hushpb.ReportRecord, reports []decidedReport) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	if err := f.fileReports(ctx, reports); err != nil {
 		return err
 	}
@@ -191,6 +210,9 @@ func (r *decidedReport) buildFiledReport(network *directory.Network, withEvidenc
 }
 
 func (f *shardFollower) saveCursor(ctx context.Context, completeRound uint64) error {
+	if err := f.answering.Wait(); err != nil {
+		return err
+	}
 	command := &hushpb.ModerationCommand_AdvanceCursor{Shard: f.shard, Previous: f.cursor, Round: completeRound}
 	maps.DeleteFunc(f.counts, func(round uint64, counts *hushpb.IntakeInterval) bool {
 		if round <= completeRound {

@@ -6,13 +6,12 @@
 package sealbox
 
 import (
+	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
-
-	"github.com/cloudflare/circl/dh/x25519"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/symmetric"
@@ -23,7 +22,7 @@ const (
 	Overhead = headerSize + symmetric.Overhead
 
 	epochSize  = 8
-	headerSize = epochSize + x25519.Size
+	headerSize = epochSize + 32
 	labelKey   = "hush/v1/sealbox\x00"
 )
 
@@ -33,14 +32,16 @@ var ErrInvalid = errors.New("sealed box is invalid")
 // KeyPair is an X25519 key pair.
 type KeyPair struct {
 	Public  [32]byte
-	private x25519.Key
+	private *ecdh.PrivateKey
 }
 
 // NewKeyPair returns the key pair of privateKey.
 func NewKeyPair(privateKey [32]byte) KeyPair {
-	pair := KeyPair{private: privateKey}
-	x25519.KeyGen((*x25519.Key)(&pair.Public), &pair.private)
-	return pair
+	private, err := ecdh.X25519().NewPrivateKey(privateKey[:])
+	if err != nil {
+		panic(err) // The size is fixed, so only FIPS 140-only mode causes this.
+	}
+	return KeyPair{[32]byte(private.PublicKey().Bytes()), private}
 }
 
 // Seal encrypts plaintext to recipient.ModerationKey and authenticates context.
@@ -69,7 +70,7 @@ func Open(recipients []KeyPair, context, box []byte) ([]byte, error) {
 		return nil, ErrInvalid
 	}
 	for _, recipient := range recipients {
-		key, err := deriveKey(recipient.private, x25519.Key(box[epochSize:]), recipient.Public, box[:headerSize])
+		key, err := deriveKey(recipient.private, [32]byte(box[epochSize:]), recipient.Public, box[:headerSize])
 		if err != nil {
 			break
 		}
@@ -80,12 +81,16 @@ func Open(recipients []KeyPair, context, box []byte) ([]byte, error) {
 	return nil, ErrInvalid
 }
 
-func deriveKey(privateKey, peerKey, recipientKey x25519.Key, header []byte) ([32]byte, error) {
-	var shared x25519.Key
-	if !x25519.Shared(&shared, &privateKey, &peerKey) {
-		return [32]byte{}, errors.New("X25519 public key has low order")
+func deriveKey(privateKey *ecdh.PrivateKey, peerKey, recipientKey [32]byte, header []byte) ([32]byte, error) {
+	peer, err := ecdh.X25519().NewPublicKey(peerKey[:])
+	if err != nil {
+		return [32]byte{}, err
 	}
-	key, err := hkdf.Key(sha256.New, shared[:], nil, labelKey+string(header)+string(recipientKey[:]), 32)
+	shared, err := privateKey.ECDH(peer) // It fails for a low-order peerKey.
+	if err != nil {
+		return [32]byte{}, err
+	}
+	key, err := hkdf.Key(sha256.New, shared, nil, labelKey+string(header)+string(recipientKey[:]), 32)
 	if err != nil {
 		return [32]byte{}, err
 	}

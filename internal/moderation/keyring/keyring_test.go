@@ -21,7 +21,7 @@ func TestBackupDerivesLaterKeysOnly(t *testing.T) {
 		restored := NewCache(ratchets)
 		for _, epoch := range rapid.SliceOfN(rapid.Uint64Range(0, 80), 1, 8).Draw(t, "epochs") {
 			expected := NewCache([]*hushpb.Ratchet{root}).DeriveKeys(epoch)
-			if next := NewCache([]*hushpb.Ratchet{root}).DeriveKeys(epoch + 1); next.Envelope[0] == expected.Envelope[0] || next.Sealing[0] == expected.Sealing[0] {
+			if next := NewCache([]*hushpb.Ratchet{root}).DeriveKeys(epoch + 1); next.Envelope[0] == expected.Envelope[0] || next.Sealing[0].Public == expected.Sealing[0].Public {
 				t.Fatalf("epochs %d and %d share a key", epoch, epoch+1)
 			}
 			if epoch < backupEpoch {

@@ -23,7 +23,7 @@ func BenchmarkConsole(b *testing.B) {
 			m.nowUnixMs++
 			text := fmt.Sprintf("Message %d: the meeting about the rent increase is on Thursday at seven, in the laundry room.", number)
 			report := m.buildReport(number, number%2*(number%100_000), number, reportwire.Category(number%4+1), text)
-			report.Evidence.Report = make([]byte, 1900)
+			report.Case.Message.Round, report.Evidence.Report = uint64(first/batchSize), make([]byte, 1900)
 			rand.Read(report.Evidence.Report)
 			reports = append(reports, report)
 		}

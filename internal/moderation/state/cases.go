@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -53,32 +54,36 @@ func (v *View) findCase(id string) *hushpb.Case {
 	return nil
 }
 
+// buildEvidenceKey orders the large evidence rows by time, which spares compactions from rewriting them.
+func buildEvidenceKey(c *hushpb.Case) []byte {
+	return evidenceTable.buildKey(encodeUint64(c.Message.GetRound()), []byte(c.Id))
+}
+
 // fileReport opens or joins a case. Joining can only raise the category and advance the due time,
-// and does not change a closed case.
+// and does not change a closed case. A report without evidence is dropped if its case has expired.
 func (t *transaction) fileReport(report *hushpb.FiledReport) {
 	filed := report.Case
-	previous := t.findCase(filed.Id)
-	updated := proto.CloneOf(previous)
-	switch {
-	case previous == nil && report.Evidence == nil:
-		return // The case expired after the proposer saw it.
-	case previous == nil:
-		updated, filed.State = filed, stateOpen
-		t.put(evidenceTable.buildKey([]byte(filed.Id)), report.Evidence)
+	switch previous := t.findCase(filed.Id); {
+	case previous.GetState() == stateClosed:
+		t.addLateReporter(previous, report)
+	case previous != nil:
+		updated := proto.CloneOf(previous)
+		if t.addReporter(filed.Id, report.Reporter) {
+			updated.ReportCount++
+		}
+		updated.Category = max(updated.Category, filed.Category)
+		updated.ReportedUnixMs = min(updated.ReportedUnixMs, filed.ReportedUnixMs)
+		updated.DueUnixMs = min(updated.DueUnixMs, filed.DueUnixMs)
+		t.replaceCase(previous, updated)
+	case report.Evidence != nil:
+		filed.State, filed.ReportCount = stateOpen, 1
+		t.put(buildEvidenceKey(filed), report.Evidence)
+		t.put(buildReporterKey(filed.Id, report.Reporter.AnswerSecret), report.Reporter)
 		if filed.Message.Sender != "" {
 			t.addMember(report.SenderKey) // A rollback may have lost the member.
 		}
-	case previous.State == stateClosed:
-		t.addLateReporter(previous, report)
-		return
+		t.replaceCase(nil, filed)
 	}
-	if t.addReporter(filed.Id, report.Reporter) {
-		updated.ReportCount++
-	}
-	updated.Category = max(updated.Category, filed.Category)
-	updated.ReportedUnixMs = min(updated.ReportedUnixMs, filed.ReportedUnixMs)
-	updated.DueUnixMs = min(updated.DueUnixMs, filed.DueUnixMs)
-	t.replaceCase(previous, updated)
 }
 
 // replaceCase is the one writer of caseTable and its indexes. previous is nil for a new case, and
@@ -92,37 +97,60 @@ func (t *transaction) replaceCase(previous, updated *hushpb.Case) {
 		t.delete(buildCaseKey(previous))
 		t.delete(caseIDTable.buildKey([]byte(previous.Id)))
 		t.delete(buildSenderCaseKey(previous))
-		t.countCase(previous, -1)
+		t.Totals.CaseCounts[previous.State]--
+		t.dequeueCase(previous)
 	}
 	if updated != nil {
 		key := buildCaseKey(updated)
 		t.put(key, updated)
 		t.putBytes(caseIDTable.buildKey([]byte(updated.Id)), key)
 		t.putBytes(buildSenderCaseKey(updated), key)
-		t.countCase(updated, +1)
+		t.Totals.CaseCounts[updated.State]++
+		t.enqueueCase(updated)
 	}
 }
 
-// countCase updates the totals and the sender's queue row after a case was added (+1) or removed (-1).
-func (t *transaction) countCase(c *hushpb.Case, change int) {
-	t.Totals.CaseCounts[c.State] += uint64(change)
+// enqueueCase makes an unresolved case its sender's row in the queue if it is their most urgent.
+func (t *transaction) enqueueCase(c *hushpb.Case) {
 	if c.State == stateClosed {
 		return
 	}
-	senderKey, prefix := senderTable.buildKey([]byte(c.Message.GetSender())), buildSenderPrefix(c.Message.GetSender())
-	entry := decode[hushpb.SenderQueueEntry](t.View, t.getBytes(senderKey))
-	if entry.QueueKey != nil {
-		t.delete(entry.QueueKey)
+	sender := c.Message.GetSender()
+	entry, queueKey := t.getQueueEntry(sender), buildQueueKey(sender, buildSenderCaseKey(c))
+	if entry.UnresolvedCount++; entry.UnresolvedCount == 1 || bytes.Compare(queueKey, entry.QueueKey) < 0 {
+		if entry.QueueKey != nil {
+			t.delete(entry.QueueKey)
+		}
+		entry.QueueKey = queueKey
+		t.putBytes(queueKey, buildCaseKey(c))
 	}
-	if entry.UnresolvedCount += uint64(change); entry.UnresolvedCount == 0 {
-		t.delete(senderKey)
+	t.put(senderTable.buildKey([]byte(sender)), entry)
+}
+
+// dequeueCase reverses enqueueCase for a case that has left senderCaseTable.
+func (t *transaction) dequeueCase(c *hushpb.Case) {
+	if c.State == stateClosed {
 		return
 	}
-	if firstKey, caseKey := findFirst(t.scanPrefix(prefix)); firstKey != nil {
-		entry.QueueKey = queueTable.buildKey(firstKey[len(prefix):])
+	sender := c.Message.GetSender()
+	entry := t.getQueueEntry(sender)
+	t.delete(entry.QueueKey)
+	if entry.UnresolvedCount--; entry.UnresolvedCount == 0 {
+		t.delete(senderTable.buildKey([]byte(sender)))
+	} else if firstKey, caseKey := findFirst(t.scanPrefix(buildSenderPrefix(sender))); firstKey != nil {
+		entry.QueueKey = buildQueueKey(sender, firstKey)
 		t.putBytes(entry.QueueKey, caseKey)
-		t.put(senderKey, entry)
+		t.put(senderTable.buildKey([]byte(sender)), entry)
 	}
+}
+
+// getQueueEntry returns a zero entry for a sender without unresolved cases.
+func (v *View) getQueueEntry(sender string) *hushpb.SenderQueueEntry {
+	return decode[hushpb.SenderQueueEntry](v, v.getBytes(senderTable.buildKey([]byte(sender))))
+}
+
+func buildQueueKey(sender string, senderCaseKey []byte) []byte {
+	return queueTable.buildKey(senderCaseKey[len(buildSenderPrefix(sender)):])
 }
 
 func (v *View) scanClosedBefore(unixMs uint64) iter.Seq2[[]byte, []byte] {
@@ -141,7 +169,7 @@ func (t *transaction) deleteClosedCases(beforeUnixMs uint64) {
 	for _, value := range t.scanClosedBefore(beforeUnixMs) {
 		closed := decode[hushpb.Case](t.View, value)
 		t.replaceCase(closed, nil)
-		t.delete(evidenceTable.buildKey([]byte(closed.Id)))
+		t.delete(buildEvidenceKey(closed))
 		if deletedCount++; deletedCount == maxDeletedCases {
 			return
 		}

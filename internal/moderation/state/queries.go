@@ -35,8 +35,7 @@ func (v *View) ListQueue(viewer *hushpb.Moderator, page *hushpb.Page) *hushpb.Li
 		if isSelf(viewer, sender) {
 			return nil
 		}
-		entry := get[hushpb.SenderQueueEntry](v, senderTable.buildKey([]byte(sender)))
-		return &hushpb.SenderGroup{FirstCase: first, UnresolvedCount: entry.GetUnresolvedCount(), Standing: v.getStanding(sender)}
+		return &hushpb.SenderGroup{FirstCase: first, UnresolvedCount: v.getQueueEntry(sender).UnresolvedCount, Standing: v.getStanding(sender)}
 	})
 	return &hushpb.ListQueueResponse{Groups: groups, NextPageToken: token}
 }
@@ -76,7 +75,7 @@ func (v *View) GetCase(viewer *hushpb.Moderator, id string) (*hushpb.CaseDetail,
 	if err != nil {
 		return nil, err
 	}
-	detail := decode[hushpb.CaseDetail](v, v.getBytes(evidenceTable.buildKey([]byte(id))))
+	detail := decode[hushpb.CaseDetail](v, v.getBytes(buildEvidenceKey(found)))
 	detail.Case, detail.Standing = found, v.getStanding(found.Message.GetSender())
 	for _, sequence := range found.AuditSequences {
 		detail.History = append(detail.History, get[hushpb.AuditEntry](v, buildAuditKey(sequence)))

@@ -31,7 +31,7 @@ const (
 
 	caseTable       table = 'c' // state, time, case ID -> Case
 	caseIDTable     table = 'i' // case ID -> key in caseTable
-	evidenceTable   table = 'v' // case ID -> CaseDetail with commitments and report
+	evidenceTable   table = 'v' // message round, case ID -> CaseDetail with commitments and report
 	senderCaseTable table = 's' // sender, 0, urgency -> key in caseTable
 	senderTable     table = 'g' // sender -> SenderQueueEntry
 	queueTable      table = 'q' // urgency of a sender's first unresolved case -> key in caseTable
