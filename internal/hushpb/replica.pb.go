@@ -72,7 +72,11 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_ProbeResponse
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// The entries of raft. Keeping them outside it saves one copy on each side.
-	Entries       []*ReplicaEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*ReplicaEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Appends and proposals use their own stream, so that they cannot delay heartbeats and votes.
+	IsBulk bool `protobuf:"varint,10,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// Random for each start of the sender.
+	SessionId     uint64 `protobuf:"fixed64,11,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +185,20 @@ func (x *ReplicaMessage) GetEntries() []*ReplicaEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *ReplicaMessage) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
+}
+
+func (x *ReplicaMessage) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
 }
 
 type isReplicaMessage_Body interface {
@@ -837,7 +855,7 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x15hush/v1/replica.proto\x12\ahush.v1\"\f\n" +
 	"\n" +
-	"ReplicaAck\"\xe2\x02\n" +
+	"ReplicaAck\"\x9a\x03\n" +
 	"\x0eReplicaMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
 	"\tfrom_name\x18\x02 \x01(\tR\bfromName\x12\x17\n" +
@@ -847,7 +865,11 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"\x04raft\x18\x06 \x01(\fH\x00R\x04raft\x12-\n" +
 	"\x05probe\x18\a \x01(\v2\x15.hush.v1.ReplicaProbeH\x00R\x05probe\x12F\n" +
 	"\x0eprobe_response\x18\b \x01(\v2\x1d.hush.v1.ReplicaProbeResponseH\x00R\rprobeResponse\x12/\n" +
-	"\aentries\x18\t \x03(\v2\x15.hush.v1.ReplicaEntryR\aentriesB\x06\n" +
+	"\aentries\x18\t \x03(\v2\x15.hush.v1.ReplicaEntryR\aentries\x12\x17\n" +
+	"\ais_bulk\x18\n" +
+	" \x01(\bR\x06isBulk\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\v \x01(\x06R\tsessionIdB\x06\n" +
 	"\x04body\"m\n" +
 	"\fReplicaProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x19\n" +

@@ -23,7 +23,7 @@ const (
 // A Group is the local replica of one Raft group. Its methods are safe for concurrent use.
 //
 // Every event changes the consensus.Node through update, which does no I/O. These run in parallel with it and with
-// each other: the log writer, the applier, the checkpointer, one sender for each peer, and snapshot transfers.
+// each other: the log writer, the applier, the checkpointer, two senders for each peer, and snapshot transfers.
 type Group struct {
 	host    *Host
 	name    string
@@ -46,8 +46,8 @@ type Group struct {
 	statusChanged   chan struct{} // closed and replaced when readiness or leadership changes
 	proposalResults map[uint64]chan []byte
 	pendingReads    map[uint64]chan struct{}
-	senders         map[string]*sender
-	latestStreams   map[string]uint64 // by peer name; messages on older inbound streams are refused
+	senders         map[senderKey]*sender
+	latestSessions  map[string]uint64 // by peer name; messages of other sessions are refused
 }
 
 // A logWrite is either a record or a request to rewrite the log.
@@ -79,8 +79,8 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 		statusChanged:   make(chan struct{}),
 		proposalResults: map[uint64]chan []byte{},
 		pendingReads:    map[uint64]chan struct{}{},
-		senders:         map[string]*sender{},
-		latestStreams:   map[string]uint64{},
+		senders:         map[senderKey]*sender{},
+		latestSessions:  map[string]uint64{},
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.update(func() {})

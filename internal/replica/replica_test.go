@@ -194,6 +194,7 @@ func TestMembershipFollowsMembers(t *testing.T) {
 // A window keeps only the indexes of its last commands, and relies on the log to restore them, as an entry shard does.
 type window struct {
 	group         *replica.Group
+	host          *replica.Host
 	snapshotIndex uint64
 	indexes       []uint64
 	commandCount  atomic.Int64 // len(indexes)
@@ -202,7 +203,7 @@ type window struct {
 const windowLength = 3
 
 func startWindow(node *replicatest.Node) (w *window, err error) {
-	w = &window{}
+	w = &window{host: node.Host}
 	w.group, err = startGroup(node, w)
 	return w, err
 }

@@ -15,7 +15,12 @@ const (
 	maxQueuedMessagesSize = 160 << 20
 )
 
-// A sender queues messages for one peer. A full queue drops them, so a slow peer delays nobody else.
+type senderKey struct {
+	peerName string
+	isBulk   bool
+}
+
+// A sender queues the messages of one stream. A full queue drops them, so a slow peer delays nobody else.
 type sender struct {
 	messages   chan *hushpb.ReplicaMessage // never closed
 	queuedSize atomic.Int64
@@ -31,10 +36,11 @@ func getPayloadSize(message *hushpb.ReplicaMessage) (size int64) {
 // enqueueMessage requires g.mutex.
 func (g *Group) enqueueMessage(message *hushpb.ReplicaMessage) {
 	message.Group = g.name
-	peer := g.senders[message.ToName]
+	key := senderKey{message.ToName, message.IsBulk}
+	peer := g.senders[key]
 	if peer == nil {
 		peer = &sender{messages: make(chan *hushpb.ReplicaMessage, maxQueuedMessageCount)}
-		g.senders[message.ToName] = peer
+		g.senders[key] = peer
 		g.workers.Go(func() { g.runSender(peer) })
 	}
 	if size := getPayloadSize(message); len(peer.messages) < cap(peer.messages) && peer.queuedSize.Load()+size <= maxQueuedMessagesSize {
@@ -123,18 +129,14 @@ func (g *Group) runHandler(handle func() error) error {
 	}
 }
 
-// receiveMessages supersedes the peer's earlier streams. So a vote or acknowledgement from a process that has since
+// receiveMessages supersedes the peer's earlier sessions. So a vote or acknowledgement from a process that has since
 // restarted, perhaps with an old disk, cannot arrive after its successor's recovery probe.
 func (g *Group) receiveMessages(stream hushpb.Replica_SendServer, message *hushpb.ReplicaMessage) (err error) {
-	name, streamNumber := message.FromName, uint64(0)
-	g.update(func() {
-		g.latestStreams[name]++
-		streamNumber = g.latestStreams[name]
-	})
+	g.update(func() { g.latestSessions[message.FromName] = message.SessionId })
 	for ; err == nil; message, err = stream.Recv() {
 		isLatest := false
 		g.update(func() {
-			if isLatest = g.latestStreams[name] == streamNumber; isLatest {
+			if isLatest = g.latestSessions[message.FromName] == message.SessionId; isLatest {
 				g.node.Receive(message)
 			}
 		})

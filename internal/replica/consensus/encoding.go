@@ -34,6 +34,7 @@ func decodePosition(encoded *hushpb.ReplicaPosition) position {
 // encodeRaftMessage moves message into envelope and returns envelope.
 func encodeRaftMessage(envelope *hushpb.ReplicaMessage, message *raftpb.Message) *hushpb.ReplicaMessage {
 	envelope.Entries, message.Entries = encodeEntries(message.Entries), nil
+	envelope.IsBulk = message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgProp
 	envelope.Body = &hushpb.ReplicaMessage_Raft{Raft: mustMarshal(message)}
 	return envelope
 }

@@ -107,9 +107,10 @@ func (l *memoryLog) applyMembershipChange(entry *raftpb.Entry) *raftpb.ConfChang
 // newCheckpoint describes a stored and committed index, which need not be applied yet.
 func (l *memoryLog) newCheckpoint(index uint64) *hushpb.ReplicaCheckpoint {
 	checkpoint := &hushpb.ReplicaCheckpoint{Term: l.getPosition(index).term, Index: index, Membership: l.baseMembership}
-	for _, slot := range l.slots[:index-l.getBaseIndex()+1] {
+	for _, slot := range slices.Backward(l.slots[:index-l.getBaseIndex()+1]) {
 		if slot.GetType() == raftpb.EntryConfChange {
 			_, checkpoint.Membership = decodeMembershipChange(slot.Entry)
+			break
 		}
 	}
 	return checkpoint
@@ -145,5 +146,5 @@ func (l *memoryLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) 
 
 // Snapshot returns the lowest position that a follower's snapshot must reach. NewSnapshotMessage sets the real one.
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: l.slots[0].Index, Term: l.slots[0].Entry.Term}}, nil
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: l.slots[0].Index, Term: l.slots[0].Term}}, nil
 }

@@ -246,7 +246,7 @@ func (n *Node) ReportUnreachable(name string) {
 }
 
 func (n *Node) newMessage(toName string) *hushpb.ReplicaMessage {
-	return &hushpb.ReplicaMessage{FromName: n.config.Name, FromId: n.id, IncarnationId: n.incarnationID, ToName: toName}
+	return &hushpb.ReplicaMessage{FromName: n.config.Name, FromId: n.id, IncarnationId: n.incarnationID, SessionId: n.sessionID, ToName: toName}
 }
 
 // resolveName returns the node name of a Raft ID, or "". A lagging replica may not have its leader as a member.

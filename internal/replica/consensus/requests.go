@@ -15,6 +15,8 @@ const (
 	maxProposalCount    = 16384
 	maxProposalsSize    = 128 << 20
 	maxHeldRequestCount = 256
+	// minBytesPerTick extends the retry timeout of a large proposal by its transfer time on a slow link.
+	minBytesPerTick = 128 << 10
 )
 
 // requests retries local proposals and reads until they complete.
@@ -123,7 +125,7 @@ func (n *Node) submitProposal(pending *proposal, term uint64) bool {
 		return false
 	}
 	pending.term, pending.isAppended = term, false
-	pending.retryTick = n.now + retryTicks<<min(pending.attemptCount, 3)
+	pending.retryTick = n.now + (retryTicks+len(pending.data)/minBytesPerTick)<<min(pending.attemptCount, 3)
 	pending.attemptCount++
 	return true
 }

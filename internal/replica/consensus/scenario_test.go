@@ -157,3 +157,36 @@ func TestIncarnationsDoNotMix(t *testing.T) {
 	s.startHost(obsolete)
 	s.commitCommand(obsolete)
 }
+
+// The replica with the longest log must learn that a promotion is committed, or it waits for a lost voter forever.
+func TestCommitIndexSpreadsWithoutLeader(t *testing.T) {
+	s, leader, followers := startScenario(1, 3)
+	survivor, promoted := followers[0], followers[1]
+	runStepsUntil := func(condition func() bool) {
+		for deadline := s.stepCount + 4000; !condition(); s.runStep() {
+			if s.stepCount == deadline {
+				t.Fatalf("timeout:%s", s.describeHosts())
+			}
+		}
+	}
+	promotionIndex := leader.process.node.last.index + 3 // after the removal and the new learner
+	s.wipeDisk(promoted)
+	s.startHost(promoted)
+	runStepsUntil(func() bool { return survivor.process.node.last.index == promotionIndex })
+	s.blockedLinks[[2]string{leader.name, survivor.name}], survivor.isClockStopped = true, true
+	runStepsUntil(func() bool { return !promoted.isDamaged })
+
+	s.partitionHosts(leader)
+	promoted.isClockStopped = true
+	runStepsUntil(func() bool { return !leader.process.node.isLeader() })
+	s.partitionHosts(promoted)
+	leader.isClockStopped, survivor.isClockStopped = true, false
+	runStepsUntil(survivor.process.node.isLeader)
+
+	s.wipeDisk(leader)
+	runStepsUntil(func() bool { return !survivor.process.node.isLeader() })
+	s.startHost(leader)
+	s.partitionHosts()
+	leader.isClockStopped, promoted.isClockStopped = false, false
+	s.runUntil("the group converges", s.isConverged)
+}

@@ -143,6 +143,7 @@ func (s *simulator) injectFault(h *host) {
 }
 
 func TestSimulation(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // With so small a heap, the default collects constantly.
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
 	totals, workerCount := map[string]int{}, uint64(runtime.GOMAXPROCS(0))

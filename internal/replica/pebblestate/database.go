@@ -151,6 +151,9 @@ func (db *database) checkError(err error) error {
 
 // flush differs from DB.Flush in that it returns on a write error, where Pebble retries forever.
 func (db *database) flush() error {
+	if err := db.getFailure(); err != nil {
+		return err
+	}
 	flushed, err := db.AsyncFlush()
 	if err != nil {
 		return err

@@ -1,0 +1,56 @@
+# Recovering a replica whose disk may be old
+
+## Problem
+
+Raft assumes that a disk never goes back in time. A replica restored from an old disk forgets votes and acknowledgements, and can
+elect a leader that lacks a committed entry. With recovery skipped, 18 of 100 simulated schedules violate safety.
+
+## Options
+
+All but the last were judged on paper only.
+
+| Option | Verdict |
+| --- | --- |
+| A new Raft ID on every start | A whole-group power loss leaves no voter |
+| Wait for a leader before voting | The same deadlock |
+| Trust a live leader's answer alone | It may have been deposed with this replica's forgotten vote; only a clock could tell |
+| Probe enough peers to intersect every quorum, then skip a term locally | Every restart forces an election. With 5 voters it is also unsafe in two ways, below |
+| Probe everyone if possible; else move a sufficient set to a new term and probe again | Chosen. An ordinary restart causes no election |
+
+The two flaws with 5 voters:
+
+1. B acknowledges an entry to leader L, is rolled back, and hears from the three others, which lack the entry. L then reaches one of
+   them and commits with B's forgotten acknowledgement. So the *responders* must leave the term before their logs are read.
+2. Two rolled-back replicas count each other as witnesses. So recovering responders count as possibly damaged. The price: after a
+   whole-group power loss, every node must run again, if only with an empty disk.
+
+etcd's Raft never lowers a follower's match index. Removing and re-adding the follower locally would reset it, but the intermediate
+configuration can commit with too small a quorum (read in the source, not tried). The leader re-elects itself instead.
+
+## What each rule contributes
+
+Each rule was removed by itself, and the simulation run from seed 0.
+
+| Rule removed | First failure |
+| --- | --- |
+| Vote only for a log as current as the best reported | Seed 6: logs diverge |
+| Move the responders to a new term (flaw 1) | Seed 569: logs diverge |
+| Count recovering responders as suspect (flaw 2) | Seed 803: logs diverge |
+| Adopt the highest term heard, and do not vote in it | Seed 951: logs diverge |
+| Distrust a heartbeat's commit index | Seed 161: Raft panics |
+| New term for a regressed follower | Seed 5: no convergence |
+| Probe again when the floor stays out of reach | Seed 1307: no convergence |
+| Learn the commit index from probes | None in 25,000 schedules. `TestCommitIndexSpreadsWithoutLeader` builds the deadlock directly |
+
+With all rules, 50,000 schedules pass: 3.0 million commits, 206,000 old disks, 69,000 empty disks and 133,000 power losses.
+
+## Wrong guesses that the simulation exposed
+
+All three were deadlocks.
+
+- "A new node announces itself to the leader." It probes only the desired names, and the leader may be the node being replaced. The
+  leader now probes too.
+- "The best reported log is always electable." A leader replicates before its own sync, so after power loss a learner can be ahead of
+  every voter. Only voters now set the floor. To keep that safe, the leader accepts no proposal while a membership change is pending.
+- "The commit index can be saved lazily." A promoted replica reported ready, power loss erased the commit index everywhere, and the next
+  empty disk left no quorum. A membership change now syncs it.
