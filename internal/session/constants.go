@@ -26,8 +26,6 @@ const (
 
 	// outcomeTimeout is how long after the round timeout a submission still waits for its replies.
 	outcomeTimeout = 5 * time.Second
-	// maxUnavailableCount is the number of UNAVAILABLE refusals after which a submission is given up.
-	maxUnavailableCount = 3
 	// maxUnsignedRoundCount is how far real slots may be ahead of the newest decision or index.
 	maxUnsignedRoundCount = 4 * backgroundPeriodRounds
 

@@ -130,7 +130,9 @@ func (s *Session) handleRefusal(refusal *hushpb.Refusal) error {
 	}
 	kind := OutcomeUnknown
 	if refusal.Reason == hushpb.Refusal_REASON_UNAVAILABLE {
-		if pending.unavailableCount++; pending.unavailableCount < maxUnavailableCount {
+		// Every replica refuses an old resubmission in this way. Failing over for that would turn the
+		// other pending rounds into old resubmissions, without end.
+		if pending.message.FirstAttempt {
 			return refusalError{refusal}
 		}
 	} else if !pending.hasReceipt {

@@ -31,6 +31,14 @@ func receiveRealSubmission(t *testing.T, entry *fakeEntry) received[*hushpb.Subm
 	}
 }
 
+func receiveResubmission(t *testing.T, entry *fakeEntry, first received[*hushpb.Submission]) received[*hushpb.Submission] {
+	for {
+		if next := receiveValue(t, entry.submissions); next.link != first.link && next.message.Round == first.message.Round {
+			return next
+		}
+	}
+}
+
 func receiveOutcome(t *testing.T, handler *recordingHandler, round uint64) Outcome {
 	for {
 		if outcome := receiveValue(t, handler.Outcomes); outcome.Round == round {
@@ -114,10 +122,7 @@ func TestFailoverResubmitsTheSameBytes(t *testing.T) {
 			waitForState(t, handler, StateOnline)
 			first := receiveRealSubmission(t, entry)
 			injectFault(entry, first)
-			second := first
-			for second.link == first.link || second.message.Round != first.message.Round {
-				second = receiveValue(t, entry.submissions)
-			}
+			second := receiveResubmission(t, entry, first)
 			if !first.message.FirstAttempt {
 				t.Error("the first attempt is not marked")
 			}
@@ -140,6 +145,24 @@ func TestFailoverResubmitsTheSameBytes(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestUnavailableResubmissionKeepsTheConnection(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	_, handler := entry.startMember(0, fillRead)
+	first := receiveRealSubmission(t, entry)
+	first.link.Close()
+	second := receiveResubmission(t, entry, first)
+	second.link.sendFrame(&hushpb.ServerFrame{Refusal: &hushpb.Refusal{Round: first.message.Round, Reason: hushpb.Refusal_REASON_UNAVAILABLE}})
+	if outcome := receiveOutcome(t, handler, first.message.Round); outcome.Kind != OutcomeUnknown {
+		t.Errorf("outcome is %v, expected unknown", outcome.Kind)
+	}
+	for range 3 {
+		if receiveValue(t, entry.submissions).link != second.link {
+			t.Fatal("the session failed over again")
+		}
 	}
 }
 

@@ -33,7 +33,6 @@ type submission struct {
 
 	hasReceipt          bool
 	isDelayedByFailover bool
-	unavailableCount    int
 	// shardNumber is 0 until the first attempt.
 	shardNumber uint32
 }
@@ -135,7 +134,8 @@ func (s *Session) buildSubmission(ctx context.Context, next plan) *submission {
 	if s.reserveFill(next.round) {
 		s.dispatcher.enqueueCall(func() error { return s.fillSlots(request) })
 	}
-	err := notify.Sleep(ctx, next.buildAt-readMonotonic())
+	// After a stall of the whole process, the Handler still gets a fixed time.
+	err := notify.Sleep(ctx, max(next.buildAt-readMonotonic(), minFillAllowance/2))
 	s.mutex.Lock()
 	request.isClosed = true
 	s.mutex.Unlock()
