@@ -3,11 +3,8 @@ package mailbox_test
 import (
 	"context"
 	"errors"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 
@@ -51,12 +48,16 @@ func restoreBackup(_, groupDirectory string) error {
 
 // waitForMetric waits until a metric is positive on some replica of group.
 func (h *harness) waitForMetric(group role.Group, metricName string) {
-	pattern := regexp.MustCompile(`(?m)^` + metricName + ` [1-9]`)
 	nodetest.WaitUntil(h.tb, metricName+" is positive", func() bool {
 		return slices.ContainsFunc(h.listMembers(group), func(name string) bool {
-			recorder := httptest.NewRecorder()
-			h.GetNode(name).NewAdminHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
-			return pattern.Match(recorder.Body.Bytes())
+			families, err := h.GetNode(name).Gather()
+			requireNoError(h.tb, err)
+			for _, family := range families {
+				if family.GetName() == metricName {
+					return family.Metric[0].GetGauge().GetValue()+family.Metric[0].GetCounter().GetValue() > 0
+				}
+			}
+			return false
 		})
 	})
 }
