@@ -212,30 +212,31 @@ func TestStoppingTheAdmittingReplicaAbortsNoRound(t *testing.T) {
 	}
 }
 
-func TestSealedRoundSurvivesRestartOfTheEntry(t *testing.T) {
+func TestSealedRoundSurvivesRestartOfItsShard(t *testing.T) {
 	t.Parallel()
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundTimeoutMs = 60_000
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: parameters})
-	member := newMember(t, cluster, 1)
-	link := member.connectNode("hop1-1")
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ShardCount: 2, Parameters: parameters})
+	member := newMember(t, cluster, 2)
+	link := member.connectNode("hop1-4")
 	link.deliverWrite()
 
-	// Without hop 3, the round stays undecided.
+	// Without the mailbox tier, the round stays undecided.
 	saved := link.saveWrites(2)
-	runOnNodes(cluster.ListNodes(directory.Entry+2), cluster.StopNode)
+	runOnNodes(cluster.ListNodes(directory.Mailbox), cluster.StopNode)
 	nodetest.WaitUntil(t, "the round is sealed", func() bool {
 		probe := link.buildSubmission(saved.Round, 1)
 		probe.DirectorySerial--
 		link.sendSubmission(probe)
 		return link.takeAnswer(saved.Round).Refusal.GetReason() == hushpb.Refusal_REASON_ROUND_CLOSED
 	})
-	runOnNodes(firstShard, cluster.StopNode)
-	runOnNodes(cluster.ListNodes(directory.Entry, directory.Entry+2), cluster.StartNode)
-	link = member.connectNode("hop1-2")
+	runOnNodes(secondShard, cluster.StopNode)
+	runOnNodes(secondShard, cluster.StartNode)
+	link = member.connectNode("hop1-5")
 	if !link.trySave(saved) {
 		t.Fatal("the resubmission got no receipt")
 	}
+	runOnNodes(cluster.ListNodes(directory.Mailbox), cluster.StartNode)
 	link.expectAcknowledgement(saved)
 }
 
