@@ -59,6 +59,8 @@ type Node struct {
 	operator directory.Operator
 	// current is nil while the roles are not running.
 	current atomic.Pointer[generation]
+	// lastFailure is the error that ended the previous generation.
+	lastFailure atomic.Pointer[error]
 }
 
 // generation is one start of a node's roles.
@@ -86,6 +88,9 @@ func (n *Node) Run(ctx context.Context) {
 		err := n.runGeneration(ctx)
 		if ctx.Err() != nil {
 			return
+		}
+		if err != nil {
+			n.lastFailure.Store(&err)
 		}
 		n.config.Logger.Warn("restarting roles", "cause", err)
 		if !errors.Is(err, errRolesChanged) && notify.Sleep(ctx, restartDelay) != nil {

@@ -1,12 +1,12 @@
 package node
 
 import (
-	"encoding/json"
 	"net/http"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/replica"
@@ -20,12 +20,17 @@ type Status struct {
 	Round  uint64              `json:"round"`
 	Groups []replica.Status    `json:"groups"`
 	Tasks  []dataflow.Progress `json:"tasks"`
+	// Failure says why the roles are not running.
+	Failure string `json:"failure,omitempty"`
 }
 
 // GetStatus returns the node's current status.
 func (n *Node) GetStatus() Status {
 	current := n.current.Load()
 	if current == nil {
+		if failure := n.lastFailure.Load(); failure != nil {
+			return Status{Failure: (*failure).Error()}
+		}
 		return Status{}
 	}
 	env := current.env
@@ -35,25 +40,18 @@ func (n *Node) GetStatus() Status {
 	return status
 }
 
-// NewAdminHandler serves /status (JSON), /healthz (the process runs), /readyz and /metrics.
-func (n *Node) NewAdminHandler() *http.ServeMux {
+// Gather implements prometheus.Gatherer for the metrics of the running roles.
+func (n *Node) Gather() ([]*dto.MetricFamily, error) {
+	if current := n.current.Load(); current != nil {
+		return current.metrics.Gather()
+	}
+	return nil, nil
+}
+
+// NewAdminHandler returns a handler that serves /healthz, and /metrics with those of extra.
+func (n *Node) NewAdminHandler(extra ...prometheus.Gatherer) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if !n.GetStatus().Ready {
-			http.Error(writer, "recovering", http.StatusServiceUnavailable)
-		}
-	})
-	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(n.GetStatus()) // It fails only if the client has gone.
-	})
-	mux.HandleFunc("GET /metrics", func(writer http.ResponseWriter, request *http.Request) {
-		gatherers := prometheus.Gatherers{prometheus.DefaultGatherer}
-		if current := n.current.Load(); current != nil {
-			gatherers = append(gatherers, current.metrics)
-		}
-		promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
-	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(append(prometheus.Gatherers{prometheus.DefaultGatherer, n}, extra...), promhttp.HandlerOpts{}))
 	return mux
 }

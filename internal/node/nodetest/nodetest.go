@@ -2,10 +2,8 @@
 package nodetest
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -14,16 +12,13 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/loopback"
 	"hushmarket.example/hush/internal/node"
+	"hushmarket.example/hush/internal/provision"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
 )
 
-const (
-	replicaCount = 3
-	waitTimeout  = 2 * time.Minute
-)
+const waitTimeout = 2 * time.Minute
 
 // Options describes a test network.
 type Options struct {
@@ -83,8 +78,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.Network, err = directory.NewNetwork(time.Now(), publicKeys, options.Parameters)
 	c.requireNoError(err)
 	c.Store = directory.NewStore(c.Network)
+	shape := provision.Shape{EntryShardCount: options.ShardCount, MailboxShardCount: options.ShardCount, PartitionCount: options.PartitionCount}
 	for _, operator := range directory.Operators {
-		c.PublishTopology(c.buildTopology(operator))
+		c.PublishTopology(shape.BuildTopology(operator))
 	}
 	t.Cleanup(func() {
 		var stopping sync.WaitGroup
@@ -105,40 +101,14 @@ func Start(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-func (c *Cluster) buildTopology(operator directory.Operator) *hushpb.Topology {
-	topology := &hushpb.Topology{Operator: operator, Version: 1}
-	topology.Control = c.AddNodes(topology, replicaCount)
-	if operator == directory.Entry || operator == directory.Mailbox {
-		topology.Shards = []*hushpb.Shard{{Number: 1, Replicas: topology.Control}}
-		for number := 2; number <= c.options.ShardCount; number++ {
-			topology.Shards = append(topology.Shards, &hushpb.Shard{Number: uint32(number), Replicas: c.AddNodes(topology, replicaCount)})
-		}
-	}
-	if operator <= directory.Exit {
-		topology.Workers = topology.Control
-	}
-	if operator == directory.Entry {
-		topology.PartitionCount = cmp.Or(c.options.PartitionCount, 1)
-	}
-	return topology
-}
-
-// AddNodes appends count nodes with free addresses to topology, and returns their names.
-func (c *Cluster) AddNodes(topology *hushpb.Topology, count int) (names []string) {
-	for range count {
-		added := &hushpb.Node{Name: fmt.Sprintf("%s-%d", directory.FormatOperator(topology.Operator), len(topology.Nodes)+1)}
-		for _, address := range []*string{&added.Address, &added.PublicAddress} {
-			var err error
-			*address, err = loopback.AllocateAddress()
-			c.requireNoError(err)
-		}
-		topology.Nodes, names = append(topology.Nodes, added), append(names, added.Name)
-	}
-	return names
+// AddNodes appends count nodes to topology, and returns their names. PublishTopology gives them addresses.
+func (c *Cluster) AddNodes(topology *hushpb.Topology, count int) []string {
+	return provision.AddNodes(topology, count)
 }
 
 // PublishTopology signs topology and gives it to its operator's running nodes.
 func (c *Cluster) PublishTopology(topology *hushpb.Topology) {
+	c.requireNoError(provision.AssignAddresses(topology, provision.AllocateLoopback))
 	documents := &hushpb.PublicState{Topologies: []*hushpb.Signed{c.Network.Sign(c.IdentityKeys[topology.Operator], topology)}}
 	c.requireNoError(c.Store.Merge(documents))
 	for _, name := range c.ListNodes(topology.Operator) {

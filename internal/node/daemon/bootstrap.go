@@ -1,0 +1,59 @@
+package daemon
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/moderation"
+	"hushmarket.example/hush/internal/role"
+)
+
+// FirstIncarnation is the incarnation of a group that has never lost all of its disks.
+const FirstIncarnation = 1
+
+// BootstrapOptions selects what Bootstrap writes.
+type BootstrapOptions struct {
+	// RaftGroups holds names such as "control" and "shard-2". Empty means all that the node hosts.
+	RaftGroups []string
+	// Incarnation must be the same on all of a group's replicas, and new for that group.
+	Incarnation uint64
+	// DiscardState deletes what the groups have stored. Without it, stored state is an error that wraps fs.ErrExist.
+	DiscardState bool
+}
+
+// Bootstrap writes the initial state of new Raft groups into the data directory of a stopped node.
+func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, options BootstrapOptions) error {
+	groups := role.ListGroups(topology, nodeName)
+	for _, name := range options.RaftGroups {
+		if !slices.ContainsFunc(groups, func(group role.Group) bool { return group.Name == name }) {
+			return fmt.Errorf("node %s hosts no Raft group %q: expected control, rounds or shard-NUMBER", nodeName, name)
+		}
+	}
+	lock, err := lockDataDirectory(dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for _, group := range groups {
+		if len(options.RaftGroups) > 0 && !slices.Contains(options.RaftGroups, group.Name) {
+			continue
+		}
+		if options.DiscardState {
+			if err := os.RemoveAll(filepath.Join(dataDirectory, group.Name)); err != nil {
+				return err
+			}
+		}
+		if err := group.Bootstrap(topology, nodeName, dataDirectory, options.Incarnation); err != nil {
+			return err
+		}
+		if topology.Operator == directory.Moderation {
+			if err := moderation.Bootstrap(dataDirectory); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

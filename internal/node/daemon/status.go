@@ -1,0 +1,122 @@
+package daemon
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/role"
+)
+
+// Status is the response of GET /status.
+type Status struct {
+	Name      string `json:"name"`
+	NetworkID string `json:"network_id"`
+	// Ready means that the node has the agreed time and the current directory, and that all of its
+	// replicas have recovered and none is halted.
+	Ready bool `json:"ready"`
+	// Failure says why the roles are not running.
+	Failure string `json:"failure,omitempty"`
+	// Round accepts submissions now, by the operator's agreed clock.
+	Round uint64 `json:"round"`
+	// DecidedRound and CommittedRound are the newest that a control replica has observed.
+	DecidedRound   uint64 `json:"decided_round,omitempty"`
+	CommittedRound uint64 `json:"committed_round,omitempty"`
+	// LostRound is positive while a mailbox group is halted. See Topology.accepted_loss_round.
+	LostRound uint64 `json:"lost_round,omitempty"`
+	// Migrating is set on a mailbox control replica while address partitions move between shards.
+	Migrating        bool              `json:"migrating,omitempty"`
+	TopologyVersions map[string]uint64 `json:"topology_versions"`
+	Replicas         []ReplicaStatus   `json:"replicas,omitempty"`
+	Tasks            []TaskStatus      `json:"tasks,omitempty"`
+}
+
+// ReplicaStatus describes the node's replica of one Raft group.
+type ReplicaStatus struct {
+	RaftGroup string   `json:"raft_group"`
+	Ready     bool     `json:"ready"`
+	Leader    string   `json:"leader"`
+	Voters    []string `json:"voters"`
+}
+
+// TaskStatus describes a running task of a round.
+type TaskStatus struct {
+	Round     uint64 `json:"round"`
+	Stage     string `json:"stage"`
+	Partition uint32 `json:"partition"`
+	// ComputeSeconds is how long the task has had all of its inputs, or 0 while it waits for one.
+	ComputeSeconds float64 `json:"compute_seconds"`
+}
+
+// String implements fmt.Stringer.
+func (t TaskStatus) String() string {
+	if t.ComputeSeconds == 0 {
+		return fmt.Sprintf("%s %d waits for an input", t.Stage, t.Partition)
+	}
+	return fmt.Sprintf("%s %d has computed for %.2f s", t.Stage, t.Partition, t.ComputeSeconds)
+}
+
+func (d *daemon) getStatus() *Status {
+	current := d.node.GetStatus()
+	status := &Status{
+		Name: d.config.Name, NetworkID: hex.EncodeToString(d.store.Network.ID[:]), Failure: current.Failure,
+		Round: current.Round, DecidedRound: d.rounds.decidedRound.Load(), CommittedRound: d.rounds.committedRound.Load(),
+		TopologyVersions: map[string]uint64{},
+	}
+	for _, operator := range directory.Operators {
+		status.TopologyVersions[directory.FormatOperator(operator)] = d.store.Topology(operator).Version
+	}
+	for _, group := range current.Groups {
+		status.Replicas = append(status.Replicas, ReplicaStatus{group.Name, group.Ready, group.Leader, group.Voters})
+	}
+	for _, task := range current.Tasks {
+		status.Tasks = append(status.Tasks, TaskStatus{task.Round, dataflow.FormatStage(task.Task.Stage), task.Task.Partition, task.ComputeTime.Seconds()})
+	}
+	families, _ := d.node.Gather() // After an error, families holds the metrics that could be gathered.
+	for _, family := range families {
+		switch value := uint64(family.Metric[0].GetGauge().GetValue()); family.GetName() {
+		case "hush_mailbox_control_lost_round", "hush_mailbox_shard_lost_round":
+			status.LostRound = max(status.LostRound, value)
+		case "hush_mailbox_migration_id":
+			status.Migrating = value != 0
+		}
+	}
+	status.Ready = current.Ready && status.LostRound == 0
+	return status
+}
+
+// IsControlReplica reports whether the node hosts a replica of its operator's control group.
+func (s *Status) IsControlReplica() bool { return s.FindReplica(role.ControlGroup).RaftGroup != "" }
+
+// FindReplica returns the status of the node's replica of group, or the zero value.
+func (s *Status) FindReplica(group role.Group) ReplicaStatus {
+	for _, replica := range s.Replicas {
+		if replica.RaftGroup == group.Name {
+			return replica
+		}
+	}
+	return ReplicaStatus{}
+}
+
+// ExplainRecovery says what a node that is not ready is waiting for.
+func (s *Status) ExplainRecovery() string {
+	if s.Failure != "" {
+		return s.Failure
+	}
+	if s.LostRound != 0 {
+		return fmt.Sprintf("halted, because it lost round %d: restore its disks, or set accepted_loss_round", s.LostRound)
+	}
+	for _, replica := range s.Replicas {
+		switch {
+		case replica.Ready:
+		case len(replica.Voters) == 0:
+			return replica.RaftGroup + " has no state yet, and waits for its peers"
+		case replica.Leader == "":
+			return replica.RaftGroup + " waits for its peers or for a leader"
+		default:
+			return replica.RaftGroup + " is catching up"
+		}
+	}
+	return "waits for the agreed time or for the current directory"
+}

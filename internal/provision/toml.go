@@ -1,0 +1,57 @@
+package provision
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// fileFormat is the value of the "format" key of node.toml and topology.toml.
+const fileFormat = 1
+
+// newTextReader returns data as UTF-8 without a byte order mark.
+func newTextReader(data []byte) *transform.Reader {
+	return transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
+}
+
+// decodeTOML refuses unknown keys, and gives the line of each error.
+func decodeTOML(data []byte, target any) error {
+	err := toml.NewDecoder(newTextReader(data)).DisallowUnknownFields().Decode(target)
+	if unknown, found := errors.AsType[*toml.StrictMissingError](err); found {
+		var problems []error
+		for _, problem := range unknown.Errors {
+			line, _ := problem.Position()
+			problems = append(problems, fmt.Errorf("line %d: unknown key %q", line, strings.Join(problem.Key(), ".")))
+		}
+		return errors.Join(problems...)
+	}
+	if problem, found := errors.AsType[*toml.DecodeError](err); found {
+		line, _ := problem.Position()
+		return fmt.Errorf("line %d:\n%s", line, problem.String())
+	}
+	return err
+}
+
+func validateFormat(format int) error {
+	if format != fileFormat {
+		return fmt.Errorf("format is %d, expected the line 'format = %d'", format, fileFormat)
+	}
+	return nil
+}
+
+// validateAddress checks a host:port. Only an address to listen on may omit the host.
+func validateAddress(key, address string, requiresHost bool) error {
+	host, port, err := net.SplitHostPort(address)
+	number, portError := strconv.ParseUint(port, 10, 16)
+	if err != nil || portError != nil || number == 0 || strings.ContainsAny(host, " \t/") || requiresHost && host == "" {
+		return fmt.Errorf("%s is %q, expected HOST:PORT", key, address)
+	}
+	return nil
+}
