@@ -1,11 +1,14 @@
 package membercli
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/notify"
 )
 
 func newRunCommand() *cobra.Command {
@@ -27,7 +30,7 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			member, err := client.Open(options)
+			member, err := openWhenUnlocked(command.Context(), options)
 			if err != nil {
 				return err
 			}
@@ -38,4 +41,14 @@ func newRunCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&isBackground, "background", false, "use far less data; messages take a minute or more")
 	return command
+}
+
+// openWhenUnlocked opens a profile, and allows a one-shot command that holds it time to finish.
+func openWhenUnlocked(ctx context.Context, options client.Options) (*client.Client, error) {
+	for deadline := time.Now().Add(briefSendTimeout); ; {
+		member, err := client.Open(options)
+		if !errors.Is(err, client.ErrLocked) || time.Now().After(deadline) || notify.Sleep(ctx, lockRetryDelay) != nil {
+			return member, err
+		}
+	}
 }

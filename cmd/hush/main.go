@@ -1,0 +1,38 @@
+// Command hush is the one binary for members, moderators and operators of a Hush network.
+package main
+
+import (
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/internal/cli"
+	"hushmarket.example/hush/internal/cli/membercli"
+	"hushmarket.example/hush/internal/cli/modcli"
+	"hushmarket.example/hush/internal/cli/operatorcli"
+)
+
+// version is set by the linker in a release archive.
+var version string
+
+func main() {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:     "hush",
+		Short:   "A messenger that hides who talks to whom, and lets any recipient prove abuse",
+		Example: "  hush demo",
+		Version: version,
+	}
+	if build, found := debug.ReadBuildInfo(); found && version == "" {
+		root.Version = build.Main.Version
+	}
+	root.AddGroup(&cobra.Group{ID: "member", Title: "For members:"}, &cobra.Group{ID: "staff", Title: "For moderators and operators:"})
+	membercli.AddCommands(root, "member")
+	for _, command := range append([]*cobra.Command{modcli.NewCommand()}, operatorcli.NewCommands()...) {
+		command.GroupID = "staff"
+		root.AddCommand(command)
+	}
+	root.AddCommand(newDemoCommand())
+	os.Exit(cli.Execute(root))
+}
