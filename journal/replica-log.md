@@ -19,10 +19,10 @@ An entry shard must commit 50 to 100 MB/s with a p99 under 50 ms. A local cluste
 
 ## Measurements
 
-Only the combination was measured, once; the choices were not timed separately. `docs/replication.md` has the table and the machine.
+Only the combination was measured; the choices were not timed separately. `docs/replication.md` has the table and the machine.
 
-- The disk does 668 MB/s in synchronous 1 MiB writes, so three copies of a 1 MiB command on it take 4.7 ms. The measured p50 is 8.4 ms at 105 MB/s,
-  and p99 is 17 ms. The rest is presumably gRPC and copying; it was not profiled.
+- The disk does 668 MB/s in synchronous 1 MiB writes, so three copies of a 1 MiB command on it take 4.7 ms. The measured p50 is 8 to 10 ms at 105 MB/s,
+  and p99 is 17 to 38 ms. The rest is presumably gRPC and copying; it was not profiled.
 - A new group is ready in 220 to 340 ms.
 - 30 idle replicas in one process use 15% of one core, with a 50 ms tick and a 100 ms heartbeat.
 - The same 30 replicas, sharing 2 cores with 21 busy-looping processes, held no election in 20 s.
@@ -31,7 +31,10 @@ Only the combination was measured, once; the choices were not timed separately. 
 
 One stream per peer. Under the race detector on a loaded machine, a 16 MiB command failed to commit within 60 s in 2 of 4 runs. The likely
 cause: heartbeats waited behind it, followers held an election, and the command was proposed again. Appends and proposals now have their
-own stream, and the retry timeout grows with the command's size.
+own stream, and the retry timeout grows with the command's size. Five further runs passed.
+
+That change raised the worst leadership handover from 9 ms to 490 ms. An idle stream notices that its peer restarted only at the next send,
+and that message was lost. Resending it on a new stream brought the worst case to 16 ms.
 
 The simulation first took 300 s for 20,000 schedules on 12 cores. Its heap is tiny, so the garbage collector ran constantly, and each probe
 response decoded every membership change in the log. With both fixed, 50,000 take 135 s.

@@ -62,33 +62,38 @@ func (s *sender) dequeueMessage(ctx context.Context) *hushpb.ReplicaMessage {
 
 // runSender needs no backoff: while a connection is down, gRPC fails new streams without any I/O.
 func (g *Group) runSender(peer *sender) {
-	for message := peer.dequeueMessage(g.ctx); message != nil; message = peer.dequeueMessage(g.ctx) {
-		name := message.ToName
-		err := g.streamMessages(peer, message)
-		g.logger.Debug("stream to peer ended", "peer", name, "error", err)
-		g.update(func() { g.node.ReportUnreachable(name) })
+	for g.ctx.Err() == nil {
+		for message := peer.dequeueMessage(g.ctx); message != nil; {
+			unsent, err := g.streamMessages(peer, message)
+			g.logger.Debug("stream to peer ended", "peer", message.ToName, "error", err)
+			g.update(func() { g.node.ReportUnreachable(message.ToName) })
+			message = unsent
+		}
 	}
 }
 
-// streamMessages sends message and its successors on one stream, until that fails or the group stops.
-func (g *Group) streamMessages(peer *sender, message *hushpb.ReplicaMessage) error {
+// streamMessages sends first and its successors on one stream, until that fails or the group stops. An idle stream
+// reports a peer's restart only at its next Send, so a failed message other than first is returned for a retry.
+func (g *Group) streamMessages(peer *sender, first *hushpb.ReplicaMessage) (unsent *hushpb.ReplicaMessage, err error) {
 	ctx, cancel := context.WithCancel(g.ctx)
 	defer cancel()
-	connection, err := g.host.config.Dial(message.ToName)
+	connection, err := g.host.config.Dial(first.ToName)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	stream, err := hushpb.NewReplicaClient(connection).Send(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for ; message != nil; message = peer.dequeueMessage(ctx) {
+	for message := first; message != nil; message = peer.dequeueMessage(ctx) {
 		if stream.Send(message) != nil {
-			_, err := stream.CloseAndRecv()
-			return err
+			if _, err = stream.CloseAndRecv(); message == first {
+				return nil, err
+			}
+			return message, err
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // server implements hush.v1.Replica.
