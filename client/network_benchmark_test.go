@@ -69,7 +69,11 @@ func BenchmarkNetworkGroup(b *testing.B) {
 	clients, arrivals := joinClients(b, inviteCode, client.MaxGroupSize)
 	admin := clients[0]
 	fullID, halfID := requireValue(client.IntroduceGroup("Full", admin, clients[1:])), requireValue(client.IntroduceGroup("Half", admin, clients[1:500]))
-	runClients(b, clients...)
+	// Simultaneous catch-up bursts would overload a machine that also runs every server.
+	for batch := range slices.Chunk(clients, 25) {
+		runClients(b, batch...)
+		time.Sleep(time.Second)
+	}
 	time.Sleep(burstDuration)
 	measureLatency(b, "post", admin, fullID, arrivals[1:]...)
 
