@@ -1,0 +1,39 @@
+// Command hush-bench loads a Hush cluster with simulated members, injects faults and checks every answer.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/internal/cli/operatorcli"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "hush-bench:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "hush-bench",
+		Short:         "Load a Hush cluster with simulated members, inject faults and check every answer",
+		Example:       "  hush-bench run workloads/smoke.toml",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	// A local cluster starts its nodes by running this binary again.
+	node := operatorcli.NewNodeCommand()
+	node.Hidden = true
+	root.AddCommand(newRunCommand(), newSummarizeCommand(), node)
+	return root
+}

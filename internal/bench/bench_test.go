@@ -1,0 +1,70 @@
+package bench
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"hushmarket.example/hush/internal/bench/summary"
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/modclient"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/server"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTwoSlicesShareAnInvite(t *testing.T) {
+	text, err := os.ReadFile("../../workloads/smoke.toml")
+	requireNoError(t, err)
+	load, err := workload.Parse(string(text), "fault = []", "phase = [{duration = '4s', rate = 20}]")
+	requireNoError(t, err)
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles})
+	cluster.WaitReady()
+	console, err := modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation])))
+	requireNoError(t, err)
+	defer console.Close()
+	invitation, err := console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{UseLimit: 100})
+	requireNoError(t, err)
+
+	var running errgroup.Group
+	var paths []string
+	expectedReadCount := 0
+	for index := range 2 {
+		plan, err := load.BuildPlan(workload.Slice{Index: index, Count: 2})
+		requireNoError(t, err)
+		for _, send := range plan.Sends {
+			expectedReadCount += len(plan.ListRecipients(send))
+		}
+		file, err := os.Create(filepath.Join(t.TempDir(), fmt.Sprint(index)))
+		requireNoError(t, err)
+		defer file.Close()
+		paths = append(paths, file.Name())
+		running.Go(func() error {
+			return Run(t.Context(), Options{Plan: plan, InviteCode: invitation.Code, History: file, Progress: t.Output()})
+		})
+	}
+	requireNoError(t, running.Wait())
+
+	result, err := summary.SummarizeFiles(paths...)
+	requireNoError(t, err)
+	requireNoError(t, result.WriteText(t.Output()))
+	if result.ViolationCount != 0 || result.Messages["read"] != expectedReadCount {
+		t.Errorf("%d violations and %d reads, expected 0 and %d", result.ViolationCount, result.Messages["read"], expectedReadCount)
+	}
+	for _, expected := range []string{"sampled/verified", "genuine/verified", "replayed/verified", "forged/rejected", "altered/rejected"} {
+		if result.Verdicts[expected] == 0 {
+			t.Errorf("no report is %s", expected)
+		}
+	}
+}

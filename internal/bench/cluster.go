@@ -1,0 +1,59 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/provision"
+)
+
+const clusterStartTimeout = 2 * time.Minute
+
+// StartCluster creates the workload's cluster in rootDirectory, and waits until rounds commit. Its
+// nodes exit with this process, at the latest.
+func StartCluster(ctx context.Context, rootDirectory string, load *workload.Workload) (*localcluster.Cluster, error) {
+	cluster, err := localcluster.Create(rootDirectory, describeNetwork(load), localcluster.Options{Attached: true})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, clusterStartTimeout)
+	defer cancel()
+	if err = cluster.Start(); err == nil {
+		err = cluster.WaitReady(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, cluster.Stop())
+	}
+	return cluster, nil
+}
+
+func describeNetwork(load *workload.Workload) provision.TestNetwork {
+	parameters := directory.NewDefaultParameters()
+	proto.Merge(parameters, &hushpb.Parameters{ // Merge skips the fields that are zero.
+		RoundIntervalMs: uint32(load.Cluster.RoundInterval.Milliseconds()),
+		MaxRoundSize:    load.Cluster.MaxRoundSize,
+		RecordBodySize:  load.Cluster.RecordBodySize,
+		RecordsPerReply: load.Cluster.RecordsPerReply,
+		CommitmentBatch: load.Cluster.CommitmentBatch,
+		EpochRounds:     load.Cluster.EpochRounds,
+		OnionKeyRounds:  load.Cluster.OnionKeyRounds,
+	})
+	return provision.TestNetwork{
+		Parameters:  parameters,
+		EnablePprof: true,
+		Shape: provision.Shape{
+			EntryShardCount:   load.Cluster.EntryShards,
+			MailboxShardCount: load.Cluster.MailboxShards,
+			PartitionCount:    load.Cluster.Partitions,
+			RoundCapacity:     load.Cluster.RoundCapacity,
+			ActiveMemberCount: uint64(load.Members.Count),
+		},
+	}
+}
