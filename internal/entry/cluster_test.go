@@ -26,6 +26,9 @@ var (
 	secondShard = []string{"hop1-4", "hop1-5", "hop1-6"}
 )
 
+// markParallel is replaced under the race detector.
+var markParallel = (*testing.T).Parallel
+
 func startCluster(t testing.TB, shardCount int, roundInterval time.Duration) *nodetest.Cluster {
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundIntervalMs = uint32(roundInterval.Milliseconds())
@@ -51,7 +54,7 @@ func changeTopology(cluster *nodetest.Cluster, change func(*hushpb.Topology)) {
 }
 
 func TestHealthyCluster(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	cluster := startCluster(t, 1, 250*time.Millisecond)
 	var running sync.WaitGroup
 	for name, check := range map[string]func(*testing.T, *testMember){
@@ -196,7 +199,7 @@ func checkIndexes(t *testing.T, member *testMember) {
 }
 
 func TestStoppingTheAdmittingReplicaAbortsNoRound(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	cluster := startCluster(t, 1, 500*time.Millisecond)
 	for index, nodeName := range firstShard {
 		member := newMember(t, cluster, 1)
@@ -213,10 +216,11 @@ func TestStoppingTheAdmittingReplicaAbortsNoRound(t *testing.T) {
 }
 
 func TestSealedRoundSurvivesRestartOfItsShard(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundTimeoutMs = 60_000
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ShardCount: 2, Parameters: parameters})
+	cluster.WaitReady()
 	member := newMember(t, cluster, 2)
 	link := member.connectNode("hop1-4")
 	link.deliverWrite()
@@ -241,7 +245,7 @@ func TestSealedRoundSurvivesRestartOfItsShard(t *testing.T) {
 }
 
 func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	cluster := startCluster(t, 1, 2*time.Second)
 	member, backup := newMember(t, cluster, 1), t.TempDir()
 	member.connectNode("hop1-1").deliverWrite()
@@ -269,7 +273,7 @@ func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
 }
 
 func TestRoundsContinueWithoutAFailedShard(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	cluster := startCluster(t, 2, 500*time.Millisecond)
 	unaffected, affected := newMember(t, cluster, 1).connectNode("hop1-1"), newMember(t, cluster, 2)
 	affected.connectNode("hop1-4").deliverWrite()
@@ -283,7 +287,7 @@ func TestRoundsContinueWithoutAFailedShard(t *testing.T) {
 }
 
 func TestMembersLeaveADrainingShard(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	cluster := startCluster(t, 2, 500*time.Millisecond)
 	member := newMember(t, cluster, 2)
 	if link, answer := member.sendHello("hop1-1"); answer.Refusal.GetReason() != hushpb.Refusal_REASON_WRONG_SHARD || link.store.Topology(directory.Entry).Version != 1 {
@@ -311,7 +315,7 @@ func (m *fakeModeration) WatchSuspensions(_ *hushpb.WatchSuspensionsRequest, str
 }
 
 func TestSuspensionEndsConnectionsAndSurvivesRestart(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	moderation := new(fakeModeration)
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 		if env.Operator == directory.Entry {
