@@ -1,7 +1,5 @@
 package curvebatch
 
-import "encoding/binary"
-
 const (
 	fixedWindowBits     = 5
 	fixedWindowCount    = 52 // 255 bits and a carry
@@ -9,24 +7,28 @@ const (
 	variableWindowCount = 64 // 253 bits and a carry
 )
 
-// A digitVector is one signed digit of each lane's scalar.
-type digitVector [laneCount]int8
+// A digitVector is one digit of each lane's scalar: byte i is lane i's, as an int8.
+type digitVector uint64
 
 // recodeScalars writes each scalar in radix 2^windowBits, least significant digit first,
-// with digits in [-2^(windowBits-1), 2^(windowBits-1)). It is constant-time.
+// with digits in [-2^(windowBits-1), 2^(windowBits-1)). It is constant-time, and
+// processes all lanes at once in the bytes of a uint64.
 func recodeScalars(digits []digitVector, scalars [][32]byte, windowBits uint) {
-	windowBits &= 7 // lets the compiler omit the range checks of the shifts
-	radix := 1 << windowBits
-	for lane := range scalars {
-		var padded [33]byte
-		copy(padded[:], scalars[lane][:])
-		carry := 0
-		for i := range digits {
-			offset := uint8(uint(i) * windowBits)
-			digit := int(binary.LittleEndian.Uint16(padded[offset/8:]))>>(offset%8)&(radix-1) + carry
-			carry = (digit + radix>>1) >> windowBits
-			digits[i][lane] = int8(digit - carry<<windowBits)
+	const ones, signBits uint64 = 0x0101010101010101, 0x8080808080808080
+	var columns [33]uint64 // byte i of columns[j] is scalars[i][j]
+	for lane := len(scalars) - 1; lane >= 0; lane-- {
+		for j, value := range &scalars[lane] {
+			columns[j] = columns[j]<<8 | uint64(value)
 		}
+	}
+	var carries uint64
+	for i := range digits {
+		j, shift := uint(i)*windowBits/8, uint(i)*windowBits%8
+		lowBits := ones * (0xff >> shift)
+		windows := (columns[j] >> shift & lowBits) | (columns[j+1] << (8 - shift) &^ lowBits)
+		unsigned := (windows & (ones<<windowBits - ones)) + carries
+		carries = (unsigned + ones<<(windowBits-1)) >> windowBits & ones
+		digits[i] = digitVector(((unsigned | signBits) - carries<<windowBits) ^ signBits) // no byte borrows from the next
 	}
 }
 
