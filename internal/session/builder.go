@@ -2,6 +2,7 @@ package session
 
 import (
 	"crypto/ed25519"
+	"runtime"
 	"sync"
 	"time"
 
@@ -10,6 +11,10 @@ import (
 	"hushmarket.example/hush/internal/memberlink"
 	"hushmarket.example/hush/onion"
 )
+
+// buildSemaphore makes batches finish in order when the CPU is short, instead of all finishing late,
+// and leaves some cores to the sessions' other work.
+var buildSemaphore = make(chan struct{}, (3*runtime.GOMAXPROCS(0)+3)/4)
 
 // frankedSlot is a Slot after the only work that depends on the size of its content.
 type frankedSlot struct {
@@ -104,6 +109,8 @@ func (b *builder) openBatch(network *directory.Network) {
 
 func (b *batch) buildOnions(network *directory.Network) {
 	defer close(b.done)
+	buildSemaphore <- struct{}{}
+	defer func() { <-buildSemaphore }()
 	b.onions = make([]byte, len(b.requests)*network.OnionLayout.OnionSize(int(directory.Entry)))
 	b.replyKeys = make([]onion.ReplyKeys, len(b.requests))
 	franking.SignTags(network.ID, b.memberKeys, b.tags)

@@ -34,7 +34,7 @@ func newTiming(roundInterval time.Duration) timing {
 }
 
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
-	delay := min(max(time.Duration(t.answerDelay)*5/4, roundTrip), roundTrip+t.roundInterval/2)
+	delay := min(max(time.Duration(t.answerDelay)*5/4, roundTrip), roundTrip+t.roundInterval)
 	return t.spreadOffset + minSendAllowance + delay
 }
 
