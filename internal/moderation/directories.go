@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,39 +19,35 @@ import (
 // minBucketSize is the least number of active members in one bucket.
 const minBucketSize = 1000
 
-// keyCache remembers what loadKeys last derived, and the totals that it derived it from.
-type keyCache struct {
-	mutex                                 sync.Mutex
-	derived                               *keyring.Cache
-	keyGeneration, floorEpoch, lastSerial uint64
+// loadedKeys is a result of loadKeys, and the totals of the state that it came from. It is immutable.
+type loadedKeys struct {
+	cache  *keyring.Cache
+	totals *hushpb.ModerationTotals
 }
 
 // loadKeys returns the keys of the local state, after adding its directories to the store.
 func (m *Moderation) loadKeys() (*keyring.Cache, error) {
-	cache := &m.keys
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	var totals *hushpb.ModerationTotals
+	held := m.keys.Load()
+	loaded := *held
 	var directories []*hushpb.Signed
-	derived := cache.derived
 	if err := m.readState(func(view *state.View) {
-		totals = view.Totals
-		if derived == nil || totals.KeyGeneration != cache.keyGeneration || totals.FloorEpoch != cache.floorEpoch {
-			derived = keyring.NewCache(view.ListRatchets())
+		loaded.totals = view.Totals
+		if view.Totals.KeyGeneration != held.totals.GetKeyGeneration() || view.Totals.FloorEpoch != held.totals.GetFloorEpoch() {
+			loaded.cache = keyring.NewCache(view.ListRatchets())
 		}
-		if totals.LastSerial != cache.lastSerial {
+		if view.Totals.LastSerial != held.totals.GetLastSerial() {
 			directories = view.ListDirectories()
 		}
 	}); err != nil {
 		return nil, err
 	}
-	if len(directories) > 0 {
+	if loaded.cache != held.cache || len(directories) > 0 {
 		if err := m.env.Store.Merge(&hushpb.PublicState{Directories: slices.DeleteFunc(directories, m.isInStore)}); err != nil {
 			return nil, err
 		}
+		m.keys.CompareAndSwap(held, &loaded) // If an older result wins, the next call replaces it.
 	}
-	cache.derived, cache.keyGeneration, cache.floorEpoch, cache.lastSerial = derived, totals.KeyGeneration, totals.FloorEpoch, totals.LastSerial
-	return derived, nil
+	return loaded.cache, nil
 }
 
 func (m *Moderation) isInStore(signed *hushpb.Signed) bool {

@@ -11,6 +11,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,6 +20,7 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/moderation/keyring"
 	"hushmarket.example/hush/internal/moderation/state"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/replica"
@@ -44,12 +46,13 @@ type Moderation struct {
 	// recovered is closed once the clock is agreed, the store holds the directories that a rollback
 	// may have lost, and the state has a ratchet. Nothing is served before that.
 	recovered chan struct{}
-	keys      keyCache
+	keys      atomic.Pointer[loadedKeys]
 }
 
 // New starts the replica and registers its services.
 func New(env *role.Environment) (*Moderation, error) {
 	m := &Moderation{env: env, recovered: make(chan struct{})}
+	m.keys.Store(&loadedKeys{cache: keyring.NewCache(nil)})
 	var err error
 	m.group, err = env.StartGroup(role.ControlGroup, func(stateDirectory string) (_ replica.StateMachine, err error) {
 		m.database, err = pebblestate.Open(stateDirectory, pebblestate.Config{

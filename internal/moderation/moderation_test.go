@@ -31,7 +31,6 @@ import (
 )
 
 func TestIntakeAnswersEachReportOnceAcrossRestarts(t *testing.T) {
-	t.Parallel()
 	n := startFakeNetwork(t)
 	sender, memberKey := frankingtest.NewMember()
 	faultyEntry := *n.chain
@@ -90,7 +89,6 @@ func TestIntakeAnswersEachReportOnceAcrossRestarts(t *testing.T) {
 }
 
 func TestRecoveryFromLossOfEveryDisk(t *testing.T) {
-	t.Parallel()
 	n := startFakeNetwork(t)
 	backup, err := n.admin.ExportKeys(n.ctx, nil)
 	n.requireNoError(err)
@@ -122,9 +120,17 @@ func TestRecoveryFromLossOfEveryDisk(t *testing.T) {
 	waitCases()
 }
 
-func TestPublishKeysRestrictions(t *testing.T) {
-	t.Parallel()
+func TestServices(t *testing.T) {
 	n := startFakeNetwork(t)
+	runSubtest := func(name string, test func(*testing.T, *fakeNetwork)) {
+		t.Run(name, func(t *testing.T) { n.t = t; test(t, n) })
+	}
+	runSubtest("ConcurrentJoinsRespectTheUseLimit", testConcurrentJoins)
+	runSubtest("ModeratorCredentials", testModeratorCredentials)
+	runSubtest("PublishKeysRestrictions", testPublishKeysRestrictions)
+}
+
+func testPublishKeysRestrictions(t *testing.T, n *fakeNetwork) {
 	if envelopeKey := n.publishKeys(directory.Exit); envelopeKey != nil {
 		t.Error("the exit received the envelope key")
 	}
@@ -147,10 +153,8 @@ func TestPublishKeysRestrictions(t *testing.T) {
 	}
 }
 
-func TestConcurrentJoinsRespectTheUseLimit(t *testing.T) {
-	t.Parallel()
+func testConcurrentJoins(t *testing.T, n *fakeNetwork) {
 	const useLimit = 20
-	n := startFakeNetwork(t)
 	code, err := invite.ParseCode(n.createInvite(useLimit))
 	n.requireNoError(err)
 	recipient := n.waitDirectory()
@@ -175,9 +179,7 @@ func TestConcurrentJoinsRespectTheUseLimit(t *testing.T) {
 	}
 }
 
-func TestModeratorCredentials(t *testing.T) {
-	t.Parallel()
-	n := startFakeNetwork(t)
+func testModeratorCredentials(t *testing.T, n *fakeNetwork) {
 	added, err := n.admin.AddModerator(n.ctx, &hushpb.Moderator{Name: " Ana "})
 	n.requireNoError(err)
 	credential, err := modclient.ParseCredential(added.Credential)

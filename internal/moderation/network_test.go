@@ -98,7 +98,6 @@ func (c *conversation) isOnModerationDisks(secret []byte) (isFound bool) {
 }
 
 func TestReportWindowAndKeyErasure(t *testing.T) {
-	t.Parallel()
 	c := startConversation(t)
 	backup, err := c.admin.ExportKeys(c.ctx, nil)
 	c.requireNoError(err)
@@ -134,7 +133,6 @@ func TestReportWindowAndKeyErasure(t *testing.T) {
 }
 
 func TestRollbackKeepsSuspensionsAndRebuildsCases(t *testing.T) {
-	t.Parallel()
 	c := startConversation(t)
 	c.stopOperator(directory.Moderation)
 	oldDisks := c.saveDisks()

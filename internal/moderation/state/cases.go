@@ -80,7 +80,7 @@ func (t *transaction) fileReport(report *hushpb.FiledReport) {
 		t.put(buildEvidenceKey(filed), report.Evidence)
 		t.put(buildReporterKey(filed.Id, report.Reporter.AnswerSecret), report.Reporter)
 		if filed.Message.Sender != "" {
-			t.addMember(report.SenderKey) // A rollback may have lost the member.
+			t.restoreMember(report.SenderKey)
 		}
 		t.replaceCase(nil, filed)
 	}

@@ -75,7 +75,7 @@ func (t *transaction) certify(command *hushpb.ModerationCommand_Certify) error {
 	if invite != nil {
 		invite.UseCount++
 		t.putInvite(invite)
-		t.addMember(command.MemberKey)
+		t.insertMember(command.MemberKey)
 	}
 	return err
 }
@@ -84,10 +84,15 @@ func (v *View) getMemberKey(fingerprint string) []byte {
 	return v.getBytes(memberTable.buildKey([]byte(fingerprint)))
 }
 
-func (t *transaction) addMember(memberKey []byte) {
-	if fingerprint := formatFingerprint(memberKey); t.getMemberKey(fingerprint) == nil {
-		t.putBytes(memberTable.buildKey([]byte(fingerprint)), memberKey)
-		t.Totals.MemberCount++
+func (t *transaction) insertMember(memberKey []byte) {
+	t.putBytes(memberTable.buildKey([]byte(formatFingerprint(memberKey))), memberKey)
+	t.Totals.MemberCount++
+}
+
+// restoreMember inserts a certified member whom a rollback may have lost.
+func (t *transaction) restoreMember(memberKey []byte) {
+	if t.getMemberKey(formatFingerprint(memberKey)) == nil {
+		t.insertMember(memberKey)
 	}
 }
 
@@ -130,7 +135,7 @@ func (t *transaction) mergeStandings(list *hushpb.SuspensionList) {
 	}
 	t.Totals.SuspensionVersion = max(t.Totals.SuspensionVersion, lost.Version) + 1
 	for _, other := range lost.Standings {
-		t.addMember(other.MemberKey)
+		t.restoreMember(other.MemberKey)
 		t.updateStanding(formatFingerprint(other.MemberKey), func(standing *hushpb.MemberStanding) {
 			if other.ChangedUnixMs > standing.ChangedUnixMs {
 				standing.Suspended, standing.ChangedUnixMs = other.Suspended, other.ChangedUnixMs
