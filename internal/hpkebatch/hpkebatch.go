@@ -8,7 +8,6 @@ package hpkebatch
 import (
 	"crypto/rand"
 	"errors"
-	"slices"
 	"sync"
 
 	"hushmarket.example/hush/internal/aes128"
@@ -71,8 +70,9 @@ func SetupSenders(contexts []Context, recipients []*PublicKey, parameters []*Par
 	w := workspacePool.Get().(*workspace)
 	defer w.release()
 	// One call computes both products of each ephemeral key, so that they share an inversion.
-	for chunk := range slices.Chunk(contexts, chunkSize/2) {
-		count := len(chunk)
+	for start := 0; start < len(contexts); start += chunkSize / 2 {
+		count := min(chunkSize/2, len(contexts)-start)
+		chunk := contexts[start:][:count]
 		rand.Read(w.randomBytes[:32*count])
 		for i := range chunk {
 			ephemeralKey := [32]byte(w.randomBytes[32*i:])
@@ -115,8 +115,9 @@ func (k *PrivateKey) PublicKey() [32]byte { return k.publicKey }
 func (k *PrivateKey) SetupRecipients(contexts []Context, parameters *Parameters) {
 	w := workspacePool.Get().(*workspace)
 	defer w.release()
-	for chunk := range slices.Chunk(contexts, chunkSize) {
-		count := len(chunk)
+	for start := 0; start < len(contexts); start += chunkSize {
+		count := min(chunkSize, len(contexts)-start)
+		chunk := contexts[start:][:count]
 		for i := range chunk {
 			w.scalars[i], w.encs[i], w.inputs[i] = k.scalar, chunk[i].Enc, scheduleInput{&k.publicKey, parameters}
 		}
