@@ -112,7 +112,7 @@ func (c *Cluster) findAdminAddress(node *hushpb.Node) (string, error) {
 	return net.JoinHostPort(host, port), err
 }
 
-// WaitReady blocks until every node is ready and a round that closed after that has committed.
+// WaitReady blocks until every node is ready and has Store's topologies, and a later round has committed.
 // If this machine has nodes, it asks only those, and fails at once if one of them is down.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	nodes := slices.DeleteFunc(c.listAllNodes(), func(node *hushpb.Node) bool { return !c.isLocal(node) })
@@ -133,6 +133,8 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 				return fmt.Errorf("node %s is down: %s (see %s)", status.Name, c.readLastLogLine(status.Name), c.GetLogPath(status.Name))
 			} else if status.State != StateReady {
 				pending = append(pending, status.Name+": "+status.Reason)
+			} else if c.lacksTopology(status.Detail) {
+				pending = append(pending, status.Name+": waits for a newer topology")
 			}
 		}
 		if len(pending) == 0 {
@@ -146,6 +148,12 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 			return fmt.Errorf("%w: %s", context.Cause(ctx), reason)
 		}
 	}
+}
+
+func (c *Cluster) lacksTopology(status *daemon.Status) bool {
+	return slices.ContainsFunc(directory.Operators, func(operator directory.Operator) bool {
+		return status.TopologyVersions[directory.FormatOperator(operator)] < c.Store.Topology(operator).Version
+	})
 }
 
 // haveNewCommit reports whether a control replica has seen its entry of firstRounds commit, or

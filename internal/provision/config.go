@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"slices"
 
@@ -94,10 +95,10 @@ func writeNodeFiles(outputDirectory string, config NodeConfig, identityKey ed255
 	if err != nil {
 		return err
 	}
-	if err := CreateFile(filepath.Join(outputDirectory, certificateFileName), certificate); err != nil {
+	if err := createFile(filepath.Join(outputDirectory, certificateFileName), certificate); err != nil {
 		return err
 	}
-	return CreateFile(filepath.Join(outputDirectory, configFileName), encoded)
+	return createFile(filepath.Join(outputDirectory, configFileName), encoded)
 }
 
 // FindNodeTopology returns the topology that lists the named node.
@@ -155,4 +156,20 @@ func (c *NodeConfig) LoadFiles() (files NodeFiles, err error) {
 		return files, fmt.Errorf("identity_key_file is required, because node %s hosts a replica", c.Name)
 	}
 	return files, nil
+}
+
+func (c *NodeConfig) setListenAddresses(node *hushpb.Node) {
+	if listenAddress := chooseListenAddress(node.Address); listenAddress != node.Address {
+		c.ListenAddress, c.PublicListenAddress = listenAddress, chooseListenAddress(node.PublicAddress)
+	}
+}
+
+// chooseListenAddress replaces a host name by all interfaces, because a machine often resolves its
+// own name to a loopback address. It keeps an IP address.
+func chooseListenAddress(address string) string {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "localhost" || net.ParseIP(host) != nil {
+		return address
+	}
+	return ":" + port
 }

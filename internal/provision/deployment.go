@@ -75,7 +75,22 @@ func (d Deployment) CreateGenesis(parameters *hushpb.Parameters) (*directory.Net
 	if err != nil {
 		return nil, err
 	}
-	return network, CreateFile(d.GetGenesisPath(), network.Genesis)
+	return network, createFile(d.GetGenesisPath(), network.Genesis)
+}
+
+// verifyGenesis checks that whoever assembled the genesis replaced no operator's key. An operator
+// does so before it signs its first topology, whose signature covers the network ID.
+func (d Deployment) verifyGenesis(network *directory.Network) error {
+	for _, operator := range directory.Operators {
+		publicKey, err := d.readDescriptor(operator)
+		if err != nil {
+			return err
+		}
+		if !publicKey.Equal(network.IdentityKey(operator)) {
+			return fmt.Errorf("%s does not hold the key in %s: do not use this genesis", d.GetGenesisPath(), d.GetDescriptorPath(operator))
+		}
+	}
+	return nil
 }
 
 // LoadNetwork reads the genesis. If there is none, the error wraps fs.ErrNotExist.
@@ -91,7 +106,7 @@ func (d Deployment) LoadStore() (*directory.Store, error) {
 	}
 	documents := new(hushpb.PublicState)
 	for _, operator := range directory.Operators {
-		topology, err := d.LoadSignedTopology(network, operator)
+		topology, err := d.loadSignedTopology(network, operator)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%s is missing: its operator creates it with 'hush operator sign'", d.GetSignedTopologyPath(operator))
 		} else if err != nil {
@@ -123,8 +138,8 @@ func writeFile(path string, data []byte) error {
 	return durable.WriteFile(path, data)
 }
 
-// CreateFile durably writes a file that only its owner can read. If path exists, the error wraps fs.ErrExist.
-func CreateFile(path string, data []byte) error {
+// createFile durably writes a file that only its owner can read. If path exists, the error wraps fs.ErrExist.
+func createFile(path string, data []byte) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("refusing to overwrite %s: %w", path, fs.ErrExist)
 	}

@@ -39,15 +39,11 @@ func (d Deployment) InitializeOperator(topology *hushpb.Topology) error {
 }
 
 func (d Deployment) saveIdentity(operator directory.Operator, key ed25519.PrivateKey) error {
-	privateKey, err := encodePrivateKey(key)
-	if err != nil {
-		return err
-	}
 	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
 	if err != nil {
 		return err
 	}
-	if err := CreateFile(d.GetIdentityKeyPath(operator), privateKey); err != nil {
+	if err := createKeyFile(d.GetIdentityKeyPath(operator), key); err != nil {
 		return err
 	}
 	return writeFile(d.GetDescriptorPath(operator), pem.EncodeToMemory(&pem.Block{Type: formatDescriptorBlockType(operator), Bytes: publicKey}))
@@ -74,6 +70,14 @@ func loadIdentityKey(path string, network *directory.Network, operator directory
 		return nil, fmt.Errorf("%s is not the identity key of %s in this network's genesis", path, directory.FormatOperator(operator))
 	}
 	return key, err
+}
+
+func createKeyFile(path string, key ed25519.PrivateKey) error {
+	encoded, err := encodePrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return createFile(path, encoded)
 }
 
 func encodePrivateKey(key any) ([]byte, error) {

@@ -66,7 +66,7 @@ func (d Deployment) CreateTestNetwork(options TestNetwork) error {
 		return err
 	}
 	for _, topology := range topologies {
-		if _, err := d.SignTopology(network, topology.Operator); err != nil {
+		if _, err := d.SignTopology(network, topology.Operator, nil); err != nil {
 			return err
 		}
 		if err := d.AddTestNodes(network, topology, options); err != nil {
@@ -98,22 +98,10 @@ func (d Deployment) AddTestNodes(network *directory.Network, topology *hushpb.To
 			config.AdminAddress = net.JoinHostPort("127.0.0.1", port)
 		}
 		config.AdminAddress = chooseListenAddress(config.AdminAddress)
-		if listenAddress := chooseListenAddress(node.Address); listenAddress != node.Address {
-			config.ListenAddress, config.PublicListenAddress = listenAddress, chooseListenAddress(node.PublicAddress)
-		}
+		config.setListenAddresses(node)
 		if err := writeNodeFiles(d.joinPath("nodes", node.Name), config, identityKey); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// chooseListenAddress replaces a host name by all interfaces, because a machine often resolves its
-// own name to a loopback address. It keeps an IP address.
-func chooseListenAddress(address string) string {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil || host == "localhost" || net.ParseIP(host) != nil {
-		return address
-	}
-	return ":" + port
 }

@@ -3,11 +3,9 @@ package provision
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
-	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
@@ -124,97 +122,4 @@ func needsPublicAddress(t *hushpb.Topology, nodeName string) bool {
 
 func hostsShard(t *hushpb.Topology, nodeName string) bool {
 	return slices.ContainsFunc(t.Shards, func(shard *hushpb.Shard) bool { return slices.Contains(shard.Replicas, nodeName) })
-}
-
-// WriteTopology replaces an operator's editable topology.
-func (d Deployment) WriteTopology(topology *hushpb.Topology) error {
-	encoded, err := encodeTopology(topology)
-	if err != nil {
-		return err
-	}
-	return writeFile(d.GetTopologyPath(topology.Operator), encoded)
-}
-
-// LoadSignedTopology reads and verifies an operator's signed topology.
-func (d Deployment) LoadSignedTopology(network *directory.Network, operator directory.Operator) (*directory.Topology, error) {
-	return parseFile(d.GetSignedTopologyPath(operator), func(data []byte) (*directory.Topology, error) {
-		signed, err := hushpb.Unmarshal[hushpb.Signed](data)
-		if err != nil {
-			return nil, err
-		}
-		topology, err := network.ParseTopology(signed)
-		if err != nil {
-			return nil, err
-		}
-		return topology, validateOperator(topology.Topology, operator)
-	})
-}
-
-// SaveSignedTopology replaces an operator's signed topology.
-func (d Deployment) SaveSignedTopology(topology *directory.Topology) error {
-	return writeFile(d.GetSignedTopologyPath(topology.Operator), hushpb.Marshal(topology.Signed))
-}
-
-func validateOperator(topology *hushpb.Topology, expected directory.Operator) error {
-	if topology.Operator != expected {
-		return fmt.Errorf("operator is %s, expected %s", directory.FormatOperator(topology.Operator), directory.FormatOperator(expected))
-	}
-	return nil
-}
-
-// SignTopology validates an operator's editable topology and, if it differs from the signed one,
-// signs and saves it as the next version.
-func (d Deployment) SignTopology(network *directory.Network, operator directory.Operator) (*directory.Topology, error) {
-	key, err := d.LoadIdentityKey(network, operator)
-	if err != nil {
-		return nil, err
-	}
-	previous, err := d.LoadSignedTopology(network, operator)
-	if errors.Is(err, fs.ErrNotExist) {
-		previous = directory.NewStore(network).Topology(operator)
-	} else if err != nil {
-		return nil, err
-	}
-	next, err := parseFile(d.GetTopologyPath(operator), func(data []byte) (*directory.Topology, error) {
-		edited, err := parseTopology(data)
-		if err != nil {
-			return nil, err
-		}
-		if err := validateOperator(edited, operator); err != nil {
-			return nil, err
-		}
-		if edited.Version = previous.Version; !proto.Equal(edited, previous.Topology) {
-			edited.Version++
-		}
-		next, err := network.ParseTopology(network.Sign(key, edited))
-		if err != nil {
-			return nil, err
-		}
-		return next, validateChange(previous, next)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return next, d.SaveSignedTopology(next)
-}
-
-// validateChange refuses a change that would lose a shard's data or a group's quorum. Removing a
-// node from the topology revokes it at once, so a majority of each group must stay listed.
-func validateChange(previous, next *directory.Topology) error {
-	checkQuorum := func(groupName string, replicas []string) error {
-		removed := slices.DeleteFunc(slices.Clone(replicas), func(name string) bool { return next.FindNode(name) != nil })
-		if len(removed) > 0 && 2*len(removed) >= len(replicas) {
-			return fmt.Errorf("removing nodes %v leaves %s without a quorum: replace one replica at a time", removed, groupName)
-		}
-		return nil
-	}
-	problems := []error{checkQuorum("control", previous.Control)}
-	for _, shard := range previous.Shards {
-		if next.FindShard(shard.Number) != nil {
-			problems = append(problems, checkQuorum(fmt.Sprintf("shard %d", shard.Number), shard.Replicas))
-		} else if !shard.Draining {
-			problems = append(problems, fmt.Errorf("shard %d is still active: publish it with 'draining = true' before removing it", shard.Number))
-		}
-	}
-	return errors.Join(problems...)
 }

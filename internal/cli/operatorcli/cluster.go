@@ -29,7 +29,7 @@ every operator, so it gives members no privacy. For a real network, see 'hush op
 		Example: "  hush cluster up --dir ./cluster --detach\n  hush cluster status --dir ./cluster --watch\n  hush cluster down --dir ./cluster",
 	}
 	command.AddCommand(newClusterUpCommand(), newClusterStatusCommand(), newClusterDownCommand(), newClusterClockCommand(),
-		newClusterProvisionCommand(), newClusterStartCommand())
+		newClusterProvisionCommand(), newClusterStartCommand(), newClusterApplyCommand(), newClusterRestartCommand(), newClusterRebootstrapCommand())
 	return command
 }
 
@@ -178,7 +178,7 @@ nothing is written under --dir.`,
 			return err
 		}
 		if *isFirstStart {
-			if err := cluster.Bootstrap(); err != nil {
+			if err := cluster.Bootstrap(names...); err != nil {
 				return fmt.Errorf("%w\n--bootstrap is only for a network's first start", err)
 			}
 		}

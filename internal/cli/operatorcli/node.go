@@ -159,8 +159,8 @@ func writeNodeStatus(output io.Writer, status *daemon.Status) {
 	if status.IsControlReplica() {
 		fmt.Fprintf(output, "Decided round\t%d\nCommitted round\t%d\n", status.DecidedRound, status.CommittedRound)
 	}
-	if status.Migrating {
-		fmt.Fprintln(output, "Migration\taddress partitions are moving between shards")
+	if len(status.OccupiedShards) > 0 {
+		fmt.Fprintf(output, "Shards with addresses\t%v\n", status.OccupiedShards)
 	}
 	for _, replica := range status.Replicas {
 		fmt.Fprintf(output, "Group %s\tleader %s, voters %s\n", replica.RaftGroup, cmp.Or(replica.Leader, "unknown"), strings.Join(replica.Voters, " "))

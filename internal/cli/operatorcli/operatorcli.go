@@ -5,7 +5,7 @@ import "github.com/spf13/cobra"
 
 // NewCommands returns the cluster, node and operator commands.
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newClusterCommand(), NewNodeCommand()}
+	return []*cobra.Command{newClusterCommand(), NewNodeCommand(), newOperatorCommand()}
 }
 
 // addRequiredFlag adds a string flag without which command does not run.

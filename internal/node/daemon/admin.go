@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -72,44 +71,15 @@ func mergeTopologies(store *directory.Store, encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	for _, signed := range documents.Topologies {
+		topology, err := store.Network.ParseTopology(signed)
+		if err != nil {
+			return err
+		}
+		if held := store.Topology(topology.Operator); held.Version == topology.Version && !bytes.Equal(held.Signed.GetPayload(), signed.Payload) {
+			return fmt.Errorf("two different topologies of %[1]s have version %[2]d: copy public/%[1]s.topology from the directory that published first",
+				directory.FormatOperator(topology.Operator), topology.Version)
+		}
+	}
 	return store.Merge(&hushpb.PublicState{Topologies: documents.Topologies})
-}
-
-// adminClient ignores the proxy variables, and keeps no connection to any of a network's many nodes.
-var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: adminCallTimeout}
-
-// FetchStatus returns the status of the node at adminAddress.
-func FetchStatus(ctx context.Context, adminAddress string) (*Status, error) {
-	body, err := callAdmin(ctx, http.MethodGet, adminAddress, "/status", nil)
-	if err != nil {
-		return nil, err
-	}
-	status := new(Status)
-	return status, json.Unmarshal(body, status)
-}
-
-// ExchangeTopologies leaves both store and the node at adminAddress with the newer version of each topology.
-func ExchangeTopologies(ctx context.Context, adminAddress string, store *directory.Store) error {
-	body, err := callAdmin(ctx, http.MethodPost, adminAddress, "/topologies", encodeTopologies(store))
-	if err != nil {
-		return err
-	}
-	return mergeTopologies(store, body)
-}
-
-func callAdmin(ctx context.Context, method, adminAddress, path string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+adminAddress+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	response, err := adminClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err = io.ReadAll(io.LimitReader(response.Body, maxAdminBodySize))
-	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s answered %s: %.500s", request.URL, response.Status, bytes.TrimSpace(body))
-	}
-	return body, err
 }

@@ -24,6 +24,11 @@ type BootstrapOptions struct {
 	DiscardState bool
 }
 
+// SelectsGroup reports whether the options apply to group.
+func (o BootstrapOptions) SelectsGroup(group role.Group) bool {
+	return len(o.RaftGroups) == 0 || slices.Contains(o.RaftGroups, group.Name)
+}
+
 // Bootstrap writes the initial state of new Raft groups into the data directory of a stopped node.
 func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, options BootstrapOptions) error {
 	groups := role.ListGroups(topology, nodeName)
@@ -38,7 +43,7 @@ func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, opt
 	}
 	defer lock.Close()
 	for _, group := range groups {
-		if len(options.RaftGroups) > 0 && !slices.Contains(options.RaftGroups, group.Name) {
+		if !options.SelectsGroup(group) {
 			continue
 		}
 		if options.DiscardState {

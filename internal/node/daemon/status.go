@@ -3,6 +3,9 @@ package daemon
 import (
 	"encoding/hex"
 	"fmt"
+	"strconv"
+
+	dto "github.com/prometheus/client_model/go"
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
@@ -25,8 +28,8 @@ type Status struct {
 	CommittedRound uint64 `json:"committed_round,omitempty"`
 	// LostRound is positive while a mailbox group is halted. See Topology.accepted_loss_round.
 	LostRound uint64 `json:"lost_round,omitempty"`
-	// Migrating is set on a mailbox control replica while address partitions move between shards.
-	Migrating        bool              `json:"migrating,omitempty"`
+	// OccupiedShards lists, on a mailbox control replica, the shards that hold addresses.
+	OccupiedShards   []uint32          `json:"occupied_shards,omitempty"`
 	TopologyVersions map[string]uint64 `json:"topology_versions"`
 	Replicas         []ReplicaStatus   `json:"replicas,omitempty"`
 	Tasks            []TaskStatus      `json:"tasks,omitempty"`
@@ -75,15 +78,24 @@ func (d *daemon) getStatus() *Status {
 	}
 	families, _ := d.node.Gather() // After an error, families holds the metrics that could be gathered.
 	for _, family := range families {
-		switch value := uint64(family.Metric[0].GetGauge().GetValue()); family.GetName() {
-		case "hush_mailbox_control_lost_round", "hush_mailbox_shard_lost_round":
-			status.LostRound = max(status.LostRound, value)
-		case "hush_mailbox_migration_id":
-			status.Migrating = value != 0
+		for _, metric := range family.Metric {
+			status.readGauge(family.GetName(), metric)
 		}
 	}
 	status.Ready = current.Ready && status.LostRound == 0
 	return status
+}
+
+// readGauge copies the state that the mailbox roles export as metrics.
+func (s *Status) readGauge(name string, metric *dto.Metric) {
+	switch value := uint64(metric.GetGauge().GetValue()); name {
+	case "hush_mailbox_control_lost_round", "hush_mailbox_shard_lost_round":
+		s.LostRound = max(s.LostRound, value)
+	case "hush_mailbox_shard_partitions":
+		if shard, err := strconv.ParseUint(metric.Label[0].GetValue(), 10, 32); err == nil && value > 0 {
+			s.OccupiedShards = append(s.OccupiedShards, uint32(shard))
+		}
+	}
 }
 
 // IsControlReplica reports whether the node hosts a replica of its operator's control group.
@@ -105,7 +117,7 @@ func (s *Status) ExplainRecovery() string {
 		return s.Failure
 	}
 	if s.LostRound != 0 {
-		return fmt.Sprintf("halted, because it lost round %d: restore its disks, or set accepted_loss_round", s.LostRound)
+		return fmt.Sprintf("halted, because it lost round %d: restore its disks, or publish accepted_loss_round = %d", s.LostRound, s.Round)
 	}
 	for _, replica := range s.Replicas {
 		switch {

@@ -1,0 +1,82 @@
+# Prometheus alert rules for one operator. They assume a scrape job named "hush" over each node's
+# admin_address. A rule on another operator's metrics never fires. See docs/operations.md.
+groups:
+  - name: hush-every-operator
+    rules:
+      - alert: HushRoundsStalled
+        expr: sum(increase(hush_node_rounds_total{outcome="committed"}[1m])) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No round commits. Check your nodes, then ask the other operators."}
+      - alert: HushRoundsAborting
+        expr: sum(rate(hush_node_rounds_total{outcome="aborted"}[5m])) / sum(rate(hush_node_rounds_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "More than 1% of rounds abort."}
+      - alert: HushGroupWithoutLeader
+        # The operator of hop5 and mailbox tells their control groups apart with the target label "group".
+        expr: sum by (group, raft_group) (hush_replica_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Raft group {{ $labels.raft_group }} has no leader."}
+      - alert: HushNodeDown
+        expr: up{job="hush"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: HushNodeNotReady
+        expr: hush_node_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is not ready. 'hush node status' gives the cause."}
+      - alert: HushSlowDisk
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(hush_replica_duration_seconds_bucket{operation="log_write"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Log writes on {{ $labels.instance }} take over 100 ms at p99."}
+      - alert: HushSlowTasks
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(hush_task_duration_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Tasks on {{ $labels.instance }} delay rounds. Add workers, or raise partition_count."}
+
+  - name: hush-entry
+    rules:
+      - alert: HushEntryOverloaded
+        expr: sum(rate(hush_entry_refusals_total{reason="overloaded"}[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The entry refuses submissions for lack of capacity."}
+      - alert: HushSlowReceipts
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(hush_entry_receipt_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Receipts from {{ $labels.instance }} take over 250 ms at p99."}
+
+  - name: hush-mailbox
+    rules:
+      - alert: HushMailboxHalted
+        expr: hush_mailbox_control_lost_round > 0 or hush_mailbox_shard_lost_round > 0
+        labels: {severity: page}
+        annotations: {summary: "A mailbox group lost committed rounds. Restore its disks, or set accepted_loss_round."}
+      - alert: HushOperatorClocksDisagree
+        expr: rate(hush_mailbox_future_plans_total[5m]) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The entry opens rounds that are in the future by the mailbox tier's clocks."}
+
+  - name: hush-moderation
+    rules:
+      - alert: HushIntakeLagging
+        expr: min(hush_moderation_intake_lag_rounds) > 300
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Reports wait for a verdict."}
+      - alert: HushEntryFault
+        expr: increase(hush_moderation_reports_total{verdict="entry_fault"}[1h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "A report holds signed evidence against the entry's operator."}
+      - alert: HushCasesOverdue
+        expr: max(hush_moderation_overdue_cases) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} cases are past their due date."}

@@ -1,0 +1,79 @@
+package operatorcli_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/node/nodetest"
+)
+
+// wipeDisks restarts all of an operator's nodes with empty data directories.
+func wipeDisks(cluster *localcluster.Cluster, operator directory.Operator) {
+	for _, node := range cluster.Store.Topology(operator).Nodes {
+		requireNoError(cluster.KillNode(node.Name))
+		requireNoError(os.RemoveAll(cluster.GetDataDirectory(node.Name)))
+	}
+	requireNoError(cluster.Start())
+}
+
+func TestRebootstrapHops(t *testing.T) {
+	f := newFixture(t)
+	cluster, directoryFlag := f.startCluster()
+	c := f.startConversation(f.createInvite(cluster))
+	earlierID := c.deliverMessage()
+	for _, operator := range []directory.Operator{directory.Hops[2], directory.Entry} {
+		group := directory.FormatOperator(operator)
+		wipeDisks(cluster, operator)
+		if status := f.runCommand("cluster", "status", directoryFlag); !strings.Contains(status, "Problem: "+group+" control has no quorum") {
+			t.Fatalf("the status does not name %s:\n%s", group, status)
+		}
+		f.expectFailure("--discard-state", "cluster", "rebootstrap", directoryFlag, group)
+		requireNoError(cluster.Rebootstrap(operator, "", 2))
+		requireNoError(cluster.WaitReady(f.ctx))
+	}
+	laterID := c.deliverMessage()
+	c.checkReceived()
+	c.checkReportVerifies(earlierID)
+	c.checkReportVerifies(laterID)
+}
+
+func TestRebootstrapModerationWithKeyBackup(t *testing.T) {
+	f := newFixture(t)
+	cluster, directoryFlag := f.startCluster()
+	backupPath := filepath.Join(t.TempDir(), "opening-keys.age")
+	f.runCommand("operator", "export-keys", directoryFlag, backupPath)
+	c := f.startConversation(f.createInvite(cluster))
+	messageID := c.deliverMessage()
+	wipeDisks(cluster, directory.Moderation)
+	requireNoError(cluster.Rebootstrap(directory.Moderation, "", 2))
+	f.runCommand("operator", "import-keys", directoryFlag, backupPath)
+	c.checkReceived()
+	c.checkReportVerifies(messageID)
+}
+
+func TestMailboxResumesAfterAcceptedLoss(t *testing.T) {
+	f := newFixture(t)
+	cluster, _ := f.startCluster()
+	c := f.startConversation(f.createInvite(cluster))
+	c.deliverMessage()
+	c.checkReceived()
+	for index, raftGroup := range []string{"shard-1", ""} {
+		requireNoError(cluster.Rebootstrap(directory.Mailbox, raftGroup, uint64(2+index)))
+		var currentRound uint64
+		nodetest.WaitUntil(t, "the mailbox tier halts", func() bool {
+			if detail := requireValue(cluster.GetNodeStatus(f.ctx, "mailbox-1")).Detail; detail != nil && detail.LostRound > 0 {
+				currentRound = detail.Round
+			}
+			return currentRound > 0
+		})
+		requireNoError(cluster.ChangeTopology(f.ctx, directory.Mailbox, func(topology *hushpb.Topology) { topology.AcceptedLossRound = currentRound }))
+		requireNoError(cluster.WaitReady(f.ctx))
+		c.deliverMessage()
+		c.checkReceived()
+	}
+}

@@ -1,0 +1,92 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/provision"
+)
+
+// adminClient ignores the proxy variables, and keeps no connection to any of a network's many nodes.
+var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: adminCallTimeout}
+
+// FetchStatus returns the status of the node at adminAddress.
+func FetchStatus(ctx context.Context, adminAddress string) (*Status, error) {
+	body, err := callAdmin(ctx, http.MethodGet, adminAddress, "/status", nil)
+	if err != nil {
+		return nil, err
+	}
+	status := new(Status)
+	return status, json.Unmarshal(body, status)
+}
+
+// exchangeTopologies leaves both store and the node at adminAddress with the newer version of each topology.
+func exchangeTopologies(ctx context.Context, adminAddress string, store *directory.Store) error {
+	body, err := callAdmin(ctx, http.MethodPost, adminAddress, "/topologies", encodeTopologies(store))
+	if err != nil {
+		return err
+	}
+	return mergeTopologies(store, body)
+}
+
+func callAdmin(ctx context.Context, method, adminAddress, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+adminAddress+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := adminClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(io.LimitReader(response.Body, maxAdminBodySize))
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s: %.500s", request.URL, response.Status, bytes.TrimSpace(body))
+	}
+	return body, err
+}
+
+// SyncTopologies leaves store, its deployment and the node at adminAddress with the newest version of each topology.
+func SyncTopologies(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store) error {
+	if err := exchangeTopologies(ctx, adminAddress, store); err != nil {
+		return err
+	}
+	return deployment.SaveTopologies(store)
+}
+
+// PublishTopology signs an operator's editable topology, and adds it to store, to its deployment and
+// to the control replica at adminAddress, from which gossip takes it to every node. It is idempotent.
+func PublishTopology(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store, operator directory.Operator) error {
+	status, err := FetchStatus(ctx, adminAddress)
+	if err != nil {
+		return err
+	}
+	if !status.IsControlReplica() {
+		return fmt.Errorf("node %s runs no control replica, so no other node would fetch the topology from it", status.Name)
+	}
+	if !status.Ready {
+		status.OccupiedShards = nil
+	}
+	baseVersion := store.Topology(operator).Version
+	if err := SyncTopologies(ctx, adminAddress, deployment, store); err != nil {
+		return err
+	}
+	if version := store.Topology(operator).Version; version != baseVersion {
+		return fmt.Errorf("%s was based on version %d, and now holds the network's version %d: repeat the edit, which is saved in topology.toml.old",
+			deployment.GetTopologyPath(operator), baseVersion, version)
+	}
+	topology, err := deployment.SignTopology(store.Network, operator, status.OccupiedShards)
+	if err != nil {
+		return err
+	}
+	if err := store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{topology.Signed}}); err != nil {
+		return err
+	}
+	return exchangeTopologies(ctx, adminAddress, store)
+}
