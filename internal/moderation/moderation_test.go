@@ -125,8 +125,8 @@ func TestServices(t *testing.T) {
 	runSubtest := func(name string, test func(*testing.T, *fakeNetwork)) {
 		t.Run(name, func(t *testing.T) { n.t = t; test(t, n) })
 	}
+	runSubtest("ModeratorCredentials", testModeratorCredentials) // First, because it expects an empty audit log.
 	runSubtest("ConcurrentJoinsRespectTheUseLimit", testConcurrentJoins)
-	runSubtest("ModeratorCredentials", testModeratorCredentials)
 	runSubtest("PublishKeysRestrictions", testPublishKeysRestrictions)
 }
 
