@@ -17,12 +17,18 @@ import (
 	"hushmarket.example/hush/internal/bench"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/notify"
 )
 
-// generatorGCPercent trades memory for fewer collections, each of which scans every member's stacks.
-const generatorGCPercent = 300
+const (
+	// generatorGCPercent trades memory for fewer collections, each of which scans every member's stacks.
+	generatorGCPercent = 300
+	// defaultSliceSize keeps a process within a limit of 16,384 file descriptors.
+	defaultSliceSize = 15_000
+	allSlices        = -1
+)
 
-type runFlags struct {
+type runOptions struct {
 	overrides        []string
 	clusterDirectory string
 	inviteCode       string
@@ -32,10 +38,14 @@ type runFlags struct {
 	profilePath      string
 	isKept           bool
 	isJSON           bool
+	isChild          bool
+
+	// ownCluster is the cluster that this process started, if any.
+	ownCluster *localcluster.Cluster
 }
 
 func newRunCommand() *cobra.Command {
-	var flags runFlags
+	var options runOptions
 	command := &cobra.Command{
 		Use:   "run WORKLOAD",
 		Short: "Run a workload file, check every answer and print the figures",
@@ -48,81 +58,122 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
   hush-bench run w.toml --invite CODE --slice 0 --slices 4 --start-at 1800000000 --history 0.jsonl.zst`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.runWorkload(command, arguments[0])
+			return options.runWorkload(command, arguments[0])
 		},
 	}
 	set := command.Flags()
-	set.StringArrayVar(&flags.overrides, "set", nil, "override a key of the workload, as TOML `KEY=VALUE` (repeatable)")
-	set.StringVar(&flags.clusterDirectory, "dir", "", "use the running local cluster in this `directory`")
-	set.StringVar(&flags.inviteCode, "invite", "", "use the network of this invite `code`, without faults or server figures")
-	set.IntVar(&flags.slice.Count, "slices", 1, "number of processes that share the workload")
-	set.IntVar(&flags.slice.Index, "slice", 0, "index of this process, from 0")
-	set.Int64Var(&flags.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix `time`, to align the slices")
-	set.StringVar(&flags.historyPath, "history", "", "write the history to this `file`")
-	set.StringVar(&flags.profilePath, "cpu-profile", "", "write a CPU profile of the generator to this `file`")
-	set.BoolVar(&flags.isKept, "keep", false, "keep the temporary directory, with the nodes' logs, also after a success")
-	set.BoolVar(&flags.isJSON, "json", false, "print the summary as JSON")
+	set.StringArrayVar(&options.overrides, "set", nil, "override a key of the workload, as TOML `KEY=VALUE` (repeatable)")
+	set.StringVar(&options.clusterDirectory, "dir", "", "use the running local cluster in this `directory`")
+	set.StringVar(&options.inviteCode, "invite", "", "use the network of this invite `code`, without faults or server figures")
+	set.IntVar(&options.slice.Count, "slices", 0, "number of processes that share the workload (default one for each 15,000 online members)")
+	set.IntVar(&options.slice.Index, "slice", allSlices, "run only the slice with this index, from 0; -1 runs all on this host")
+	set.Int64Var(&options.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix `time`, to align the slices")
+	set.StringVar(&options.historyPath, "history", "", "write the history to this `file`, or to FILE.0, FILE.1 and so on for several slices")
+	set.StringVar(&options.profilePath, "cpu-profile", "", "write a CPU profile of the generator to this `file`")
+	set.BoolVar(&options.isKept, "keep", false, "keep the temporary directory, with the nodes' logs, also after a success")
+	set.BoolVar(&options.isJSON, "json", false, "print the summary as JSON")
+	set.BoolVar(&options.isChild, "child", false, "run one slice for a parent process")
+	set.Lookup("child").Hidden = true
 	command.MarkFlagsMutuallyExclusive("dir", "invite")
 	return command
 }
 
-func (f *runFlags) runWorkload(command *cobra.Command, workloadPath string) (err error) {
-	plan, err := f.loadPlan(workloadPath)
+func (o *runOptions) runWorkload(command *cobra.Command, workloadPath string) (err error) {
+	load, err := o.loadWorkload(workloadPath)
 	if err != nil {
 		return err
+	}
+	if o.isChild {
+		return o.runSlice(command.Context(), load, command.ErrOrStderr())
 	}
 	workDirectory, err := os.MkdirTemp("", "hush-bench-")
 	if err != nil {
 		return err
 	}
 	defer func() {
-		if f.isKept || (err != nil && command.Context().Err() == nil) {
+		if o.isKept || (err != nil && command.Context().Err() == nil) {
 			command.PrintErrln("The files of this run are in", workDirectory)
 		} else {
 			err = errors.Join(err, os.RemoveAll(workDirectory))
 		}
 	}()
-	f.historyPath = cmp.Or(f.historyPath, filepath.Join(workDirectory, "history.jsonl.zst"))
-	if err := f.recordHistory(command.Context(), plan, workDirectory, command.ErrOrStderr()); err != nil {
+	historyPaths, err := o.recordHistories(command.Context(), load, workloadPath, workDirectory, command.ErrOrStderr())
+	if err != nil {
 		return err
 	}
-	return printSummary(command.OutOrStdout(), f.isJSON, f.historyPath)
+	return printSummary(command.OutOrStdout(), o.isJSON, historyPaths...)
 }
 
-func (f *runFlags) loadPlan(workloadPath string) (*workload.Plan, error) {
+func (o *runOptions) loadWorkload(workloadPath string) (*workload.Workload, error) {
 	text, err := os.ReadFile(workloadPath)
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := workload.Parse(string(text), f.overrides...)
+	load, err := workload.Parse(string(text), o.overrides...)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", workloadPath, err)
-	case f.inviteCode != "" && len(parsed.Faults) > 0:
+	case o.inviteCode != "" && len(load.Faults) > 0:
 		return nil, errors.New("faults need a local cluster: use --dir, or remove them with --set 'fault=[]'")
-	case f.slice.Count > 1 && f.inviteCode == "" && f.clusterDirectory == "":
-		return nil, errors.New("slices must share a cluster: use --dir or --invite")
+	case o.slice.Index != allSlices && (o.slice.Count == 0 || o.inviteCode+o.clusterDirectory == ""):
+		return nil, errors.New("--slice requires --slices, and a shared cluster: use --dir or --invite")
+	case o.slice.Count < 0 || o.slice.Count > load.Members.Count/2:
+		return nil, fmt.Errorf("--slices is %d, expected 1 to %d", o.slice.Count, load.Members.Count/2)
+	case o.slice.Count == 0:
+		onlineCount := int(float64(load.Members.Count)*load.Members.OnlineShare) + load.Flood.Members
+		o.slice.Count = 1 + onlineCount/defaultSliceSize
 	}
-	return parsed.BuildPlan(f.slice)
+	return load, nil
 }
 
-func (f *runFlags) recordHistory(ctx context.Context, plan *workload.Plan, workDirectory string, progress io.Writer) (err error) {
-	historyFile, err := os.Create(f.historyPath)
+// recordHistories starts a cluster if none was named, and runs the selected slices.
+func (o *runOptions) recordHistories(ctx context.Context, load *workload.Workload, workloadPath, workDirectory string, progress io.Writer) (historyPaths []string, err error) {
+	o.historyPath = cmp.Or(o.historyPath, filepath.Join(workDirectory, "history.jsonl.zst"))
+	if o.inviteCode == "" && o.clusterDirectory == "" {
+		o.clusterDirectory = filepath.Join(workDirectory, "cluster")
+		if o.ownCluster, err = bench.StartCluster(ctx, o.clusterDirectory, load); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, o.ownCluster.Stop()) }()
+	}
+	if o.slice.Index == allSlices && o.slice.Count > 1 {
+		return o.runChildren(ctx, workloadPath, progress)
+	}
+	if o.slice.Index == allSlices {
+		o.slice.Index = 0
+	}
+	return []string{o.historyPath}, o.runSlice(ctx, load, progress)
+}
+
+// waitForStartTime implements --start-at.
+func (o *runOptions) waitForStartTime(ctx context.Context) error {
+	delay := time.Until(time.Unix(o.startUnixSeconds, 0))
+	if delay < 0 {
+		return fmt.Errorf("the set-up ended %v after --start-at: choose a later time", -delay.Round(time.Millisecond))
+	}
+	return notify.Sleep(ctx, delay)
+}
+
+// runSlice runs one slice in this process.
+func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, progress io.Writer) (err error) {
+	plan, err := load.BuildPlan(o.slice)
+	if err != nil {
+		return err
+	}
+	historyFile, err := os.Create(o.historyPath)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, historyFile.Close()) }()
-	options := bench.Options{Plan: plan, InviteCode: f.inviteCode, History: historyFile, Progress: progress}
-	if f.startUnixSeconds != 0 {
-		options.WarmupStart = time.Unix(f.startUnixSeconds, 0)
+	options := bench.Options{Plan: plan, InviteCode: o.inviteCode, History: historyFile, Progress: progress}
+	if o.isChild {
+		ctx, options.WaitForStart = attachToParent(ctx)
 	}
-	if f.inviteCode == "" {
-		var cluster *localcluster.Cluster
-		if f.clusterDirectory != "" {
-			cluster, err = localcluster.Open(f.clusterDirectory, localcluster.Options{})
-		} else if cluster, err = bench.StartCluster(ctx, filepath.Join(workDirectory, "cluster"), plan.Workload); err == nil {
-			defer func() { err = errors.Join(err, cluster.Stop()) }()
-		}
+	if o.startUnixSeconds != 0 {
+		options.WaitForStart = o.waitForStartTime
+	}
+	if o.inviteCode == "" {
+		cluster, err := localcluster.Open(o.clusterDirectory, localcluster.Options{})
 		if err != nil {
 			return err
 		}
@@ -130,15 +181,15 @@ func (f *runFlags) recordHistory(ctx context.Context, plan *workload.Plan, workD
 			return err
 		}
 		if plan.Slice.Index == 0 {
-			options.Cluster = cluster
+			options.Cluster = cmp.Or(o.ownCluster, cluster)
 		}
 	}
 
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(generatorGCPercent)
 	}
-	if f.profilePath != "" {
-		profileFile, err := os.Create(f.profilePath)
+	if o.profilePath != "" {
+		profileFile, err := os.Create(o.profilePath)
 		if err != nil {
 			return err
 		}

@@ -38,10 +38,10 @@ type Options struct {
 	InviteCode string
 	// Cluster, if not nil, is sampled and gets the faults. Only one slice of a run should set it.
 	Cluster *localcluster.Cluster
-	// WarmupStart aligns the slices of a run. If it is zero, the warm-up follows the set-up.
-	WarmupStart time.Time
-	History     io.Writer
-	Progress    io.Writer
+	// WaitForStart, if not nil, is called between the set-up and the warm-up, to align the slices.
+	WaitForStart func(context.Context) error
+	History      io.Writer
+	Progress     io.Writer
 }
 
 // CountJoins returns the number of times that a run uses its invite code.
@@ -112,13 +112,12 @@ func (r *runner) runStages(ctx context.Context) error {
 	if err := r.generator.SetUp(ctx); err != nil {
 		return err
 	}
-	var delay time.Duration
-	if !r.WarmupStart.IsZero() {
-		if delay = time.Until(r.WarmupStart); delay < 0 {
-			return fmt.Errorf("the set-up ended %v after the start time: choose a later one", -delay.Round(time.Millisecond))
+	if r.WaitForStart != nil {
+		if err := r.WaitForStart(ctx); err != nil {
+			return err
 		}
 	}
-	start := time.Now().Add(delay + r.Plan.Workload.Warmup)
+	start := time.Now().Add(r.Plan.Workload.Warmup)
 	r.start.Store(&start)
 	r.writer.RecordEventAt(start, history.Event{Type: history.TypeStart})
 
@@ -152,7 +151,7 @@ func (r *runner) listProcesses() []sampledProcess {
 
 func (r *runner) showProgress(ctx context.Context) {
 	for notify.Sleep(ctx, progressInterval) == nil {
-		fmt.Fprintf(r.Progress, "%s: %s\n", r.formatStage(), r.generator.FormatProgress())
+		fmt.Fprintf(r.Progress, "slice %d, %s: %s\n", r.Plan.Slice.Index, r.formatStage(), r.generator.FormatProgress())
 	}
 }
 

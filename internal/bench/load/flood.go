@@ -1,8 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"hushmarket.example/hush/franking"
@@ -36,7 +38,7 @@ func (g *Generator) connectFlooder(ctx context.Context, index int) error {
 }
 
 // generateFlood gives reports to the flooding members in turn. All kinds derive from genuine reports,
-// so the flood starts when the first message has been read, early in the warm-up.
+// so it omits those of the warm-up that precede the first read. It omits none of the phases.
 func (g *Generator) generateFlood(ctx context.Context, start time.Time) error {
 	if len(g.flooders) == 0 {
 		return nil
@@ -49,13 +51,19 @@ func (g *Generator) generateFlood(ctx context.Context, start time.Time) error {
 	kinds.AddValue(history.ReportReplayed, flood.Replayed)
 	rate := flood.Rate * float64(len(g.flooders)) / float64(flood.Members)
 	random, reportCount := load.NewRandom("flood content", g.Plan.Slice.Index), 0
-	for at := range workload.DrawArrivals(load.NewRandom("flood times", g.Plan.Slice.Index), rate, -load.Warmup, load.SumDurations()) {
-		scheduled := start.Add(at)
+	scheduleRandom := load.NewRandom("flood schedule", g.Plan.Slice.Index)
+	for at := range workload.DrawArrivals(scheduleRandom, rate, -load.Warmup, load.SumDurations()) {
+		scheduled, scheduledKind := start.Add(at), kinds.DrawValue(scheduleRandom)
 		err := notify.Sleep(ctx, time.Until(scheduled))
 		if err != nil {
 			return err
 		}
-		source, kind := g.evidence.takeEvidence(random, kinds.DrawValue(random))
+		source, kind := g.evidence.takeEvidence(random, scheduledKind)
+		for ; kind == "" && at >= 0; source, kind = g.evidence.takeEvidence(random, scheduledKind) {
+			if notify.Sleep(ctx, pollInterval) != nil || time.Since(scheduled) > load.DrainTimeout {
+				return cmp.Or(ctx.Err(), errors.New("the flood cannot start: no unreported message has been read"))
+			}
+		}
 		switch kind {
 		case "":
 			continue
