@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"hushmarket.example/hush/internal/curvebatch"
 	"hushmarket.example/hush/internal/merkle"
 	"hushmarket.example/hush/internal/strided"
 	"hushmarket.example/hush/internal/symmetric"
@@ -63,31 +64,44 @@ func (c *Committer) CommitAndMask(maskSeeds []MaskSeed, input []byte, inputStrid
 		return fmt.Errorf("franking: output: %w", err)
 	}
 
-	chainSize := layout.chainSizeAfter(position - 1)
-	leaves := make([]merkle.Hash, layout.CommitmentBatch)
-	var tree merkle.Tree
-	for start := 0; start < len(maskSeeds); start += layout.CommitmentBatch {
-		groupSize := min(layout.CommitmentBatch, len(maskSeeds)-start)
-		for i := range groupSize {
-			leaves[i] = merkle.HashLeaf(i, inputs.At(start + i)[:chainSize])
-		}
-		for i := groupSize; i < len(leaves); i++ {
-			leaves[i] = symmetric.ComputeMAC(c.config.PaddingKey[:], []byte(labelTreePadding), leaves[i-1][:])
-		}
-		tree.Build(layout.treeDepth(), leaves)
-		signature := ed25519.Sign(c.signingKey, encodeCommitmentStatement(layout, c.config.Network, position, round, tree.Root()))
+	if len(maskSeeds) == 0 {
+		return nil
+	}
 
-		for i := range groupSize {
-			received := inputs.At(start + i)
-			trailer := append(outputs.At(start + i)[:0], received[:chainSize]...)
-			trailer = append(trailer, signature...)
-			trailer = append(trailer, byte(i))
-			trailer = tree.AppendPath(trailer, i)
-			trailer = append(trailer, received[chainSize:]...)
-			applyMask(maskSeeds[start+i], round, position, trailer)
-		}
+	chainSize := layout.chainSizeAfter(position - 1)
+	forest := c.buildForest(len(maskSeeds), func(i int) []byte { return inputs.At(i)[:chainSize] })
+	signatures := c.signRoots(forest.Roots())
+	for i, maskSeed := range maskSeeds {
+		received := inputs.At(i)
+		trailer := append(outputs.At(i)[:0], received[:chainSize]...)
+		trailer = append(trailer, signatures[i/layout.CommitmentBatch][:]...)
+		trailer = append(trailer, byte(i%layout.CommitmentBatch))
+		trailer = forest.AppendPath(trailer, i)
+		trailer = append(trailer, received[chainSize:]...)
+		applyMask(maskSeed, round, position, trailer)
 	}
 	return nil
+}
+
+// buildForest returns one tree for each group of chains. It pads the last group.
+func (c *Committer) buildForest(chainCount int, getChain func(index int) []byte) (forest merkle.Forest) {
+	layout := c.config.Layout
+	leaves := make([]merkle.Hash, chainCount, chainCount+layout.CommitmentBatch)
+	merkle.HashLeaves(layout.treeDepth(), leaves, getChain)
+	for len(leaves)%layout.CommitmentBatch != 0 {
+		leaves = append(leaves, symmetric.ComputeMAC(c.config.PaddingKey[:], []byte(labelTreePadding), leaves[len(leaves)-1][:]))
+	}
+	forest.Build(layout.treeDepth(), leaves)
+	return forest
+}
+
+func (c *Committer) signRoots(roots []merkle.Hash) [][SignatureSize]byte {
+	signatures, statements := make([][SignatureSize]byte, len(roots)), make([][]byte, len(roots))
+	for i, root := range roots {
+		statements[i] = encodeCommitmentStatement(c.config.Layout, c.config.Network, c.config.Position, c.config.Round, root)
+	}
+	curvebatch.Sign(signatures, slices.Repeat([]ed25519.PrivateKey{c.signingKey}, len(roots)), statements)
+	return signatures
 }
 
 // encodeCommitmentStatement returns the bytes that a hop signs for one group.

@@ -2,7 +2,6 @@ package franking
 
 import (
 	"fmt"
-	"slices"
 
 	"hushmarket.example/hush/internal/strided"
 	"hushmarket.example/hush/internal/symmetric"
@@ -23,28 +22,23 @@ func BuildInitialTrailers(network, envelopeKey [32]byte, tags []SignedTag, maskS
 	if err != nil {
 		return fmt.Errorf("franking: trailers: %w", err)
 	}
-	for i := range tags {
-		envelope := sealEnvelope(network, envelopeKey, &tags[i])
-		binding := computeSenderBinding(maskSeeds[i], tags[i].MemberKey)
-		trailer := outputs.At(i)
-		copy(trailer, tags[i].Tag[:])
-		copy(trailer[TagSize:], envelope[:])
-		copy(trailer[TagSize+EnvelopeSize:], binding[:])
-	}
+	var context []byte
+	symmetric.SealBatch(len(tags), func(i int) (key [32]byte, associatedData, envelope []byte) {
+		tag := &tags[i]
+		binding := computeSenderBinding(maskSeeds[i], tag.MemberKey)
+		trailer := append(outputs.At(i)[:0], tag.Tag[:]...)
+		trailer = append(trailer[:TagSize+symmetric.Overhead], tag.MemberKey[:]...)
+		trailer = append(trailer, tag.Signature[:]...)
+		trailer = append(trailer, binding[:]...)
+		context = appendEnvelopeContext(context[:0], network, tag.Round, tag.Tag)
+		return envelopeKey, context, trailer[TagSize:][:EnvelopeSize]
+	})
 	return nil
-}
-
-func sealEnvelope(network, envelopeKey [32]byte, tag *SignedTag) (envelope [EnvelopeSize]byte) {
-	plaintext := envelope[symmetric.Overhead:]
-	copy(plaintext, tag.MemberKey[:])
-	copy(plaintext[len(tag.MemberKey):], tag.Signature[:])
-	symmetric.Seal(envelopeKey, encodeEnvelopeContext(network, tag.Round, tag.Tag), envelope[:])
-	return envelope
 }
 
 // openEnvelope decrypts envelope. It does not verify the signature inside.
 func openEnvelope(network, envelopeKey [32]byte, round uint64, tag [TagSize]byte, envelope [EnvelopeSize]byte) (SignedTag, bool) {
-	plaintext, ok := symmetric.Open(envelopeKey, encodeEnvelopeContext(network, round, tag), envelope[:])
+	plaintext, ok := symmetric.Open(envelopeKey, appendEnvelopeContext(nil, network, round, tag), envelope[:])
 	if !ok {
 		return SignedTag{}, false
 	}
@@ -56,8 +50,9 @@ func openEnvelope(network, envelopeKey [32]byte, round uint64, tag [TagSize]byte
 	}, true
 }
 
-func encodeEnvelopeContext(network [32]byte, round uint64, tag [TagSize]byte) []byte {
-	return slices.Concat([]byte(labelEnvelope), network[:], encodeRound(round), tag[:])
+func appendEnvelopeContext(destination []byte, network [32]byte, round uint64, tag [TagSize]byte) []byte {
+	destination = append(append(destination, labelEnvelope...), network[:]...)
+	return append(append(destination, encodeRound(round)...), tag[:]...)
 }
 
 // computeSenderBinding tells the recipient which member the entry

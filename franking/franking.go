@@ -115,4 +115,6 @@ func inferLayout(chainSize int) (Layout, bool) {
 	return Layout{}, false
 }
 
-func encodeRound(round uint64) []byte { return binary.BigEndian.AppendUint64(nil, round) }
+func encodeRound(round uint64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), round)
+}

@@ -4,12 +4,8 @@ import (
 	"crypto/ed25519"
 	"slices"
 
-	"github.com/hdevalence/ed25519consensus"
+	"hushmarket.example/hush/internal/curvebatch"
 )
-
-// verificationBatchSize bounds the number of signatures that one invalid
-// signature sends to individual verification.
-const verificationBatchSize = 64
 
 // SignedTag is a member's signature on the tag of one onion.
 type SignedTag struct {
@@ -27,46 +23,41 @@ func EncodeTagStatement(network [32]byte, round uint64, tag [TagSize]byte) []byt
 // SignTags signs the Round and Tag of each tags[i] with privateKeys[i], and
 // sets its MemberKey and Signature. It panics if privateKeys is shorter than tags.
 func SignTags(network [32]byte, privateKeys []ed25519.PrivateKey, tags []SignedTag) {
+	signatures, statements := make([][SignatureSize]byte, len(tags)), make([][]byte, len(tags))
 	for i := range tags {
-		tag := &tags[i]
-		statement := EncodeTagStatement(network, tag.Round, tag.Tag)
-		tag.MemberKey = [32]byte(privateKeys[i][ed25519.SeedSize:])
-		tag.Signature = [SignatureSize]byte(ed25519.Sign(privateKeys[i], statement))
+		tags[i].MemberKey = [32]byte(privateKeys[i][ed25519.SeedSize:])
+		statements[i] = EncodeTagStatement(network, tags[i].Round, tags[i].Tag)
+	}
+	curvebatch.Sign(signatures, privateKeys[:len(tags)], statements)
+	for i := range tags {
+		tags[i].Signature = signatures[i]
 	}
 }
 
 // Verify reports whether the signature is valid under the ZIP 215 rules and
 // MemberKey passes [ValidatePublicKey].
 func (t *SignedTag) Verify(network [32]byte) bool {
-	return verifySignature(t.MemberKey, EncodeTagStatement(network, t.Round, t.Tag), t.Signature[:])
+	var valid [1]bool
+	VerifyTags(network, []SignedTag{*t}, valid[:])
+	return valid[0]
 }
 
-// VerifyTags sets valid[i] to tags[i].Verify(network), using batch
-// verification. It panics if valid is shorter than tags.
+// VerifyTags sets valid[i] to tags[i].Verify(network). Pass many tags in one
+// call: eight can cost as little as one. It panics if valid is shorter than tags.
 func VerifyTags(network [32]byte, tags []SignedTag, valid []bool) {
-	for batch := range slices.Chunk(tags, verificationBatchSize) {
-		allValid := len(batch) > 1 && verifyTagBatch(network, batch)
-		for i := range batch {
-			valid[i] = allValid || batch[i].Verify(network)
-		}
-		valid = valid[len(batch):]
-	}
+	verifySignatures(slices.Clip(valid)[:len(tags)], func(i int) ([32]byte, []byte, [SignatureSize]byte) {
+		return tags[i].MemberKey, EncodeTagStatement(network, tags[i].Round, tags[i].Tag), tags[i].Signature
+	})
 }
 
-// verifyTagBatch reports whether every element of tags is valid.
-func verifyTagBatch(network [32]byte, tags []SignedTag) bool {
-	verifier := ed25519consensus.NewPreallocatedBatchVerifier(len(tags))
-	for i := range tags {
-		tag := &tags[i]
-		if isWeakKey(tag.MemberKey) {
-			return false
-		}
-		verifier.Add(tag.MemberKey[:], EncodeTagStatement(network, tag.Round, tag.Tag), tag.Signature[:])
+// verifySignatures is the one validity rule for member and hop signatures.
+func verifySignatures(valid []bool, getItem func(index int) (publicKey [32]byte, statement []byte, signature [SignatureSize]byte)) {
+	keys, statements, signatures := make([][32]byte, len(valid)), make([][]byte, len(valid)), make([][SignatureSize]byte, len(valid))
+	for i := range valid {
+		keys[i], statements[i], signatures[i] = getItem(i)
 	}
-	return verifier.Verify()
-}
-
-// verifySignature is the one validity rule for member and hop signatures.
-func verifySignature(publicKey [32]byte, statement, signature []byte) bool {
-	return !isWeakKey(publicKey) && ed25519consensus.Verify(publicKey[:], statement, signature)
+	curvebatch.Verify(valid, keys, statements, signatures)
+	for i := range valid {
+		valid[i] = valid[i] && !isWeakKey(keys[i])
+	}
 }

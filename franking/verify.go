@@ -96,7 +96,7 @@ func (v Verifier) openReport(report Report) (Content, openedTrailer, error) {
 
 // openTrailer is the one chain verification, shared by recipients and
 // moderation. maskedBinding, which may be empty, is unmasked with the chain.
-// All symmetric checks precede the first signature verification.
+// All symmetric checks precede the signature verification.
 func (v Verifier) openTrailer(report Report, maskedBinding []byte) (openedTrailer, error) {
 	layout, ok := inferLayout(len(report.Chain))
 	if !ok {
@@ -122,13 +122,12 @@ func (v Verifier) openTrailer(report Report, maskedBinding []byte) (openedTraile
 	if !hmac.Equal(tag[:], trailer[:TagSize]) {
 		return openedTrailer{}, fmt.Errorf("%w: tag does not match the content", ErrInvalidChain)
 	}
-	// The exit's commitment covers all the others, so an altered chain fails
-	// the first verification.
-	for position := HopCount; position >= 1; position-- {
-		statement := encodeCommitmentStatement(layout, v.Network, position, report.Round, commitments[position-1].Root)
-		if !verifySignature(v.HopKeys[position-1], statement, commitments[position-1].Signature[:]) {
-			return openedTrailer{}, fmt.Errorf("%w: signature of position %d is invalid", ErrInvalidChain, position)
-		}
+	var valid [HopCount]bool
+	verifySignatures(valid[:], func(i int) ([32]byte, []byte, [SignatureSize]byte) {
+		return v.HopKeys[i], encodeCommitmentStatement(layout, v.Network, i+1, report.Round, commitments[i].Root), commitments[i].Signature
+	})
+	if i := slices.Index(valid[:], false); i >= 0 {
+		return openedTrailer{}, fmt.Errorf("%w: signature of position %d is invalid", ErrInvalidChain, i+1)
 	}
 	return openedTrailer{
 		tag:           tag,

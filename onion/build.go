@@ -4,7 +4,14 @@ import (
 	"fmt"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/hpkebatch"
 	"hushmarket.example/hush/internal/strided"
+)
+
+// A hop's key serves many rounds, and a round's parameters serve every member in the process.
+var (
+	hopKeyCache    = cache[[32]byte, *hpkebatch.PublicKey]{computeValue: hpkebatch.NewPublicKey, capacity: 8 * HopCount}
+	parameterCache = cache[layerInfo, *hpkebatch.Parameters]{computeValue: layerInfo.deriveParameters, capacity: 64 * HopCount}
 )
 
 // Request describes one onion to build.
@@ -30,30 +37,40 @@ func (l Layout) BuildOnions(network [32]byte, requests []Request, onions []byte,
 	if err != nil {
 		return fmt.Errorf("onion: onions: %w", err)
 	}
+	contexts, err := setupLayers(network, requests)
+	if err != nil {
+		return fmt.Errorf("onion: HopKeys: %w", err)
+	}
+	defer clear(contexts)
 	for i := range requests {
-		if err := l.buildOnion(network, &requests[i], outputs.At(i), &replyKeys[i]); err != nil {
-			clear(outputs.At(i)) // It may hold plaintext.
+		onion := outputs.At(i)
+		if err := l.EncodeOperation(l.sliceLayer(onion, HopCount+1), &requests[i].Operation); err != nil {
+			clear(onion) // It may hold plaintext.
 			return err
+		}
+		// Seal the layers in place, from the innermost outward.
+		for hop := HopCount - 1; hop >= 0; hop-- {
+			context, layer := &contexts[hop*len(requests)+i], l.sliceLayer(onion, hop+1)
+			copy(layer, context.Enc[:])
+			copy(layer[EncSize:], requests[i].MaskSeeds[hop][:])
+			context.Seal(layer[EncSize:], layer[EncSize:len(layer)-gcmTagSize])
+			replyKeys[i][hop] = context.ExportedSecret
 		}
 	}
 	return nil
 }
 
-// buildOnion seals the layers in place, from the innermost outward.
-func (l Layout) buildOnion(network [32]byte, request *Request, onion []byte, replyKeys *ReplyKeys) error {
-	if err := l.EncodeOperation(l.sliceLayer(onion, HopCount+1), &request.Operation); err != nil {
-		return err
-	}
-	for position := HopCount; position >= 1; position-- {
-		layer := l.sliceLayer(onion, position)
-		copy(layer[EncSize:], request.MaskSeeds[position-1][:])
-		replyKey, err := sealLayer(request.HopKeys[position-1], encodeLayerInfo(network, position, request.Round), layer)
-		if err != nil {
-			return fmt.Errorf("onion: seal the layer of position %d: %w", position, err)
+// setupLayers returns an HPKE context for every layer, ordered by position and then by request.
+func setupLayers(network [32]byte, requests []Request) ([]hpkebatch.Context, error) {
+	contexts := make([]hpkebatch.Context, HopCount*len(requests))
+	recipients, parameters := make([]*hpkebatch.PublicKey, 0, len(contexts)), make([]*hpkebatch.Parameters, 0, len(contexts))
+	for hop := range HopCount {
+		for i := range requests {
+			recipients = append(recipients, hopKeyCache.getValue(requests[i].HopKeys[hop]))
+			parameters = append(parameters, parameterCache.getValue(layerInfo{network, hop + 1, requests[i].Round}))
 		}
-		replyKeys[position-1] = replyKey
 	}
-	return nil
+	return contexts, hpkebatch.SetupSenders(contexts, recipients, parameters)
 }
 
 // sliceLayer returns the part of a complete onion that position will receive.

@@ -1,8 +1,9 @@
 package onion
 
 import (
-	"crypto/ecdh"
 	"crypto/rand"
+
+	"hushmarket.example/hush/internal/hpkebatch"
 )
 
 // GenerateKey returns a random X25519 key pair for a hop's onion layers.
@@ -14,9 +15,5 @@ func GenerateKey() (privateKey, publicKey [32]byte) {
 // DerivePublicKey returns the X25519 public key of privateKey. Any 32 bytes are
 // a valid private key.
 func DerivePublicKey(privateKey [32]byte) [32]byte {
-	key, err := ecdh.X25519().NewPrivateKey(privateKey[:])
-	if err != nil {
-		panic(err) // The size is fixed, so only FIPS 140-only mode causes this.
-	}
-	return [32]byte(key.PublicKey().Bytes())
+	return hpkebatch.NewPrivateKey(privateKey).PublicKey()
 }

@@ -19,6 +19,7 @@
 // concurrent use. Batch functions run on the calling goroutine and retain no
 // argument. Where one takes a buffer and a stride, element i starts at byte
 // i*stride, and the bytes between elements are not touched.
+// BuildOnions caches up to 4 MB of tables for recently used hop keys.
 // docs/protocol.md specifies the formats.
 package onion
 

@@ -1,12 +1,15 @@
 package onion
 
 import (
-	"crypto/hpke"
 	"fmt"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/hpkebatch"
 	"hushmarket.example/hush/internal/strided"
 )
+
+// peelGroupSize is the number of onions whose HPKE contexts are set up together.
+const peelGroupSize = 128
 
 // PeelerConfig identifies one hop's work in one round.
 type PeelerConfig struct {
@@ -21,8 +24,8 @@ type PeelerConfig struct {
 // Peeler removes one position's layer from the onions of one round.
 type Peeler struct {
 	onionSize  int
-	info       []byte
-	privateKey hpke.PrivateKey
+	parameters *hpkebatch.Parameters
+	privateKey *hpkebatch.PrivateKey
 }
 
 // NewPeeler validates config and expands its private key.
@@ -33,14 +36,10 @@ func NewPeeler(config PeelerConfig) (*Peeler, error) {
 	if config.Position < 1 || config.Position > HopCount {
 		return nil, fmt.Errorf("onion: Position is %d, expected 1 to %d", config.Position, HopCount)
 	}
-	privateKey, err := layerKEM.NewPrivateKey(config.PrivateKey[:])
-	if err != nil {
-		return nil, fmt.Errorf("onion: PrivateKey: %w", err)
-	}
 	return &Peeler{
 		onionSize:  config.Layout.OnionSize(config.Position),
-		info:       encodeLayerInfo(config.Network, config.Position, config.Round),
-		privateKey: privateKey,
+		parameters: layerInfo{config.Network, config.Position, config.Round}.deriveParameters(),
+		privateKey: hpkebatch.NewPrivateKey(config.PrivateKey),
 	}, nil
 }
 
@@ -94,15 +93,22 @@ func (p *Peeler) PeelOnions(layers Layers, input []byte, inputStride int, output
 	if err != nil {
 		return fmt.Errorf("onion: output: %w", err)
 	}
+	var contexts [peelGroupSize]hpkebatch.Context
+	plaintext := make([]byte, p.onionSize-EncSize-gcmTagSize)
 	for i := range count {
-		plaintext, replyKey, err := openLayer(p.privateKey, p.info, inputs.At(i))
-		layers.Valid[i], layers.ReplyKeys[i] = err == nil, replyKey
-		if err != nil {
-			layers.Encs[i], layers.MaskSeeds[i] = [EncSize]byte{}, franking.MaskSeed{}
-			clear(outputs.At(i))
-			continue
+		if i%peelGroupSize == 0 {
+			group := contexts[:min(peelGroupSize, count-i)]
+			for j := range group {
+				group[j].Enc = [EncSize]byte(inputs.At(i + j))
+			}
+			p.privateKey.SetupRecipients(group, p.parameters)
 		}
-		layers.Encs[i], layers.MaskSeeds[i] = [EncSize]byte(inputs.At(i)), franking.MaskSeed(plaintext)
+		context := &contexts[i%peelGroupSize]
+		if layers.Valid[i] = context.Open(plaintext, inputs.At(i)[EncSize:]); !layers.Valid[i] {
+			*context = hpkebatch.Context{}
+			clear(plaintext)
+		}
+		layers.Encs[i], layers.ReplyKeys[i], layers.MaskSeeds[i] = context.Enc, context.ExportedSecret, franking.MaskSeed(plaintext)
 		copy(outputs.At(i), plaintext[franking.MaskSeedSize:])
 	}
 	return nil

@@ -37,15 +37,17 @@ func (l Layout) SealReplies(keys []ReplyKey, results [][]byte, replies []byte) e
 	if err != nil {
 		return fmt.Errorf("onion: replies: %w", err)
 	}
-	for i, result := range results {
+	for _, result := range results {
 		if len(result) > l.MaxResultSize() {
 			return fmt.Errorf("onion: result has %d bytes, the limit is %d", len(result), l.MaxResultSize())
 		}
-		plaintext := outputs.At(i)[symmetric.Overhead:]
-		copy(plaintext, result)
-		clear(plaintext[len(result):])
-		symmetric.Seal(keys[i], []byte(labelReply), outputs.At(i))
 	}
+	label := []byte(labelReply)
+	symmetric.SealBatch(len(keys), func(i int) (key ReplyKey, associatedData, reply []byte) {
+		plaintext := outputs.At(i)[symmetric.Overhead:]
+		clear(plaintext[copy(plaintext, results[i]):])
+		return keys[i], label, outputs.At(i)
+	})
 	return nil
 }
 

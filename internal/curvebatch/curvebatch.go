@@ -115,9 +115,10 @@ func Verify(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte,
 }
 
 // verifyWithLibrary tries the batch equation first. Under ZIP 215 it agrees with the single one.
+// A smaller batch, such as a report's, would gain little and cost twice as much when forged.
 func verifyWithLibrary(valid []bool, keys [][32]byte, messages [][]byte, signatures [][64]byte) {
 	allValid := false
-	if len(valid) > 1 {
+	if len(valid) >= 8 {
 		verifier := ed25519consensus.NewPreallocatedBatchVerifier(len(valid))
 		for i := range valid {
 			verifier.Add(keys[i][:], messages[i], signatures[i][:])

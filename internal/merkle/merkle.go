@@ -7,10 +7,11 @@ package merkle
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math/bits"
 	"slices"
+
+	"hushmarket.example/hush/internal/sha256batch"
 )
 
 const (
@@ -33,14 +34,23 @@ func ComputeDepth(leafCount int) int {
 
 // HashLeaf returns the hash of the leaf that holds value at index.
 func HashLeaf(index int, value []byte) (leaf Hash) {
-	header := [3]byte{leafPrefix}
-	binary.BigEndian.PutUint16(header[1:], uint16(index))
-	digest := sha256.New()
+	header, digest := encodeLeafHeader(index), sha256.New()
 	digest.Write(header[:])
 	digest.Write(value)
 	digest.Sum(leaf[:0])
 	return leaf
 }
+
+// HashLeaves computes the leaves of consecutive trees of the given depth, from
+// values of equal length: leaves[i] = HashLeaf(i mod 2^depth, getValue(i)).
+func HashLeaves(depth int, leaves []Hash, getValue func(index int) []byte) {
+	sha256batch.HashMessages(leaves, func(batch *sha256batch.Batch, i int) {
+		header := encodeLeafHeader(i & (1<<depth - 1))
+		batch.AddMessage(header[:], getValue(i))
+	})
+}
+
+func encodeLeafHeader(index int) [3]byte { return [3]byte{leafPrefix, byte(index >> 8), byte(index)} }
 
 func hashNode(left, right Hash) Hash {
 	input := [1 + 2*HashSize]byte{nodePrefix}
@@ -49,40 +59,60 @@ func hashNode(left, right Hash) Hash {
 	return sha256.Sum256(input[:])
 }
 
-// Tree is a complete binary tree. The zero value is ready for Build.
-type Tree struct {
-	// nodes[1] is the root, the children of nodes[i] are nodes[2i] and
-	// nodes[2i+1], and the second half of nodes holds the leaves.
+// Forest is a sequence of complete binary trees of one depth, which are hashed
+// together. The zero value is ready for Build.
+type Forest struct {
+	depth, leafCount int
+	// nodes holds the leaves of all trees, then their parents, and so on to the roots.
 	nodes []Hash
 }
 
-// Build replaces the tree with one of the given depth, reusing its memory.
-// leaves[i] is HashLeaf(i, value) or a padding hash; missing leaves are the
-// zero hash. Build panics if depth is out of range or leaves does not fit.
-func (t *Tree) Build(depth int, leaves []Hash) {
-	if depth < 0 || depth > MaxDepth || len(leaves) > 1<<depth {
-		panic(fmt.Sprintf("merkle: cannot build a tree of depth %d from %d leaves", depth, len(leaves)))
+// Build replaces the forest, reusing its memory. Each 2^depth consecutive leaves
+// form a tree. A leaf is a result of HashLeaf or a padding hash; those missing
+// from the last tree are the zero hash. Build panics if depth is out of range.
+func (f *Forest) Build(depth int, leaves []Hash) {
+	if depth < 0 || depth > MaxDepth {
+		panic(fmt.Sprintf("merkle: depth is %d, expected 0 to %d", depth, MaxDepth))
 	}
-	width := 1 << depth
-	t.nodes = slices.Grow(t.nodes[:0], 2*width)[:2*width]
-	copy(t.nodes[width:], leaves)
-	clear(t.nodes[width+len(leaves):])
-	for i := width - 1; i >= 1; i-- {
-		t.nodes[i] = hashNode(t.nodes[2*i], t.nodes[2*i+1])
+	treeCount := max(len(leaves)-1, 0)>>depth + 1
+	f.depth, f.leafCount = depth, treeCount<<depth
+	nodeCount := 2*f.leafCount - treeCount
+	f.nodes = slices.Grow(f.nodes[:0], nodeCount)[:nodeCount]
+	clear(f.nodes[copy(f.nodes, leaves):f.leafCount])
+	for level, width := f.nodes, f.leafCount; width > treeCount; level, width = level[width:], width/2 {
+		sha256batch.HashMessages(level[width:][:width/2], func(batch *sha256batch.Batch, i int) {
+			batch.AddMessage([]byte{nodePrefix}, level[2*i][:], level[2*i+1][:])
+		})
 	}
 }
 
-// Root returns the root of a built tree.
-func (t *Tree) Root() Hash { return t.nodes[1] }
+// Roots returns the root of each tree. The result aliases the forest.
+func (f *Forest) Roots() []Hash { return f.nodes[len(f.nodes)-f.leafCount>>f.depth:] }
 
-// AppendPath appends the sibling hashes of leaf index to destination, from the
-// leaf level upward: depth*HashSize bytes.
-func (t *Tree) AppendPath(destination []byte, index int) []byte {
-	for i := len(t.nodes)/2 + index; i > 1; i /= 2 {
-		destination = append(destination, t.nodes[i^1][:]...)
+// AppendPath appends the sibling hashes of the forest's leaf index to
+// destination, from the leaf level upward: depth*HashSize bytes.
+func (f *Forest) AppendPath(destination []byte, index int) []byte {
+	level := f.nodes
+	for height := range f.depth {
+		destination = append(destination, level[index>>height^1][:]...)
+		level = level[f.leafCount>>height:]
 	}
 	return destination
 }
+
+// Tree is a Forest of one tree.
+type Tree struct{ Forest }
+
+// Build is [Forest.Build], but also panics if leaves does not fit in one tree.
+func (t *Tree) Build(depth int, leaves []Hash) {
+	if ComputeDepth(len(leaves)) > depth {
+		panic(fmt.Sprintf("merkle: cannot build a tree of depth %d from %d leaves", depth, len(leaves)))
+	}
+	t.Forest.Build(depth, leaves)
+}
+
+// Root returns the root of a built tree.
+func (t *Tree) Root() Hash { return t.Roots()[0] }
 
 // ComputeRoot returns the root under which path proves value at index. The
 // length of path gives the depth. ok is false if that length is invalid or

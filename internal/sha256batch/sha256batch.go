@@ -88,6 +88,20 @@ func (b *Batch) ComputeHashes(digests [][32]byte) {
 	b.clearMessages()
 }
 
+// HashMessages sets digests[i] to the SHA-256 of the message that addMessage adds for index i.
+// It hashes LaneCount messages at a time, so that their copies stay in the L1 cache.
+func HashMessages(digests [][32]byte, addMessage func(batch *Batch, index int)) {
+	batch := AcquireBatch()
+	defer batch.Release()
+	for start := 0; start < len(digests); start += LaneCount {
+		end := min(start+LaneCount, len(digests))
+		for i := start; i < end; i++ {
+			addMessage(batch, i)
+		}
+		batch.ComputeHashes(digests[start:end])
+	}
+}
+
 // SetKeys copies one HMAC key per message, for all later calls of ComputeMACs.
 // A shorter key is equivalent to itself padded with zeros.
 func (b *Batch) SetKeys(keys [][32]byte) {

@@ -5,39 +5,56 @@ package symmetric
 
 import (
 	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"hushmarket.example/hush/internal/aes128"
+	"hushmarket.example/hush/internal/sha256batch"
 )
 
 // Overhead is the size of the synthetic IV at the start of a sealed buffer.
 const Overhead = aes.BlockSize
 
 // ComputeMAC returns HMAC-SHA256 of the concatenation of parts.
-func ComputeMAC(key []byte, parts ...[]byte) (sum [sha256.Size]byte) {
-	mac := hmac.New(sha256.New, key)
-	for _, part := range parts {
-		mac.Write(part)
-	}
-	mac.Sum(sum[:0])
-	return sum
+func ComputeMAC(key []byte, parts ...[]byte) [sha256.Size]byte {
+	return sha256batch.ComputeMAC(key, parts...)
 }
 
 // XORKeyStream XORs buffer in place with the AES-128-CTR keystream of key and iv.
-func XORKeyStream(key, iv [16]byte, buffer []byte) {
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(err) // Unreachable: the key size is fixed.
-	}
-	cipher.NewCTR(block, iv[:]).XORKeyStream(buffer, buffer)
-}
+func XORKeyStream(key, iv [16]byte, buffer []byte) { aes128.XORKeyStream(key, iv, buffer) }
 
 // Seal encrypts buffer[Overhead:] in place and writes the synthetic IV, which
 // is also the authentication tag, to buffer[:Overhead]. The first half of key
 // encrypts and the second half authenticates.
 func Seal(key [32]byte, associatedData, buffer []byte) {
-	iv := computeSyntheticIV(key, associatedData, buffer[Overhead:])
+	encryptWithIV(key, computeSyntheticIV(key, associatedData, buffer[Overhead:]), buffer)
+}
+
+// SealBatch is Seal for count items whose buffers have one length, and whose
+// associated data has one length. getItem may reuse the memory of associatedData.
+func SealBatch(count int, getItem func(index int) (key [32]byte, associatedData, buffer []byte)) {
+	batch := sha256batch.AcquireBatch()
+	defer batch.Release()
+	var keys, macKeys, macs [sha256batch.LaneCount][32]byte
+	var buffers [sha256batch.LaneCount][]byte
+	for start := 0; start < count; start += len(keys) {
+		groupSize := min(len(keys), count-start)
+		for i := range groupSize {
+			var associatedData []byte
+			keys[i], associatedData, buffers[i] = getItem(start + i)
+			copy(macKeys[i][:], keys[i][16:])
+			batch.AddMessage(encodeLength(associatedData), associatedData, buffers[i][Overhead:])
+		}
+		batch.SetKeys(macKeys[:groupSize])
+		batch.ComputeMACs(macs[:groupSize])
+		for i := range groupSize {
+			encryptWithIV(keys[i], [Overhead]byte(macs[i][:]), buffers[i])
+		}
+	}
+}
+
+func encryptWithIV(key [32]byte, iv [Overhead]byte, buffer []byte) {
 	copy(buffer, iv[:])
 	XORKeyStream([16]byte(key[:16]), iv, buffer[Overhead:])
 }
@@ -59,7 +76,10 @@ func Open(key [32]byte, associatedData, buffer []byte) (plaintext []byte, ok boo
 }
 
 func computeSyntheticIV(key [32]byte, associatedData, plaintext []byte) [Overhead]byte {
-	length := binary.BigEndian.AppendUint64(nil, uint64(len(associatedData)))
-	sum := ComputeMAC(key[16:], length, associatedData, plaintext)
+	sum := ComputeMAC(key[16:], encodeLength(associatedData), associatedData, plaintext)
 	return [Overhead]byte(sum[:])
+}
+
+func encodeLength(data []byte) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(len(data)))
 }
