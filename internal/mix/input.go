@@ -12,6 +12,7 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/sha256batch"
 )
 
 var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -69,10 +70,24 @@ func (b *boundInput) ConsumeChunk(first int, elements [][]byte) error {
 		for _, element := range elements {
 			*buffer = append(*buffer, element...)
 		}
-		*(*[sha256.Size]byte)(b.chunkDigests[first/dataflow.ChunkSize*sha256.Size:]) = sha256.Sum256(*buffer)
+		*(*[sha256.Size]byte)(b.chunkDigests[first/dataflow.ChunkSize*sha256.Size:]) = hashElements(elements)
 		return b.processor.processChunk(first, elements, *buffer)
 	})
 	return nil
+}
+
+// hashElements returns the digest of a chunk. It hashes each element separately, which vectorizes.
+func hashElements(elements [][]byte) (digest [sha256.Size]byte) {
+	var elementDigests [dataflow.ChunkSize][sha256.Size]byte
+	sha256batch.HashMessages(elementDigests[:len(elements)], func(batch *sha256batch.Batch, index int) {
+		batch.AddMessage(elements[index])
+	})
+	hash := sha256.New()
+	for index := range elements {
+		hash.Write(elementDigests[index][:])
+	}
+	hash.Sum(digest[:0])
+	return digest
 }
 
 // finish waits for the chunks, and returns the digest of the whole input.
