@@ -61,15 +61,16 @@ func FuzzOpenReply(f *testing.F) {
 }
 
 func BenchmarkReply(b *testing.B) {
-	reply, results := make([]byte, defaultLayout.ReplySize()), make([][]byte, 1)
-	b.Run("seal", func(b *testing.B) {
-		for b.Loop() {
-			requireNoError(b, defaultLayout.SealReplies(testReplyKeys[:1], results, reply))
-		}
-	})
-	b.Run("wrap", func(b *testing.B) {
-		for b.Loop() {
-			requireNoError(b, defaultLayout.WrapReplies(testReplyKeys[:1], reply))
-		}
-	})
+	keys, results := make([]onion.ReplyKey, benchmarkOnionCount), make([][]byte, benchmarkOnionCount)
+	replies := make([]byte, benchmarkOnionCount*defaultLayout.ReplySize())
+	runBenchmark := func(name string, processBatch func() error) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				requireNoError(b, processBatch())
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*benchmarkOnionCount), "ns/reply")
+		})
+	}
+	runBenchmark("seal", func() error { return defaultLayout.SealReplies(keys, results, replies) })
+	runBenchmark("wrap", func() error { return defaultLayout.WrapReplies(keys, replies) })
 }

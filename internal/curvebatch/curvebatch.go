@@ -59,6 +59,13 @@ var getBasePoint = sync.OnceValue(func() *FixedPoint { return NewFixedPoint([32]
 // BasePoint returns the generator. Its product with a private key is the public key.
 func BasePoint() *FixedPoint { return getBasePoint() }
 
+// DerivePublicKey returns the X25519 public key of privateKey.
+func DerivePublicKey(privateKey [32]byte) [32]byte {
+	var publicKeys [1][32]byte
+	X25519Fixed(publicKeys[:], [][32]byte{privateKey}, []*FixedPoint{BasePoint()})
+	return publicKeys[0]
+}
+
 // X25519Fixed is X25519 for prepared points. It is fastest when equal points are adjacent.
 func X25519Fixed(outputs, scalars [][32]byte, points []*FixedPoint) {
 	requireEqualLengths(len(outputs), len(scalars), len(points))

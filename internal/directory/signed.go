@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/curvebatch"
 	"hushmarket.example/hush/internal/hushpb"
 )
 
@@ -25,7 +26,9 @@ func haveKeySize(keys ...[]byte) bool {
 // Sign encodes and signs message. The result is deterministic.
 func (n *Network) Sign(identityKey ed25519.PrivateKey, message proto.Message) *hushpb.Signed {
 	payload := hushpb.Marshal(message)
-	return &hushpb.Signed{Payload: payload, Signature: ed25519.Sign(identityKey, n.hashDocument(message, payload))}
+	signatures := make([][ed25519.SignatureSize]byte, 1)
+	curvebatch.Sign(signatures, []ed25519.PrivateKey{identityKey}, [][]byte{n.hashDocument(message, payload)})
+	return &hushpb.Signed{Payload: payload, Signature: signatures[0][:]}
 }
 
 // Verify checks that signer signed a message of this type on this network, and decodes it into message.

@@ -102,9 +102,7 @@ type PrivateKey struct {
 
 // NewPrivateKey returns the key pair of an X25519 private key. Any 32 bytes are valid.
 func NewPrivateKey(scalar [32]byte) *PrivateKey {
-	var publicKeys [1][32]byte
-	curvebatch.X25519Fixed(publicKeys[:], [][32]byte{scalar}, []*curvebatch.FixedPoint{curvebatch.BasePoint()})
-	return &PrivateKey{scalar, publicKeys[0]}
+	return &PrivateKey{scalar, curvebatch.DerivePublicKey(scalar)}
 }
 
 // PublicKey returns the encoded public key.

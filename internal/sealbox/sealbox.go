@@ -6,13 +6,14 @@
 package sealbox
 
 import (
-	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"slices"
 
+	"hushmarket.example/hush/internal/curvebatch"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/symmetric"
 )
@@ -32,16 +33,12 @@ var ErrInvalid = errors.New("sealed box is invalid")
 // KeyPair is an X25519 key pair.
 type KeyPair struct {
 	Public  [32]byte
-	private *ecdh.PrivateKey
+	private *[32]byte
 }
 
 // NewKeyPair returns the key pair of privateKey.
 func NewKeyPair(privateKey [32]byte) KeyPair {
-	private, err := ecdh.X25519().NewPrivateKey(privateKey[:])
-	if err != nil {
-		panic(err) // The size is fixed, so only FIPS 140-only mode causes this.
-	}
-	return KeyPair{[32]byte(private.PublicKey().Bytes()), private}
+	return KeyPair{curvebatch.DerivePublicKey(privateKey), &privateKey}
 }
 
 // Seal encrypts plaintext to recipient.ModerationKey and authenticates context.
@@ -81,16 +78,13 @@ func Open(recipients []KeyPair, context, box []byte) ([]byte, error) {
 	return nil, ErrInvalid
 }
 
-func deriveKey(privateKey *ecdh.PrivateKey, peerKey, recipientKey [32]byte, header []byte) ([32]byte, error) {
-	peer, err := ecdh.X25519().NewPublicKey(peerKey[:])
-	if err != nil {
-		return [32]byte{}, err
+func deriveKey(privateKey *[32]byte, peerKey, recipientKey [32]byte, header []byte) ([32]byte, error) {
+	var shared [1][32]byte
+	curvebatch.X25519(shared[:], [][32]byte{*privateKey}, [][32]byte{peerKey})
+	if subtle.ConstantTimeCompare(shared[0][:], make([]byte, 32)) == 1 {
+		return [32]byte{}, errors.New("X25519 public key has low order")
 	}
-	shared, err := privateKey.ECDH(peer) // It fails for a low-order peerKey.
-	if err != nil {
-		return [32]byte{}, err
-	}
-	key, err := hkdf.Key(sha256.New, shared, nil, labelKey+string(header)+string(recipientKey[:]), 32)
+	key, err := hkdf.Key(sha256.New, shared[0][:], nil, labelKey+string(header)+string(recipientKey[:]), 32)
 	if err != nil {
 		return [32]byte{}, err
 	}
