@@ -53,6 +53,9 @@ func (h sessionHandler) HandleDecision(decision *hushpb.Decision) error {
 
 func (h sessionHandler) HandleIndex(index session.Index) error {
 	return h.update(func() error {
+		if h.trace.Index != nil {
+			h.trace.Index(index.LastRound)
+		}
 		if index.IsBroadcast {
 			h.applyBroadcastIndex(index)
 		} else {

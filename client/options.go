@@ -33,12 +33,16 @@ type Trace struct {
 	Event func(Event)
 	// Attempt reports a write that was put in a slot.
 	Attempt func(Attempt)
+	// Stored reports the mailbox's acknowledgement of a fragment. Its Round is the one that stored it.
+	Stored func(Attempt)
 	// Receipt reports a verified receipt for slotCount slots, cover included.
 	Receipt func(round uint64, slotCount int, latency time.Duration)
 	// Outcome ends a round that held more than cover: "replied", "aborted", "refused" or "unknown".
 	Outcome func(round uint64, kind string)
 	// Decision reports a verified decision. No round between previousRound and round was opened.
 	Decision func(round, previousRound uint64, isCommitted bool)
+	// Index reports a verified index. Every round up to lastRound is decided.
+	Index func(lastRound uint64)
 }
 
 // Attempt is one try to write one fragment of a text message.

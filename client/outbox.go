@@ -249,6 +249,9 @@ func (c *Client) acknowledgeFragment(entry *outboxEntry, fragment *outboxFragmen
 		entry.StoredRound = result.Round
 	}
 	fragment.IsStored = true
+	if c.trace.Stored != nil && !entry.MessageID.isZero() {
+		c.trace.Stored(Attempt{entry.MessageID.String(), result.Round, slices.Index(entry.Fragments, fragment), len(entry.Fragments)})
+	}
 	switch {
 	case slices.ContainsFunc(entry.Fragments, func(other *outboxFragment) bool { return !other.IsStored }):
 	case !entry.MessageID.isZero() && entry.StoredRound < c.getFirstLiveRound(result.Round):

@@ -34,6 +34,6 @@ func newRootCommand() *cobra.Command {
 	// A local cluster starts its nodes by running this binary again.
 	node := operatorcli.NewNodeCommand()
 	node.Hidden = true
-	root.AddCommand(newRunCommand(), newSummarizeCommand(), node)
+	root.AddCommand(newRunCommand(), newCheckCommand(), newSummarizeCommand(), node)
 	return root
 }

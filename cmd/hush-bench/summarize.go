@@ -1,8 +1,6 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -31,15 +29,5 @@ func printSummary(output io.Writer, isJSON bool, historyPaths ...string) error {
 	if err != nil {
 		return err
 	}
-	if isJSON {
-		encoder := json.NewEncoder(output)
-		encoder.SetIndent("", "  ")
-		err = encoder.Encode(result)
-	} else {
-		err = result.WriteText(output)
-	}
-	if err == nil && result.ViolationCount > 0 {
-		return fmt.Errorf("the run has %d violations", result.ViolationCount)
-	}
-	return err
+	return printResult(output, isJSON, result, result.ViolationCount)
 }

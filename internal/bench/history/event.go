@@ -3,7 +3,7 @@
 // Header, then Events in the order in which they were recorded. Each member's events are in order.
 //
 // Members, messages, groups and reports have numbers, from 1, that are unique over all slices. All
-// events of one member, message or report are in one file.
+// events of one member, message or report are in one file, where messages are sent in ascending order.
 package history
 
 import (
@@ -44,12 +44,18 @@ const (
 	TypeSend Type = "send"
 	// TypeAttempt is a write of one fragment by Member: Message, Round, Fragment (from 0), FragmentCount.
 	TypeAttempt Type = "attempt"
+	// TypeStored is the mailbox's acknowledgement of a fragment, with the fields of the attempt that stored it.
+	TypeStored Type = "stored"
 	// TypeReceipt is a verified receipt for all of Member's slots in Round: SlotCount, Latency.
 	TypeReceipt Type = "receipt"
 	// TypeOutcome ends a Round in which Member had real slots. State is a session.OutcomeKind.
 	TypeOutcome Type = "outcome"
 	// TypeDecision is a verified decision, at its first arrival in the process: Round, PreviousRound, IsCommitted.
 	TypeDecision Type = "decision"
+	// TypeIndex is the first verified index in the process that reaches Round, which is therefore decided.
+	TypeIndex Type = "index"
+	// TypeRestart means that Member's client has lost its memory, and will be opened again from its disk.
+	TypeRestart Type = "restart"
 	// TypeState is a change of the State of Member's outgoing Message. With "delivered", Round and Tag
 	// are those that the mailbox stored for the first fragment.
 	TypeState Type = "state"

@@ -8,6 +8,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,10 @@ type Generator struct {
 	conversationIDs sync.Map
 	// decisions is the set of decisions that have been recorded.
 	decisions sync.Map
+	// indexRound is the newest round for which an index has been recorded.
+	indexRound atomic.Uint64
+	// profileDirectories is the set of paths that Close removes.
+	profileDirectories sync.Map
 
 	// lifetime is the context of the members' connections.
 	lifetime    context.Context
@@ -71,6 +76,9 @@ func New(config Config) *Generator {
 func (g *Generator) Close() {
 	g.stopMembers()
 	g.running.Wait()
+	for path := range g.profileDirectories.Range {
+		_ = os.RemoveAll(path.(string)) // It is in the temporary directory.
+	}
 }
 
 // FormatProgress returns one line of counters.
@@ -135,7 +143,9 @@ func (g *Generator) Drain(ctx context.Context) {
 		}
 		online = append(online, &member.participant)
 		if member.outstandingCount.Load() >= boostedBacklog {
+			member.clientMutex.RLock()
 			member.client.Boost(g.Plan.Workload.DrainTimeout)
+			member.clientMutex.RUnlock()
 		}
 	}
 	for _, flooder := range g.flooders {
@@ -162,6 +172,14 @@ func (g *Generator) Drain(ctx context.Context) {
 }
 
 func (g *Generator) getSessionShared() *session.Shared { return (*session.Shared)(g.shared) }
+
+func (g *Generator) recordIndex(lastRound uint64) {
+	for held := g.indexRound.Load(); held < lastRound; held = g.indexRound.Load() {
+		if g.indexRound.CompareAndSwap(held, lastRound) {
+			g.History.RecordEvent(history.Event{Type: history.TypeIndex, Round: lastRound})
+		}
+	}
+}
 
 func (g *Generator) recordDecision(round, previousRound uint64, isCommitted bool) {
 	type decision struct {

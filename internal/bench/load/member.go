@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"hushmarket.example/hush/client"
@@ -16,7 +17,11 @@ import (
 // member is a simulated member who chats through the public client.
 type member struct {
 	participant
-	client *client.Client
+	options client.Options
+	// clientMutex is held exclusively during a restart, which replaces client and adds to earlierByteCount.
+	clientMutex      sync.RWMutex
+	client           *client.Client
+	earlierByteCount uint64
 
 	// The maps are keyed by message ID. Only the trace hooks use them, and the client serializes those.
 	unfinishedMessages map[string]uint64
@@ -34,8 +39,17 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 		unfinishedMessages: map[string]uint64{},
 		reports:            map[string]*sampledReport{},
 	}
-	trace := &client.Trace{Event: m.handleEvent, Attempt: m.handleAttempt, Receipt: m.recordReceipt, Outcome: m.recordOutcome, Decision: g.recordDecision}
-	if m.client, err = client.Join(ctx, client.Options{Shared: g.shared, Trace: trace}, g.InviteCode, fmt.Sprintf("member %d", m.number)); err != nil {
+	m.options = client.Options{Shared: g.shared, Trace: &client.Trace{
+		Event: m.handleEvent, Receipt: m.recordReceipt, Outcome: m.recordOutcome, Decision: g.recordDecision, Index: g.recordIndex,
+		Attempt: func(attempt client.Attempt) { m.recordAttempt(history.TypeAttempt, attempt) },
+		Stored:  func(attempt client.Attempt) { m.recordAttempt(history.TypeStored, attempt) },
+	}}
+	if m.number <= g.Plan.Workload.RandomFaults.RestartingMembers && m.presence == workload.PresenceForeground {
+		if err := m.prepareRestarts(); err != nil {
+			return err
+		}
+	}
+	if m.client, err = client.Join(ctx, m.options, g.InviteCode, fmt.Sprintf("member %d", m.number)); err != nil {
 		return err
 	}
 	m.recordEvent(history.Event{Type: history.TypeMember, Presence: m.presence, Fingerprint: m.client.GetProfile().Member})
@@ -45,8 +59,10 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 }
 
 func (m *member) countBytes() uint64 {
+	m.clientMutex.RLock()
+	defer m.clientMutex.RUnlock()
 	traffic := m.client.GetTraffic()
-	return traffic.SentBytes + traffic.ReceivedBytes
+	return m.earlierByteCount + traffic.SentBytes + traffic.ReceivedBytes
 }
 
 // findSend returns the planned message with the given number.
@@ -78,7 +94,7 @@ func (m *member) startSend(index int, scheduled time.Time) {
 		conversationID, _ := g.conversationIDs.Load(buildConversationKey(send.Group, send.Sender, send.Recipient))
 		for {
 			// A full outbox is client queueing, and so part of the message's latency.
-			if _, err := m.client.Send(conversationID.(string), text); !errors.Is(err, client.ErrLimitExceeded) {
+			if err := m.sendText(conversationID.(string), text); !errors.Is(err, client.ErrLimitExceeded) {
 				m.recordError("send", err)
 				return
 			}
@@ -89,9 +105,16 @@ func (m *member) startSend(index int, scheduled time.Time) {
 	})
 }
 
-func (m *member) handleAttempt(attempt client.Attempt) {
+func (m *member) sendText(conversationID, text string) error {
+	m.clientMutex.RLock()
+	defer m.clientMutex.RUnlock()
+	_, err := m.client.Send(conversationID, text)
+	return err
+}
+
+func (m *member) recordAttempt(eventType history.Type, attempt client.Attempt) {
 	m.recordEvent(history.Event{
-		Type:          history.TypeAttempt,
+		Type:          eventType,
 		Message:       m.unfinishedMessages[attempt.MessageID],
 		Round:         attempt.Round,
 		Fragment:      attempt.FragmentIndex,
@@ -147,6 +170,9 @@ func (m *member) handleRead(message *client.Message) {
 	g.readCount.Add(1)
 
 	g.running.Go(func() {
+		defer m.deleteMessage(message.ID)
+		m.clientMutex.RLock()
+		defer m.clientMutex.RUnlock()
 		if send.IsReported {
 			_, err := m.client.SubmitReport(message.ID, client.CategoryHarassment)
 			m.recordError("submit a report", err)
@@ -157,12 +183,13 @@ func (m *member) handleRead(message *client.Message) {
 				g.evidence.addEvidence(evidence{number, encoded})
 			}
 		}
-		m.deleteMessage(message.ID)
 	})
 }
 
 // deleteMessage keeps the memory of a long run constant.
 func (m *member) deleteMessage(messageID string) {
+	m.clientMutex.RLock()
+	defer m.clientMutex.RUnlock()
 	m.recordError("delete a message", m.client.DeleteMessage(messageID))
 }
 

@@ -21,6 +21,8 @@ type participant struct {
 	outstandingCount atomic.Int64
 	status           atomic.Pointer[connectionStatus]
 	statusChanged    notify.Signal
+	// recordedTypes, if not nil, gets the type of each event while it has a waiting receiver.
+	recordedTypes chan history.Type
 }
 
 type connectionStatus struct {
@@ -33,6 +35,10 @@ func (p *participant) recordEvent(event history.Event) { p.recordEventAt(time.No
 func (p *participant) recordEventAt(at time.Time, event history.Event) {
 	event.Member = p.number
 	p.generator.History.RecordEventAt(at, event)
+	select {
+	case p.recordedTypes <- event.Type:
+	default:
+	}
 }
 
 // recordError does nothing if err is nil.

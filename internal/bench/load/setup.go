@@ -84,6 +84,10 @@ func (g *Generator) connectMember(ctx context.Context, index int) error {
 		return nil
 	}
 	member.client.SetBackground(member.presence == workload.PresenceBackground)
-	member.startConnection(member.client.Run)
+	if member.recordedTypes != nil {
+		member.startConnection(member.runWithRestarts)
+	} else {
+		member.startConnection(member.client.Run)
+	}
 	return member.waitUntilOnline(ctx)
 }

@@ -17,14 +17,9 @@ const (
 type message struct {
 	sender int
 	// readAt parallels recipients.
-	recipients    []int
-	readAt        []time.Duration
-	hash          string
-	fragmentCount int
-	finalState    string
-	// storedRound and storedTag come from the first acknowledgement or read. All others must agree.
-	storedRound                      uint64
-	storedTag                        string
+	recipients                       []int
+	readAt                           []time.Duration
+	fragmentCount                    int
 	sentAt, attemptedAt, deliveredAt time.Duration
 }
 
@@ -34,7 +29,6 @@ func (s *sliceState) addSend(event history.Event) {
 		sender:        event.Member,
 		recipients:    event.Recipients,
 		readAt:        slices.Repeat([]time.Duration{never}, len(event.Recipients)),
-		hash:          event.Hash,
 		fragmentCount: 1,
 		sentAt:        event.Time,
 		attemptedAt:   never,
@@ -44,63 +38,20 @@ func (s *sliceState) addSend(event history.Event) {
 
 func (s *sliceState) addMessageEvent(event history.Event) {
 	switch message := s.messages[event.Message]; {
-	case message == nil:
-		s.addViolation("unknown_message", "member %d has a %s event for message %d, which was never sent", event.Member, event.Type, event.Message)
+	case message == nil: // Package check reports it.
 	case event.Type == history.TypeAttempt:
 		message.fragmentCount, message.attemptedAt = event.FragmentCount, min(message.attemptedAt, event.Time)
 	case event.Type == history.TypeRead:
-		s.addRead(message, event)
-	case message.finalState != "" && event.State != message.finalState:
-		s.addViolation("state_changed", "message %d became %s after %s", event.Message, event.State, message.finalState)
+		if index := slices.Index(message.recipients, event.Member); index >= 0 && message.readAt[index] == never {
+			message.readAt[index] = event.Time
+			s.Messages["read"]++
+			s.MessagesPerSecond += s.computeRate(event.Time, 1)
+		}
 	case event.State == stateDelivered:
-		message.finalState, message.deliveredAt = event.State, min(message.deliveredAt, event.Time)
-		s.checkStoredCopy(message, event)
+		message.deliveredAt = event.Time
+		s.Messages[event.State]++
 	case event.State == stateFailed:
-		message.finalState = event.State
-	}
-}
-
-func (s *sliceState) addRead(message *message, event history.Event) {
-	s.checkStoredCopy(message, event)
-	switch index := slices.Index(message.recipients, event.Member); {
-	case index < 0:
-		s.addViolation("wrong_recipient", "member %d read message %d", event.Member, event.Message)
-	case message.readAt[index] != never:
-		s.addViolation("duplicate_read", "member %d read message %d twice", event.Member, event.Message)
-	case event.Hash != message.hash:
-		s.addViolation("wrong_text", "member %d read message %d with another text", event.Member, event.Message)
-	case event.Fingerprint != s.getMember(message.sender).fingerprint:
-		s.addViolation("wrong_author", "member %d saw %s as the author of message %d", event.Member, event.Fingerprint, event.Message)
-	default:
-		message.readAt[index] = event.Time
-		s.Messages["read"]++
-		s.MessagesPerSecond += s.computeRate(event.Time, 1)
-	}
-}
-
-func (s *sliceState) checkStoredCopy(message *message, event history.Event) {
-	if message.storedRound == 0 {
-		message.storedRound, message.storedTag = event.Round, event.Tag
-	}
-	if event.Tag == "" || event.Round != message.storedRound || event.Tag != message.storedTag {
-		s.addViolation("second_tag", "message %d has tag %q in round %d and tag %q in round %d", event.Message, message.storedTag, message.storedRound, event.Tag, event.Round)
-	}
-}
-
-func (s *sliceState) checkMessage(number uint64, message *message) {
-	if message.finalState != "" {
-		s.Messages[message.finalState]++
-	}
-	isRead := slices.ContainsFunc(message.readAt, func(at time.Duration) bool { return at != never })
-	switch {
-	case message.finalState == "":
-		s.addViolation("unfinished_message", "message %d is neither delivered nor failed", number)
-	case message.finalState == stateFailed && isRead:
-		s.addViolation("false_failure", "message %d failed, but was read", number)
-	case message.finalState == stateFailed && !s.workload.AllowFailedMessages:
-		s.addViolation("failed_message", "message %d failed, and allow_failed_messages is not set", number)
-	case message.finalState == stateDelivered && slices.Contains(message.readAt, never):
-		s.addViolation("unread_message", "message %d was delivered, but member %d never read it", number, message.recipients[slices.Index(message.readAt, never)])
+		s.Messages[event.State]++
 	}
 }
 

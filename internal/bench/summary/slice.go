@@ -16,12 +16,11 @@ const never = time.Duration(math.MaxInt64)
 type sliceState struct {
 	*totals
 	// start is the file's time of the start of the first phase.
-	start      time.Duration
-	isComplete bool
-	members    map[int]*member
-	messages   map[uint64]*message
-	reports    map[uint64]*report
-	isSampled  map[string]bool // by process name
+	start     time.Duration
+	members   map[int]*member
+	messages  map[uint64]*message
+	reports   map[uint64]*report
+	isSampled map[string]bool // by process name
 }
 
 type member struct {
@@ -33,15 +32,17 @@ type member struct {
 	isOverSlotRate   bool
 }
 
-func newSliceState(totals *totals) *sliceState {
-	return &sliceState{
-		totals:    totals,
+// StartFile implements history.Visitor.
+func (s *sliceState) StartFile(header history.Header) error {
+	*s = sliceState{
+		totals:    s.totals,
 		start:     never,
 		members:   map[int]*member{},
 		messages:  map[uint64]*message{},
 		reports:   map[uint64]*report{},
 		isSampled: map[string]bool{},
 	}
+	return s.addHeader(header)
 }
 
 func (s *sliceState) getMember(number int) *member {
@@ -51,7 +52,8 @@ func (s *sliceState) getMember(number int) *member {
 	return s.members[number]
 }
 
-func (s *sliceState) addEvent(event history.Event) {
+// AddEvent implements history.Visitor.
+func (s *sliceState) AddEvent(event history.Event) {
 	if event.Type == history.TypeStart {
 		s.start = event.Time
 	}
@@ -83,9 +85,7 @@ func (s *sliceState) addEvent(event history.Event) {
 	case history.TypeOutcome:
 		s.Outcomes[event.State]++
 	case history.TypeDecision:
-		if held, isHeld := s.decisions[event.Round]; isHeld && (held.IsCommitted != event.IsCommitted || held.PreviousRound != event.PreviousRound) {
-			s.addViolation("conflicting_decisions", "round %d has two different signed decisions", event.Round)
-		} else if isAfterSetup {
+		if isAfterSetup {
 			s.decisions[event.Round] = event
 		}
 	case history.TypeFault:
@@ -96,10 +96,6 @@ func (s *sliceState) addEvent(event history.Event) {
 		s.references = append(s.references, sample{event.Time, Latency(event.CPU)})
 	case history.TypeTraffic:
 		s.trafficBytes[string(s.getMember(event.Member).presence)] += event.Size
-	case history.TypeError:
-		s.addViolation("error", "%s", event.Detail)
-	case history.TypeEnd:
-		s.isComplete = true
 	}
 }
 
@@ -114,16 +110,13 @@ func (s *sliceState) addUsage(event history.Event) {
 	s.Roles[event.Kind] = usage
 }
 
-func (s *sliceState) finishSlice() {
-	if !s.isComplete {
-		s.addViolation("interrupted", "a history has no end event")
-	}
+// FinishFile implements history.Visitor.
+func (s *sliceState) FinishFile() {
 	s.classifyMembers()
-	for number, message := range s.messages {
-		s.checkMessage(number, message)
+	for _, message := range s.messages {
 		s.sampleMessage(message)
 	}
-	for number, report := range s.reports {
-		s.finishReport(number, report)
+	for _, report := range s.reports {
+		s.sampleReport(report)
 	}
 }

@@ -1,12 +1,9 @@
-// Package summary checks every answer in the histories of a run, and computes the run's figures.
+// Package summary computes the figures of a run, and adds the result of package check.
 // It needs nothing but the history files.
 package summary
 
 import (
-	"errors"
-	"fmt"
-	"os"
-
+	"hushmarket.example/hush/internal/bench/check"
 	"hushmarket.example/hush/internal/bench/history"
 )
 
@@ -57,7 +54,9 @@ type Summary struct {
 	OnionsPerSecond   float64                `json:"onions_per_second"`
 	VerdictsPerSecond float64                `json:"verdicts_per_second"`
 	Latencies         map[string]Percentiles `json:"latencies"`
-	Faults            []Fault                `json:"faults"`
+	// FaultCounts is keyed by kind. Faults describes each, unless there are more than maxListedFaultCount.
+	FaultCounts map[string]int `json:"fault_counts"`
+	Faults      []Fault        `json:"faults"`
 
 	// Roles is keyed by operator, and by history.GeneratorRole.
 	Roles         map[string]Usage `json:"roles"`
@@ -68,9 +67,7 @@ type Summary struct {
 	// ClientBytesPerSecond is the mean of bytes sent plus bytes received, keyed by presence.
 	ClientBytesPerSecond map[string]float64 `json:"client_bytes_per_second"`
 
-	ViolationCount int `json:"violation_count"`
-	// Violations is keyed by kind.
-	Violations map[string]*Violation `json:"violations"`
+	*check.Result
 }
 
 // Fault gives the latencies of the requests that were scheduled in the 30 s around a fault's start.
@@ -90,43 +87,12 @@ type Usage struct {
 	PeakBytes uint64 `json:"peak_bytes"`
 }
 
-// Violation counts the wrong or missing answers of one kind.
-type Violation struct {
-	Count   int    `json:"count"`
-	Example string `json:"example"`
-}
-
-// SummarizeFiles merges the history files of one run.
+// SummarizeFiles merges and checks the history files of one run.
 func SummarizeFiles(paths ...string) (*Summary, error) {
-	if len(paths) == 0 {
-		return nil, errors.New("no history file was given")
+	checker, figures := check.New(), &sliceState{totals: newTotals()}
+	if err := history.VisitFiles(paths, checker, figures); err != nil {
+		return nil, err
 	}
-	totals := newTotals()
-	for _, path := range paths {
-		if err := totals.addFile(path); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-	}
-	return totals.finishSummary(), nil
-}
-
-func (t *totals) addFile(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	reader, err := history.NewReader(file)
-	if err != nil {
-		return err
-	}
-	if err := t.addHeader(reader.Header); err != nil {
-		return err
-	}
-	slice := newSliceState(t)
-	if err := reader.ReadEvents(slice.addEvent); err != nil {
-		return err
-	}
-	slice.finishSlice()
-	return nil
+	figures.Result = checker.FinishRun()
+	return figures.finishSummary(), nil
 }

@@ -55,46 +55,6 @@ func buildDelivery(number uint64, recipient int, sentAt, readAt time.Duration) [
 	}
 }
 
-func TestEachWrongAnswerIsAViolation(t *testing.T) {
-	const state, read, report, verdict, decision, end, spare = 1, 2, 3, 4, 5, 6, 7
-	for _, test := range []struct {
-		expected []string
-		alter    func(events []history.Event)
-	}{
-		{nil, func([]history.Event) {}},
-		{[]string{"duplicate_read"}, func(e []history.Event) { e[spare] = e[read] }},
-		{[]string{"unread_message"}, func(e []history.Event) { e[read] = e[spare] }},
-		{[]string{"unread_message", "wrong_text"}, func(e []history.Event) { e[read].Hash = "other" }},
-		{[]string{"unread_message", "wrong_author"}, func(e []history.Event) { e[read].Fingerprint = "other" }},
-		{[]string{"unread_message", "wrong_recipient"}, func(e []history.Event) { e[read].Member = 3 }},
-		{[]string{"unknown_message", "unread_message"}, func(e []history.Event) { e[read].Message = 9 }},
-		{[]string{"second_tag"}, func(e []history.Event) { e[read].Tag = "other" }},
-		{[]string{"unfinished_message"}, func(e []history.Event) { e[state].State = "saved" }},
-		{[]string{"false_failure"}, func(e []history.Event) { e[state].State = "failed" }},
-		{[]string{"failed_message"}, func(e []history.Event) { e[state].State, e[read] = "failed", e[spare] }},
-		{[]string{"state_changed"}, func(e []history.Event) { e[spare] = e[state]; e[spare].State = "failed" }},
-		{[]string{"wrong_verdict"}, func(e []history.Event) { e[verdict].State = "rejected" }},
-		{[]string{"wrong_verdict"}, func(e []history.Event) { e[report].Kind = history.ReportForged }},
-		{[]string{"wrong_verdict"}, func(e []history.Event) { e[report].Kind = history.ReportAltered }},
-		{[]string{"unanswered_report"}, func(e []history.Event) { e[verdict].State = "unavailable" }},
-		{[]string{"conflicting_decisions"}, func(e []history.Event) { e[spare] = e[decision]; e[spare].IsCommitted = false }},
-		{[]string{"error"}, func(e []history.Event) { e[spare].Type = history.TypeError }},
-		{[]string{"interrupted"}, func(e []history.Event) { e[end] = e[spare] }},
-	} {
-		events := append(buildDelivery(1, 2, 0, time.Second),
-			history.Event{Type: history.TypeReport, Member: 2, Report: 1, Kind: history.ReportSampled},
-			history.Event{Type: history.TypeVerdict, Member: 2, Report: 1, State: "verified"},
-			history.Event{Type: history.TypeDecision, Round: 5, IsCommitted: true},
-			history.Event{Type: history.TypeEnd}, history.Event{})
-		test.alter(events)
-		summary, err := SummarizeFiles(writeHistory(t, 0, 1, events...))
-		requireNoError(t, err)
-		if kinds := slices.Sorted(maps.Keys(summary.Violations)); !slices.Equal(kinds, test.expected) || summary.ViolationCount != len(kinds) {
-			t.Errorf("violations are %v, expected %v", kinds, test.expected)
-		}
-	}
-}
-
 func TestFiguresOfMergedSlices(t *testing.T) {
 	first := writeHistory(t, 0, 2, slices.Concat(
 		buildDelivery(1, 2, -time.Second, 8*time.Second), // before the first phase

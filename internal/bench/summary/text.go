@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -19,6 +20,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 	printRow("messages\t%s", formatCounts(s.Messages))
 	printRow("verdicts\t%s", formatCounts(s.Verdicts))
 	printRow("rounds\t%s", formatCounts(s.Rounds))
+	printRow("faults\t%s", formatCounts(s.FaultCounts))
 	printRow("submissions\t%s; slot rate reduced: %t", formatCounts(s.Outcomes), s.WasOverloaded)
 	printRow("throughput\t%.0f messages/s, %.0f onions/s, %.0f verdicts/s", s.MessagesPerSecond, s.OnionsPerSecond, s.VerdictsPerSecond)
 	if s.ServerXPerOnion > 0 {
@@ -50,11 +52,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 	for _, role := range slices.Sorted(maps.Keys(s.Roles)) {
 		printRow("%s\t%d\t%.2f\t%d", role, s.Roles[role].ProcessCount, s.Roles[role].Cores, s.Roles[role].PeakBytes/1e6)
 	}
-	printRow("\n%d violations", s.ViolationCount)
-	for _, kind := range slices.Sorted(maps.Keys(s.Violations)) {
-		printRow("%s\t%d\tfor example: %s", kind, s.Violations[kind].Count, s.Violations[kind].Example)
-	}
-	return table.Flush()
+	printRow("")
+	return errors.Join(table.Flush(), s.Result.WriteText(output))
 }
 
 func formatCounts(counts map[string]int) string {

@@ -1,9 +1,6 @@
 package summary
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
 	"time"
 
 	"hushmarket.example/hush/internal/bench/history"
@@ -11,7 +8,10 @@ import (
 	"hushmarket.example/hush/internal/directory"
 )
 
-const faultWindow = 30 * time.Second
+const (
+	faultWindow         = 30 * time.Second
+	maxListedFaultCount = 32
+)
 
 // totals accumulates what is common to all slices. Its times are measured from the start of the first phase.
 type totals struct {
@@ -41,7 +41,7 @@ func newTotals() *totals {
 			Faults:               []Fault{},
 			Roles:                map[string]Usage{},
 			ClientBytesPerSecond: map[string]float64{},
-			Violations:           map[string]*Violation{},
+			FaultCounts:          map[string]int{},
 		},
 		isSliceIncluded: map[int]bool{},
 		samples:         map[string][]sample{},
@@ -60,22 +60,8 @@ func (t *totals) addHeader(header history.Header) (err error) {
 		}
 		t.header, t.duration = header, t.workload.SumDurations()
 	}
-	if header.Workload != t.header.Workload || header.Slice.Count != t.header.Slice.Count || !bytes.Equal(header.Genesis, t.header.Genesis) {
-		return errors.New("its workload, slice count or network differs from that of the first file")
-	}
-	if t.isSliceIncluded[header.Slice.Index] {
-		return fmt.Errorf("slice %d was given twice", header.Slice.Index)
-	}
 	t.isSliceIncluded[header.Slice.Index] = true
 	return nil
-}
-
-func (t *totals) addViolation(kind, format string, arguments ...any) {
-	if t.Violations[kind] == nil {
-		t.Violations[kind] = &Violation{Example: fmt.Sprintf(format, arguments...)}
-	}
-	t.Violations[kind].Count++
-	t.ViolationCount++
 }
 
 // addSample takes never as the end of an unanswered request.
@@ -113,6 +99,9 @@ func (t *totals) finishSummary() *Summary {
 		t.Latencies[ConnectToRead] = offline
 	}
 	for _, fault := range t.faults {
+		if t.FaultCounts[fault.Kind]++; len(t.faults) > maxListedFaultCount {
+			continue
+		}
 		latencies := t.computeLatencies([]string{SendToRead, Receipt, Verdict}, max(fault.Time-faultWindow/2, 0), fault.Time+faultWindow/2)
 		t.Faults = append(t.Faults, Fault{AtSeconds: fault.Time.Seconds(), Kind: fault.Kind, Nodes: fault.Nodes, Latencies: latencies})
 	}

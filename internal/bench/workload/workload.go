@@ -37,6 +37,8 @@ type Workload struct {
 	Reports Reports `toml:"reports"`
 	Flood   Flood   `toml:"flood"`
 	Faults  []Fault `toml:"fault"`
+
+	RandomFaults RandomFaults `toml:"random_faults"`
 }
 
 // Cluster describes the cluster that a run starts for itself. A zero value means the default.
@@ -110,6 +112,25 @@ type Fault struct {
 	Kind     string        `toml:"kind"`
 	Target   string        `toml:"target"`
 	Duration time.Duration `toml:"duration"`
+	// ClockOffset is used by the kind clock_skew.
+	ClockOffset time.Duration `toml:"clock_offset"`
+}
+
+// RandomFaults describes the faults that are drawn from the seed, throughout the phases.
+type RandomFaults struct {
+	// Kinds are drawn uniformly, for one node at a time in each replica set. "all" stands for every kind.
+	Kinds []string `toml:"kinds"`
+	// Nodes is a pattern of the node names that may be drawn.
+	Nodes string `toml:"nodes"`
+	// IsSequential allows only one such fault at a time in the whole cluster.
+	IsSequential bool          `toml:"sequential"`
+	MaxDuration  time.Duration `toml:"max_duration"`
+	// Gap is the least time between a recovery and the next fault.
+	Gap time.Duration `toml:"gap"`
+	// OutageInterval, if not 0, is the mean time between faults of a whole replica set, operator or cluster.
+	OutageInterval time.Duration `toml:"outage_interval"`
+	// RestartingMembers keep their profiles on disk, and lose their memory again and again.
+	RestartingMembers int `toml:"restarting_members"`
 }
 
 // Parse reads a workload file. Each of overrides is a further TOML document, such as
@@ -119,6 +140,7 @@ func Parse(text string, overrides ...string) (*Workload, error) {
 		Warmup:       5 * time.Second,
 		DrainTimeout: 2 * time.Minute,
 		Members:      Members{OnlineShare: 1, Contacts: 2},
+		RandomFaults: RandomFaults{Nodes: "*", MaxDuration: 5 * time.Second},
 	}
 	for _, document := range append([]string{text}, overrides...) {
 		metadata, err := toml.Decode(document, workload)
@@ -200,5 +222,9 @@ func (w *Workload) validate() error {
 		requireRange("fault.at in seconds", fault.At.Seconds(), 0, maxSeconds)
 		requireRange("fault.duration in seconds", fault.Duration.Seconds(), 0, maxSeconds)
 	}
+	requireRange("random_faults.max_duration in seconds", w.RandomFaults.MaxDuration.Seconds(), 0.001, maxSeconds)
+	requireRange("random_faults.gap in seconds", w.RandomFaults.Gap.Seconds(), 0, maxSeconds)
+	requireRange("random_faults.outage_interval in seconds", w.RandomFaults.OutageInterval.Seconds(), 0, maxSeconds)
+	requireRange("random_faults.restarting_members", float64(w.RandomFaults.RestartingMembers), 0, 64)
 	return errors.Join(problems...)
 }

@@ -1,0 +1,118 @@
+package check
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/internal/bench/history"
+)
+
+// maxFragmentCount bounds what a damaged history can make the checker allocate.
+const maxFragmentCount = 1024
+
+type fragment struct {
+	attempts []*attempt
+	// storedRound is 0 until an acknowledgement or a read gives it.
+	storedRound    uint64
+	isAcknowledged bool
+}
+
+func (f fragment) hasReceipt() bool {
+	return slices.ContainsFunc(f.attempts, func(a *attempt) bool { return a.hasReceipt })
+}
+
+// attempt is one write of a fragment.
+type attempt struct {
+	round                 uint64
+	hasReceipt, isRefused bool
+}
+
+type submissionKey struct {
+	member int
+	round  uint64
+}
+
+func (c *Checker) addFragmentEvent(message *message, event history.Event) {
+	if event.Fragment < 0 || event.Fragment >= event.FragmentCount || event.FragmentCount > maxFragmentCount {
+		c.addViolation("error", "message %d has fragment %d of %d", message.number, event.Fragment, event.FragmentCount)
+		return
+	}
+	for len(message.fragments) < event.FragmentCount {
+		message.fragments = append(message.fragments, fragment{})
+	}
+	fragment := &message.fragments[event.Fragment]
+	if event.Type == history.TypeStored {
+		fragment.isAcknowledged = true
+		c.setStoredRound(message, event.Fragment, event.Round)
+		return
+	}
+	key, started := submissionKey{event.Member, event.Round}, &attempt{round: event.Round}
+	fragment.attempts, c.submissions[key] = append(fragment.attempts, started), append(c.submissions[key], started)
+}
+
+func (c *Checker) setStoredRound(message *message, index int, round uint64) {
+	fragment := &message.fragments[index]
+	if fragment.storedRound == 0 {
+		fragment.storedRound = round
+	}
+	if round == 0 || round != fragment.storedRound {
+		c.addViolation("second_copy", "fragment %d of message %d was stored in rounds %d and %d", index, message.number, fragment.storedRound, round)
+	}
+}
+
+// addReceipt ignores a receipt that follows the outcome: the client filled its slots too late, and sent cover.
+func (c *Checker) addReceipt(event history.Event) {
+	for _, attempt := range c.submissions[submissionKey{event.Member, event.Round}] {
+		attempt.hasReceipt = true
+	}
+}
+
+func (c *Checker) addOutcome(event history.Event) {
+	key := submissionKey{event.Member, event.Round}
+	switch event.State {
+	case "replied":
+		c.getRound(event.Round).commitEvidence.addOccurrences(1, "member %d got replies", event.Member)
+	case "aborted":
+		c.getRound(event.Round).abortEvidence.addOccurrences(1, "member %d was told that it aborted", event.Member)
+	case "refused":
+		for _, attempt := range c.submissions[key] {
+			if attempt.isRefused = true; attempt.hasReceipt {
+				c.addViolation("false_refusal", "member %d has a receipt and a refusal for round %d", event.Member, event.Round)
+			}
+		}
+	}
+	delete(c.submissions, key)
+}
+
+// checkAttempts requires that a fragment was stored by one of its attempts, in a committed round, and
+// that no earlier round with a receipt for it committed. A mailbox that stored a retry as a second
+// copy breaks the last condition too, even though the recipient's client would hide that copy.
+func (c *Checker) checkAttempts(message *message, index int) {
+	fragment := message.fragments[index]
+	if fragment.storedRound == 0 {
+		return
+	}
+	c.getRound(fragment.storedRound).commitEvidence.addOccurrences(1, "it stored fragment %d of message %d", index, message.number)
+	var storing *attempt
+	for _, attempt := range fragment.attempts {
+		if attempt.round == fragment.storedRound {
+			storing = attempt
+		} else if attempt.round < fragment.storedRound && attempt.hasReceipt {
+			c.getRound(attempt.round).abortEvidence.addOccurrences(1, "fragment %d of message %d has a receipt for it, and was stored in round %d", index, message.number, fragment.storedRound)
+		}
+	}
+	if storing == nil {
+		c.addViolation("wrong_round", "fragment %d of message %d was stored in round %d, to which it was not submitted", index, message.number, fragment.storedRound)
+	} else if storing.isRefused && !storing.hasReceipt {
+		c.addViolation("false_refusal", "fragment %d of message %d was stored in round %d, which refused it", index, message.number, fragment.storedRound)
+	}
+}
+
+// checkFailure requires that some fragment of a failed message had no receipt for a committed round.
+func (c *Checker) checkFailure(message *message) {
+	for _, fragment := range message.fragments {
+		if !fragment.isAcknowledged && !slices.ContainsFunc(fragment.attempts, func(a *attempt) bool { return a.hasReceipt && c.getRound(a.round).isCommitted }) {
+			return
+		}
+	}
+	c.addViolation("false_failure", "message %d failed, but each fragment was acknowledged or has a receipt for a committed round", message.number)
+}

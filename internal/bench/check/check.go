@@ -1,0 +1,171 @@
+// Package check decides whether the histories of a run keep the promises of docs/guarantees.md.
+// It uses only what clients sent and got back, and no server's own account.
+//
+// It makes one pass over each file. Its memory grows with the number of members, reports and rounds,
+// and with the messages that are unfinished at one time, but not with the finished ones.
+package check
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/workload"
+)
+
+// Result is the verdict on a run.
+type Result struct {
+	// Checked counts the events that were examined, by type.
+	Checked        map[history.Type]int `json:"checked"`
+	ViolationCount int                  `json:"violation_count"`
+	// Violations is keyed by kind.
+	Violations map[string]*Violation `json:"violations"`
+}
+
+// Violation counts the wrong or missing answers of one kind.
+type Violation struct {
+	Count   int    `json:"count"`
+	Example string `json:"example"`
+}
+
+func (v *Violation) addOccurrences(count int, format string, arguments ...any) {
+	if v.Count == 0 {
+		v.Example = fmt.Sprintf(format, arguments...)
+	}
+	v.Count += count
+}
+
+// WriteText writes what was checked, and one line for each kind of violation.
+func (r *Result) WriteText(output io.Writer) error {
+	text := fmt.Sprintf("checked %d messages, %d attempts, %d reads and %d verdicts under %d faults and %d client restarts\n%d violations\n",
+		r.Checked[history.TypeSend], r.Checked[history.TypeAttempt], r.Checked[history.TypeRead], r.Checked[history.TypeVerdict],
+		r.Checked[history.TypeFault], r.Checked[history.TypeRestart], r.ViolationCount)
+	for _, kind := range slices.Sorted(maps.Keys(r.Violations)) {
+		text += fmt.Sprintf("%s: %d, for example: %s\n", kind, r.Violations[kind].Count, r.Violations[kind].Example)
+	}
+	_, err := io.WriteString(output, text)
+	return err
+}
+
+// CheckFiles checks the history files of one run.
+func CheckFiles(paths ...string) (*Result, error) {
+	checker := New()
+	if err := history.VisitFiles(paths, checker); err != nil {
+		return nil, err
+	}
+	return checker.FinishRun(), nil
+}
+
+// Checker is a history.Visitor. Only rounds are common to the files of a run.
+type Checker struct {
+	result Result
+	rounds map[uint64]*round
+	// failedMessages are judged once all decisions are known.
+	failedMessages []*message
+	sliceState
+}
+
+// sliceState belongs to the current file.
+type sliceState struct {
+	allowsFailedMessages bool
+	isComplete           bool
+	fingerprints         map[int]string
+	// messages holds the unfinished messages. Numbers ascend, so any other up to lastMessage is finished.
+	messages    map[uint64]*message
+	lastMessage uint64
+	// submissions holds the attempts that have no outcome yet.
+	submissions map[submissionKey][]*attempt
+	reports     map[uint64]report
+	timeline    timeline
+}
+
+// New returns a Checker that has seen no file.
+func New() *Checker {
+	return &Checker{result: Result{Checked: map[history.Type]int{}, Violations: map[string]*Violation{}}, rounds: map[uint64]*round{}}
+}
+
+// StartFile implements history.Visitor.
+func (c *Checker) StartFile(header history.Header) error {
+	load, err := workload.Parse(header.Workload)
+	if err != nil {
+		return err
+	}
+	c.sliceState = sliceState{
+		allowsFailedMessages: load.AllowFailedMessages,
+		fingerprints:         map[int]string{},
+		messages:             map[uint64]*message{},
+		submissions:          map[submissionKey][]*attempt{},
+		reports:              map[uint64]report{},
+	}
+	return nil
+}
+
+// AddEvent implements history.Visitor.
+func (c *Checker) AddEvent(event history.Event) {
+	c.result.Checked[event.Type]++
+	switch event.Type {
+	case history.TypeMember:
+		c.fingerprints[event.Member] = event.Fingerprint
+	case history.TypeSend:
+		c.addSend(event)
+	case history.TypeAttempt, history.TypeStored, history.TypeState, history.TypeRead:
+		c.addMessageEvent(event)
+	case history.TypeReceipt:
+		c.addReceipt(event)
+		c.checkUndecidedRounds(event)
+	case history.TypeOutcome:
+		c.addOutcome(event)
+	case history.TypeRestart:
+		maps.DeleteFunc(c.submissions, func(key submissionKey, _ []*attempt) bool { return key.member == event.Member })
+	case history.TypeDecision:
+		c.addDecision(event)
+		c.timeline.markDecided(event.Round)
+	case history.TypeIndex:
+		c.timeline.markDecided(event.Round)
+	case history.TypeReport:
+		c.addReport(event)
+	case history.TypeVerdict:
+		c.addVerdict(event)
+	case history.TypeError:
+		c.addViolation("error", "%s", event.Detail)
+	case history.TypeEnd:
+		c.isComplete = true
+	}
+}
+
+// FinishFile implements history.Visitor.
+func (c *Checker) FinishFile() {
+	if !c.isComplete {
+		c.addViolation("interrupted", "a history has no end event")
+	}
+	for key := range c.submissions {
+		c.addViolation("missing_outcome", "member %d was never told how round %d ended", key.member, key.round)
+	}
+	for _, message := range c.messages {
+		c.finishMessage(message)
+	}
+	c.finishReports()
+}
+
+// FinishRun returns the result. Call it once, after the last file.
+func (c *Checker) FinishRun() *Result {
+	c.finishRounds()
+	return &c.result
+}
+
+func (c *Checker) addViolation(kind, format string, arguments ...any) {
+	c.addViolations(kind, 1, format, arguments...)
+}
+
+func (c *Checker) addViolations(kind string, count int, format string, arguments ...any) {
+	if count == 0 {
+		return
+	}
+	if c.result.Violations[kind] == nil {
+		c.result.Violations[kind] = new(Violation)
+	}
+	c.result.Violations[kind].addOccurrences(count, format, arguments...)
+	c.result.ViolationCount += count
+}
