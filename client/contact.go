@@ -52,7 +52,7 @@ func (c *Client) AddContact(link, localName, note string) (Conversation, error) 
 		}
 		conversation, err := c.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue)
 		if err != nil {
-			return Conversation{}, errInvalidLink
+			return Conversation{}, ErrMalformedLink
 		}
 		if existing := c.conversations[conversation.ID]; existing != nil {
 			return Conversation{}, fmt.Errorf("a conversation with this member %w (ID %s, state %s)", ErrExists, existing.ID, existing.State)

@@ -44,7 +44,7 @@ func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 		}
 		conversation := cmp.Or(c.conversations[groupID], &conversationRecord{ID: groupID})
 		if groupID.isZero() || c.links[groupID] != nil || conversation.Contact != nil {
-			return Conversation{}, errInvalidLink
+			return Conversation{}, ErrMalformedLink
 		}
 		if conversation.State == ConversationActive && !conversation.Group.MayBeStale {
 			return Conversation{}, fmt.Errorf("your membership of this group %w", ErrExists)

@@ -32,7 +32,13 @@ func (c *Client) listPage(list table, conversationID string, page Page) ([]Messa
 			return nil, err
 		}
 		span := store.SelectPrefix(list.buildKey(conversation.ID[:]))
-		span.IsDescending = true
+		if span.IsDescending = page.AfterID == ""; !span.IsDescending {
+			boundary, err := c.getHistoryMessage(conversation.ID, page.AfterID)
+			if err != nil {
+				return nil, err
+			}
+			span.Start = append(boundary.buildKey(), 0)
+		}
 		if page.BeforeID != "" {
 			boundary, err := c.getHistoryMessage(conversation.ID, page.BeforeID)
 			if err != nil {
@@ -46,7 +52,9 @@ func (c *Client) listPage(list table, conversationID string, page Page) ([]Messa
 				break
 			}
 		}
-		slices.Reverse(messages)
+		if span.IsDescending {
+			slices.Reverse(messages)
+		}
 		return messages, nil
 	})
 }
@@ -120,6 +128,22 @@ func foldText(text string) string {
 		}
 		return unicode.ToLower(r)
 	}, norm.NFD.String(text))
+}
+
+// FindFirstUnread returns the oldest unread message of a conversation.
+func (c *Client) FindFirstUnread(conversationID string) (Message, error) {
+	return evaluate(c, func() (Message, error) {
+		id := parseIdentifier(conversationID)
+		var firstID identifier
+		for _, value := range c.store.Scan(store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(id[:])))) {
+			firstID = identifier(value)
+			break
+		}
+		if first := c.findMessage(firstID); first != nil {
+			return c.presentMessage(first), nil
+		}
+		return Message{}, fmt.Errorf("unread message %w in conversation %.40q", ErrNotFound, conversationID)
+	})
 }
 
 // MarkRead marks a history as read up to and including lastMessageID, or wholly if that is empty.

@@ -17,8 +17,12 @@ func TestPagesUnreadRepliesAndSearch(t *testing.T) {
 	expectEqual(t, "start of the newest page", page[0].ID, sent[4].ID)
 	page = requireValue(bob.ListMessages(id, Page{Limit: 3, BeforeID: page[0].ID}))
 	expectEqual(t, "second page", [2]string{page[0].ID, page[2].ID}, [2]string{sent[1].ID, sent[3].ID})
+	page = requireValue(bob.ListMessages(id, Page{Limit: 2, AfterID: sent[1].ID}))
+	expectEqual(t, "following page", [2]string{page[0].ID, page[1].ID}, [2]string{sent[2].ID, sent[3].ID})
 
 	requireNoError(bob.MarkRead(id, sent[4].ID))
+	expectEqual(t, "first unread", requireValue(bob.FindFirstUnread(id)).ID, sent[5].ID)
+	expectError(t, getError(alice.FindFirstUnread(id)), ErrNotFound)
 	requireNoError(bob.DeleteMessage(sent[5].ID))
 	s.restartMember(bob)
 	expectEqual(t, "unread count", bob.findConversation(id).UnreadCount, 1)

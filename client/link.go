@@ -42,32 +42,37 @@ func (h linkHeader) getRoute() route { return route{routeRequest, h.deriveChanne
 func (h linkHeader) sealRequest(plaintext []byte) ([]byte, error) {
 	key, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(h.SealingKey[:])
 	if err != nil {
-		return nil, errInvalidLink
+		return nil, ErrMalformedLink
 	}
 	sealed, err := hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(labelLinkRequest), plaintext)
 	if err != nil {
-		return nil, errInvalidLink
+		return nil, ErrMalformedLink
 	}
 	return sealed, nil
 }
 
-var errInvalidLink = fmt.Errorf("%w: the link is malformed", ErrInvalidArgument)
+// The causes for which a link is refused. Each wraps [ErrInvalidArgument].
+var (
+	ErrMalformedLink = fmt.Errorf("%w: the link is malformed", ErrInvalidArgument)
+	ErrOtherNetwork  = fmt.Errorf("%w: the link belongs to another network", ErrInvalidArgument)
+	ErrOwnLink       = fmt.Errorf("%w: the link is your own", ErrInvalidArgument)
+)
 
 // parseLink decodes a pasted link, whose body must have the type that body points to.
 func (c *Client) parseLink(kind textcode.Kind, text string, body any) (header linkHeader, err error) {
 	payload, err := textcode.Decode(kind, linkVersion, text)
 	if err != nil {
-		return header, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+		return header, fmt.Errorf("%w: %w", ErrMalformedLink, err)
 	}
 	headerSize, headerErr := binary.Decode(payload, binary.BigEndian, &header)
 	bodySize, bodyErr := binary.Decode(payload[headerSize:], binary.BigEndian, body)
 	switch {
 	case headerErr != nil || bodyErr != nil || headerSize+bodySize != len(payload):
-		return header, errInvalidLink
+		return header, ErrMalformedLink
 	case header.NetworkPrefix != [4]byte(c.network.ID[:]):
-		return header, fmt.Errorf("%w: the link belongs to another network", ErrInvalidArgument)
+		return header, ErrOtherNetwork
 	case header.MemberKey == c.profile.MemberKey:
-		return header, fmt.Errorf("%w: the link is your own", ErrInvalidArgument)
+		return header, ErrOwnLink
 	}
 	return header, nil
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/reportwire"
 )
 
@@ -136,28 +135,6 @@ func (c *Client) RefreshReports(ctx context.Context) error {
 		return !slices.ContainsFunc(reports, func(report *reportRecord) bool {
 			return !report.Answer.IsFinal() && report.probedRound <= previousRound
 		})
-	})
-}
-
-// GetReportProof returns the signed evidence of a report's submission and of its answer.
-func (c *Client) GetReportProof(reportID string) (ReportProof, error) {
-	return evaluate(c, func() (ReportProof, error) {
-		report, err := c.getReport(reportID)
-		if err != nil {
-			return ReportProof{}, err
-		}
-		if report.Submitted == nil {
-			return ReportProof{}, fmt.Errorf("%w: the report is not yet submitted", ErrNotAllowed)
-		}
-		filing := report.Filing
-		proof := ReportProof{
-			Report: bytes.Clone(filing.Report), Category: Category(filing.Category.String()), Secret: filing.Secret[:], Attempt: report.Submitted.Number,
-			DirectorySerial: report.Submitted.DirectorySerial, Acknowledgements: slices.Clone(report.Submitted.Acknowledgements),
-		}
-		if report.hasVerdict() {
-			proof.Answer = hushpb.Marshal(report.Answer.Signed)
-		}
-		return proof, nil
 	})
 }
 

@@ -162,7 +162,9 @@ type Message struct {
 type Page struct {
 	// BeforeID, if set, selects the messages that precede that message.
 	BeforeID string `json:"before_id"`
-	// Limit, if positive, keeps only that many of the newest selected messages.
+	// AfterID, if set, selects the messages that follow that message.
+	AfterID string `json:"after_id"`
+	// Limit, if positive, keeps only that many selected messages: the oldest with AfterID, and else the newest.
 	Limit int `json:"limit"`
 }
 
@@ -255,8 +257,12 @@ type ReportPreview struct {
 
 // ReportProof lets a third party check that a report was submitted, and how it was answered.
 type ReportProof struct {
-	Report   []byte   `json:"report"`
-	Category Category `json:"category"`
+	Version int `json:"version"`
+	// Genesis and Directories hold the public keys that [ReportProof.Verify] needs.
+	Genesis     []byte   `json:"genesis"`
+	Directories []byte   `json:"directories"`
+	Report      []byte   `json:"report"`
+	Category    Category `json:"category"`
 	// Secret, Attempt and DirectorySerial determine the fragments that Acknowledgements cover.
 	Secret           []byte            `json:"secret"`
 	Attempt          uint32            `json:"attempt"`

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -18,6 +19,9 @@ import (
 	"hushmarket.example/hush/internal/localcluster"
 	"hushmarket.example/hush/internal/modclient"
 	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/webui"
+	"hushmarket.example/hush/internal/webui/memberapi"
+	"hushmarket.example/hush/internal/webui/modapi"
 )
 
 const (
@@ -96,7 +100,7 @@ func (d *demo) run(ctx context.Context, rootDirectory string, exitAfterVerdict b
 	if err := d.reportMessage(stepContext, message); err != nil || exitAfterVerdict {
 		return err
 	}
-	return d.servePages(ctx)
+	return d.servePages(ctx, background, rootDirectory)
 }
 
 func runMember(ctx context.Context, member *client.Client) error {
@@ -166,7 +170,25 @@ func (d *demo) reportMessage(ctx context.Context, message client.Message) error 
 }
 
 // servePages serves both members' pages and the moderator console until ctx ends.
-func (d *demo) servePages(ctx context.Context) error {
+func (d *demo) servePages(ctx context.Context, background *errgroup.Group, rootDirectory string) error {
+	fmt.Fprintln(d.output)
+	for _, page := range []struct {
+		label string
+		page  webui.Page
+		api   http.Handler
+	}{
+		{"Sender's page:", webui.MemberPage, memberapi.New(filepath.Join(rootDirectory, "Sender"), d.sender)},
+		{"Recipient's page:", webui.MemberPage, memberapi.New(filepath.Join(rootDirectory, "Recipient"), d.recipient)},
+		{"Moderator console:", webui.ModeratorPage, modapi.New(d.console)},
+	} {
+		server, err := webui.Listen(0, page.page, page.api)
+		if err != nil {
+			return err
+		}
+		background.Go(func() error { return server.Serve(ctx) })
+		fmt.Fprintf(d.output, "%-19s %s\n", page.label, server.URL())
+	}
+	fmt.Fprintln(d.output, "\nOpen them in a browser. Ctrl-C stops the demo and deletes its data.")
 	<-ctx.Done()
 	return nil
 }

@@ -18,6 +18,10 @@ var version string
 
 func main() {
 	cobra.EnableCommandSorting = false
+	os.Exit(cli.Execute(newRootCommand()))
+}
+
+func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:     "hush",
 		Short:   "A messenger that hides who talks to whom, and lets any recipient prove abuse",
@@ -34,5 +38,5 @@ func main() {
 		root.AddCommand(command)
 	}
 	root.AddCommand(newDemoCommand())
-	os.Exit(cli.Execute(root))
+	return root
 }

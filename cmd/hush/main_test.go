@@ -4,9 +4,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/spf13/cobra"
 )
 
 func TestMain(m *testing.M) {
@@ -24,8 +27,27 @@ func TestScripts(t *testing.T) {
 			})
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitOutput},
 	})
+}
+
+func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
+	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		if command := commands[0]; command.Short == "" || !strings.Contains(command.Example, command.CommandPath()) {
+			t.Errorf("%s has summary %q and example %q, expected a summary and an example of the command", command.CommandPath(), command.Short, command.Example)
+		}
+	}
+}
+
+// waitOutput implements "wait-output REGEXP COMMAND...", which repeats the command until its stdout matches.
+func waitOutput(script *testscript.TestScript, _ bool, arguments []string) {
+	pattern := regexp.MustCompile(arguments[0])
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if script.Exec(arguments[1], arguments[2:]...) == nil && pattern.MatchString(script.ReadFile("stdout")) {
+			return
+		}
+	}
+	script.Fatalf("timed out waiting for stdout to match %s", pattern)
 }
 
 // captureOutput implements "capture VARIABLE REGEXP", which saves the first group of the last match in stdout.

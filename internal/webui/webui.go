@@ -9,11 +9,12 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
+	"embed"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
+	"path"
 	"strings"
 	"time"
 )
@@ -24,22 +25,39 @@ const (
 	readHeaderTimeout = 10 * time.Second
 )
 
+//go:embed assets
+var assets embed.FS
+
+// contentTypes replaces package mime, which the Windows registry can override with types that browsers refuse.
+var contentTypes = map[string]string{
+	".html": "text/html; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8", ".svg": "image/svg+xml",
+}
+
+// Page names a directory of assets.
+type Page string
+
+// The pages.
+const (
+	MemberPage    Page = "member"
+	ModeratorPage Page = "moderator"
+)
+
 // Server is a page that listens on loopback.
 type Server struct {
 	listener net.Listener
 	token    string
-	assets   http.Handler
+	page     Page
 	api      http.Handler
 }
 
 // Listen binds port, or a free port if it is 0. Paths under /api/ go to api, which must bound the
-// bodies that it reads, and need the token. All other paths are files of assets, and are public.
-func Listen(port int, assets fs.FS, api http.Handler) (*Server, error) {
+// bodies that it reads, and need the token. All other paths are embedded files, and are public.
+func Listen(port int, page Page, api http.Handler) (*Server, error) {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	if err != nil {
 		return nil, fmt.Errorf("%w: choose another port with --port", err)
 	}
-	return &Server{listener: listener, token: rand.Text(), assets: http.FileServerFS(assets), api: api}, nil
+	return &Server{listener: listener, token: rand.Text(), page: page, api: api}, nil
 }
 
 // URL returns the address to open in a browser. It is secret.
@@ -69,10 +87,24 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case request.Host != s.listener.Addr().String():
 		http.Error(writer, "unexpected Host header: open the URL that hush printed", http.StatusMisdirectedRequest)
 	case !strings.HasPrefix(request.URL.Path, "/api/"):
-		s.assets.ServeHTTP(writer, request)
+		s.serveAsset(writer, request)
 	case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1:
 		http.Error(writer, "missing or wrong token: open the URL that hush printed", http.StatusUnauthorized)
 	default:
 		s.api.ServeHTTP(writer, request)
 	}
+}
+
+func (s *Server) serveAsset(writer http.ResponseWriter, request *http.Request) {
+	name := request.URL.Path
+	if name == "/" {
+		name = fmt.Sprintf("/%s/index.html", s.page)
+	}
+	contents, err := assets.ReadFile("assets" + name)
+	if err != nil {
+		http.NotFound(writer, request)
+		return
+	}
+	writer.Header().Set("Content-Type", contentTypes[path.Ext(name)])
+	_, _ = writer.Write(contents) // It fails only if the browser has disconnected.
 }

@@ -5,12 +5,11 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/fstest"
 )
 
 func TestGuards(t *testing.T) {
 	api := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })
-	server, err := Listen(0, fstest.MapFS{"index.html": {Data: []byte("page")}}, api)
+	server, err := Listen(0, MemberPage, api)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -22,6 +21,9 @@ func TestGuards(t *testing.T) {
 		expected          int
 	}{
 		{host, "/", "", http.StatusOK},
+		{host, "/shared/dom.js", "", http.StatusOK},
+		{host, "/shared", "", http.StatusNotFound},
+		{host, "/../webui.go", "", http.StatusNotFound},
 		{host, "/api/call", token, http.StatusNoContent},
 		{host, "/api/call", "", http.StatusUnauthorized},
 		{host, "/api/call", token + "x", http.StatusUnauthorized},

@@ -30,7 +30,7 @@ const (
 func AddCommands(root *cobra.Command, groupID string) {
 	root.PersistentFlags().String("home", "", "member profile `directory` (default $HUSH_HOME, or hush in the user configuration directory)")
 	for _, command := range []*cobra.Command{
-		newJoinCommand(), newRunCommand(), newContactCommand(), newGroupCommand(),
+		newUICommand(), newJoinCommand(), newRunCommand(), newContactCommand(), newGroupCommand(),
 		newSendCommand(), newReadCommand(), newChatCommand(), newMessageCommand(),
 		newReportCommand(), newReportsCommand(), newProfileCommand(),
 	} {

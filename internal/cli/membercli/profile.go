@@ -63,7 +63,7 @@ func createProfile(command *cobra.Command, create func(client.Options) (*client.
 	}
 	profile := member.GetProfile()
 	return errors.Join(member.Close(), cli.Print(command, profile, func(output io.Writer) {
-		fmt.Fprintf(output, "You are %s, member %s.\nNext: 'hush ui' opens your page, and 'hush contact link' prints a link to give to others.\n",
+		fmt.Fprintf(output, "You are %s, member %s.\nNext: 'hush ui' serves your page, and 'hush contact link' prints a link to give to others.\n",
 			safetext.Escape(profile.Name), profile.Member)
 	}))
 }

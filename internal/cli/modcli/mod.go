@@ -12,88 +12,172 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/cli"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/localcluster"
 	"hushmarket.example/hush/internal/modclient"
-	"hushmarket.example/hush/internal/safetext"
+	"hushmarket.example/hush/internal/textcode"
+	"hushmarket.example/hush/internal/webui"
+	"hushmarket.example/hush/internal/webui/modapi"
 )
 
-const callTimeout = time.Minute
+const (
+	credentialVariable = "HUSH_MOD_CREDENTIAL"
+	defaultTimeout     = time.Minute
+	maxPageSize        = 1000
+)
 
 // NewCommand returns the mod command.
 func NewCommand() *cobra.Command {
-	command := &cobra.Command{Use: "mod", Short: "Review reports and issue invites", Example: "  hush mod cases --dir network"}
-	command.PersistentFlags().String("dir", "", "network `directory`")
-	for _, child := range []*cobra.Command{
-		{Use: "invite", Short: "Print an invite code", Example: "  hush mod invite --dir network", Args: cobra.NoArgs, RunE: withConsole(createInvite)},
-		{Use: "verify FILE", Short: "Verify an exported report", Example: "  hush mod verify --dir network report.bin", Args: cobra.ExactArgs(1), RunE: withConsole(verifyReport)},
-		{Use: "cases", Short: "List cases", Example: command.Example, Args: cobra.NoArgs, RunE: withConsole(listCases)},
-	} {
-		cli.AddJSONFlag(child)
-		command.AddCommand(child)
+	command := &cobra.Command{
+		Use:   "mod",
+		Short: "Review reports and issue invites",
+		Long: "Review reports and issue invites.\n\n" +
+			"A moderator passes their credential with --credential FILE, or in " + credentialVariable + ".\n" +
+			"With --dir, a command acts as the administrator of the network in that directory.",
+		Example: formatExample("ui --credential moderator.txt\ncases --dir network"),
+	}
+	command.PersistentFlags().String("dir", "", "network `directory`, to act as its administrator")
+	command.PersistentFlags().String("credential", "", "`file` with your moderator credential (default: the value of $"+credentialVariable+")")
+	command.MarkFlagsMutuallyExclusive("dir", "credential")
+	command.AddCommand(newUICommand(), newStatusCommand(), newQueueCommand(), newCasesCommand(), newShowCommand())
+	command.AddCommand(newActionCommands()...)
+	command.AddCommand(newAuditCommand(), newIntakeCommand(), newVerifyCommand(), newCheckProofCommand(), newInviteCommand(), newModeratorCommand())
+	return command
+}
+
+func formatExample(lines string) string {
+	return "  hush mod " + strings.ReplaceAll(lines, "\n", "\n  hush mod ")
+}
+
+// invocation is one run of a command that calls moderation.
+type invocation struct {
+	*modclient.Client
+	// ctx ends at the command's --timeout.
+	ctx       context.Context
+	command   *cobra.Command
+	arguments []string
+}
+
+// newConsoleCommand returns a command that calls moderation. use names its arguments; "..." allows more.
+func newConsoleCommand(use, short, example string, run func(invocation) error) *cobra.Command {
+	argumentCount := len(strings.Fields(use)) - 1
+	command := &cobra.Command{Use: use, Short: short, Example: formatExample(example), Args: cobra.ExactArgs(argumentCount)}
+	if strings.Contains(use, "...") {
+		command.Args = cobra.ArbitraryArgs
+	}
+	cli.AddJSONFlag(command)
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait for moderation")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		console, err := openConsole(command)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		return errors.Join(run(invocation{console, ctx, command, arguments}), console.Close())
 	}
 	return command
 }
 
-func withConsole(run func(context.Context, *cobra.Command, *modclient.Client) error) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, _ []string) error {
-		cluster, err := localcluster.Open(command.Flag("dir").Value.String(), localcluster.Options{})
+func openConsole(command *cobra.Command) (*modclient.Client, error) {
+	if networkDirectory := command.Flag("dir").Value.String(); networkDirectory != "" {
+		cluster, err := localcluster.Open(networkDirectory, localcluster.Options{})
+		if err != nil {
+			return nil, err
+		}
+		return cluster.NewAdminClient()
+	}
+	source, text := credentialVariable, os.Getenv(credentialVariable)
+	if path := command.Flag("credential").Value.String(); path != "" {
+		contents, err := readFilePrefix(path, textcode.MaxTextSize+1)
+		if err != nil {
+			return nil, err
+		}
+		source, text = path, string(contents)
+	} else if text == "" {
+		return nil, fmt.Errorf("no moderator credential: pass --credential FILE, set %s, or pass --dir as the administrator", credentialVariable)
+	}
+	credential, err := modclient.ParseCredential(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", source, err)
+	}
+	return modclient.New(credential)
+}
+
+// readFilePrefix returns at most size bytes. Pass a parser's limit plus 1, so that it refuses a longer file.
+func readFilePrefix(path string, size int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, size))
+}
+
+func newUICommand() *cobra.Command {
+	command := &cobra.Command{Use: "ui", Short: "Use the moderator console in your browser", Example: formatExample("ui --credential moderator.txt"), Args: cobra.NoArgs}
+	port := command.Flags().Int("port", 0, "loopback port (default: a free one)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		console, err := openConsole(command)
 		if err != nil {
 			return err
 		}
-		console, err := cluster.NewAdminClient()
+		defer console.Close()
+		server, err := webui.Listen(*port, webui.ModeratorPage, modapi.New(console))
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(command.Context(), callTimeout)
-		defer cancel()
-		return errors.Join(run(ctx, command, console), console.Close())
+		command.PrintErrln("Open this address in your browser, and share it with nobody. Press Ctrl-C to stop.")
+		fmt.Fprintln(command.OutOrStdout(), server.URL())
+		return server.Serve(command.Context())
 	}
+	return command
 }
 
-func createInvite(ctx context.Context, command *cobra.Command, console *modclient.Client) error {
-	response, err := console.CreateInvite(ctx, &hushpb.CreateInviteRequest{})
+// printLine prints value as JSON, or else line.
+func (i invocation) printLine(value any, line string) error {
+	return cli.Print(i.command, value, func(output io.Writer) { fmt.Fprintln(output, line) })
+}
+
+// confirmChange returns err, or else prints a confirmation.
+func (i invocation) confirmChange(_ any, err error) error {
 	if err != nil {
 		return err
 	}
-	return cli.Print(command, map[string]string{"code": response.Code}, func(output io.Writer) { fmt.Fprintln(output, response.Code) })
+	return i.printLine(map[string]bool{"ok": true}, "Done.")
 }
 
-func verifyReport(ctx context.Context, command *cobra.Command, console *modclient.Client) error {
-	report, err := os.ReadFile(command.Flags().Arg(0))
-	if err != nil {
-		return err
-	}
-	response, err := console.VerifyReport(ctx, &hushpb.VerifyReportRequest{Report: report})
-	if err != nil {
-		return err
-	}
-	verdict := franking.Verdict(response.Verdict)
-	view := map[string]string{"verdict": verdict.String(), "sender": response.Message.GetSender(), "text": string(response.Message.GetText())}
-	err = cli.Print(command, view, func(output io.Writer) { fmt.Fprintln(output, verdict, view["sender"], safetext.Escape(view["text"])) })
-	if err == nil && verdict != franking.VerdictVerified {
-		return fmt.Errorf("the verdict is %s", verdict)
-	}
-	return err
+// addLimitFlag adds the flag that collectPages reads.
+func addLimitFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Uint32("limit", 0, "list only the first `N` (default: all)")
+	return command
 }
 
-func listCases(ctx context.Context, command *cobra.Command, console *modclient.Client) error {
-	var rows []map[string]string
-	for page := (&hushpb.Page{Size: 1000}); ; {
-		response, err := console.ListCases(ctx, &hushpb.ListCasesRequest{Page: page})
-		if err != nil {
-			return err
+// collectPages calls fetchPage until the last page or the command's --limit, and converts each item with present.
+func collectPages[Item, View any](i invocation, present func(Item) View, fetchPage func(*hushpb.Page) ([]Item, []byte, error)) (views []View, err error) {
+	limit, _ := i.command.Flags().GetUint32("limit")
+	for page := (&hushpb.Page{Size: maxPageSize}); ; {
+		if limit > 0 {
+			page.Size = min(maxPageSize, limit-uint32(len(views)))
 		}
-		for _, listed := range response.Cases {
-			state := strings.ToLower(strings.TrimPrefix(listed.State.String(), "CASE_STATE_"))
-			rows = append(rows, map[string]string{"id": listed.Id, "sender": listed.Message.Sender, "text": string(listed.Message.Text), "state": state})
+		var items []Item
+		if items, page.Token, err = fetchPage(page); err != nil {
+			return nil, err
 		}
-		if page.Token = response.NextPageToken; len(page.Token) == 0 {
-			return cli.PrintTable(command, rows, "ID\tSTATE\tSENDER\tTEXT", func(row map[string]string) []any {
-				return []any{row["id"], row["state"], row["sender"], row["text"]}
-			})
+		for _, item := range items {
+			views = append(views, present(item))
+		}
+		if len(page.Token) == 0 || limit > 0 && uint32(len(views)) >= limit {
+			return views, nil
 		}
 	}
+}
+
+// convertTime maps 0 to the zero time.
+func convertTime(unixMs uint64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(unixMs))
 }

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/reportwire"
+)
+
+// ProofSummary is what a valid [ReportProof] shows. It names neither the sender nor the reporter.
+type ProofSummary struct {
+	Category Category `json:"category"`
+	// SubmittedAt is when the mailbox operator stored the report's last fragment.
+	SubmittedAt time.Time `json:"submitted_at"`
+	// IsChainValid means that all five hops committed to Name and Text, which are otherwise empty.
+	// With the Verdict "rejected", it proves that moderation answered falsely.
+	IsChainValid bool   `json:"is_chain_valid"`
+	Name         string `json:"name,omitempty"`
+	Text         string `json:"text"`
+	// The remaining fields are from the answer in the proof, if any. The reporter can withhold a
+	// later answer, which moderation can then produce.
+	Verdict    string    `json:"verdict"`
+	DueAt      time.Time `json:"due_at,omitzero"`
+	Resolution string    `json:"resolution,omitempty"`
+}
+
+// GetReportProof returns the signed evidence of a report's submission and of its answer. It is
+// available while the client retains the directory of the submission: for at least 30 days.
+func (c *Client) GetReportProof(reportID string) (ReportProof, error) {
+	return evaluate(c, func() (ReportProof, error) {
+		report, err := c.getReport(reportID)
+		if err != nil {
+			return ReportProof{}, err
+		}
+		if report.Submitted == nil {
+			return ReportProof{}, fmt.Errorf("%w: the report is not yet submitted", ErrNotAllowed)
+		}
+		filing, documents := report.Filing, c.session.Store()
+		recipient := documents.FindDirectory(report.Submitted.DirectorySerial)
+		if recipient == nil {
+			return ReportProof{}, fmt.Errorf("%w: the report is too old: directory %d is no longer retained", ErrNotAllowed, report.Submitted.DirectorySerial)
+		}
+		directories := &hushpb.PublicState{Directories: []*hushpb.Signed{recipient.Signed}}
+		if parsed, err := franking.ParseReport(filing.Report); err == nil {
+			for _, keys := range documents.ListDirectories(parsed.Round) {
+				if keys.Serial != recipient.Serial {
+					directories.Directories = append(directories.Directories, keys.Signed)
+				}
+			}
+		}
+		proof := ReportProof{
+			Version: proofVersion, Genesis: bytes.Clone(c.network.Genesis), Directories: hushpb.Marshal(directories),
+			Report: bytes.Clone(filing.Report), Category: Category(filing.Category.String()), Secret: filing.Secret[:], Attempt: report.Submitted.Number,
+			DirectorySerial: recipient.Serial, Acknowledgements: slices.Clone(report.Submitted.Acknowledgements),
+		}
+		if report.hasVerdict() {
+			proof.Answer = hushpb.Marshal(report.Answer.Signed)
+		}
+		return proof, nil
+	})
+}
+
+const proofVersion = 1
+
+// Verify checks every signature in the proof, offline. networkID, the SHA-256 hash of the network's
+// genesis, must come from a source other than the proof: anyone can create a network.
+func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
+	if p.Version != proofVersion {
+		return ProofSummary{}, fmt.Errorf("the proof has version %d, expected %d", p.Version, proofVersion)
+	}
+	network, err := directory.ParseNetwork(p.Genesis)
+	if err != nil || network.ID != networkID {
+		return ProofSummary{}, errors.New("the proof is not from this network")
+	}
+	directories, err := parseDirectories(network, p.Directories)
+	if err != nil {
+		return ProofSummary{}, fmt.Errorf("the proof has an invalid directory: %w", err)
+	}
+	summary, err := p.verifySubmission(network, directories)
+	if err != nil {
+		return ProofSummary{}, err
+	}
+	if report, err := franking.ParseReport(p.Report); err == nil && slices.ContainsFunc(directories, func(keys *directory.Directory) bool {
+		return keys.Epoch == network.EpochOf(report.Round) && franking.Verifier{Network: network.ID, HopKeys: keys.FrankingKeys}.VerifyChain(report) == nil
+	}) {
+		content, err := franking.ParseContent(report.Content)
+		summary.IsChainValid, summary.Name, summary.Text = err == nil, content.Name, content.Text
+	}
+	if len(p.Answer) == 0 {
+		return summary, nil
+	}
+	var answer reportwire.Answer
+	signed, err := hushpb.Unmarshal[hushpb.Signed](p.Answer)
+	if err == nil {
+		answer, err = reportwire.VerifyAnswer(network, p.Report, signed)
+	}
+	if err != nil {
+		return ProofSummary{}, fmt.Errorf("the proof has an invalid answer: %w", err)
+	}
+	summary.Verdict = answer.Verdict.String()
+	if answer.DueRound != 0 {
+		summary.DueAt = network.CloseTime(answer.DueRound)
+	}
+	if answer.Resolution != reportwire.ResolutionNone {
+		summary.Resolution = answer.Resolution.String()
+	}
+	return summary, nil
+}
+
+func parseDirectories(network *directory.Network, encoded []byte) ([]*directory.Directory, error) {
+	documents, err := hushpb.Unmarshal[hushpb.PublicState](encoded)
+	if err != nil {
+		return nil, err
+	}
+	directories := make([]*directory.Directory, len(documents.Directories))
+	for index, signed := range documents.Directories {
+		if directories[index], err = network.ParseDirectory(signed); err != nil {
+			return nil, err
+		}
+	}
+	return directories, nil
+}
+
+// verifySubmission seals the report again, and checks the acknowledgement of every fragment.
+func (p ReportProof) verifySubmission(network *directory.Network, directories []*directory.Directory) (ProofSummary, error) {
+	index := slices.IndexFunc(directories, func(keys *directory.Directory) bool { return keys.Serial == p.DirectorySerial })
+	category, err := reportwire.ParseCategory(string(p.Category))
+	if err != nil || index < 0 || len(p.Secret) != len(reportwire.Secret{}) {
+		return ProofSummary{}, errors.New("the proof has an invalid category, directory_serial or secret")
+	}
+	recipient := directories[index]
+	writes, err := reportwire.Filing{Secret: reportwire.Secret(p.Secret), Attempt: p.Attempt, Category: category, Report: p.Report}.Seal(network, recipient)
+	if err != nil {
+		return ProofSummary{}, err
+	}
+	if len(p.Acknowledgements) != len(writes) {
+		return ProofSummary{}, fmt.Errorf("the proof has %d acknowledgements, expected %d", len(p.Acknowledgements), len(writes))
+	}
+	var lastRound uint64
+	for index, acknowledgement := range p.Acknowledgements {
+		if err := reportwire.VerifyAcknowledgement(network, writes[index], acknowledgement.Round, acknowledgement.Signature); err != nil {
+			return ProofSummary{}, fmt.Errorf("acknowledgement %d is invalid: %w", index, err)
+		}
+		lastRound = max(lastRound, acknowledgement.Round)
+	}
+	// Otherwise a reporter could seal to an erased key, and then claim to have been ignored.
+	if oldestEpoch := network.EpochOf(lastRound - min(lastRound, network.CountRounds(directory.ReportWindow))); recipient.Epoch < oldestEpoch {
+		return ProofSummary{}, fmt.Errorf("the report is sealed to the expired key of epoch %d, expected epoch %d or later", recipient.Epoch, oldestEpoch)
+	}
+	return ProofSummary{Category: Category(category.String()), SubmittedAt: network.CloseTime(lastRound)}, nil
+}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/reportwire"
+)
+
+// newFalseRejection returns the proof of a genuine report that moderation rejected.
+func newFalseRejection(t tester) (ReportProof, [32]byte) {
+	s, alice, bob, id := newContactPair(t)
+	message := alice.sendText(id, "threat")
+	s.runUntilIdle()
+	requireValue(bob.SubmitReport(message.ID, CategoryThreat))
+	s.runUntilIdle()
+	s.answerReport(0, directory.Moderation, franking.VerdictRejected, reportwire.ResolutionNone)
+	s.runUntil(func() bool { return requireValue(bob.GetReport(message.ID)).State == ReportRejected })
+	return requireValue(bob.GetReportProof(message.ID)), s.network.ID
+}
+
+func TestProofVerification(t *testing.T) {
+	proof, networkID := newFalseRejection(t)
+	summary := requireValue(proof.Verify(networkID))
+	expectEqual(t, "summary", summary, ProofSummary{Category: CategoryThreat, SubmittedAt: summary.SubmittedAt, IsChainValid: true, Text: "threat", Verdict: "rejected"})
+	expectEqual(t, "another network refuses", getError(proof.Verify([32]byte{1})) != nil, true)
+
+	flipLastBit := func(field *[]byte) {
+		*field = bytes.Clone(*field)
+		(*field)[len(*field)-1] ^= 1
+	}
+	for name, alter := range map[string]func(*ReportProof){
+		"version":          func(p *ReportProof) { p.Version++ },
+		"report":           func(p *ReportProof) { flipLastBit(&p.Report) },
+		"answer":           func(p *ReportProof) { flipLastBit(&p.Answer) },
+		"directories":      func(p *ReportProof) { flipLastBit(&p.Directories) },
+		"secret":           func(p *ReportProof) { p.Secret = p.Secret[1:] },
+		"category":         func(p *ReportProof) { p.Category = CategorySpam },
+		"attempt":          func(p *ReportProof) { p.Attempt++ },
+		"acknowledgements": func(p *ReportProof) { p.Acknowledgements = p.Acknowledgements[:1] },
+		"round": func(p *ReportProof) {
+			p.Acknowledgements = slices.Clone(p.Acknowledgements)
+			p.Acknowledgements[0].Round--
+		},
+	} {
+		altered := proof
+		alter(&altered)
+		expectEqual(t, "refusal of altered "+name, getError(altered.Verify(networkID)) != nil, true)
+	}
+}
+
+func FuzzProof(f *testing.F) {
+	genuine, networkID := newFalseRejection(f)
+	f.Add(requireValue(json.Marshal(genuine)))
+	f.Add([]byte(`{"secret": "", "acknowledgements": [{}], "report": "AQ=="}`))
+	encoded := requireValue(json.Marshal(genuine))
+	f.Fuzz(func(t *testing.T, overrides []byte) {
+		var proof ReportProof
+		requireNoError(json.Unmarshal(encoded, &proof))
+		if json.Unmarshal(overrides, &proof) != nil {
+			return
+		}
+		if summary, err := proof.Verify(networkID); err == nil {
+			expectEqual(t, "text", summary.Text, "threat")
+		}
+	})
+}

@@ -1,0 +1,104 @@
+// The methods of package memberapi. Package client documents the fields.
+
+import { postJSON } from '../shared/rpc.js';
+
+/** @typedef {{language: string, theme: string, is_muted: boolean}} Preferences */
+/** @typedef {{phase: 'new' | 'locked' | 'open', home: string, preferences: Preferences}} Session */
+/** @typedef {'text' | 'display_name' | 'group_name' | 'contact_request'} MessageKind */
+/** @typedef {'threat' | 'harassment' | 'spam' | 'other'} Category */
+/**
+ * @typedef {{
+ *   state: 'connecting' | 'online' | 'offline' | 'suspended', is_catching_up: boolean, pending_index_rounds: number,
+ *   completed_read_count: number, pending_read_count: number, is_background: boolean, is_boosted: boolean, is_overloaded: boolean,
+ * }} Status
+ */
+/**
+ * @typedef {{
+ *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'delivered' | 'failed',
+ *   sender: string, sender_name: string, text: string, time: string, reply_to?: string, quoted?: Message, is_unread?: boolean, timer_seconds?: number,
+ * }} Message
+ */
+/**
+ * @typedef {{
+ *   id: string, is_group: boolean, state: 'pending' | 'requested' | 'active' | 'left' | 'removed', name: string, display_name: string,
+ *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string,
+ *   member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number,
+ *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean,
+ * }} Conversation
+ */
+/** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string}} Request */
+/** @typedef {{id: string, kind: 'missed_messages' | 'undecryptable' | 'warning', conversation_id?: string, time: string}} Notice */
+/** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
+/** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number}} Link */
+/** @typedef {{sender: string, kind: MessageKind, name?: string, text: string, time: string, reportable_until: string}} ReportPreview */
+/**
+ * @typedef {{
+ *   id: string, category: Category, state: 'queued' | 'submitted' | 'verified' | 'overdue' | 'resolved' | 'rejected' | 'expired',
+ *   verdict: string, resolution?: 'dismissed' | 'warned' | 'suspended', created_at: string, due_at?: string, preview?: ReportPreview,
+ * }} Report
+ */
+/** @typedef {{member: string, display_name: string, is_admin: boolean, is_self: boolean, is_blocked: boolean}} GroupMember */
+/**
+ * @typedef {{
+ *   profile: {member: string, name: string}, conversations: Conversation[], requests: Request[], request_count: number,
+ *   notices: Notice[], links: Link[], reports: Report[], blocked: string[],
+ * }} Overview
+ */
+/** @typedef {{messages: Message[], has_earlier: boolean, has_later: boolean}} History */
+/** @typedef {{safety_number?: string, members?: GroupMember[], names: Message[]}} Details */
+/** @typedef {{kind: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
+
+/** @typedef {{id: string}} ById */
+/** @typedef {{conversation_id: string}} InConversation */
+/** @typedef {{is_enabled: boolean}} Toggle */
+
+/**
+ * The parameters and the result of each method.
+ * @typedef {{
+ *   getSession: [{}, Session],
+ *   setPreferences: [Preferences, null],
+ *   join: [{invite_code: string, name: string, passphrase: string}, null],
+ *   unlock: [{passphrase: string}, null],
+ *   getOverview: [{}, Overview],
+ *   setDisplayName: [{name: string}, null],
+ *   dismissNotice: [ById, null],
+ *   setBlocked: [Toggle & {member: string}, null],
+ *   setBackground: [Toggle, null],
+ *   boost: [{}, null],
+ *   createLink: [LinkOptions, Link],
+ *   revokeLink: [ById, null],
+ *   encodeQRCode: [{link: string}, {size: number, path: string}],
+ *   sendRequest: [{link: string, name: string, text: string}, Conversation],
+ *   acceptRequest: [ById, Conversation],
+ *   declineRequest: [ById, null],
+ *   getHistory: [InConversation & {anchor_ids: string[]}, History],
+ *   searchMessages: [{text: string}, Message[]],
+ *   sendMessage: [InConversation & {text: string, reply_to?: string}, Message],
+ *   retryMessage: [ById, Message],
+ *   deleteMessage: [ById, null],
+ *   markRead: [InConversation & ById, null],
+ *   getDetails: [InConversation, Details],
+ *   setLocalName: [InConversation & {name: string}, null],
+ *   setPinned: [InConversation & Toggle, null],
+ *   setVerified: [InConversation & Toggle, null],
+ *   setTimer: [InConversation & {seconds: number}, null],
+ *   deleteConversation: [InConversation, null],
+ *   createGroup: [{name: string}, Conversation],
+ *   renameGroup: [InConversation & {name: string}, null],
+ *   leaveGroup: [InConversation, null],
+ *   removeGroupMember: [InConversation & {member: string}, null],
+ *   setGroupAdmin: [InConversation & Toggle & {member: string}, null],
+ *   setAnnouncementOnly: [InConversation & Toggle, null],
+ *   previewReport: [ById, {preview: ReportPreview, name: string, text: string, evidence: string}],
+ *   submitReport: [ById & {category: string, evidence: string}, Report],
+ *   refreshReports: [{}, null],
+ *   getReportProof: [ById, object],
+ * }} Methods
+ */
+
+/** @typedef {<Name extends keyof Methods>(method: Name, parameters: Methods[Name][0]) => Promise<Methods[Name][1]>} Caller */
+
+export const callMethod = /** @type {Caller} */ (postJSON);
+
+/** The attributes of a name's input. 85 UTF-16 code units never exceed client.MaxNameSize. */
+export const nameAttributes = { name: 'name', maxlength: 85, pattern: '.*\\S.*' };

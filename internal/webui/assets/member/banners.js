@@ -1,0 +1,35 @@
+// The state of the connection, the progress of a catch-up, and the client's notices.
+
+import { renderBanner, renderButton } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
+import { formatTime, sharedStrings } from '../shared/locale.js';
+import { isolateText } from '../shared/text.js';
+import { getConversationName } from './names.js';
+import { findConversation, state } from './state.js';
+import { applyChange } from './store.js';
+import { strings } from './strings/index.js';
+/** @import { Notice, Status } from './api.js' */
+
+export function renderBanners() {
+  return html.div({ class: 'banners', role: 'status', 'aria-atomic': 'false' },
+    state.isDisconnected ? renderBanner('danger', sharedStrings.disconnected) : state.status && renderStatusBanner(state.status),
+    state.overview.notices.map(renderNotice));
+}
+
+/** @param {Status} status */
+function renderStatusBanner(status) {
+  if (status.state === 'suspended') return renderBanner('danger', strings.suspendedBanner);
+  if (status.state === 'offline') return renderBanner('warning', strings.offlineBanner);
+  if (status.is_catching_up) {
+    const max = status.completed_read_count + status.pending_read_count;
+    const range = max && !status.pending_index_rounds ? { key: 'determinate', max, value: status.completed_read_count } : {};
+    return renderBanner('success', strings.catchingUp, html.progress({ 'aria-label': strings.catchingUp, ...range }));
+  }
+  return status.is_overloaded && renderBanner('warning', strings.overloadedBanner);
+}
+
+/** @param {Notice} notice */
+function renderNotice({ id, kind, time, conversation_id }) {
+  const subject = kind === 'undecryptable' ? isolateText(getConversationName(findConversation(conversation_id))) : formatTime(time, 'date');
+  return renderBanner('warning', strings.notices[kind](subject), renderButton(strings.dismiss, () => applyChange('dismissNotice', { id }), { class: 'button small' }));
+}

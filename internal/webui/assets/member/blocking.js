@@ -1,0 +1,15 @@
+// Blocking and unblocking a member.
+
+import { confirmAction, renderButton } from '../shared/controls.js';
+import { state } from './state.js';
+import { applyChange } from './store.js';
+import { strings } from './strings/index.js';
+
+/** @param {string} member A fingerprint. */
+export function renderBlockButton(member, className = 'button') {
+  const isBlocked = state.overview.blocked.includes(member);
+  const toggleBlocked = () => applyChange('setBlocked', { member, is_enabled: !isBlocked });
+  return isBlocked
+    ? renderButton(strings.unblock, toggleBlocked, { class: className })
+    : renderButton(strings.block, () => confirmAction(strings.block, strings.blockHint, toggleBlocked), { class: `${className} danger` });
+}

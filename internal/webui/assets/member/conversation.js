@@ -1,0 +1,124 @@
+// The open conversation: its header, its banners and its composer.
+
+import { renderBanner, renderButton, renderIconButton } from '../shared/controls.js';
+import { focusElement, getInputValue, html } from '../shared/dom.js';
+import { renderIcon } from '../shared/icons.js';
+import { formatDuration } from '../shared/locale.js';
+import { renderPage } from '../shared/page.js';
+import { renderText } from '../shared/text.js';
+import { callMethod } from './api.js';
+import { renderBlockButton } from './blocking.js';
+import { openDetailsDialog } from './details.js';
+import { renderHistory, renderQuote } from './history.js';
+import { renderHeader } from './layout.js';
+import { openNewLinkDialog } from './links.js';
+import { getConversationName, renderConversationAvatar } from './names.js';
+import { isScrolledToNewest } from './scroll.js';
+import { findConversation, getDraft, state } from './state.js';
+import { applyChange, openConversation } from './store.js';
+import { strings } from './strings/index.js';
+/** @import { Conversation } from './api.js' */
+
+/** @type {Promise<unknown>} Each send waits for the previous one, so that messages keep their order. */
+let previousSend = Promise.resolve();
+
+export function renderConversation() {
+  const { chat } = state;
+  const conversation = findConversation(chat?.id);
+  return chat && conversation && [
+    renderHeader(
+      renderConversationAvatar(conversation),
+      html.div({ class: 'grow' },
+        html.h1({ class: 'truncate', tabindex: -1 }, renderText(getConversationName(conversation))),
+        html.small({ class: 'truncate' }, describeConversation(conversation))),
+      conversation.is_admin && renderButton(strings.invite, () => openNewLinkDialog(chat.id), { class: 'button small' }),
+      renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
+    html.div({ role: 'status' }, renderConversationBanner(conversation)),
+    renderHistory(chat, conversation),
+    conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
+  ];
+}
+
+/** @param {Conversation} conversation */
+export function describeConversation(conversation) {
+  const { own_timer_seconds, peer_timer_seconds } = conversation;
+  if (conversation.is_blocked) return strings.blocked;
+  if (conversation.state !== 'active') return strings.conversationStates[conversation.state];
+  const parts = conversation.is_group
+    ? [strings.memberCount(conversation.member_count ?? 0), conversation.is_announcement_only && strings.announcementsOnly]
+    : [
+      conversation.is_verified ? strings.verified : strings.notVerified,
+      own_timer_seconds && own_timer_seconds === peer_timer_seconds && strings.disappearsAfter(formatDuration(own_timer_seconds)),
+    ];
+  return parts.filter(Boolean).join(' · ');
+}
+
+/** @param {Conversation} conversation */
+function renderConversationBanner({ id, state: conversationState, can_send, may_be_stale, own_timer_seconds, peer_timer_seconds }) {
+  if (may_be_stale) return renderBanner('warning', strings.staleGroup);
+  if (!can_send) return null;
+  if (conversationState === 'pending') return renderBanner('neutral', strings.pendingContact);
+  if (own_timer_seconds === peer_timer_seconds) return null;
+  const seconds = peer_timer_seconds ?? 0;
+  const matchTimer = () => applyChange('setTimer', { conversation_id: id, seconds });
+  return renderBanner('neutral',
+    seconds ? strings.timerProposed(formatDuration(seconds)) : strings.timerAwaited(formatDuration(own_timer_seconds ?? 0)),
+    renderButton(seconds ? strings.agree : strings.withdraw, matchTimer, { class: 'button small' }));
+}
+
+/** @param {Conversation} conversation */
+function renderReadOnlyFooter({ state: conversationState, is_blocked, member }) {
+  return html.div({ class: 'composer read-only' }, is_blocked && member
+    ? [html.p({}, strings.contactBlocked), renderBlockButton(member, 'button small')]
+    : html.p({}, strings.readOnlyCauses[conversationState]));
+}
+
+/** @param {string} conversationId */
+function renderComposer(conversationId) {
+  const draft = getDraft(conversationId);
+  const cancelReply = () => {
+    draft.replyTo = undefined;
+    focusElement('#composer');
+    renderPage();
+  };
+  /** @param {Event} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    void sendDraft(conversationId);
+  };
+  /** @param {KeyboardEvent} event */
+  const onkeydown = (event) => {
+    if (event.isComposing) return;
+    if (event.key === 'Escape') cancelReply();
+    if (event.key === 'Enter' && !event.shiftKey) onsubmit(event);
+  };
+  const oninput = (/** @type {Event} */ event) => { draft.text = getInputValue(event); };
+  return html.form({ class: 'composer', onsubmit },
+    draft.replyTo && html.div({ class: 'row' }, html.div({ class: 'quote grow' }, renderQuote(draft.replyTo)), renderIconButton('close', strings.cancelReply, cancelReply)),
+    html.div({ class: 'composer-row' },
+      html.textarea({
+        id: 'composer', rows: 1, dir: 'auto', autocomplete: 'off', spellcheck: 'false',
+        'aria-label': strings.writeMessage, placeholder: strings.writeMessage, value: draft.text, oninput, onkeydown,
+      }),
+      html.button({ class: 'icon-button primary', 'aria-label': strings.send }, renderIcon('send'))));
+}
+
+/** @param {string} conversationId */
+async function sendDraft(conversationId) {
+  const draft = getDraft(conversationId);
+  const { text, replyTo } = draft;
+  focusElement('#composer');
+  if (!text.trim()) return;
+  Object.assign(draft, { text: '', replyTo: undefined });
+  if (state.chat) state.chat.firstUnreadId = undefined;
+  renderPage();
+  const send = previousSend.then(() => callMethod('sendMessage', { conversation_id: conversationId, text, reply_to: replyTo?.id }));
+  previousSend = Promise.allSettled([send]);
+  try {
+    await send;
+  } catch (error) {
+    draft.text = draft.text ? `${text}\n${draft.text}` : text;
+    throw error;
+  }
+  if (state.chat?.id === conversationId && !isScrolledToNewest()) await openConversation(conversationId, '');
+}

@@ -1,0 +1,136 @@
+// The settings of one contact or group.
+
+import { confirmAction, renderBadge, renderBanner, renderButton, renderField, renderSelect, renderSwitch } from '../shared/controls.js';
+import { getInputValue, html } from '../shared/dom.js';
+import { formatDuration } from '../shared/locale.js';
+import { openDialog, renderPage } from '../shared/page.js';
+import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
+import { callMethod } from './api.js';
+import { renderBlockButton } from './blocking.js';
+import { renderNameForm } from './fields.js';
+import { matchesQuery, renderAvatar } from './names.js';
+import { isReported, openReportDialog } from './reports.js';
+import { findConversation } from './state.js';
+import { applyChange } from './store.js';
+import { strings } from './strings/index.js';
+/** @import { Conversation, GroupMember, Message } from './api.js' */
+/** @import { Chat } from './state.js' */
+
+const timerOptionsSeconds = [0, 300, 3600, 86400, 604800, 2419200];
+const maxListedMembers = 50;
+
+let memberQuery = '';
+
+/** @param {Chat} chat */
+export async function openDetailsDialog(chat) {
+  const conversation_id = chat.id;
+  memberQuery = '';
+  chat.details = await callMethod('getDetails', { conversation_id });
+  await openDialog(strings.details, (closeDialog) => {
+    const conversation = findConversation(conversation_id);
+    const { details } = chat;
+    return conversation && details && html.div({ class: 'details' },
+      html.section({ class: 'stack' },
+        renderNameForm(strings.nickname, { defaultValue: conversation.name }, (name) => applyChange('setLocalName', { conversation_id, name })),
+        renderSwitch(strings.pinChat, conversation.is_pinned, (is_enabled) => applyChange('setPinned', { conversation_id, is_enabled }))),
+      conversation.is_admin && renderAdminSection(conversation),
+      details.members && renderMembers(conversation, details.members),
+      details.safety_number && renderContactSections(conversation, details.safety_number),
+      details.names.length > 0 && html.details({}, html.summary({}, strings.reportName), html.ul({ class: 'stack compact' }, details.names.toReversed().map(renderName))),
+      renderDestructiveActions(conversation, closeDialog));
+  });
+  chat.details = undefined;
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {string} safetyNumber
+ */
+function renderContactSections({ id: conversation_id, can_send, is_verified, own_timer_seconds = 0 }, safetyNumber) {
+  const timers = [...new Set([...timerOptionsSeconds, own_timer_seconds])].sort((first, second) => first - second);
+  return [
+    can_send && html.section({ class: 'stack compact' },
+      renderSelect(strings.disappearingMessages, String(own_timer_seconds),
+        timers.map((seconds) => [String(seconds), seconds ? formatDuration(seconds) : strings.off]),
+        (value) => applyChange('setTimer', { conversation_id, seconds: Number(value) })),
+      html.small({}, strings.timerHint)),
+    html.section({ class: 'stack compact' },
+      html.h3({}, strings.safetyNumber),
+      html.small({}, strings.safetyNumberHint),
+      html.p({ class: 'evidence safety-number' }, safetyNumber.split(/\s+/).map((digits) => html.span({}, digits))),
+      renderSwitch(strings.numbersMatch, is_verified, (is_enabled) => applyChange('setVerified', { conversation_id, is_enabled }))),
+  ];
+}
+
+/** @param {Conversation} group */
+function renderAdminSection({ id: conversation_id, display_name, is_announcement_only, pending_change_count }) {
+  return html.section({ class: 'stack' },
+    renderNameForm(strings.groupName, { defaultValue: display_name, required: true }, (name) => applyChange('renameGroup', { conversation_id, name })),
+    renderSwitch(strings.announcementsOnly, is_announcement_only,
+      (is_enabled) => applyChange('setAnnouncementOnly', { conversation_id, is_enabled }), strings.readOnlyCauses.active),
+    pending_change_count ? renderBanner('neutral', strings.applyingChanges) : null);
+}
+
+/**
+ * @param {Conversation} group
+ * @param {GroupMember[]} members
+ */
+function renderMembers(group, members) {
+  const matches = members.filter(({ display_name, member }) => matchesQuery(display_name, memberQuery) || matchesQuery(member, memberQuery.replaceAll(' ', '')));
+  /** @param {Event} event */
+  const oninput = (event) => {
+    memberQuery = getInputValue(event);
+    renderPage();
+  };
+  return html.section({ class: 'stack compact' },
+    html.h3({}, strings.memberCount(members.length)),
+    (members.length > 10 || memberQuery) && renderField(strings.findMember, { type: 'search', oninput }),
+    html.ul({}, matches.slice(0, maxListedMembers).map((member) => renderMember(group, member))),
+    matches.length > maxListedMembers && html.small({}, strings.moreMembers(matches.length - maxListedMembers)));
+}
+
+/**
+ * @param {Conversation} group
+ * @param {GroupMember} groupMember
+ */
+function renderMember(group, { member, display_name, is_admin, is_self, is_blocked }) {
+  const name = display_name || strings.unnamedMember;
+  const target = { conversation_id: group.id, member };
+  const toggleAdmin = () => applyChange('setGroupAdmin', { ...target, is_enabled: !is_admin });
+  const removeMember = () => confirmAction(strings.removeMember, strings.removeMemberHint(isolateText(name)), () => applyChange('removeGroupMember', target));
+  return html.li({ key: member }, html.details({ class: 'member' },
+    html.summary({ class: 'row' },
+      renderAvatar(member, name),
+      html.span({ class: 'grow truncate' }, renderText(name)),
+      is_self && renderBadge(strings.you), is_admin && renderBadge(strings.admin, 'success'), is_blocked && renderBadge(strings.blocked, 'danger')),
+    html.div({ class: 'stack compact' },
+      renderFingerprint(member),
+      !is_self && html.div({ class: 'row wrap' },
+        group.is_admin && [
+          renderButton(is_admin ? strings.removeAdmin : strings.makeAdmin, toggleAdmin, { class: 'button small' }),
+          renderButton(strings.removeMember, removeMember, { class: 'button small danger' }),
+        ],
+        renderBlockButton(member, 'button small')))));
+}
+
+/** @param {Message} name A display name, a group name or a request. */
+function renderName({ id, kind, sender_name, text }) {
+  return html.li({ key: id, class: 'row' },
+    html.div({ class: 'grow' },
+      html.span({ class: 'truncate' }, kind === 'contact_request' && [renderText(sender_name), text && ': '], renderText(text)),
+      html.small({}, strings.kinds[kind])),
+    isReported(id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' }));
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {() => void} closeDialog
+ */
+function renderDestructiveActions({ id: conversation_id, is_group, state, member }, closeDialog) {
+  const [method, label, hint] = is_group && state === 'active'
+    ? /** @type {const} */ (['leaveGroup', strings.leaveGroup, strings.leaveGroupHint])
+    : /** @type {const} */ (['deleteConversation', strings.deleteChat, strings.deleteChatHint]);
+  return html.div({ class: 'row wrap' },
+    member && renderBlockButton(member),
+    renderButton(label, () => confirmAction(label, hint, () => applyChange(method, { conversation_id }).then(closeDialog)), { class: 'button danger' }));
+}

@@ -1,0 +1,65 @@
+// Follows the client's events, and notifies the member. Nothing here may change the slot schedule:
+// the entry would see that a message had arrived.
+
+import { announceText, renderPage, showToast } from '../shared/page.js';
+import { CallError, postRequest, readLines, waitMilliseconds } from '../shared/rpc.js';
+import { isolateText } from '../shared/text.js';
+import { callMethod } from './api.js';
+import { getSenderName } from './names.js';
+import { state } from './state.js';
+import { applyPreferences, refreshState } from './store.js';
+import { strings } from './strings/index.js';
+/** @import { ClientEvent } from './api.js' */
+
+const reconnectDelayMs = 1000;
+
+/** Loads the session, and follows its events if the profile is open. */
+export async function loadSession() {
+  state.session = await callMethod('getSession', {});
+  applyPreferences(state.session.preferences);
+  if (state.session.phase === 'open') void followEvents();
+}
+
+async function followEvents() {
+  for (;;) {
+    try {
+      const stream = await postRequest('watchEvents', '');
+      state.isDisconnected = false;
+      void refreshState();
+      for await (const lines of readLines(stream)) void handleEvents(lines.map((line) => JSON.parse(line)));
+    } catch (error) {
+      if (!(error instanceof CallError || error instanceof TypeError)) throw error; // A broken stream throws TypeError.
+      state.isDisconnected = true;
+      renderPage();
+    }
+    await waitMilliseconds(reconnectDelayMs);
+  }
+}
+
+/** @param {ClientEvent[]} events */
+async function handleEvents(events) {
+  state.status = events.findLast(({ status }) => status)?.status ?? state.status;
+  if (events.every(({ status }) => status)) return renderPage();
+
+  const previousRequestCount = state.overview.request_count;
+  await refreshState();
+  const message = events.findLast(({ kind }) => kind === 'message_received')?.message;
+  if (message) {
+    const sender = isolateText(getSenderName(message));
+    announceText(message.conversation_id === state.chat?.id ? `${sender}: ${isolateText(message.text)}` : strings.messageFrom(sender));
+    showNotification(strings.newMessage);
+  } else if (state.overview.request_count > previousRequestCount) {
+    announceText(strings.newRequest);
+    showNotification(strings.newRequest);
+  }
+  if (events.some(({ report }) => report?.resolution)) showToast(strings.reportResolved);
+}
+
+export function areNotificationsEnabled() {
+  return 'Notification' in window && Notification.permission === 'granted' && !state.session?.preferences.is_muted;
+}
+
+/** @param {string} body It names nobody and quotes nothing, because the operating system stores it. */
+function showNotification(body) {
+  if (areNotificationsEnabled() && !document.hasFocus()) new Notification('Hush', { body, tag: 'hush' }).onclick = () => window.focus();
+}

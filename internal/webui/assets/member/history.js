@@ -1,0 +1,116 @@
+// A window of a conversation's messages, which moves as the member scrolls.
+
+import { confirmAction, renderButton, renderIconButton } from '../shared/controls.js';
+import { focusElement, html } from '../shared/dom.js';
+import { renderIcon } from '../shared/icons.js';
+import { formatDuration, formatTime, isSameDay } from '../shared/locale.js';
+import { renderPage } from '../shared/page.js';
+import { renderText } from '../shared/text.js';
+import { getColorClass, getSenderName } from './names.js';
+import { isReported, openReportDialog } from './reports.js';
+import { isScrolledToNewest } from './scroll.js';
+import { getDraft } from './state.js';
+import { applyChange, markVisibleRead, openConversation, refreshState } from './store.js';
+import { strings } from './strings/index.js';
+/** @import { Conversation, Message } from './api.js' */
+/** @import { Chat } from './state.js' */
+
+const loadMarginPixels = 800;
+const stateIcons = /** @type {const} */ ({ queued: 'clock', saved: 'check', delivered: 'doubleCheck', failed: 'alert' });
+
+/**
+ * @param {Chat} chat
+ * @param {Conversation} conversation
+ */
+export function renderHistory(chat, conversation) {
+  const { messages, has_earlier, has_later } = chat.history;
+  const activeId = (messages.find(({ id }) => id === chat.activeMessageId) ?? messages.at(-1))?.id;
+  /** @param {Event} event */
+  const onscroll = (event) => {
+    const scroller = /** @type {Element} */ (event.target);
+    const distanceToTop = scroller.scrollHeight - scroller.clientHeight + scroller.scrollTop;
+    scroller.toggleAttribute('data-scrolled', !isScrolledToNewest());
+    if ((has_earlier && distanceToTop < loadMarginPixels) || (has_later && -scroller.scrollTop < loadMarginPixels)) void refreshState();
+    void markVisibleRead();
+  };
+  const rows = messages.flatMap((message, index) => {
+    const previous = messages[index - 1];
+    const startsDay = !previous || !isSameDay(previous.time, message.time);
+    const isFirstUnread = message.id === chat.firstUnreadId;
+    return [
+      startsDay && html.li({ key: `day-${message.id}`, class: 'divider' }, isSameDay(message.time, Date.now()) ? strings.today : formatTime(message.time, 'date')),
+      isFirstUnread && html.li({ key: 'unread', class: 'divider unread' }, strings.newMessages),
+      renderMessage(chat, conversation, message, { startsRun: startsDay || isFirstUnread || previous.sender !== message.sender, isActive: message.id === activeId }),
+    ];
+  });
+  const emptyText = conversation.is_admin && conversation.member_count === 1 ? strings.emptyGroup : strings.noMessages;
+  return html.div({ class: 'history-frame' },
+    html.div({ class: 'history', 'data-has-later': has_later, onscroll },
+      messages.length ? html.ol({ 'aria-label': strings.messageList, onkeydown: moveFocus }, rows) : html.div({ class: 'empty' }, renderIcon('shield'), emptyText)),
+    renderIconButton('down', strings.jumpToNewest, () => openConversation(chat.id, ''), { class: 'icon-button jump' }));
+}
+
+/** @param {KeyboardEvent} event */
+function moveFocus(event) {
+  const step = { ArrowUp: -1, ArrowDown: 1 }[event.key];
+  if (!step) return;
+  const rows = [...document.querySelectorAll('[data-message]')];
+  const next = rows[rows.findIndex((row) => row.contains(document.activeElement)) + step];
+  if (!(next instanceof HTMLElement)) return;
+  event.preventDefault();
+  next.focus();
+}
+
+/**
+ * @param {Chat} chat
+ * @param {Conversation} conversation
+ * @param {Message} message
+ * @param {{startsRun: boolean, isActive: boolean}} position
+ */
+function renderMessage(chat, conversation, message, { startsRun, isActive }) {
+  const { id, direction, quoted, sender } = message;
+  const tabindex = isActive ? 0 : -1;
+  const onfocus = () => {
+    chat.activeMessageId = id;
+    if (!isActive) renderPage();
+  };
+  const startReply = () => {
+    getDraft(chat.id).replyTo = message;
+    renderPage();
+    focusElement('#composer');
+  };
+  const deleteMessage = () => confirmAction(strings.deleteMessage, strings.deleteMessageHint, () => applyChange('deleteMessage', { id }));
+  return html.li({
+    key: id, class: `message ${direction} ${message.state}`, tabindex, onfocus,
+    'data-message': id, 'data-starts-run': startsRun, 'data-timer-pending': Boolean(message.is_unread && message.timer_seconds),
+  },
+  html.div({ class: 'bubble' },
+    conversation.is_group && direction === 'in' && startsRun
+      // Members choose their own names, so the start of the fingerprint accompanies each.
+      ? html.p({ class: `author ${getColorClass(sender)}` }, html.strong({ class: 'truncate' }, renderText(getSenderName(message))), html.code({ title: strings.memberId }, sender.slice(0, 8)))
+      : html.p({ class: 'visually-hidden' }, renderText(getSenderName(message))),
+    quoted
+      ? renderButton(renderQuote(quoted), () => openConversation(chat.id, quoted.id), { class: 'quote', tabindex })
+      : message.reply_to && html.p({ class: 'quote' }, strings.quoteUnavailable),
+    html.p({ class: 'message-text' }, renderText(message.text)),
+    renderMetadata(message)),
+  html.div({ class: 'message-actions' },
+    direction === 'in' && renderIconButton('flag', strings.report, () => openReportDialog(id), { class: 'icon-button report', tabindex }),
+    conversation.can_send && message.state !== 'failed' && renderIconButton('reply', strings.reply, startReply, { tabindex }),
+    (message.state === 'delivered' || message.state === 'failed') && renderIconButton('trash', strings.deleteMessage, deleteMessage, { tabindex })));
+}
+
+/** @param {Message} message */
+function renderMetadata({ id, direction, state, time, timer_seconds }) {
+  return html.p({ class: 'metadata' },
+    direction === 'in' && isReported(id) && html.span({ class: 'reported' }, renderIcon('flag'), strings.reported),
+    timer_seconds ? html.span({}, renderIcon('clock', strings.disappearingMessages), formatDuration(timer_seconds)) : null,
+    html.time({ datetime: time }, formatTime(time, 'time')),
+    direction === 'out' && html.span({ title: strings.messageStateHints[state] }, renderIcon(stateIcons[state]), strings.messageStates[state]),
+    state === 'failed' && renderButton(strings.retry, () => applyChange('retryMessage', { id }), { class: 'link-button' }));
+}
+
+/** @param {Message} message */
+export function renderQuote(message) {
+  return [html.strong({ class: 'truncate' }, renderText(getSenderName(message))), html.span({ class: 'truncate' }, renderText(message.text))];
+}

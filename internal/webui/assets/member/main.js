@@ -1,0 +1,39 @@
+// The entry point of the member's page.
+
+import { html } from '../shared/dom.js';
+import { setLanguage } from '../shared/locale.js';
+import { renderPage, startPage } from '../shared/page.js';
+import { renderBanners } from './banners.js';
+import { renderConversation } from './conversation.js';
+import { loadSession } from './events.js';
+import { renderHome } from './home.js';
+import { renderLinks } from './links.js';
+import { renderReports } from './reports.js';
+import { renderRequests } from './requests.js';
+import { captureScroll, watchInput } from './scroll.js';
+import { renderSettings } from './settings.js';
+import { renderSetup } from './setup.js';
+import { renderSidebar } from './sidebar.js';
+import { state } from './state.js';
+import { markVisibleRead } from './store.js';
+import { describeError } from './strings/index.js';
+
+const views = { home: renderHome, conversation: renderConversation, requests: renderRequests, links: renderLinks, reports: renderReports, settings: renderSettings };
+
+function renderContent() {
+  const { session, overview, view } = state;
+  const unreadCount = overview.conversations.reduce((sum, { unread_count }) => sum + unread_count, overview.request_count);
+  document.title = unreadCount ? `(${unreadCount}) Hush` : 'Hush';
+  if (session && session.phase !== 'open') return renderSetup(session);
+  return html.div({ class: 'application', 'data-view': view },
+    renderBanners(),
+    state.isLoaded && [renderSidebar(), html.main({ key: state.chat?.id ?? view }, views[view]())]);
+}
+
+setLanguage('');
+startPage({ renderContent, describeError, captureScroll });
+watchInput(markVisibleRead);
+loadSession().catch(() => {
+  state.isDisconnected = true;
+  renderPage();
+});

@@ -1,0 +1,80 @@
+// Making a report, and following it.
+
+import { downloadFile, openFormDialog, renderBadge, renderButton, renderCheckbox, renderDefinitions } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
+import { renderIcon } from '../shared/icons.js';
+import { formatTime } from '../shared/locale.js';
+import { showToast } from '../shared/page.js';
+import { renderExactText, renderFingerprint, renderText } from '../shared/text.js';
+import { callMethod } from './api.js';
+import { renderPane } from './layout.js';
+import { state } from './state.js';
+import { applyChange, openView } from './store.js';
+import { strings } from './strings/index.js';
+/** @import { FormValues, Tone } from '../shared/controls.js' */
+/** @import { Report } from './api.js' */
+
+/** @type {Record<Report['state'], Tone>} */
+const stateTones = { queued: 'neutral', submitted: 'neutral', verified: 'warning', overdue: 'danger', resolved: 'success', rejected: 'danger', expired: 'danger' };
+
+/** @param {string} messageId */
+export function isReported(messageId) {
+  return state.overview.reports.some(({ id }) => id === messageId);
+}
+
+/** @param {string} id The ID of a message, a name or a request. */
+export async function openReportDialog(id) {
+  if (isReported(id)) return openView('reports');
+  const { preview, name, text, evidence } = await callMethod('previewReport', { id });
+  /** @param {FormValues} values */
+  const onSubmit = async (values) => {
+    const report = await applyChange('submitReport', { id, evidence, category: values.getText('category') });
+    if (values.has('block')) await applyChange('setBlocked', { member: preview.sender, is_enabled: true });
+    return report;
+  };
+  const describeDeadline = Date.parse(preview.reportable_until) > Date.now() ? strings.reportableUntil : strings.reportWindowEnded;
+  const report = await openFormDialog(strings.reportTitle, { submitLabel: strings.sendReport, isDestructive: true, onSubmit },
+    html.div({ class: 'stack compact' },
+      html.h3({}, strings.reportPreview),
+      text && html.p({ class: 'evidence' }, renderExactText(text)),
+      renderDefinitions([
+        [strings.name, name && renderExactText(name)],
+        [strings.sender, renderFingerprint(preview.sender)],
+        [strings.sentAt, formatTime(preview.time)],
+        [strings.kind, strings.kinds[preview.kind]],
+      ]),
+      html.small({}, `${strings.reportPrivacy} ${describeDeadline(formatTime(preview.reportable_until, 'date'))}`)),
+    html.fieldset({ class: 'categories' },
+      html.legend({}, strings.category),
+      Object.entries(strings.categories).map(([value, label]) => renderCheckbox(label, { type: 'radio', name: 'category', value, defaultChecked: value === 'other' }))),
+    !state.overview.blocked.includes(preview.sender) && renderCheckbox(strings.alsoBlock, { name: 'block' }, strings.blockHint));
+  if (report) showToast(strings.reportQueued);
+}
+
+export function renderReports() {
+  const { reports } = state.overview;
+  const refreshReports = () => applyChange('refreshReports', {}).then(() => showToast(strings.reportsRefreshed));
+  const hasOpenCase = reports.some((report) => report.state === 'verified' || report.state === 'overdue');
+  return renderPane(strings.reports, hasOpenCase && renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),
+    html.p({ class: 'hint' }, strings.reportsHint),
+    reports.length ? html.ul({ class: 'stack' }, reports.map(renderReport)) : html.div({ class: 'empty' }, renderIcon('flag'), strings.noReports));
+}
+
+/** @param {Report} report */
+function renderReport(report) {
+  const { id, preview, resolution, due_at } = report;
+  const saveProof = async () => {
+    downloadFile('hush-report-proof.json', new Blob([JSON.stringify(await callMethod('getReportProof', { id }))]));
+    showToast(strings.proofSaved);
+  };
+  return html.li({ key: id, class: 'card stack' },
+    html.div({ class: 'row' }, html.h2({ class: 'grow' }, strings.categories[report.category]), renderBadge(strings.reportStates[report.state], stateTones[report.state])),
+    preview && html.p({ class: 'evidence' }, preview.name && renderText(preview.name), renderText(preview.text)),
+    html.p({}, resolution ? strings.resolutions[resolution] : strings.reportExplanations[report.state], report.verdict === 'entry_fault' && ` ${strings.entryFault}`),
+    renderDefinitions([
+      [strings.sender, preview && renderFingerprint(preview.sender)],
+      [strings.reportedAt, formatTime(report.created_at)],
+      [strings.dueAt, !resolution && due_at && formatTime(due_at)],
+    ]),
+    report.state !== 'queued' && html.div({}, renderButton(strings.saveProof, saveProof)));
+}

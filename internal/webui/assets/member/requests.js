@@ -1,0 +1,43 @@
+// Unanswered requests to become a contact, or to join a group.
+
+import { renderButton } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
+import { renderIcon } from '../shared/icons.js';
+import { formatTime } from '../shared/locale.js';
+import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
+import { renderBlockButton } from './blocking.js';
+import { renderPane } from './layout.js';
+import { getConversationName, renderAvatar } from './names.js';
+import { openReportDialog } from './reports.js';
+import { findConversation, state } from './state.js';
+import { applyChange, openConversation } from './store.js';
+import { strings } from './strings/index.js';
+/** @import { Request } from './api.js' */
+
+export function renderRequests() {
+  const { requests, request_count } = state.overview;
+  return renderPane(strings.requests, null,
+    html.p({ class: 'hint' }, strings.requestsHint),
+    requests.length ? html.ul({ class: 'stack' }, requests.map(renderRequest)) : html.div({ class: 'empty' }, renderIcon('inbox'), strings.noRequests),
+    request_count > requests.length && html.p({ class: 'hint' }, strings.moreRequests(request_count - requests.length)));
+}
+
+/** @param {Request} request */
+function renderRequest({ id, conversation_id, is_group, member, name, note, time }) {
+  const acceptRequest = async () => {
+    const conversation = await applyChange('acceptRequest', { id });
+    if (state.overview.request_count === 0) await openConversation(conversation.id);
+  };
+  const purpose = is_group ? strings.asksToJoin(isolateText(getConversationName(findConversation(conversation_id)))) : strings.asksToConnect;
+  return html.li({ key: id, class: 'card stack' },
+    html.div({ class: 'row' },
+      renderAvatar(member, name),
+      html.div({ class: 'grow' }, html.h2({ class: 'truncate' }, renderText(name || strings.unnamedMember)), html.small({}, `${purpose} · ${formatTime(time)}`))),
+    note && html.p({ class: 'evidence' }, renderText(note)),
+    html.small({}, `${strings.memberId}: `, renderFingerprint(member)),
+    html.div({ class: 'row wrap' },
+      renderButton(strings.accept, acceptRequest, { class: 'button primary' }),
+      renderButton(strings.decline, () => applyChange('declineRequest', { id })),
+      renderButton(strings.report, () => openReportDialog(id), { class: 'button danger' }),
+      renderBlockButton(member)));
+}

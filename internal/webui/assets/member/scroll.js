@@ -1,0 +1,64 @@
+// Measures what the member can see of a history. The list is in column-reverse, so scrollTop is 0 at
+// the newest message, and negative above it.
+
+const bottomTolerancePixels = 40;
+const idleTimeoutMs = 60_000;
+
+let lastInputTime = 0;
+
+function getScroller() {
+  return document.querySelector('.history');
+}
+
+/** @param {() => void} onInput */
+export function watchInput(onInput) {
+  for (const type of ['focus', 'keydown', 'pointerdown', 'pointermove', 'wheel']) {
+    addEventListener(type, () => {
+      lastInputTime = Date.now();
+      onInput();
+    }, { passive: true });
+  }
+}
+
+export function isMemberActive() {
+  return document.hasFocus() && !document.hidden && !document.querySelector('dialog[open]') && Date.now() - lastInputTime < idleTimeoutMs;
+}
+
+export function isScrolledToNewest() {
+  const scroller = getScroller();
+  return !scroller || (scroller.scrollTop > -bottomTolerancePixels && !scroller.hasAttribute('data-has-later'));
+}
+
+/** New messages scroll the list, unless that would move a disappearing message out of view unread. */
+export function isFollowingNewest() {
+  return isScrolledToNewest() && (isMemberActive() || !document.querySelector('[data-timer-pending]'));
+}
+
+function listVisibleMessages() {
+  const bounds = getScroller()?.getBoundingClientRect();
+  return [...document.querySelectorAll('[data-message]')].filter((element) => {
+    const { top, bottom } = element.getBoundingClientRect();
+    return bounds && bottom > bounds.top && top < bounds.bottom - bottomTolerancePixels / 2;
+  });
+}
+
+export function listVisibleMessageIds() {
+  return listVisibleMessages().map((element) => element.getAttribute('data-message') ?? '');
+}
+
+/** Returns a function that puts the visible messages back at their offsets, after a render. */
+export function captureScroll() {
+  const anchors = isFollowingNewest() ? [] : listVisibleMessages().map((element) => ({ element, top: element.getBoundingClientRect().top }));
+  return () => {
+    const anchor = anchors.find(({ element }) => element.isConnected);
+    const distance = anchor ? anchor.element.getBoundingClientRect().top - anchor.top : 0;
+    if (distance) getScroller()?.scrollBy(0, distance);
+  };
+}
+
+/** @param {string | undefined} messageId Without it, the newest message. */
+export function scrollToMessage(messageId) {
+  const element = document.querySelector(`[data-message="${messageId}"]`);
+  if (element) element.scrollIntoView({ block: 'start' });
+  else getScroller()?.scrollTo(0, 0);
+}

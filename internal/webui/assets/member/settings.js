@@ -1,0 +1,67 @@
+// The profile, the preferences, the backup, and the only two controls that change the slot schedule.
+
+import { downloadFile, openFormDialog, renderButton, renderSelect, renderSwitch } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
+import { showToast } from '../shared/page.js';
+import { postRequest } from '../shared/rpc.js';
+import { renderFingerprint, renderText } from '../shared/text.js';
+import { callMethod } from './api.js';
+import { renderBlockButton } from './blocking.js';
+import { areNotificationsEnabled } from './events.js';
+import { readNewPassphrase, renderLanguageSelect, renderNameForm, renderNewPassphraseFields } from './fields.js';
+import { renderPane } from './layout.js';
+import { getConversationName } from './names.js';
+import { state } from './state.js';
+import { applyChange, savePreferences } from './store.js';
+import { strings } from './strings/index.js';
+/** @import { Content } from '../shared/dom.js' */
+
+export function renderSettings() {
+  const { overview: { profile, blocked }, status, session } = state;
+  return renderPane(strings.settings, null,
+    renderSection(strings.profile,
+      renderNameForm(strings.yourName, { defaultValue: profile.name, required: true }, (name) => applyChange('setDisplayName', { name })),
+      html.div({}, html.h3({}, strings.memberId), renderFingerprint(profile.member), html.small({}, strings.memberIdHint))),
+    renderSection(strings.preferences,
+      html.div({ class: 'columns' },
+        renderLanguageSelect(),
+        renderSelect(strings.theme, session?.preferences.theme || 'system', Object.entries(strings.themes), (theme) => savePreferences({ theme }))),
+      'Notification' in window && renderSwitch(strings.notifications, areNotificationsEnabled(), setNotifications, strings.notificationsHint)),
+    renderSection(strings.backup, html.p({}, strings.backupHint), html.div({}, renderButton(strings.saveBackup, openBackupDialog))),
+    renderSection(strings.speedAndData,
+      html.p({}, strings.coverTrafficHint),
+      renderSwitch(strings.dataSaver, status?.is_background, (is_enabled) => callMethod('setBackground', { is_enabled }), strings.dataSaverHint),
+      html.div({}, renderButton(status?.is_boosted ? strings.boosted : strings.boost, () => callMethod('boost', {}), { disabled: status?.is_boosted })),
+      html.small({}, strings.boostHint)),
+    renderSection(strings.blockedMembers, blocked.length ? html.ul({ class: 'stack compact' }, blocked.map(renderBlockedMember)) : html.small({}, strings.nobodyBlocked)));
+}
+
+/**
+ * @param {string} title
+ * @param {Content[]} content
+ */
+function renderSection(title, ...content) {
+  return html.section({ class: 'card stack' }, html.h2({}, title), content);
+}
+
+/** @param {string} member */
+function renderBlockedMember(member) {
+  const contact = state.overview.conversations.find((conversation) => conversation.member === member);
+  return html.li({ key: member, class: 'row' },
+    html.div({ class: 'grow' }, contact && html.strong({ class: 'truncate' }, renderText(getConversationName(contact))), renderFingerprint(member)),
+    renderBlockButton(member, 'button small'));
+}
+
+/** @param {boolean} isEnabled */
+async function setNotifications(isEnabled) {
+  if (isEnabled && (await Notification.requestPermission()) !== 'granted') showToast(strings.notificationsDenied);
+  await savePreferences({ is_muted: !isEnabled });
+}
+
+async function openBackupDialog() {
+  const backup = await openFormDialog(strings.saveBackup, {
+    submitLabel: strings.save,
+    onSubmit: async (values) => (await postRequest('createBackup', JSON.stringify({ passphrase: readNewPassphrase(values) }))).blob(),
+  }, renderNewPassphraseFields());
+  if (backup) downloadFile(`hush-${new Date().toISOString().slice(0, 10)}.backup`, backup);
+}

@@ -1,0 +1,105 @@
+// The list of conversations, the search, and the navigation.
+
+import { renderBrand, renderButton, renderIconButton } from '../shared/controls.js';
+import { getInputValue, html } from '../shared/dom.js';
+import { renderIcon } from '../shared/icons.js';
+import { formatTime, isSameDay } from '../shared/locale.js';
+import { openDialog, renderPage } from '../shared/page.js';
+import { coalesceCalls } from '../shared/rpc.js';
+import { renderText } from '../shared/text.js';
+import { callMethod } from './api.js';
+import { describeConversation } from './conversation.js';
+import { renderStartOptions } from './home.js';
+import { getConversationName, getSenderName, matchesQuery, renderConversationAvatar } from './names.js';
+import { findConversation, state } from './state.js';
+import { openConversation, openView } from './store.js';
+import { strings } from './strings/index.js';
+/** @import { Content } from '../shared/dom.js' */
+/** @import { Conversation, Message } from './api.js' */
+/** @import { View } from './state.js' */
+
+const maxExcerptLength = 120;
+
+export function renderSidebar() {
+  const { conversations, request_count } = state.overview;
+  const connection = state.isDisconnected ? 'offline' : state.status?.state ?? 'connecting';
+  const isSavingData = connection === 'online' && state.status?.is_background;
+  return html.nav({ class: 'sidebar', 'aria-label': strings.chats },
+    html.div({ class: 'sidebar-header row' },
+      html.h1({ class: 'row' }, renderBrand('Hush')),
+      html.span({ class: `connection grow ${connection}` }, isSavingData ? strings.dataSaver : strings.connection[connection]),
+      renderIconButton('plus', strings.newChat, () => openDialog(strings.newChat, renderStartOptions), { class: 'icon-button primary' })),
+    html.div({ class: 'search', role: 'search' },
+      renderIcon('search'),
+      html.input({ type: 'search', 'aria-label': strings.search, placeholder: strings.search, autocomplete: 'off', spellcheck: 'false', oninput: updateQuery })),
+    html.div({ class: 'sidebar-list' },
+      request_count > 0 && renderViewButton('requests', 'list-row', [
+        html.span({ class: 'avatar color-0' }, renderIcon('inbox')), html.strong({ class: 'grow' }, strings.requests), html.span({ class: 'count' }, String(request_count)),
+      ]),
+      state.query ? renderSearchResults() : html.ul({}, conversations.map((conversation) => renderRow(conversation))),
+      !state.query && conversations.length === 0 && html.div({ class: 'empty' }, renderIcon('chat'), strings.noChats)),
+    html.div({ class: 'sidebar-footer' },
+      renderViewButton('links', 'tab', [renderIcon('link'), strings.links]),
+      renderViewButton('reports', 'tab', [renderIcon('flag'), strings.reports]),
+      renderViewButton('settings', 'tab', [renderIcon('settings'), strings.settings])));
+}
+
+/**
+ * @param {View} view
+ * @param {string} className
+ * @param {Content} label
+ */
+function renderViewButton(view, className, label) {
+  return renderButton(label, () => openView(view), { class: className, 'data-target': view, 'aria-current': state.view === view });
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {Message} [match] A search result, shown instead of the last message.
+ */
+function renderRow(conversation, match) {
+  const { id, unread_count } = conversation;
+  const message = match ?? conversation.last_message;
+  const hasAuthor = conversation.is_group || message?.direction === 'out';
+  const excerpt = message
+    ? [hasAuthor && [renderText(getSenderName(message)), ': '], renderText(message.text.slice(0, maxExcerptLength))]
+    : describeConversation(conversation);
+  return html.li({ key: match?.id ?? id }, renderButton([
+    renderConversationAvatar(conversation),
+    html.span({ class: 'grow' },
+      html.span({ class: 'row' },
+        html.strong({ class: 'grow truncate' }, renderText(getConversationName(conversation))),
+        conversation.is_pinned && html.small({ class: 'row' }, renderIcon('pin', strings.pinned)),
+        message && html.small({}, formatTime(message.time, isSameDay(message.time, Date.now()) ? 'time' : 'shortDate'))),
+      html.span({ class: 'row' },
+        html.small({ class: 'grow truncate' }, excerpt),
+        !match && unread_count > 0 && html.span({ class: 'count' }, String(unread_count), html.span({ class: 'visually-hidden' }, ` ${strings.unread}`)))),
+  ], () => openConversation(id, match?.id), { class: 'list-row', 'data-target': id, 'aria-current': !match && state.chat?.id === id }));
+}
+
+const searchMessages = coalesceCalls(async () => {
+  const { query } = state;
+  const results = query ? await callMethod('searchMessages', { text: query }) : null;
+  if (query === state.query) state.searchResults = results;
+  renderPage();
+}, 200);
+
+/** @param {Event} event */
+function updateQuery(event) {
+  state.query = getInputValue(event).trim();
+  renderPage();
+  return searchMessages();
+}
+
+function renderSearchResults() {
+  const { searchResults, query } = state;
+  const conversations = state.overview.conversations.filter((conversation) => matchesQuery(getConversationName(conversation), query));
+  return [
+    html.ul({}, conversations.map((conversation) => renderRow(conversation))),
+    html.p({ class: 'hint list-heading', role: 'status' }, searchResults ? strings.searchResultCount(searchResults.length) : strings.searching),
+    html.ul({ class: 'search-results' }, searchResults?.map((message) => {
+      const conversation = findConversation(message.conversation_id);
+      return conversation && renderRow(conversation, message);
+    })),
+  ];
+}

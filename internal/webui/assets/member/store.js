@@ -1,0 +1,99 @@
+// Loads the state, and changes it. The page never edits its copy of the profile: it loads it again.
+
+import { focusElement } from '../shared/dom.js';
+import { setLanguage } from '../shared/locale.js';
+import { renderPage } from '../shared/page.js';
+import { coalesceCalls } from '../shared/rpc.js';
+import { callMethod } from './api.js';
+import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessage } from './scroll.js';
+import { findConversation, state } from './state.js';
+/** @import { Caller, Preferences } from './api.js' */
+/** @import { View } from './state.js' */
+
+const refreshIntervalMs = 80;
+
+/** Counts navigations, so that a slow one cannot replace a later one. */
+let navigationCount = 0;
+
+export const refreshState = coalesceCalls(async () => {
+  const overview = await callMethod('getOverview', {});
+  const { chat } = state;
+  if (chat && overview.conversations.some(({ id }) => id === chat.id)) {
+    const [history, details] = await Promise.all([
+      callMethod('getHistory', { conversation_id: chat.id, anchor_ids: isFollowingNewest() ? [] : listVisibleMessageIds() }),
+      chat.details && callMethod('getDetails', { conversation_id: chat.id }),
+    ]);
+    chat.history = history;
+    chat.details &&= details ?? chat.details;
+  } else if (chat) {
+    state.chat = null;
+    state.view = 'home';
+  }
+  state.overview = overview;
+  state.isLoaded = true;
+  renderPage();
+  void markVisibleRead();
+}, refreshIntervalMs);
+
+/** @type {Caller} Calls a method, and resolves once the page shows its effect. */
+export const applyChange = async (method, parameters) => {
+  const result = await callMethod(method, parameters);
+  await refreshState().catch(() => {}); // The change is saved. The event stream reports a lost connection.
+  return result;
+};
+
+/** Marking starts disappearing-message timers, so it needs a message on the screen of an active member. */
+export const markVisibleRead = coalesceCalls(async () => {
+  const { chat } = state;
+  if (!chat || !findConversation(chat.id)?.unread_count || !isMemberActive()) return;
+  const { messages } = chat.history;
+  const lastVisibleId = listVisibleMessageIds().at(-1);
+  const firstUnreadIndex = messages.findIndex(({ is_unread }) => is_unread);
+  if (lastVisibleId && firstUnreadIndex >= 0 && firstUnreadIndex <= messages.findIndex(({ id }) => id === lastVisibleId)) {
+    // It fails if that message has just disappeared. The next refresh then repeats it.
+    await callMethod('markRead', { conversation_id: chat.id, id: lastVisibleId }).catch(() => {});
+  }
+}, 250);
+
+/** @param {View} view */
+export function openView(view) {
+  const previousId = state.chat?.id ?? state.view;
+  navigationCount++;
+  state.view = view;
+  state.chat = null;
+  renderPage();
+  focusElement(view === 'home' ? `[data-target="${previousId}"]` : 'main h1');
+}
+
+/**
+ * @param {string} id
+ * @param {string} [messageId] The message to show: '' for the newest, and by default the first unread one.
+ */
+export async function openConversation(id, messageId) {
+  const navigation = ++navigationCount;
+  const firstUnreadId = findConversation(id)?.first_unread_id;
+  const targetId = messageId ?? firstUnreadId;
+  const history = await callMethod('getHistory', { conversation_id: id, anchor_ids: targetId ? [targetId] : [] });
+  if (navigation !== navigationCount) return;
+  state.view = 'conversation';
+  state.chat = { id, history, firstUnreadId };
+  renderPage();
+  scrollToMessage(targetId);
+  if (messageId) focusElement(`[data-message="${messageId}"]`);
+  else focusElement(findConversation(id)?.can_send ? '#composer' : 'main h1');
+  void refreshState();
+}
+
+/** @param {Preferences} preferences */
+export function applyPreferences({ language, theme }) {
+  setLanguage(language);
+  document.documentElement.dataset.theme = theme;
+  renderPage();
+}
+
+/** @param {Partial<Preferences>} changes */
+export async function savePreferences(changes) {
+  if (!state.session) return;
+  applyPreferences(Object.assign(state.session.preferences, changes));
+  await callMethod('setPreferences', state.session.preferences);
+}

@@ -1,0 +1,55 @@
+// The methods of package modapi. proto/hush/v1/console.proto documents the fields.
+
+import { postJSON } from '../shared/rpc.js';
+
+/** @typedef {string} Uint64 In decimal. */
+/** @typedef {string} Bytes In base64. */
+/** @typedef {{size: number, token?: Bytes}} Page */
+/** @typedef {{next_page_token: Bytes}} Paged */
+/** @typedef {{name: string, member: string, senior: boolean}} Moderator */
+/**
+ * @typedef {{
+ *   moderator: Moderator, now_unix_ms: Uint64, intake_unix_ms: Uint64,
+ *   escalated_count: Uint64, open_count: Uint64, closed_count: Uint64, overdue_count: Uint64, member_count: Uint64,
+ * }} Summary
+ */
+/** @typedef {{sender: string, kind: number, name: Bytes, text: Bytes, round: Uint64, sent_unix_ms: Uint64}} ReportedMessage */
+/**
+ * @typedef {{
+ *   id: string, message: ReportedMessage, state: 'CASE_STATE_ESCALATED' | 'CASE_STATE_OPEN' | 'CASE_STATE_CLOSED',
+ *   category: number, resolution: number, report_count: Uint64, reported_unix_ms: Uint64, due_unix_ms: Uint64,
+ * }} Case
+ */
+/** @typedef {{suspended: boolean, warned_unix_ms: Uint64} | null} Standing */
+/** @typedef {{franking_key: Bytes, root: Bytes, signature: Bytes}} Commitment */
+/** @typedef {{first_case: Case, unresolved_count: Uint64, standing: Standing}} SenderGroup */
+/** @typedef {{sequence: Uint64, unix_ms: Uint64, moderator: string, action: string, target: string, member: string, note: string}} AuditEntry */
+/** @typedef {{case: Case, commitments: Commitment[], standing: Standing, history: AuditEntry[]}} CaseDetail */
+/** @typedef {{sender?: string, state?: string, overdue?: boolean, query?: string}} CaseFilter */
+/** @typedef {{start_unix_ms: Uint64, counts: Uint64[]}} IntakeInterval */
+/** @typedef {{verdict: number, message: ReportedMessage | null, commitments: Commitment[]}} Verification */
+/** @typedef {{id: string, label: string, creator: string, use_limit: Uint64, use_count: Uint64, expires_unix_ms: Uint64, revoked: boolean}} Invite */
+
+/**
+ * The parameters and the result of each method.
+ * @typedef {{
+ *   getSummary: [{}, Summary],
+ *   listQueue: [Page, Paged & {groups: SenderGroup[]}],
+ *   listCases: [CaseFilter & {page: Page}, Paged & {cases: Case[]}],
+ *   getCase: [{id: string}, CaseDetail],
+ *   takeAction: [{action: string, case_ids?: string[], member?: string, note: string}, {}],
+ *   listAudit: [Page, Paged & {entries: AuditEntry[]}],
+ *   getIntakeChart: [{interval_minutes: number, interval_count: number}, {intervals: IntakeInterval[]}],
+ *   verifyReport: [{report: Bytes}, Verification],
+ *   createInvite: [{label: string, use_limit: number, lifetime_seconds: number}, {code: string}],
+ *   revokeInvite: [{id: string}, {}],
+ *   listInvites: [Page, Paged & {invites: Invite[]}],
+ *   addModerator: [Moderator, {credential: string}],
+ *   revokeModerator: [{name: string}, {}],
+ *   listModerators: [{}, {moderators: Moderator[]}],
+ * }} Methods
+ */
+
+/** @typedef {<Name extends keyof Methods>(method: Name, parameters: Methods[Name][0]) => Promise<Methods[Name][1]>} Caller */
+
+export const callMethod = /** @type {Caller} */ (postJSON);

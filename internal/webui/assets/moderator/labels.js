@@ -1,0 +1,68 @@
+// Labels for the values that moderation returns.
+
+import { renderBadge } from '../shared/controls.js';
+import { formatDuration } from '../shared/locale.js';
+import { renderExactText, renderFingerprint } from '../shared/text.js';
+import { getCurrentTime } from './store.js';
+/** @import { Tone } from '../shared/controls.js' */
+/** @import { Case, ReportedMessage, Standing } from './api.js' */
+
+/** A multiple of 4 that is longer than any row is wide. */
+const maxExcerptBase64Length = 800;
+
+/** @type {Record<number, [string, Tone]>} By reportwire.Category. */
+const categories = { 1: ['Other', 'neutral'], 2: ['Spam', 'neutral'], 3: ['Harassment', 'warning'], 4: ['Threat', 'danger'] };
+/** By reportwire.Resolution. */
+const resolutionLabels = ['', 'Dismissed', 'Closed with a warning', 'Closed with a suspension'];
+/** By franking.ContentKind. */
+export const kindLabels = ['', 'Message', 'Member name', 'Group name', 'Request'];
+/** By franking.Verdict. Index 0 is a report that could not be decrypted. */
+export const verdictLabels = ['Unreadable', 'Verified', 'Rejected', 'Expired', 'Unavailable', 'Entry fault'];
+
+/**
+ * @param {string | number} count
+ * @param {string} noun
+ */
+export function formatCount(count, noun) {
+  return `${Number(count).toLocaleString('en')} ${noun}${Number(count) === 1 ? '' : 's'}`;
+}
+
+/** @param {string} unixMs */
+export function formatTimeDistance(unixMs) {
+  return formatDuration(Math.abs(getCurrentTime() - Number(unixMs)) / 1000, true);
+}
+
+/** @param {string} action An action of the audit log, such as create_invite. */
+export function formatAction(action) {
+  return action.charAt(0).toUpperCase() + action.slice(1).replaceAll('_', ' ');
+}
+
+/** @param {Case} listed */
+export function isClosed(listed) {
+  return listed.state === 'CASE_STATE_CLOSED';
+}
+
+/** @param {Case} listed */
+export function renderCaseBadges(listed) {
+  const category = categories[listed.category];
+  return [
+    category && renderBadge(...category),
+    listed.state === 'CASE_STATE_ESCALATED' && renderBadge('Escalated', 'warning'),
+    isClosed(listed) ? renderBadge(resolutionLabels[listed.resolution], 'success') : Number(listed.due_unix_ms) < getCurrentTime() && renderBadge('Overdue', 'danger'),
+  ];
+}
+
+/** @param {Standing | undefined} standing */
+export function renderStanding(standing) {
+  return standing?.suspended ? renderBadge('Suspended', 'danger') : Number(standing?.warned_unix_ms) > 0 && renderBadge('Warned', 'warning');
+}
+
+/** @param {ReportedMessage} message */
+export function renderSender({ sender }) {
+  return sender ? renderFingerprint(sender) : renderBadge('Entry fault: no sender', 'danger');
+}
+
+/** @param {ReportedMessage} message */
+export function renderExcerpt({ name, text }) {
+  return [name && [renderExactText(name), text && ': '], renderExactText(text.slice(0, maxExcerptBase64Length))];
+}

@@ -1,0 +1,54 @@
+// The entry point of the moderator console.
+
+import { renderBanner, renderBrand, renderButton } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
+import { renderIcon } from '../shared/icons.js';
+import { startPage } from '../shared/page.js';
+import { invitesView, moderatorsView } from './access.js';
+import { auditView } from './audit.js';
+import { intakeView } from './intake.js';
+import { formatCount, formatTimeDistance } from './labels.js';
+import { casesView, openFilteredCases, queueView } from './lists.js';
+import { getCurrentTime, openView, pollState, state } from './store.js';
+import { verifyView } from './verify.js';
+/** @import { CallError } from '../shared/rpc.js' */
+/** @import { Summary } from './api.js' */
+
+const pollIntervalMs = 3000;
+const intakeLagAlertMs = 5 * 60_000;
+
+function renderContent() {
+  const { summary, view, failure } = state;
+  const views = [queueView, casesView, intakeView, auditView, invitesView, verifyView];
+  if (summary?.moderator.name === 'admin') views.push(moderatorsView);
+  document.title = Number(summary?.overdue_count) > 0 ? `(${summary?.overdue_count} overdue) Hush moderation` : 'Hush moderation';
+  return html.div({ class: 'console' },
+    html.header({},
+      renderBrand('Hush moderation'),
+      html.nav({ 'aria-label': 'Console' },
+        views.map((item) => renderButton([renderIcon(item.icon), item.title], () => openView(item), { class: 'row', 'aria-current': item === view }))),
+      summary && html.small({}, 'Signed in as ', html.strong({}, summary.moderator.name))),
+    view && html.main({ key: view.title, class: 'stack' },
+      html.div({ class: 'row wrap title-row' }, html.h1({ class: 'grow', tabindex: -1 }, view.title), view.renderControls?.()),
+      html.div({ class: 'alerts stack compact', role: 'alert' }, failure && renderBanner('danger', failure), summary && renderAlerts(summary)),
+      view.renderContent()));
+}
+
+/** @param {Summary} summary */
+function renderAlerts({ overdue_count, intake_unix_ms }) {
+  return [
+    Number(overdue_count) > 0 && renderBanner('danger', `${formatCount(overdue_count, 'overdue case')}. Reporters can prove that a due date was missed.`,
+      renderButton('Show', () => openFilteredCases('Overdue'), { class: 'button small' })),
+    Number(intake_unix_ms) > 0 && getCurrentTime() - Number(intake_unix_ms) > intakeLagAlertMs &&
+      renderBanner('warning', `Report intake is ${formatTimeDistance(intake_unix_ms)} behind. Tell the operator.`),
+  ];
+}
+
+/** @param {CallError} error Moderation writes its refusals for the moderator. */
+function describeError({ message }) {
+  return `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
+}
+
+startPage({ renderContent, describeError });
+void openView(queueView);
+setInterval(pollState, pollIntervalMs);

@@ -1,0 +1,57 @@
+// The verification of an exported report.
+
+import { InputError, renderDefinitions, renderField, renderForm } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
+import { formatTime } from '../shared/locale.js';
+import { renderPage } from '../shared/page.js';
+import { callMethod } from './api.js';
+import { renderCommitments, renderReportedText } from './evidence.js';
+import { kindLabels, renderSender, verdictLabels } from './labels.js';
+/** @import { FormValues } from '../shared/controls.js' */
+/** @import { Verification } from './api.js' */
+/** @import { View } from './store.js' */
+
+/** It exceeds franking.MaxReportSize. */
+const maxFileSize = 32 << 10;
+
+/** @type {Record<number, string>} By franking.Verdict. */
+const explanations = {
+  2: 'The file is forged, altered or not a report.',
+  3: 'The message is older than the report window.',
+  4: 'Moderation cannot decide now. Try again later.',
+};
+
+/** @type {Verification | null} */
+let verification = null;
+
+/** @type {View} */
+export const verifyView = {
+  title: 'Verify a file',
+  icon: 'shield',
+  renderContent: () => html.div({ class: 'case-columns' },
+    html.div({ class: 'card' }, renderForm({ submitLabel: 'Verify', onSubmit: verifyFile },
+      renderField('Exported report', { name: 'report', type: 'file', required: true },
+        'A member creates it with “hush report ID --export FILE”. Verifying opens no case, and revealing a sender is audited.'))),
+    html.div({ role: 'status' }, verification && renderVerification(verification))),
+};
+
+/** @param {FormValues} values */
+async function verifyFile(values) {
+  verification = null;
+  renderPage();
+  const file = values.getFile('report');
+  if (file.size > maxFileSize) throw new InputError('This file is too large to be a report.');
+  verification = await callMethod('verifyReport', { report: btoa(String.fromCharCode(...new Uint8Array(await file.arrayBuffer()))) });
+  renderPage();
+}
+
+/** @param {Verification} result */
+function renderVerification({ verdict, message, commitments }) {
+  return html.article({ class: 'card stack case' },
+    html.h2({}, `Verdict: ${verdictLabels[verdict]}`),
+    message ? [
+      renderReportedText(message),
+      renderDefinitions([['Sender', renderSender(message)], ['Sent', formatTime(Number(message.sent_unix_ms))], ['Type', kindLabels[message.kind]]]),
+      renderCommitments(message, commitments),
+    ] : html.p({}, explanations[verdict]));
+}

@@ -1,0 +1,90 @@
+// The language, the strings of the shared components, and the formats of times.
+
+/** @typedef {'en' | 'es'} Language */
+
+/** @type {Language} */
+let language = 'en';
+let formats = createFormats();
+
+function createFormats() {
+  const locale = navigator.languages.find((tag) => new RegExp(`^${language}-\\w+$`).test(tag)) ?? language;
+  return {
+    locale,
+    time: new Intl.DateTimeFormat(locale, { timeStyle: 'short' }),
+    shortDate: new Intl.DateTimeFormat(locale, { month: 'short', day: 'numeric' }),
+    date: new Intl.DateTimeFormat(locale, { dateStyle: 'long' }),
+    dateTime: new Intl.DateTimeFormat(locale, { dateStyle: 'medium', timeStyle: 'short' }),
+  };
+}
+
+/** @param {string} preferred A language, or '' for the browser's. */
+export function setLanguage(preferred) {
+  language = [preferred, ...navigator.languages].find((tag) => /^(en|es)\b/.test(tag))?.startsWith('es') ? 'es' : 'en';
+  document.documentElement.lang = language;
+  formats = createFormats();
+}
+
+export function getLanguage() {
+  return language;
+}
+
+/**
+ * Returns a view of the catalog of whichever language is current.
+ * @template {object} Catalog
+ * @param {{en: Catalog, es: NoInfer<Catalog>}} catalogs
+ * @returns {Catalog}
+ */
+export function selectCatalog(catalogs) {
+  return new Proxy(catalogs.en, { get: (_, key) => Reflect.get(catalogs[language], key) });
+}
+
+export const sharedStrings = selectCatalog({
+  en: {
+    cancel: 'Cancel',
+    close: 'Close',
+    copy: 'Copy',
+    copied: 'Copied.',
+    required: 'Fill in the highlighted field.',
+    invalid: 'Check the highlighted field.',
+    hiddenCharacter: 'Invisible character',
+    disconnected: 'This page cannot reach the Hush program on your computer. Start it again, and open the address that it prints.',
+  },
+  es: {
+    cancel: 'Cancelar',
+    close: 'Cerrar',
+    copy: 'Copiar',
+    copied: 'Copiado.',
+    required: 'Completa el campo resaltado.',
+    invalid: 'Revisa el campo resaltado.',
+    hiddenCharacter: 'Carácter invisible',
+    disconnected: 'Esta página no encuentra el programa Hush en tu equipo. Inícialo de nuevo y abre la dirección que muestra.',
+  },
+});
+
+/**
+ * @param {string | number} time An RFC 3339 time, or Unix milliseconds.
+ * @param {'time' | 'shortDate' | 'date' | 'dateTime'} style
+ */
+export function formatTime(time, style = 'dateTime') {
+  return formats[style].format(new Date(time));
+}
+
+/**
+ * @param {string | number} first
+ * @param {string | number} second
+ */
+export function isSameDay(first, second) {
+  return new Date(first).toDateString() === new Date(second).toDateString();
+}
+
+/** @type {[string, number][]} */
+const unitSeconds = [['week', 604800], ['day', 86400], ['hour', 3600], ['minute', 60]];
+
+/**
+ * Formats a duration in the largest unit that divides it, or if isRounded, that it holds twice.
+ * @param {number} seconds
+ */
+export function formatDuration(seconds, isRounded = false) {
+  const [unit, size] = unitSeconds.find(([, size]) => (isRounded ? seconds >= 2 * size : seconds % size === 0)) ?? ['second', 1];
+  return Math.round(seconds / size).toLocaleString(formats.locale, { style: 'unit', unit, unitDisplay: 'long' });
+}

@@ -1,0 +1,93 @@
+// Calls the local hush process.
+
+/** A failed call. The code "disconnected" means that the process did not answer. */
+export class CallError extends Error {
+  /**
+   * @param {string} method
+   * @param {string} code
+   * @param {string} message
+   */
+  constructor(method, code, message) {
+    super(message);
+    this.method = method;
+    this.code = code;
+  }
+}
+
+/** Moves the token from the address bar to this tab's storage, and reports whether there was one. */
+function adoptToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  if (!token) return false;
+  sessionStorage.setItem('token', token);
+  history.replaceState(null, '', '/');
+  return true;
+}
+
+adoptToken();
+addEventListener('hashchange', () => adoptToken() && location.reload());
+
+/**
+ * @param {string} method
+ * @param {BodyInit} body
+ * @returns {Promise<Response>}
+ */
+export async function postRequest(method, body) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem('token')}` };
+  const response = await fetch(`/api/${method}`, { method: 'POST', headers, body }).catch(() => null);
+  if (response?.ok) return response;
+  if (response?.headers.get('Content-Type') !== 'application/json') throw new CallError(method, 'disconnected', 'no answer from hush');
+  /** @type {{code: string, message: string}} */
+  const { code, message } = await response.json();
+  throw new CallError(method, code, message);
+}
+
+/**
+ * @param {string} method
+ * @param {unknown} parameters
+ * @returns {Promise<unknown>}
+ */
+export async function postJSON(method, parameters) {
+  return (await postRequest(method, JSON.stringify(parameters))).json();
+}
+
+/**
+ * Yields the complete lines of each chunk of a response.
+ * @param {Response} response
+ * @returns {AsyncGenerator<string[]>}
+ */
+export async function* readLines(response) {
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let remainder = '';
+  for (let chunk; (chunk = await reader?.read()) && !chunk.done; ) {
+    const lines = (remainder + chunk.value).split('\n');
+    remainder = lines.pop() ?? '';
+    yield lines;
+  }
+}
+
+/**
+ * @param {number} milliseconds
+ * @returns {Promise<void>}
+ */
+export function waitMilliseconds(milliseconds) {
+  return new Promise((resolve) => setTimeout(resolve, milliseconds));
+}
+
+/**
+ * Returns a function that resolves after a run of load that started after the call. Runs never
+ * overlap, and calls during a run share the next one.
+ * @param {() => Promise<void>} load
+ * @param {number} intervalMs The minimum time between two runs.
+ * @returns {() => Promise<void>}
+ */
+export function coalesceCalls(load, intervalMs) {
+  let previous = Promise.resolve();
+  /** @type {Promise<void> | null} */
+  let next = null;
+  return () => (next ??= previous.then(() => {
+    next = null;
+    const run = load();
+    previous = Promise.allSettled([run]).then(() => waitMilliseconds(intervalMs));
+    return run;
+  }));
+}

@@ -1,0 +1,70 @@
+// Renders untrusted text: as text nodes, in a bidirectional isolate, with deceptive characters marked.
+
+import { html } from './dom.js';
+import { sharedStrings } from './locale.js';
+/** @import { Content } from './dom.js' */
+
+/** Controls, and the characters that reorder text or end an isolate. Emoji and right-to-left scripts need none of them. */
+const deceptivePattern = /((?![\t\n]|\r\n)[\p{Cc}\u2028-\u202E\u2066-\u2069])/gu;
+/** Every character without a glyph, other than a space, a tab or a line feed. */
+const invisiblePattern = /((?![ \t\n])[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}\u2800])/gu;
+/** Matches a run of well-formed UTF-8 (RFC 3629), or else captures one byte. */
+const utf8Pattern = new RegExp(
+  '(?:[\\0-\\x7F]|(?:[\\xC2-\\xDF]|\\xE0[\\xA0-\\xBF]|\\xED[\\x80-\\x9F]|' +
+    '(?:[\\xE1-\\xEC\\xEE\\xEF]|\\xF0[\\x90-\\xBF]|[\\xF1-\\xF3][\\x80-\\xBF]|\\xF4[\\x80-\\x8F])[\\x80-\\xBF])[\\x80-\\xBF])+|([^])',
+  'g',
+);
+const decoder = new TextDecoder('utf-8', { ignoreBOM: true });
+
+/**
+ * @param {string} character
+ * @param {number} digitCount
+ */
+function formatHexadecimal(character, digitCount) {
+  return (character.codePointAt(0) ?? 0).toString(16).toUpperCase().padStart(digitCount, '0');
+}
+
+/** @param {string} label */
+function renderMark(label) {
+  return html.mark({ class: 'code-point', dir: 'ltr', title: sharedStrings.hiddenCharacter }, label);
+}
+
+/**
+ * @param {string} text
+ * @param {RegExp} pattern
+ */
+function markCharacters(text, pattern) {
+  return text.split(pattern).map((part, index) => (index % 2 ? renderMark(`U+${formatHexadecimal(part, 4)}`) : part));
+}
+
+/** @param {Content} content */
+function renderIsolate(content) {
+  return html.bdi({ translate: 'no' }, content); // A browser's translation would upload the text.
+}
+
+/** @param {string} text A name or a message, for reading. */
+export function renderText(text) {
+  return renderIsolate(markCharacters(text, deceptivePattern));
+}
+
+/** @param {string} base64 Evidence, of which every byte must be visible. */
+export function renderExactText(base64) {
+  return renderIsolate([...atob(base64).matchAll(utf8Pattern)].map(([run, invalidByte]) => (invalidByte
+    ? renderMark(`0x${formatHexadecimal(invalidByte, 2)}`)
+    : markCharacters(decoder.decode(Uint8Array.from(run, (byte) => byte.charCodeAt(0))), invisiblePattern))));
+}
+
+/** @param {string} text A name, for use within a sentence or an attribute. */
+export function isolateText(text) {
+  return `\u2068${text.replace(deceptivePattern, '\uFFFD')}\u2069`;
+}
+
+/** @param {string} base64 */
+export function formatBytes(base64) {
+  return Array.from(atob(base64), (byte) => formatHexadecimal(byte, 2)).join('').toLowerCase();
+}
+
+/** @param {string} fingerprint */
+export function renderFingerprint(fingerprint) {
+  return html.code({ class: 'fingerprint', translate: 'no' }, fingerprint.replace(/.{4}(?=.)/g, '$& '));
+}

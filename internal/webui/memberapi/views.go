@@ -1,0 +1,138 @@
+package memberapi
+
+import (
+	"errors"
+	"slices"
+
+	"hushmarket.example/hush/client"
+)
+
+// pageSize is the most messages on each side of an anchor, the most search results, and the most requests listed.
+const pageSize = 100
+
+type conversationView struct {
+	client.Conversation
+	LastMessage   *client.Message `json:"last_message,omitempty"`
+	FirstUnreadID string          `json:"first_unread_id,omitempty"`
+}
+
+// overview is all that the page shows outside a conversation.
+type overview struct {
+	Profile       client.Profile     `json:"profile"`
+	Conversations []conversationView `json:"conversations"`
+	Requests      []client.Request   `json:"requests"`
+	RequestCount  int                `json:"request_count"`
+	Notices       []client.Notice    `json:"notices"`
+	Links         []client.Link      `json:"links"`
+	Reports       []client.Report    `json:"reports"`
+	Blocked       []string           `json:"blocked"`
+}
+
+type messageView struct {
+	client.Message
+	Quoted *client.Message `json:"quoted,omitempty"`
+}
+
+// history is a window of a conversation. Its size does not depend on the length of the conversation.
+type history struct {
+	Messages   []messageView `json:"messages"`
+	HasEarlier bool          `json:"has_earlier"`
+	HasLater   bool          `json:"has_later"`
+}
+
+// loadList stores the result of list in target, as a slice that is never null in JSON.
+func loadList[T any](target *[]T, list func() ([]T, error)) error {
+	items, err := list()
+	*target = append([]T{}, items...)
+	return err
+}
+
+func getOverview(c call) (any, error) {
+	view := overview{Profile: c.GetProfile()}
+	err := errors.Join(
+		loadList(&view.Conversations, c.listConversationViews), loadList(&view.Requests, c.ListRequests), loadList(&view.Notices, c.ListNotices),
+		loadList(&view.Links, c.ListLinks), loadList(&view.Reports, c.ListReports), loadList(&view.Blocked, c.ListBlocked))
+	view.RequestCount = len(view.Requests)
+	view.Requests = view.Requests[:min(view.RequestCount, pageSize)]
+	return view, err
+}
+
+func (c call) listConversationViews() (views []conversationView, err error) {
+	conversations, err := c.ListConversations()
+	for _, conversation := range conversations {
+		view := conversationView{Conversation: conversation}
+		// These fail only for a conversation that was deleted meanwhile, which causes another load.
+		if newest, _ := c.ListMessages(conversation.ID, client.Page{Limit: 1}); len(newest) > 0 {
+			view.LastMessage = &newest[0]
+		}
+		if conversation.UnreadCount > 0 {
+			unread, _ := c.FindFirstUnread(conversation.ID)
+			view.FirstUnreadID = unread.ID
+		}
+		views = append(views, view)
+	}
+	return views, err
+}
+
+// getHistory returns the messages around the first anchor that still exists, or else the newest ones.
+func getHistory(c call) (any, error) {
+	for _, anchorID := range c.AnchorIDs {
+		if view, err := c.loadWindow(anchorID); !errors.Is(err, client.ErrNotFound) {
+			return view, err
+		}
+	}
+	return c.loadWindow("")
+}
+
+func (c call) loadWindow(anchorID string) (view history, err error) {
+	messages, err := c.ListMessages(c.ConversationID, client.Page{BeforeID: anchorID, Limit: pageSize + 1})
+	if err != nil {
+		return view, err
+	}
+	if view.HasEarlier = len(messages) > pageSize; view.HasEarlier {
+		messages = messages[1:]
+	}
+	if anchorID != "" {
+		anchor, anchorErr := c.GetMessage(anchorID)
+		later, err := c.ListMessages(c.ConversationID, client.Page{AfterID: anchorID, Limit: pageSize + 1})
+		if err = errors.Join(anchorErr, err); err != nil {
+			return view, err
+		}
+		view.HasLater = len(later) > pageSize
+		messages = slices.Concat(messages, []client.Message{anchor}, later[:min(len(later), pageSize)])
+	}
+	view.Messages = make([]messageView, len(messages))
+	for index, message := range messages {
+		view.Messages[index].Message = message
+		if message.ReplyTo == "" {
+			continue
+		}
+		if quoted, err := c.GetQuotedMessage(message); err == nil {
+			view.Messages[index].Quoted = &quoted
+		}
+	}
+	return view, nil
+}
+
+func getDetails(c call) (any, error) {
+	view := struct {
+		SafetyNumber string               `json:"safety_number,omitempty"`
+		Members      []client.GroupMember `json:"members,omitempty"`
+		Names        []client.Message     `json:"names"`
+	}{}
+	conversation, err := c.FindConversation(c.ConversationID)
+	if err != nil {
+		return nil, err
+	}
+	names, err := c.ListNames(conversation.ID)
+	if err != nil {
+		return nil, err
+	}
+	view.Names = slices.DeleteFunc(names, func(name client.Message) bool { return name.Direction == client.Outgoing })
+	if !conversation.IsGroup {
+		view.SafetyNumber, err = c.GetSafetyNumber(conversation.ID)
+	} else if conversation.State == client.ConversationActive {
+		view.Members, err = c.ListGroupMembers(conversation.ID)
+	}
+	return view, err
+}
