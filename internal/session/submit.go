@@ -15,10 +15,11 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// plan says when the steps of one round's submission start.
+// plan says when the steps of one round's submission start. fillAt depends on the Handler's past work,
+// so nothing that the entry can observe is decided at that instant (I10).
 type plan struct {
-	round           uint64
-	fillAt, buildAt instant
+	round                    uint64
+	startAt, fillAt, buildAt instant
 }
 
 // submission is a round's slots, from sending until their outcome.
@@ -56,7 +57,7 @@ func (s *Session) runSchedule(ctx context.Context) {
 			}
 			continue
 		}
-		if notify.Sleep(ctx, next.fillAt-readMonotonic()) != nil {
+		if notify.Sleep(ctx, next.startAt-readMonotonic()) != nil {
 			return
 		}
 		built := s.buildSubmission(ctx, next)
@@ -90,6 +91,7 @@ func (s *Session) planRound() (next plan, isOnline bool) {
 	}
 	next.buildAt = s.clock.estimateInstant(s.network.CloseTime(next.round)) - lead
 	next.fillAt = max(next.buildAt-s.timing.computeFillAllowance(), now)
+	next.startAt = max(next.buildAt-s.timing.getMaxFillAllowance(), now)
 	return next, true
 }
 
@@ -120,7 +122,7 @@ func (s *Session) reserveFill(round uint64) bool {
 	return true
 }
 
-// buildSubmission runs from next.fillAt. It returns nil if the round has no slots or no keys.
+// buildSubmission runs from next.startAt. It returns nil if the round has no slots or no keys.
 func (s *Session) buildSubmission(ctx context.Context, next plan) *submission {
 	slotCount, keys := s.takeSlots(next.round), s.store.FindNewestDirectory(next.round)
 	if slotCount == 0 || keys == nil {
@@ -131,10 +133,12 @@ func (s *Session) buildSubmission(ctx context.Context, next plan) *submission {
 	for index := range request.slots {
 		request.slots[index] = frankSlot(Slot{}, next.round)
 	}
-	if s.reserveFill(next.round) {
+	if notify.Sleep(ctx, next.fillAt-readMonotonic()) == nil && s.reserveFill(next.round) {
 		s.dispatcher.enqueueCall(func() error { return s.fillSlots(request) })
 	}
-	// After a stall of the whole process, the Handler still gets a fixed time.
+	// After a stall of the whole process, the Handler still gets a fixed time. The stall is measured at
+	// an instant that does not depend on fillAt.
+	_ = notify.Sleep(ctx, next.buildAt-minFillAllowance-readMonotonic())
 	err := notify.Sleep(ctx, max(next.buildAt-readMonotonic(), minFillAllowance/2))
 	s.mutex.Lock()
 	request.isClosed = true

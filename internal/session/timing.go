@@ -8,7 +8,7 @@ import (
 // timing places the steps of a submission as late in the round as is safe, so that the previous
 // round's index arrives before the Handler fills this round's slots:
 //
-//	fill ──fill allowance──▶ build, sign, send ──send lead──▶ close
+//	count slots ──▶ fill ──fill allowance──▶ build, sign, send ──send lead──▶ close
 //
 // The send lead, which the entry can observe, adapts only to measurements that are the same for real
 // slots and cover. The Handler's speed moves only the start of the fill.
@@ -39,8 +39,10 @@ func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 }
 
 func (t *timing) computeFillAllowance() time.Duration {
-	return min(minFillAllowance+time.Duration(t.queueDelay+t.fillDuration)*5/4, t.roundInterval*3/4)
+	return min(minFillAllowance+time.Duration(t.queueDelay+t.fillDuration)*5/4, t.getMaxFillAllowance())
 }
+
+func (t *timing) getMaxFillAllowance() time.Duration { return t.roundInterval * 3 / 4 }
 
 // delayEstimate follows the recent maximum of a delay.
 type delayEstimate time.Duration
