@@ -47,24 +47,32 @@ func TestMismatchedStagedReportCommitsNothing(t *testing.T) {
 	}
 }
 
-func TestDummyHintCountIsGeometric(t *testing.T) {
-	control, random := newControlMachine(t)
-	const roundCount, continueProbability = 100, controlstate.MeanDummyHintCount / (controlstate.MeanDummyHintCount + 1.0)
-	frequencies := map[int]float64{}
-	for round := range uint64(roundCount) {
-		control.applyCommand(openSingleShardRound(control, random, round+1))
-		indexes := readState(control, func(reader *kv.Reader) []*hushpb.Index {
-			return controlstate.BuildRoundIndexes(reader, control.head, control.head.LastDecision)
-		})
-		for _, index := range indexes {
-			for _, entry := range index.Rounds {
-				frequencies[len(entry.Hints)/onion.HintSize] += 1 / float64(roundCount*len(indexes))
+func TestIndexSizeIsPaddedAndThenGeometric(t *testing.T) {
+	const roundCount, bucketCount = 100, 256
+	padding := controlstate.DefaultPadding
+	continueProbability := float64(padding.MeanExtraCount) / float64(padding.MeanExtraCount+1)
+	for _, realCount := range []int{0, 1, padding.MinHintCount, padding.MinHintCount + 3} {
+		control, random := newControlMachine(t)
+		frequencies := map[int]float64{}
+		for round := range uint64(roundCount) {
+			command := openSingleShardRound(control, random, round+1)
+			for index := range bucketCount * realCount {
+				write := &onion.Operation{Kind: onion.OperationWrite, Bucket: uint32(index % bucketCount), Hint: [onion.HintSize]byte(generateBytes(random, onion.HintSize))}
+				// A repeated hint must count once.
+				command.GetStaged().Hints = controlstate.AppendStagedHint(controlstate.AppendStagedHint(command.GetStaged().Hints, write), write)
+			}
+			control.applyCommand(command)
+			indexes := readState(control, func(reader *kv.Reader) []*hushpb.Index {
+				return controlstate.BuildRoundIndexes(reader, control.head, control.head.LastDecision)
+			})
+			for _, index := range indexes[:bucketCount] {
+				frequencies[len(index.Rounds[0].Hints)/onion.HintSize-max(realCount, padding.MinHintCount)] += 1.0 / (roundCount * bucketCount)
 			}
 		}
-	}
-	for count := 1; count < 10; count++ {
-		if expected := (1 - continueProbability) * math.Pow(continueProbability, float64(count)); math.Abs(frequencies[count]-expected) > 0.01 {
-			t.Errorf("frequency of %d dummies is %.3f, expected %.3f", count, frequencies[count], expected)
+		for count := range 10 {
+			if expected := (1 - continueProbability) * math.Pow(continueProbability, float64(count)); math.Abs(frequencies[count]-expected) > 0.01 {
+				t.Errorf("with %d real hints, the frequency of %d extra dummies is %.3f, expected %.3f", realCount, count, frequencies[count], expected)
+			}
 		}
 	}
 }

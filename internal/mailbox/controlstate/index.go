@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// MeanDummyHintCount is the mean of the geometric distribution from which the number of dummy
-	// hints of each bucket and committed round is drawn. With 1 s rounds, each unit costs a client
-	// 0.43 MB a day. See journal/mailbox-index.md.
-	MeanDummyHintCount = 2
 	// NoiseSeedSize is the size of MailboxControlCommand.Open.noise_seed.
 	NoiseSeedSize = 32
 	// SegmentRounds is the length of the aligned round ranges in which a bucket's hints are stored
@@ -59,20 +55,25 @@ func (t transaction) storeHints(decision *hushpb.Decision, open *hushpb.MailboxC
 	// ChaCha8Rand is a specified, cryptographically strong generator, so all replicas draw the same dummies.
 	noise := rand.NewChaCha8([NoiseSeedSize]byte(open.NoiseSeed))
 	for _, bucket := range listBuckets(open.BucketBits) {
-		hints := hintsByBucket[bucket]
-		for noise.Uint64()%(MeanDummyHintCount+1) != 0 {
+		// A repeated hint would be recognizably real.
+		hints := slices.Compact(sortHints(hintsByBucket[bucket]))
+		for range DefaultPadding.DrawDummyCount(noise, len(hints)) {
 			hints = append(hints, hint(binary.BigEndian.AppendUint64(nil, noise.Uint64())))
 		}
-		// Sorting hides which hints are dummies. A repeated hint would be recognizably real.
-		slices.SortFunc(hints, func(a, b hint) int { return bytes.Compare(a[:], b[:]) })
+		// Sorting hides which hints are dummies.
 		var value []byte
-		for _, sorted := range slices.Compact(hints) {
+		for _, sorted := range sortHints(hints) {
 			value = append(value, sorted[:]...)
 		}
 		if len(value) > 0 {
 			t.Set(buildIndexKey(bucket, decision.Round), value)
 		}
 	}
+}
+
+func sortHints(hints []hint) []hint {
+	slices.SortFunc(hints, func(a, b hint) int { return bytes.Compare(a[:], b[:]) })
+	return hints
 }
 
 // listBuckets returns the members' buckets, and then the broadcast bucket.
