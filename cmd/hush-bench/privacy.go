@@ -1,0 +1,74 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/internal/bench"
+	"hushmarket.example/hush/internal/bench/privacy"
+)
+
+func newPrivacyCommand() *cobra.Command {
+	var options privacy.Options
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "privacy",
+		Short: "Record what each operator observes, and try to find who talks to whom",
+		Long: `Record what each operator observes, and try to find who talks to whom.
+
+It starts a cluster of local processes in a temporary directory. With the defaults it takes about
+10 minutes. It exits non-zero if a single passive operator does better than chance, if a control
+fails, or if a log or metric holds a secret. See docs/threat-model.md.`,
+		Example: `  hush-bench privacy
+  hush-bench privacy --members 400 --pairs 40 --rounds 100 --session-rounds 20 --reports 200`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := runPrivacyExperiment(command, options)
+			if err != nil {
+				return err
+			}
+			if result.Models = privacy.RunModels(options, privacy.DayRounds); isJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(result)
+			} else {
+				err = result.WriteText(command.OutOrStdout())
+			}
+			if violations := result.ListViolations(); len(violations) > 0 {
+				return errors.New(strings.Join(violations, "\n"))
+			}
+			return err
+		},
+	}
+	set := command.Flags()
+	set.IntVar(&options.MemberCount, "members", 16_000, "number of members, of whom half are online at a time")
+	set.IntVar(&options.PairCount, "pairs", 100, "number of conversing pairs")
+	set.IntVar(&options.BucketCount, "buckets", 16, "number of buckets, a power of two")
+	set.IntVar(&options.RoundCount, "rounds", 400, "number of committed rounds to record")
+	set.IntVar(&options.SessionRounds, "session-rounds", 80, "mean number of rounds for which a member stays online, and offline")
+	set.IntVar(&options.ReportCount, "reports", 2500, "number of reports whose verdicts are compared")
+	set.DurationVar(&options.RoundInterval, "round-interval", time.Second, "length of a round")
+	set.Uint64Var(&options.Seed, "seed", 1, "seed of the pairs, the presence and the models")
+	set.BoolVar(&isJSON, "json", false, "print the result as JSON")
+	return command
+}
+
+func runPrivacyExperiment(command *cobra.Command, options privacy.Options) (result *privacy.Result, err error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	clusterDirectory, err := os.MkdirTemp("", "hush-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(clusterDirectory)) }()
+	cluster, err := bench.StartCluster(command.Context(), clusterDirectory, options.DescribeCluster())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	return privacy.Run(command.Context(), cluster, options, command.ErrOrStderr())
+}

@@ -1,0 +1,138 @@
+package privacy
+
+import (
+	"math"
+	"slices"
+)
+
+// maxLagRounds is the usual limit of the time from a write to its read, if the reader is online.
+const maxLagRounds = 2
+
+// series has a row for each member, and a column for each round index.
+type series [][]float32
+
+// buildSeries is 0 where a member has no submission.
+func (v *entryView) buildSeries(getValue func(submission) float32) series {
+	rows := make(series, len(v.buckets))
+	for member := range rows {
+		rows[member] = make([]float32, len(v.submissions))
+	}
+	for roundIndex, submissions := range v.submissions {
+		for _, submitted := range submissions {
+			rows[submitted.member][roundIndex] = getValue(submitted)
+		}
+	}
+	return rows
+}
+
+func (v *entryView) buildPresence() series {
+	return v.buildSeries(func(submission) float32 { return 1 })
+}
+
+func computeDotProduct(first, second []float32) (sum float64) {
+	for index, value := range first {
+		sum += float64(value * second[index])
+	}
+	return sum
+}
+
+// getWindow returns the elements of row that are at most maxLagRounds from index.
+func getWindow(row []float32, index int) []float32 {
+	return row[max(index-maxLagRounds, 0):min(index+maxLagRounds+1, len(row))]
+}
+
+// correlateSlots looks for members whose slot counts follow each other.
+func correlateSlots(view *entryView) scorer {
+	return correlateSeries(view.buildSeries(func(submitted submission) float32 { return float32(submitted.slotCount) }))
+}
+
+// correlateSeries scores by the Pearson correlation, summed over the lags from 1 to maxLagRounds in
+// both directions. It modifies rows.
+func correlateSeries(rows series) scorer {
+	for _, row := range rows {
+		standardizeRow(row)
+	}
+	return func(target int) []float64 {
+		lagged := make([]float32, len(rows[target]))
+		for index := range lagged {
+			for _, value := range getWindow(rows[target], index) {
+				lagged[index] += value
+			}
+			lagged[index] -= rows[target][index]
+		}
+		scores := make([]float64, len(rows))
+		for member, row := range rows {
+			scores[member] = computeDotProduct(lagged, row)
+		}
+		return scores
+	}
+}
+
+// standardizeRow gives row a mean of 0 and, unless it is constant, a norm of 1.
+func standardizeRow(row []float32) {
+	var sum float32
+	for _, value := range row {
+		sum += value
+	}
+	for index := range row {
+		row[index] -= sum / float32(len(row))
+	}
+	if norm := float32(math.Sqrt(computeDotProduct(row, row))); norm > 0 {
+		for index := range row {
+			row[index] /= norm
+		}
+	}
+}
+
+// intersectPresence scores by the Jaccard index of the rounds near which two members submit.
+func intersectPresence(view *entryView) scorer {
+	rows, sizes := view.buildPresence(), make([]float64, len(view.buckets))
+	for member, row := range rows {
+		widened := make([]float32, len(row))
+		for index := range row {
+			widened[index] = slices.Max(getWindow(row, index))
+		}
+		rows[member], sizes[member] = widened, computeDotProduct(widened, widened)
+	}
+	return func(target int) []float64 {
+		scores := make([]float64, len(rows))
+		for member, row := range rows {
+			commonCount := computeDotProduct(rows[target], row)
+			scores[member] = commonCount / max(sizes[target]+sizes[member]-commonCount, 1)
+		}
+		return scores
+	}
+}
+
+// computeArrivalResiduals returns how much later each submission arrived than the mean of the same
+// member's in the adjacent rounds. It is 0 unless all three exist.
+func (v *entryView) computeArrivalResiduals() series {
+	rows := v.buildSeries(func(submitted submission) float32 { return 1 + submitted.position })
+	for member, row := range rows {
+		rows[member] = make([]float32, len(row))
+		for index := 1; index < len(row)-1; index++ {
+			if slices.Min(row[index-1:index+2]) > 0 {
+				rows[member][index] = row[index] - (row[index-1]+row[index+1])/2
+			}
+		}
+	}
+	return rows
+}
+
+// compareArrivals tests whether the submissions with a real slot, which are those of withoutCover,
+// arrive at other times than the same members' cover.
+func compareArrivals(view, withoutCover *entryView) Separation {
+	var classes [2][]float64
+	residuals := view.computeArrivalResiduals()
+	for member, isReal := range withoutCover.buildPresence() {
+		if slices.Max(isReal) == 0 {
+			continue
+		}
+		for index, residual := range residuals[member] {
+			if class := int(isReal[index]); residual != 0 {
+				classes[class] = append(classes[class], float64(residual))
+			}
+		}
+	}
+	return compareClasses("arrival order", classes)
+}

@@ -1,0 +1,130 @@
+// Package privacy measures what the operators of a local cluster can infer about its members.
+//
+// Real clients come and go (schedule.go, population.go). An observer fetches what each operator
+// holds, with that operator's own certificate, so the nodes need no hook (observer.go). Analyses rank
+// each member's possible partners (analysis*.go), and are scored against the truth (statistics.go).
+// Figures that need more rounds than a run has come from a model (model.go).
+// docs/threat-model.md interprets the results.
+package privacy
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/localcluster"
+)
+
+const (
+	// stepTimeout bounds the wait for one join, connection, round, message or verdict.
+	stepTimeout = 2 * time.Minute
+	// membersPerBucket is the number of active members for which moderation makes one bucket.
+	membersPerBucket = 1000
+)
+
+// Options describes an experiment.
+type Options struct {
+	MemberCount int `json:"member_count"`
+	// PairCount pairs converse, and come and go independently. As many other pairs connect together.
+	PairCount   int `json:"pair_count"`
+	BucketCount int `json:"bucket_count"`
+	// RoundCount is the number of committed rounds to record.
+	RoundCount int `json:"round_count"`
+	// SessionRounds is the mean length of a member's online periods, and of its offline periods.
+	SessionRounds int           `json:"session_rounds"`
+	ReportCount   int           `json:"report_count"`
+	RoundInterval time.Duration `json:"round_interval_ns"`
+	// Seed determines the pairs and the presence. Keys, buckets and dummies are always random.
+	Seed uint64 `json:"seed"`
+}
+
+// Validate checks the ranges of the options.
+func (o Options) Validate() error {
+	for _, limit := range []struct {
+		name                    string
+		value, minimum, maximum int
+	}{
+		{"member count", o.MemberCount, 16, 30_000},
+		{"pair count", o.PairCount, 4, o.MemberCount / 4},
+		{"bucket count", o.BucketCount, 1, 1024},
+		{"round count", o.RoundCount, 16, 10_000},
+		{"session length", o.SessionRounds, 4, 10_000},
+		{"report count", o.ReportCount, 32, 100_000},
+	} {
+		if limit.value < limit.minimum || limit.value > limit.maximum {
+			return fmt.Errorf("the %s is %d, expected %d to %d", limit.name, limit.value, limit.minimum, limit.maximum)
+		}
+	}
+	if bits.OnesCount(uint(o.BucketCount)) != 1 {
+		return fmt.Errorf("the bucket count is %d, expected a power of two", o.BucketCount)
+	}
+	return nil
+}
+
+// DescribeCluster returns the argument of bench.StartCluster for the experiment.
+func (o Options) DescribeCluster() *workload.Workload {
+	return &workload.Workload{
+		Cluster: workload.Cluster{RoundInterval: o.RoundInterval},
+		Members: workload.Members{Count: o.BucketCount * membersPerBucket},
+	}
+}
+
+// Run performs the experiment on a cluster that matches options.DescribeCluster and has no other members.
+func Run(ctx context.Context, cluster *localcluster.Cluster, options Options, progress io.Writer) (*Result, error) {
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	plan := drawSchedule(random, options)
+	fmt.Fprintf(progress, "Joining %d members\n", options.MemberCount)
+	members, err := joinPopulation(ctx, cluster, plan)
+	defer members.close()
+	if err != nil {
+		return nil, err
+	}
+	recorded, err := members.recordRounds(ctx, cluster, random, options.RoundCount, progress)
+	if err != nil {
+		return nil, err
+	}
+	members.disconnectAll()
+	result := analyzeRecording(recorded, plan)
+	result.Options = options
+
+	fmt.Fprintf(progress, "Filing %d reports\n", options.ReportCount)
+	if result.Verdicts, err = measureVerdicts(ctx, cluster, members, random, options); err != nil {
+		return nil, fmt.Errorf("measure verdicts: %w", err)
+	}
+	if result.Diagnostics, err = scanDiagnostics(ctx, cluster, buildSecretScanner(members.indexByKey, recorded.rounds)); err != nil {
+		return nil, fmt.Errorf("scan logs and metrics: %w", err)
+	}
+	return result, nil
+}
+
+// analyzeRecording gives each adversary only its own part of the recording.
+func analyzeRecording(recorded *recording, plan *schedule) *Result {
+	result := &Result{Traffic: recorded.Traffic, Identifiers: recorded.identifiers[:]}
+	entry, control := recorded.buildEntryView(), recorded.buildViewWithoutCover()
+	for _, analysis := range []struct {
+		name        string
+		buildScorer func(*entryView) scorer
+	}{
+		{"slot timing", correlateSlots},
+		{"intersection", intersectPresence},
+		{"index sizes", func(view *entryView) scorer {
+			return correlateIndexes(view.listSessions(), view.buckets, view.hintCounts)
+		}},
+	} {
+		result.Entry = append(result.Entry, rankPartners(analysis.name, analysis.buildScorer(entry), plan.pairs))
+		result.WithoutCover = append(result.WithoutCover, rankPartners(analysis.name, analysis.buildScorer(control), plan.pairs))
+	}
+	result.Entry = append(result.Entry, rankPartners("arrival timing", correlateSeries(entry.computeArrivalResiduals()), plan.pairs))
+	result.Arrivals = compareArrivals(entry, control)
+	result.Coordinated = rankPartners("intersection", intersectPresence(entry), plan.coordinatedPairs)
+	for _, divisor := range []int{8, 4, 2, 1} {
+		roundCount := len(recorded.rounds) / divisor
+		score := intersectMailboxes(entry, listMailboxActivity(recorded.rounds[:roundCount]), roundCount)
+		result.EntryAndExit = append(result.EntryAndExit, rankPartners(fmt.Sprintf("%d rounds", roundCount), score, plan.pairs))
+	}
+	return result
+}

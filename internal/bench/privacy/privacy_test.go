@@ -1,0 +1,45 @@
+package privacy
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/bench"
+	"hushmarket.example/hush/internal/cli/operatorcli"
+)
+
+// TestMain lets the local cluster run this binary as its nodes.
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != "node" {
+		os.Exit(m.Run())
+	}
+	command := operatorcli.NewNodeCommand()
+	if command.SetArgs(os.Args[2:]); command.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoSingleOperatorFindsThePairs(t *testing.T) {
+	options := Options{MemberCount: 80, PairCount: 20, BucketCount: 8, RoundCount: 64, SessionRounds: 20, ReportCount: 60, RoundInterval: 250 * time.Millisecond, Seed: 1}
+	requireNoError(t, options.Validate())
+	cluster, err := bench.StartCluster(t.Context(), t.TempDir(), options.DescribeCluster())
+	requireNoError(t, err)
+	defer func() { requireNoError(t, cluster.Stop()) }()
+	result, err := Run(t.Context(), cluster, options, t.Output())
+	requireNoError(t, err)
+	requireNoError(t, result.WriteText(t.Output()))
+	for _, violation := range result.ListViolations() {
+		t.Error(violation)
+	}
+	if coalition := result.EntryAndExit[len(result.EntryAndExit)-1]; !coalition.IsAboveChance {
+		t.Errorf("the entry and the exit together achieve %+v, expected more than chance", coalition)
+	}
+}

@@ -1,0 +1,148 @@
+package privacy
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+)
+
+// DayRounds is the number of rounds in a day at the default round interval.
+const DayRounds = 86_400
+
+// Result holds the figures of an experiment.
+type Result struct {
+	Options Options `json:"options"`
+	Traffic Traffic `json:"traffic"`
+	// Identifiers has an element for each hop, and then one for the mailbox tier.
+	Identifiers []IdentifierScan `json:"identifiers"`
+	// Entry holds the analyses by the entry alone, and WithoutCover their control.
+	Entry        []Ranking `json:"entry"`
+	WithoutCover []Ranking `json:"without_cover"`
+	// Coordinated is the entry's result on pairs who connect and disconnect together.
+	Coordinated  Ranking   `json:"coordinated"`
+	EntryAndExit []Ranking `json:"entry_and_exit"`
+	// Arrivals compares real submissions with cover, and Verdicts compares reports by their sender.
+	Arrivals    Separation      `json:"arrivals"`
+	Verdicts    []Separation    `json:"verdicts"`
+	Diagnostics DiagnosticsScan `json:"diagnostics"`
+	// Models is the result of RunModels for DayRounds. Run does not set it.
+	Models []PaddingModel `json:"models,omitempty"`
+}
+
+// Traffic describes the recorded rounds.
+type Traffic struct {
+	OnionCount int `json:"onion_count"`
+	SentCount  int `json:"sent_count"`
+	ReadCount  int `json:"read_count"`
+	// ElapsedRoundCount includes the rounds that were skipped, and the LostRoundCount that aborted or could not be fetched.
+	ElapsedRoundCount int `json:"elapsed_round_count"`
+	LostRoundCount    int `json:"lost_round_count"`
+	// BackgroundBytesPerRound counts both directions, TLS included. It is 0 for a short run.
+	BackgroundBytesPerRound float64 `json:"background_bytes_per_round"`
+}
+
+// IdentifierScan counts an operator's scanned inputs, and those that contain a value which identifies the sender.
+type IdentifierScan struct {
+	Operator        string `json:"operator"`
+	InputCount      int    `json:"input_count"`
+	IdentifiedCount int    `json:"identified_count"`
+}
+
+// DiagnosticsScan is the result of searching the nodes' logs, metrics and status pages for secrets.
+type DiagnosticsScan struct {
+	ByteCount int      `json:"byte_count"`
+	Findings  []string `json:"findings"`
+}
+
+// ListViolations returns the privacy claims that the result contradicts, and the controls that failed.
+func (r *Result) ListViolations() []string {
+	violations := slices.Clone(r.Diagnostics.Findings)
+	for index, scan := range r.Identifiers {
+		expectedCount := 0
+		if index == 0 {
+			expectedCount = scan.InputCount
+		}
+		if scan.InputCount == 0 || scan.IdentifiedCount != expectedCount {
+			violations = append(violations, fmt.Sprintf("%d of the %d scanned inputs of %s identify their sender", scan.IdentifiedCount, scan.InputCount, scan.Operator))
+		}
+	}
+	for _, ranking := range r.Entry {
+		if ranking.IsAboveChance {
+			violations = append(violations, "the entry alone does better than chance by "+ranking.Name)
+		}
+	}
+	if !slices.ContainsFunc(r.WithoutCover, func(ranking Ranking) bool { return ranking.IsAboveChance }) {
+		violations = append(violations, "the control failed: no analysis finds the pairs without cover traffic")
+	}
+	for _, separation := range append([]Separation{r.Arrivals}, r.Verdicts...) {
+		if separation.IsSeparated || separation.SampleCount == 0 {
+			violations = append(violations, fmt.Sprintf("%s has an AUC of %.3f in %d samples", separation.Name, separation.AUC.Value, separation.SampleCount))
+		}
+	}
+	return violations
+}
+
+// String formats the value and its interval.
+func (e Estimate) String() string { return fmt.Sprintf("%.3f (%.3f to %.3f)", e.Value, e.Low, e.High) }
+
+// WriteText prints the result as tables.
+func (r *Result) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%d pairs among %d members in %d buckets. Recorded %d of %d rounds: %d onions, %d messages sent, %d read.\n",
+		r.Options.PairCount, r.Options.MemberCount, r.Options.BucketCount, r.Options.RoundCount, r.Traffic.ElapsedRoundCount,
+		r.Traffic.OnionCount, r.Traffic.SentCount, r.Traffic.ReadCount)
+	fmt.Fprintf(table, "Logs, metrics and status pages: %d findings in %d bytes.\n", len(r.Diagnostics.Findings), r.Diagnostics.ByteCount)
+	if rate := r.Traffic.BackgroundBytesPerRound; rate > 0 {
+		fmt.Fprintf(table, "A background member's traffic: %.0f bytes per round, or %.1f MB in %d rounds.\n", rate, rate*DayRounds/1e6, DayRounds)
+	}
+
+	fmt.Fprint(table, "\nOPERATOR\tINPUTS SCANNED\tSENDER IDENTIFIED\n")
+	for _, scan := range r.Identifiers {
+		fmt.Fprintf(table, "%s\t%d\t%d\n", scan.Operator, scan.InputCount, scan.IdentifiedCount)
+	}
+
+	fmt.Fprint(table, "\nADVERSARY\tANALYSIS\tPARTNERS FOUND (95% CI)\tAUC (95% CI)\tABOVE CHANCE\n")
+	fmt.Fprintf(table, "chance\t\t%.5f\t0.500\t\n", r.Coordinated.ChanceHitRate)
+	writeRankings(table, "entry", r.Entry...)
+	writeRankings(table, "entry, cover removed", r.WithoutCover...)
+	writeRankings(table, "entry, pairs connect together", r.Coordinated)
+	writeRankings(table, "entry and exit", r.EntryAndExit...)
+	for _, model := range r.Models {
+		writeRankings(table, "entry, a day of index sizes (model)", model.Disclosure)
+	}
+
+	fmt.Fprint(table, "\nCLASSES\tMEASUREMENT\tSAMPLES\tAUC (95% CI)\n")
+	fmt.Fprintf(table, "real and cover submissions\t%s\t%d\t%v\n", r.Arrivals.Name, r.Arrivals.SampleCount, r.Arrivals.AUC)
+	for _, separation := range r.Verdicts {
+		fmt.Fprintf(table, "reports, by the sender named\t%s\t%d\t%v\n", separation.Name, separation.SampleCount, separation.AUC)
+	}
+	if len(r.Models) > 0 {
+		writeRequiredRounds(table, r.Models)
+	}
+	return table.Flush()
+}
+
+func writeRankings(table io.Writer, adversary string, rankings ...Ranking) {
+	for _, ranking := range rankings {
+		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%t\n", adversary, ranking.Name, ranking.HitRate, ranking.AUC, ranking.IsAboveChance)
+	}
+}
+
+func writeRequiredRounds(table io.Writer, models []PaddingModel) {
+	fmt.Fprintf(table, "\nModel: rounds until the entry tells, with %.0f%% accuracy, to which of two buckets a member writes.\nPADDING (MINIMUM + MEAN EXTRA)", 100*decisionAccuracy)
+	for _, model := range models {
+		fmt.Fprintf(table, "\t%s", model.Disclosure.Name)
+	}
+	for _, modeled := range scenarios {
+		fmt.Fprintf(table, "\n%s", modeled.name)
+		for _, model := range models {
+			if roundCount := model.RequiredRounds[modeled.name]; roundCount < maxModelRounds {
+				fmt.Fprintf(table, "\t%d", roundCount)
+			} else {
+				fmt.Fprintf(table, "\tover %.0e", maxModelRounds)
+			}
+		}
+	}
+	fmt.Fprintln(table)
+}

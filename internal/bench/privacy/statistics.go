@@ -1,0 +1,121 @@
+package privacy
+
+import (
+	"math"
+	"slices"
+	"sort"
+)
+
+const (
+	// intervalQuantile gives two-sided 95% confidence intervals.
+	intervalQuantile = 1.96
+	// A run makes about a dozen tests, and so each has a one-sided level of 1 in 100,000.
+	significanceLevel    = 1e-5
+	significanceQuantile = 4.265
+)
+
+// scorer returns a score for each member. A higher one means that it is more likely target's partner.
+type scorer func(target int) []float64
+
+// Estimate is a value with its 95% confidence interval.
+type Estimate struct {
+	Value float64 `json:"value"`
+	Low   float64 `json:"low"`
+	High  float64 `json:"high"`
+}
+
+func estimateProbability(value, standardError float64) Estimate {
+	return Estimate{value, max(value-intervalQuantile*standardError, 0), min(value+intervalQuantile*standardError, 1)}
+}
+
+// estimateRate returns the Wilson score interval.
+func estimateRate(successCount, trialCount int) Estimate {
+	const zSquared = intervalQuantile * intervalQuantile
+	successes, trials := float64(successCount), float64(trialCount)
+	estimate := estimateProbability((successes+zSquared/2)/(trials+zSquared), math.Sqrt(successes*(trials-successes)/trials+zSquared/4)/(trials+zSquared))
+	estimate.Value = successes / trials
+	return estimate
+}
+
+// Ranking says how well an analysis that is given one member of each pair finds the other.
+type Ranking struct {
+	Name string `json:"name"`
+	// HitRate is the share of the pairs in which the partner alone has the highest score.
+	HitRate       Estimate `json:"hit_rate"`
+	ChanceHitRate float64  `json:"chance_hit_rate"`
+	// AUC is the probability that the partner scores higher than another member. Chance is 0.5.
+	AUC Estimate `json:"auc"`
+	// IsAboveChance is true if either figure exceeds chance at significanceLevel.
+	IsAboveChance bool `json:"is_above_chance"`
+}
+
+// rankPartners uses one target in each pair, because the two directions are not independent trials.
+func rankPartners(name string, score scorer, pairs []pair) Ranking {
+	ranking, trials := Ranking{Name: name}, float64(len(pairs))
+	var hitCount int
+	var sum, squareSum float64
+	for _, pair := range pairs {
+		scores := score(pair[0])
+		var otherScores []float64
+		for member, value := range scores {
+			if member != pair[0] && member != pair[1] {
+				otherScores = append(otherScores, value)
+			}
+		}
+		auc := computeAUC(scores[pair[1]:][:1], otherScores)
+		if sum, squareSum = sum+auc, squareSum+auc*auc; auc == 1 {
+			hitCount++
+		}
+		ranking.ChanceHitRate = 1 / float64(len(scores)-1)
+	}
+	ranking.HitRate = estimateRate(hitCount, len(pairs))
+	ranking.AUC = estimateProbability(sum/trials, math.Sqrt(max(squareSum-sum*sum/trials, 0)/(trials-1)/trials))
+	// By chance, the partner's rank is uniform, with a variance of 1/12.
+	ranking.IsAboveChance = ranking.AUC.Value > 0.5+significanceQuantile/math.Sqrt(12*trials) ||
+		computeBinomialTail(hitCount, len(pairs), ranking.ChanceHitRate) < significanceLevel
+	return ranking
+}
+
+// computeBinomialTail returns the probability of at least successCount successes.
+func computeBinomialTail(successCount, trialCount int, probability float64) float64 {
+	tail, term := 1.0, math.Pow(1-probability, float64(trialCount))
+	for count := range successCount {
+		tail -= term
+		term *= float64(trialCount-count) / float64(count+1) * probability / (1 - probability)
+	}
+	return tail
+}
+
+// computeAUC returns the probability that a positive exceeds a negative. A tie counts as half.
+func computeAUC(positives, negatives []float64) float64 {
+	sorted, doubledWinCount := slices.Sorted(slices.Values(negatives)), 0
+	for _, value := range positives {
+		doubledWinCount += sort.SearchFloat64s(sorted, value) + sort.Search(len(sorted), func(index int) bool { return sorted[index] > value })
+	}
+	return float64(doubledWinCount) / (2 * float64(len(positives)) * float64(len(negatives)))
+}
+
+// maxSeparationAUC is the most that a measurement may separate two classes that must look alike.
+const maxSeparationAUC = 0.55
+
+// Separation says how well one measurement distinguishes two classes.
+type Separation struct {
+	Name        string `json:"name"`
+	SampleCount int    `json:"sample_count"`
+	// AUC is that of the better of the two directions. Chance is 0.5.
+	AUC Estimate `json:"auc"`
+	// IsSeparated is true if AUC exceeds maxSeparationAUC, and exceeds chance at significanceLevel.
+	// From about 2,400 samples, the first implies the second.
+	IsSeparated bool `json:"is_separated"`
+}
+
+// compareClasses returns a SampleCount of 0 if either class is empty.
+func compareClasses(name string, classes [2][]float64) Separation {
+	firstCount, secondCount := float64(len(classes[0])), float64(len(classes[1]))
+	if firstCount == 0 || secondCount == 0 {
+		return Separation{Name: name}
+	}
+	auc, standardError := computeAUC(classes[0], classes[1]), math.Sqrt((firstCount+secondCount+1)/(12*firstCount*secondCount))
+	auc = max(auc, 1-auc)
+	return Separation{name, int(firstCount + secondCount), estimateProbability(auc, standardError), auc > max(maxSeparationAUC, 0.5+significanceQuantile*standardError)}
+}
