@@ -9,8 +9,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"hushmarket.example/hush/internal/cli/operatorcli"
 )
 
 func main() {
@@ -31,9 +29,6 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	// A local cluster starts its nodes by running this binary again.
-	node := operatorcli.NewNodeCommand()
-	node.Hidden = true
-	root.AddCommand(newRunCommand(), newCheckCommand(), newSummarizeCommand(), node)
+	root.AddCommand(newRunCommand(), newCheckCommand(), newSummarizeCommand(), newPrivacyCommand(), newNodeCommand())
 	return root
 }

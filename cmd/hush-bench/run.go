@@ -113,7 +113,7 @@ func (o *runOptions) loadWorkload(workloadPath string) (*workload.Workload, erro
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", workloadPath, err)
-	case o.inviteCode != "" && len(load.Faults) > 0:
+	case o.inviteCode != "" && (len(load.Faults)+len(load.RandomFaults.Kinds) > 0 || load.RandomFaults.OutageInterval > 0):
 		return nil, errors.New("faults need a local cluster: use --dir, or remove them with --set 'fault=[]'")
 	case o.slice.Index != allSlices && (o.slice.Count == 0 || o.inviteCode+o.clusterDirectory == ""):
 		return nil, errors.New("--slice requires --slices, and a shared cluster: use --dir or --invite")

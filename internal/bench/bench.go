@@ -60,7 +60,7 @@ type runner struct {
 
 // Run returns an error if the run could not be completed. Wrong answers are only recorded.
 func Run(ctx context.Context, options Options) (err error) {
-	r := &runner{Options: options, faults: new(fault.Schedule)}
+	r := &runner{Options: options}
 	if r.Cluster != nil {
 		if r.faults, err = fault.NewSchedule(r.Plan.Workload, r.Cluster); err != nil {
 			return err
@@ -122,7 +122,9 @@ func (r *runner) runStages(ctx context.Context) error {
 	r.writer.RecordEventAt(start, history.Event{Type: history.TypeStart})
 
 	var injecting sync.WaitGroup
-	injecting.Go(func() { r.faults.Run(ctx, start, r.writer) })
+	if r.faults != nil {
+		injecting.Go(func() { r.faults.Run(ctx, start, r.writer) })
+	}
 	err := r.generator.Generate(ctx, start)
 	injecting.Wait()
 	if err != nil {

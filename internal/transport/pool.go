@@ -19,6 +19,9 @@ import (
 
 // Pool holds one connection and one failure detector for each node that has been dialed.
 type Pool struct {
+	// Dialer, if not nil, replaces the TCP dialer. Set it before the first use.
+	Dialer Dialer
+
 	store       *directory.Store
 	certificate tls.Certificate
 
@@ -72,6 +75,7 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 	connection, err := grpc.NewClient("passthrough:///"+node.Address,
 		grpc.WithTransportCredentials(credentials.NewTLS(config)),
 		grpc.WithNoProxy(),
+		grpc.WithContextDialer(p.Dialer),
 		grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),

@@ -8,44 +8,70 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/bench/impairment"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/localcluster"
 	"hushmarket.example/hush/internal/notify"
 )
 
-// Schedule is a list of faults whose targets have been resolved.
+// Schedule holds a workload's listed faults, with their targets resolved, and draws its random ones.
 type Schedule struct {
-	cluster *localcluster.Cluster
-	faults  []scheduledFault
+	load        *workload.Workload
+	cluster     *localcluster.Cluster
+	impairments *impairment.File
+	faults      []*injection
+	randomKinds []string
+	replicaSets []*replicaSet
+	// writer is set by Run.
+	writer *history.Writer
 }
 
-type scheduledFault struct {
+// injection is one fault.
+type injection struct {
+	*Schedule
 	workload.Fault
 	nodeNames []string
+	detail    string
+	// seed determines the fault's further parameters, such as the byte to corrupt.
+	seed uint64
 }
 
 // NewSchedule validates the workload's faults, and draws their targets from its seed.
 func NewSchedule(load *workload.Workload, cluster *localcluster.Cluster) (*Schedule, error) {
-	schedule, random := &Schedule{cluster: cluster}, load.NewRandom("faults", 0)
+	schedule, random := &Schedule{load: load, cluster: cluster}, load.NewRandom("faults", 0)
+	schedule.impairments = impairment.NewFile(filepath.Dir(cluster.GetLogPath("")))
 	for _, fault := range load.Faults {
-		fault.Kind = strings.ToLower(strings.TrimSpace(fault.Kind))
-		if _, isKnown := kinds[fault.Kind]; !isKnown {
-			return nil, fmt.Errorf("fault.kind is %q, expected one of %v", fault.Kind, slices.Sorted(maps.Keys(kinds)))
+		var err error
+		if fault.Kind, err = schedule.parseKind(fault.Kind); err != nil {
+			return nil, err
 		}
 		nodeNames := selectNodes(random, cluster.ListNodes(), fault.Target)
 		if len(nodeNames) == 0 {
 			return nil, fmt.Errorf("fault.target %q matches none of the nodes %v", fault.Target, cluster.ListNodes())
 		}
-		schedule.faults = append(schedule.faults, scheduledFault{fault, nodeNames})
+		schedule.faults = append(schedule.faults, &injection{Schedule: schedule, Fault: fault, nodeNames: nodeNames, seed: load.Seed + uint64(fault.At)})
 	}
-	return schedule, nil
+	return schedule, schedule.prepareRandomFaults()
+}
+
+func (s *Schedule) parseKind(text string) (string, error) {
+	name := strings.ToLower(strings.TrimSpace(text))
+	kind, isKnown := kinds[name]
+	if !isKnown {
+		return "", fmt.Errorf("the fault kind is %q, expected one of %v", name, slices.Sorted(maps.Keys(kinds)))
+	}
+	if kind.isImpairment && !s.impairments.IsFollowed() {
+		return "", fmt.Errorf("the fault kind %s needs a cluster that hush-bench started: omit --dir", name)
+	}
+	return name, nil
 }
 
 // selectNodes resolves "all", "any", an operator (one of its nodes), or a pattern of node names.
@@ -68,31 +94,41 @@ func selectNodes(random *rand.Rand, nodeNames []string, target string) []string 
 
 // Run returns when every fault has been undone. If ctx ends, it undoes the active faults at once.
 func (s *Schedule) Run(ctx context.Context, start time.Time, writer *history.Writer) {
+	s.writer = writer
 	var running sync.WaitGroup
 	for _, fault := range s.faults {
 		running.Go(func() {
-			if notify.Sleep(ctx, time.Until(start.Add(fault.At))) != nil {
-				return
+			if notify.Sleep(ctx, time.Until(start.Add(fault.At))) == nil {
+				fault.runSteps(ctx)
+				fault.recordRecovery(time.Now())
 			}
-			writer.RecordEvent(history.Event{Type: history.TypeFault, Kind: fault.Kind, Nodes: fault.nodeNames})
-			s.applyAction(fault, kinds[fault.Kind].inject, writer)
-			_ = notify.Sleep(ctx, fault.Duration)
-			s.applyAction(fault, kinds[fault.Kind].undo, writer)
-			writer.RecordEvent(history.Event{Type: history.TypeRecovery, Kind: fault.Kind, Nodes: fault.nodeNames})
 		})
 	}
+	s.runRandomFaults(ctx, start)
 	running.Wait()
 }
 
-// applyAction acts on all of a fault's nodes at once.
-func (s *Schedule) applyAction(fault scheduledFault, apply action, writer *history.Writer) {
-	var running sync.WaitGroup
-	for _, name := range fault.nodeNames {
-		running.Go(func() {
-			if err := apply(s.cluster, name); err != nil {
-				writer.RecordEvent(history.Event{Type: history.TypeError, Detail: fmt.Sprintf("fault %s on %s: %v", fault.Kind, name, err)})
-			}
-		})
+// runSteps applies each step to all of the fault's nodes at once.
+func (f *injection) runSteps(ctx context.Context) {
+	f.writer.RecordEvent(history.Event{Type: history.TypeFault, Kind: f.Kind, Nodes: f.nodeNames, Detail: f.detail})
+	for _, apply := range kinds[f.Kind].steps {
+		var running sync.WaitGroup
+		for _, name := range f.nodeNames {
+			running.Go(func() { f.recordError(apply(ctx, f, name)) })
+		}
+		running.Wait()
 	}
-	running.Wait()
 }
+
+func (f *injection) recordRecovery(undoneAt time.Time) {
+	f.writer.RecordEventAt(undoneAt, history.Event{Type: history.TypeRecovery, Kind: f.Kind, Nodes: f.nodeNames, Latency: time.Since(undoneAt)})
+}
+
+// recordError does nothing if err is nil.
+func (f *injection) recordError(err error) {
+	if err != nil {
+		f.writer.RecordEvent(history.Event{Type: history.TypeError, Detail: fmt.Sprintf("fault %s on %v: %v", f.Kind, f.nodeNames, err)})
+	}
+}
+
+func (f *injection) newRandom() *rand.Rand { return rand.New(rand.NewPCG(f.seed, 0)) }

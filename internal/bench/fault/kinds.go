@@ -1,13 +1,126 @@
 package fault
 
-import "hushmarket.example/hush/internal/localcluster"
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
 
-// action changes one node. It is called concurrently for all nodes of a fault.
-type action func(cluster *localcluster.Cluster, nodeName string) error
+	"hushmarket.example/hush/internal/bench/impairment"
+	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/notify"
+)
 
-// kinds holds the values of fault.kind.
-var kinds = map[string]struct{ inject, undo action }{
-	"kill":    {(*localcluster.Cluster).KillNode, (*localcluster.Cluster).StartNode},
-	"pause":   {(*localcluster.Cluster).PauseNode, (*localcluster.Cluster).ResumeNode},
-	"restart": {(*localcluster.Cluster).StopNode, (*localcluster.Cluster).StartNode},
+const (
+	// A slow node runs for slowRunTime after each slowPauseTime, which is too short for a failure detector.
+	slowRunTime   = 10 * time.Millisecond
+	slowPauseTime = 90 * time.Millisecond
+	// clockPropagationDelay lets peers sample a corrected clock, so that the next skew is a minority again.
+	clockPropagationDelay = 2 * time.Second
+	// exitDelay lets a process that has met a write error finish exiting.
+	exitDelay = 300 * time.Millisecond
+)
+
+var syncDelays = []time.Duration{50 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}
+
+// step changes one node. It is called concurrently for all nodes of a fault.
+type step func(ctx context.Context, fault *injection, nodeName string) error
+
+type kind struct {
+	// steps inject the fault and undo it.
+	steps        []step
+	isImpairment bool
+}
+
+var (
+	killNode   = wrapMethod((*localcluster.Cluster).KillNode)
+	stopNode   = wrapMethod((*localcluster.Cluster).StopNode)
+	startNode  = wrapMethod((*localcluster.Cluster).StartNode)
+	pauseNode  = wrapMethod((*localcluster.Cluster).PauseNode)
+	resumeNode = wrapMethod((*localcluster.Cluster).ResumeNode)
+)
+
+// kinds holds the values of fault.kind. docs/guarantees.md describes them.
+var kinds = map[string]kind{
+	"kill":         {steps: []step{killNode, waitForDuration, startNode}},
+	"pause":        {steps: []step{pauseNode, waitForDuration, resumeNode}},
+	"restart":      {steps: []step{stopNode, waitForDuration, startNode}},
+	"slow_node":    {steps: []step{throttleNode}},
+	"clock_skew":   {steps: []step{skewClock}},
+	"corrupt_file": {steps: []step{killNode, corruptDisk, waitForDuration, startNode}},
+	"old_disk":     {steps: []step{pauseNode, copyDisk, resumeNode, waitForDuration, killNode, eraseDisk, restoreDisk, startNode}},
+	"empty_disk":   {steps: []step{killNode, eraseDisk, waitForDuration, startNode}},
+	"rebootstrap":  {steps: []step{killNode, eraseDisk, waitForDuration, bootstrapDisk, startNode}},
+
+	"partition": newImpairmentKind(func(*rand.Rand, []string) impairment.Impairment {
+		return impairment.Impairment{BlocksSent: true, BlocksReceived: true}
+	}),
+	"one_way_partition": newImpairmentKind(func(random *rand.Rand, _ []string) impairment.Impairment {
+		return drawElement(random, []impairment.Impairment{{BlocksSent: true}, {BlocksReceived: true}, {BlocksDialed: true}, {BlocksAccepted: true}})
+	}),
+	"partial_partition": newImpairmentKind(func(random *rand.Rand, allNodes []string) impairment.Impairment {
+		peers := slices.DeleteFunc(allNodes, func(string) bool { return random.IntN(2) == 0 })
+		return impairment.Impairment{BlocksSent: true, BlocksReceived: true, Peers: peers}
+	}),
+	"slow_disk": newImpairmentKind(func(random *rand.Rand, _ []string) impairment.Impairment {
+		return impairment.Impairment{SyncDelay: drawElement(random, syncDelays)}
+	}),
+	// Pebble ends the process if it cannot write its manifest. The last step does what systemd would.
+	"full_disk": newImpairmentKind(func(*rand.Rand, []string) impairment.Impairment {
+		return impairment.Impairment{IsDiskFull: true}
+	}, waitForExit, startNode),
+}
+
+func drawElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func wrapMethod(method func(*localcluster.Cluster, string) error) step {
+	return func(_ context.Context, fault *injection, nodeName string) error {
+		return method(fault.cluster, nodeName)
+	}
+}
+
+func newImpairmentKind(draw func(random *rand.Rand, allNodes []string) impairment.Impairment, laterSteps ...step) kind {
+	impairNode := func(ctx context.Context, fault *injection, nodeName string) error {
+		return errors.Join(
+			fault.impairments.SetImpairment(nodeName, draw(fault.newRandom(), fault.cluster.ListNodes())),
+			waitForDuration(ctx, fault, nodeName),
+			fault.impairments.SetImpairment(nodeName, impairment.Impairment{}))
+	}
+	return kind{steps: append([]step{impairNode}, laterSteps...), isImpairment: true}
+}
+
+func waitForDuration(ctx context.Context, fault *injection, _ string) error {
+	_ = notify.Sleep(ctx, fault.Duration) // An interruption only shortens the fault.
+	return nil
+}
+
+func waitForExit(context.Context, *injection, string) error {
+	time.Sleep(exitDelay)
+	return nil
+}
+
+func throttleNode(ctx context.Context, fault *injection, nodeName string) error {
+	for start := time.Now(); time.Since(start) < fault.Duration && ctx.Err() == nil; time.Sleep(slowRunTime) {
+		err := fault.cluster.PauseNode(nodeName)
+		time.Sleep(slowPauseTime)
+		if err = errors.Join(err, fault.cluster.ResumeNode(nodeName)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func skewClock(ctx context.Context, fault *injection, nodeName string) error {
+	offset, err := fault.cluster.GetClockOffset(nodeName)
+	if err != nil {
+		return err
+	}
+	defer time.Sleep(clockPropagationDelay)
+	return errors.Join(
+		fault.cluster.SetClockOffset(offset+fault.ClockOffset, nodeName),
+		waitForDuration(ctx, fault, nodeName),
+		fault.cluster.SetClockOffset(offset, nodeName))
 }

@@ -67,9 +67,10 @@ const (
 	TypeReport Type = "report"
 	// TypeVerdict is moderation's verified answer to Member's Report. State is a franking.Verdict.
 	TypeVerdict Type = "verdict"
-	// TypeFault is the start of a fault: Kind, Nodes.
+	// TypeFault is the start of a fault: Kind, Nodes, and Detail on how the node was drawn.
 	TypeFault Type = "fault"
-	// TypeRecovery is the time at which a fault has been undone: Kind, Nodes.
+	// TypeRecovery is the time at which a fault has been undone: Kind, Nodes. For a random fault,
+	// Latency is the further time until every replica was ready.
 	TypeRecovery Type = "recovery"
 	// TypeUsage is a sample of one process: Kind (its operator, or "generator"), Nodes, CPU since the
 	// previous sample, and resident memory in Size.

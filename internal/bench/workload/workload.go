@@ -120,7 +120,7 @@ type Fault struct {
 type RandomFaults struct {
 	// Kinds are drawn uniformly, for one node at a time in each replica set. "all" stands for every kind.
 	Kinds []string `toml:"kinds"`
-	// Nodes is a pattern of the node names that may be drawn.
+	// Nodes is a pattern of node names. Only the replica sets with a matching node get faults.
 	Nodes string `toml:"nodes"`
 	// IsSequential allows only one such fault at a time in the whole cluster.
 	IsSequential bool          `toml:"sequential"`

@@ -195,6 +195,10 @@ func (l *Log) openFile(path string) (err error) {
 	return err
 }
 
+// BeforeSync precedes the sync of each frame. A test binary may replace it, before it opens any log, to
+// simulate a slow disk.
+var BeforeSync = func() {}
+
 func (l *Log) writeFrame(record *hushpb.ReplicaRecord) (err error) {
 	if l.buffer, err = encodeFrame(l.buffer, l.salt, l.nextSequence, record); err != nil {
 		return err
@@ -209,6 +213,7 @@ func (l *Log) writeFrame(record *hushpb.ReplicaRecord) (err error) {
 	}
 	l.offset = end
 	l.nextSequence++
+	BeforeSync()
 	return syncData(l.file)
 }
 

@@ -1,0 +1,57 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/role"
+)
+
+const (
+	recoveryTimeout    = time.Minute
+	statusPollInterval = 100 * time.Millisecond
+)
+
+// replicaSet is the nodes that host the same Raft groups. The sets of a cluster from hush-bench are disjoint.
+type replicaSet struct {
+	operator  directory.Operator
+	nodeNames []string
+	groups    []role.Group
+	// mutex is held from a random fault until its recovery, so at most one disk of a group is damaged.
+	mutex sync.Mutex
+}
+
+func listReplicaSets(store *directory.Store) (sets []*replicaSet) {
+	for _, operator := range directory.Operators {
+		topology := store.Topology(operator)
+		for _, node := range topology.Nodes {
+			if groups := role.ListGroups(topology, node.Name); len(groups) > 0 && groups[0].ListMembers(topology)[0] == node.Name {
+				sets = append(sets, &replicaSet{operator: operator, nodeNames: groups[0].ListMembers(topology), groups: groups})
+			}
+		}
+	}
+	return sets
+}
+
+// waitUntilReady returns an error if the node does not recover, or has exited although no fault killed it.
+func waitUntilReady(ctx context.Context, cluster *localcluster.Cluster, nodeName string) error {
+	for start := time.Now(); ; {
+		status, err := cluster.GetNodeStatus(ctx, nodeName)
+		switch {
+		case err != nil || status.State == localcluster.StateReady:
+			return err
+		case status.State == localcluster.StateDown:
+			return errors.Join(fmt.Errorf("node %s has exited: see %s", nodeName, cluster.GetLogPath(nodeName)), cluster.StartNode(nodeName))
+		case time.Since(start) > recoveryTimeout:
+			return fmt.Errorf("node %s is not ready after %v: %s", nodeName, recoveryTimeout, status.Reason)
+		case notify.Sleep(ctx, statusPollInterval) != nil:
+			return nil
+		}
+	}
+}

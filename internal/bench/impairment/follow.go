@@ -1,0 +1,115 @@
+package impairment
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/replica/wal"
+	"hushmarket.example/hush/internal/transport"
+)
+
+const pollInterval = 25 * time.Millisecond
+
+type follower struct {
+	path, nodeName string
+	store          *directory.Store
+	content        []byte
+	table          atomic.Pointer[table]
+}
+
+// Follow makes this process, which is the named node, obey the File in runDirectory until it exits.
+// Run the node under the returned context.
+func Follow(ctx context.Context, runDirectory, nodeName string, store *directory.Store) (context.Context, error) {
+	f := &follower{path: filepath.Join(runDirectory, fileName), nodeName: nodeName, store: store}
+	f.table.Store(new(table))
+	f.reloadTable()
+	go func() {
+		for range time.Tick(pollInterval) {
+			f.reloadTable()
+		}
+	}()
+	wal.BeforeSync = func() { time.Sleep((*f.table.Load())[nodeName].SyncDelay) }
+	return transport.WithDialer(ctx, f.dialNode), os.WriteFile(filepath.Join(runDirectory, markerName), nil, 0o600)
+}
+
+func (f *follower) reloadTable() {
+	content, err := os.ReadFile(f.path)
+	if err != nil || bytes.Equal(content, f.content) { // There is no file before the first fault.
+		return
+	}
+	var next table
+	if err := errors.Join(json.Unmarshal(content, &next), setDiskFull(next[f.nodeName].IsDiskFull)); err != nil {
+		panic(fmt.Sprintf("cannot apply %s: %v", f.path, err)) // Otherwise a run would pass without its fault.
+	}
+	f.content = content
+	f.table.Store(&next)
+}
+
+// dialNode returns a connection that applies the impairments of both of its ends.
+func (f *follower) dialNode(ctx context.Context, address string) (net.Conn, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	dialed := &connection{Conn: raw, follower: f}
+	for _, operator := range directory.Operators {
+		for _, node := range f.store.Topology(operator).Nodes {
+			if node.Address == address {
+				dialed.peerName = node.Name
+			}
+		}
+	}
+	return dialed, nil
+}
+
+// connection stalls during a partition, without an error, and then continues, as TCP does.
+type connection struct {
+	net.Conn
+	follower      *follower
+	peerName      string
+	isClosed      atomic.Bool
+	writeDeadline atomic.Pointer[time.Time]
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	for c.follower.table.Load().isBlocked(c.peerName, c.follower.nodeName, false) {
+		if c.isClosed.Load() {
+			return 0, net.ErrClosed
+		}
+		time.Sleep(pollInterval)
+	}
+	return size, err
+}
+
+func (c *connection) Write(buffer []byte) (int, error) {
+	for c.follower.table.Load().isBlocked(c.follower.nodeName, c.peerName, true) {
+		if c.isClosed.Load() {
+			return 0, net.ErrClosed
+		}
+		if deadline := c.writeDeadline.Load(); deadline != nil && !deadline.IsZero() && time.Now().After(*deadline) {
+			return 0, os.ErrDeadlineExceeded
+		}
+		time.Sleep(pollInterval)
+	}
+	return c.Conn.Write(buffer)
+}
+
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	c.writeDeadline.Store(&deadline)
+	return c.Conn.SetWriteDeadline(deadline)
+}
+
+func (c *connection) Close() error {
+	c.isClosed.Store(true)
+	return c.Conn.Close()
+}
