@@ -530,6 +530,7 @@ type ExportRecordsResponse struct {
 	Records       []*StoredRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	Reports       []*ReportRecord        `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	Cursor        *ExportCursor          `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	LastLossRound uint64                 `protobuf:"varint,4,opt,name=last_loss_round,json=lastLossRound,proto3" json:"last_loss_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +584,13 @@ func (x *ExportRecordsResponse) GetCursor() *ExportCursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *ExportRecordsResponse) GetLastLossRound() uint64 {
+	if x != nil {
+		return x.LastLossRound
+	}
+	return 0
 }
 
 type ExportCursor struct {
@@ -656,6 +664,7 @@ type StoredRecord struct {
 	// Set in an export only.
 	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	LossRound     uint64 `protobuf:"varint,6,opt,name=loss_round,json=lossRound,proto3" json:"loss_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +730,13 @@ func (x *StoredRecord) GetRound() uint64 {
 func (x *StoredRecord) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *StoredRecord) GetLossRound() uint64 {
+	if x != nil {
+		return x.LossRound
 	}
 	return 0
 }
@@ -1312,6 +1328,8 @@ type MailboxShardHead struct {
 	PartitionMap  *PartitionMap `protobuf:"bytes,9,opt,name=partition_map,json=partitionMap,proto3" json:"partition_map,omitempty"`
 	// By source shard: the progress of the current migration.
 	ImportCursors map[uint32]*ExportCursor `protobuf:"bytes,10,rep,name=import_cursors,json=importCursors,proto3" json:"import_cursors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The last round whose loss the operator has accepted, here or on a shard that this one imported from.
+	LastLossRound uint64 `protobuf:"varint,11,opt,name=last_loss_round,json=lastLossRound,proto3" json:"last_loss_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1432,13 @@ func (x *MailboxShardHead) GetImportCursors() map[uint32]*ExportCursor {
 		return x.ImportCursors
 	}
 	return nil
+}
+
+func (x *MailboxShardHead) GetLastLossRound() uint64 {
+	if x != nil {
+		return x.LastLossRound
+	}
+	return 0
 }
 
 type MailboxControlCommand_Open struct {
@@ -2020,23 +2045,26 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12-\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x15.hush.v1.ExportCursorR\x06cursor\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x04 \x01(\x04R\tlastRound\"\xa8\x01\n" +
+	"last_round\x18\x04 \x01(\x04R\tlastRound\"\xd0\x01\n" +
 	"\x15ExportRecordsResponse\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.hush.v1.StoredRecordR\arecords\x12/\n" +
 	"\areports\x18\x02 \x03(\v2\x15.hush.v1.ReportRecordR\areports\x12-\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x15.hush.v1.ExportCursorR\x06cursor\"s\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x15.hush.v1.ExportCursorR\x06cursor\x12&\n" +
+	"\x0flast_loss_round\x18\x04 \x01(\x04R\rlastLossRound\"s\n" +
 	"\fExportCursor\x12\x1d\n" +
 	"\n" +
 	"record_key\x18\x01 \x01(\fR\trecordKey\x12\x1d\n" +
 	"\n" +
 	"report_key\x18\x02 \x01(\fR\treportKey\x12%\n" +
-	"\x0ecomplete_round\x18\x03 \x01(\x04R\rcompleteRound\"\x85\x01\n" +
+	"\x0ecomplete_round\x18\x03 \x01(\x04R\rcompleteRound\"\xa4\x01\n" +
 	"\fStoredRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x19\n" +
 	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"{\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"loss_round\x18\x06 \x01(\x04R\tlossRound\"{\n" +
 	"\fPartitionMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\rR\x06owners\x129\n" +
@@ -2118,7 +2146,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.hush.v1.ExportRecordsRequestR\arequest\x12:\n" +
 	"\bresponse\x18\x03 \x01(\v2\x1e.hush.v1.ExportRecordsResponseR\bresponse\x1a\a\n" +
 	"\x05EraseB\t\n" +
-	"\acommand\"\xd4\x06\n" +
+	"\acommand\"\xfc\x06\n" +
 	"\x10MailboxShardHead\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12D\n" +
@@ -2131,7 +2159,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\terase_key\x18\b \x01(\fR\beraseKey\x12:\n" +
 	"\rpartition_map\x18\t \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x12S\n" +
 	"\x0eimport_cursors\x18\n" +
-	" \x03(\v2,.hush.v1.MailboxShardHead.ImportCursorsEntryR\rimportCursors\x1a\xd2\x01\n" +
+	" \x03(\v2,.hush.v1.MailboxShardHead.ImportCursorsEntryR\rimportCursors\x12&\n" +
+	"\x0flast_loss_round\x18\v \x01(\x04R\rlastLossRound\x1a\xd2\x01\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vplan_digest\x18\x02 \x01(\fR\n" +

@@ -65,7 +65,7 @@ func BenchmarkRound(b *testing.B) {
 	}
 }
 
-// BenchmarkStorage measures how one replica's costs grow with its record count. An op is a random read.
+// BenchmarkStorage measures how one replica's costs grow with its record count. An op is a round of random reads.
 func BenchmarkStorage(b *testing.B) {
 	const roundSize = 16_000
 	parameters := directory.NewDefaultParameters()
@@ -94,8 +94,9 @@ func BenchmarkStorage(b *testing.B) {
 			requireNoError(b, err)
 			defer state.Close()
 			openTime := time.Since(openStart)
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 			for b.Loop() {
-				input, err := config.ParseInput(generator.generateLoad(random, roundCount*roundSize, 0, 1))
+				input, err := config.ParseInput(generator.generateLoad(random, roundCount*roundSize, 0, roundSize))
 				requireNoError(b, err)
 				requireNoError(b, state.View(func(source pebble.Reader) error {
 					return kv.Read(source, func(reader *kv.Reader) {
@@ -115,6 +116,7 @@ func BenchmarkStorage(b *testing.B) {
 			recordCount := float64(roundCount * roundSize)
 			b.ReportMetric(float64(writtenBytes)/recordCount/float64(layout.RecordBodySize+trailerSize), "write-amplification")
 			b.ReportMetric(writeTime.Seconds()*1e6/recordCount, "µs/write")
+			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*roundSize), "µs/read")
 			b.ReportMetric(openTime.Seconds()*1000, "ms-to-open")
 			b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
 		})

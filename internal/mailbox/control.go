@@ -54,7 +54,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 		func(head *controlstate.Head) uint64 { return head.PartitionMap.GetMigration().GetId() })
 	group.registerGauge(env, "hush_mailbox_queued_answer_bytes", "Size of moderation's answers that wait for a committed round.",
 		(*controlstate.Head).GetQueuedAnswerBytes)
-	return c, nil
+	return c, env.Metrics.Register(partitionCollector{c})
 }
 
 // Run implements role.Role.

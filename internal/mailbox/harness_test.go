@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
 )
@@ -122,6 +123,10 @@ func (h *harness) requireCommit(plan *hushpb.RoundPlan, operations []operation, 
 	h.committedRounds[plan.Round] = operations
 	h.commitRound(plan.Round, answers, operations)
 	elements, err := h.fetchResults(plan, decision.MailboxShards...)
+	// Hop 4 retries the exit's task in the same way, for example until gossip has announced a new shard.
+	for err != nil && !transport.IsFinal(err) && notify.Sleep(h.ctx, 50*time.Millisecond) == nil {
+		elements, err = h.fetchResults(plan, decision.MailboxShards...)
+	}
 	requireNoError(h.tb, err)
 	if len(elements) != len(operations) || len(indexes) != 5 {
 		h.tb.Fatalf("round has %d results and %d indexes, expected %d and 5", len(elements), len(indexes), len(operations))

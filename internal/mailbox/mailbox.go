@@ -30,7 +30,9 @@ const (
 
 // Numbers on which replicas or callers must agree.
 const (
-	maxAnswerBatch = 4096
-	batchBytes     = 1 << 20
-	batchKeys      = 4096
+	// addressLifetime covers the longest address period, a day, and late retries.
+	addressLifetime = 48 * time.Hour
+	maxAnswerBatch  = 4096
+	batchBytes      = 1 << 20
+	batchKeys       = 4096
 )

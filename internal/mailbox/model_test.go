@@ -45,6 +45,9 @@ type model struct {
 	mailboxes map[[32]byte][]modelRecord
 	// reports maps each complete report's encoding to whether the intake has delivered it.
 	reports map[string]bool
+	// Partitions from firstLostPartition on have lost round lossRound, if that is not 0.
+	lossRound          uint64
+	firstLostPartition int
 }
 
 type modelRecord struct {
@@ -54,10 +57,12 @@ type modelRecord struct {
 	// restart at index 0, so the first result after that sets *baseIndex, which is -1 until then.
 	baseIndex *int
 	position  int
+	// lossOffset is added to the index.
+	lossOffset uint64
 }
 
 func newModel(t testingT, layout onion.Layout, lifetimeRounds uint64, sign shardstate.SignFunc) *model {
-	return &model{t, layout, lifetimeRounds, sign, map[[32]byte][]modelRecord{}, map[string]bool{}}
+	return &model{t, layout, lifetimeRounds, sign, map[[32]byte][]modelRecord{}, map[string]bool{}, 0, 0}
 }
 
 func generateBytes(random *rand.Rand, size int) []byte {
@@ -146,6 +151,9 @@ func (m *model) commitRound(round uint64, answers []*hushpb.AnswerRecord, operat
 			continue
 		}
 		record := modelRecord{operation: write, round: round, baseIndex: new(int)}
+		if dataflow.AddressPartitionOf(write.Address) >= m.firstLostPartition {
+			record.lossOffset = m.lossRound << 24
+		}
 		if len(visible) > 0 {
 			record.baseIndex, record.position = visible[0].baseIndex, visible[len(visible)-1].position+1
 		} else if len(m.mailboxes[write.Address]) > 0 {
@@ -188,7 +196,7 @@ func (m *model) computeResult(request operation, visible []modelRecord) onion.Re
 		result.Kind = onion.ResultRecords
 	}
 	for _, record := range visible {
-		index := uint64(*record.baseIndex + record.position)
+		index := uint64(*record.baseIndex+record.position) + record.lossOffset
 		result.RecordCount = index + 1
 		if request.Kind == onion.OperationRead {
 			if index >= request.StartIndex && len(result.Records) < m.layout.RecordsPerReply {

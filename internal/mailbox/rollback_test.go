@@ -15,7 +15,11 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/onion"
 )
+
+// secondShardPartition is the first partition of the second of two shards.
+const secondShardPartition = 512
 
 // restartGroup calls whileStopped while all nodes of group are stopped.
 func (h *harness) restartGroup(group role.Group, whileStopped func()) {
@@ -87,6 +91,7 @@ func TestRolledBackShardHaltsUntilLossIsAccepted(t *testing.T) {
 	h.editDisks(group, saveBackup)
 	h.requireCommit(h.openRound(h.newPeelHandler(nil)), nil)
 	h.editDisks(group, restoreBackup)
+	h.lossRound, h.firstLostPartition = h.round, secondShardPartition
 	h.waitForMetric(group, "hush_mailbox_shard_lost_round")
 
 	blocked := h.openRound(h.newPeelHandler(nil))
@@ -94,6 +99,37 @@ func TestRolledBackShardHaltsUntilLossIsAccepted(t *testing.T) {
 	h.abortRound(blocked)
 	h.acceptLoss()
 	h.runRounds(10)
+}
+
+func TestIndexesOfLostRecordsAreNotReused(t *testing.T) {
+	t.Parallel()
+	h, address := startHarness(t, 2), [32]byte{0xff}
+	// appendAndRead writes a record, reads it at startIndex, and returns the reader's next index.
+	appendAndRead := func(startIndex uint64) uint64 {
+		write := h.generateWrite(h.random, address, 0)
+		write.WriteID = [16]byte(generateBytes(h.random, 16))
+		plan := h.openRound(h.newPeelHandler([]operation{{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}}, write}))
+		decision, _ := h.waitForDecision(plan, true)
+		elements, err := h.fetchResults(plan, decision.MailboxShards...)
+		requireNoError(t, err)
+		var result onion.Result
+		requireNoError(t, h.layout.ParseResult(elements[0][4:], &result))
+		if len(result.Records) != 1 || result.Records[0].WriteID != write.WriteID || result.RecordCount != result.Records[0].Index+1 {
+			t.Fatalf("the read at index %d returned %s, expected the new record", startIndex, formatResult(result))
+		}
+		return result.RecordCount
+	}
+	nextIndex := appendAndRead(0)
+	h.editDisks(role.ShardGroup(2), saveBackup)
+	nextIndex = appendAndRead(appendAndRead(nextIndex))
+	h.editDisks(role.ShardGroup(2), restoreBackup)
+	h.lossRound, h.firstLostPartition = h.round, secondShardPartition
+	h.acceptLoss()
+	nextIndex = appendAndRead(appendAndRead(nextIndex))
+
+	h.updateTopology(func(topology *hushpb.Topology) { topology.Shards[1].Draining = true })
+	nodetest.WaitUntil(t, "shard 2 has drained", func() bool { return len(h.requireCommit(h.openRound(h.newPeelHandler(nil)), nil).MailboxShards) == 1 })
+	appendAndRead(nextIndex)
 }
 
 func TestControlHaltsUntilLossIsAccepted(t *testing.T) {
@@ -134,6 +170,7 @@ func TestEntryExposesRollbackOfWholeTier(t *testing.T) {
 	h.editDisks(role.ControlGroup, func(nodeName, _ string) error { return saveBackup(nodeName, h.GetDataDirectory(nodeName)) })
 	h.requireCommit(h.openRound(h.newPeelHandler(nil)), nil)
 	h.editDisks(role.ControlGroup, func(nodeName, _ string) error { return restoreBackup(nodeName, h.GetDataDirectory(nodeName)) })
+	h.lossRound = h.round
 	h.waitForMetric(role.ControlGroup, "hush_mailbox_control_lost_round")
 	h.acceptLoss()
 	h.runRounds(10)

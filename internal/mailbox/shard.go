@@ -34,6 +34,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		Layout:         env.Network.OnionLayout,
 		LifetimeRounds: env.Network.CountRounds(directory.MessageLifetime),
 		ReportRounds:   env.Network.CountRounds(directory.ReportWindow),
+		AddressRounds:  env.Network.CountRounds(addressLifetime),
 		BatchBytes:     batchBytes,
 		BatchKeys:      batchKeys,
 	}

@@ -73,6 +73,8 @@ func (s shardService) ExportRecords(ctx context.Context, request *hushpb.ExportR
 	if size := len(dataflow.AddressPartitions{}); len(request.AddressPartitions) != size {
 		return nil, status.Errorf(codes.InvalidArgument, "address_partitions has %d bytes, expected %d", len(request.AddressPartitions), size)
 	}
-	err = s.readAfterRound(ctx, request.LastRound, func(reader *kv.Reader, _ *shardstate.Head) { response = s.config.ExportRecords(reader, request) })
+	err = s.readAfterRound(ctx, request.LastRound, func(reader *kv.Reader, head *shardstate.Head) {
+		response = s.config.ExportRecords(reader, head, request)
+	})
 	return response, err
 }

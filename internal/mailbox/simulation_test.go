@@ -100,7 +100,7 @@ func (s *simulation) runSchedule() {
 
 func (s *simulation) runUntil(description string, condition func() bool) {
 	for stepCount := 0; !condition(); stepCount++ {
-		if s.runStep(); stepCount > 20_000 {
+		if s.runStep(); stepCount > 4000 {
 			s.t.Fatalf("no progress while waiting until %s: control head is %v", description, s.control.head)
 		}
 	}
@@ -251,7 +251,7 @@ func (s *simulation) importBatch(shard *simulatedShard) {
 	for _, source := range slices.Repeat(s.shards, s.random.IntN(4)) {
 		if request := shard.config.BuildExportRequest(shard.head, source.config.Shard); request != nil && request.LastRound <= source.head.LastDecision.GetRound() {
 			response := readState(source.machine, func(reader *kv.Reader) *hushpb.ExportRecordsResponse {
-				return source.config.ExportRecords(reader, request)
+				return source.config.ExportRecords(reader, source.head, request)
 			})
 			batch := &hushpb.MailboxShardCommand_Import{MigrationId: migration.Id, Request: request, Response: response}
 			shard.applyCommand(&shardstate.Command{Command: &hushpb.MailboxShardCommand_Import_{Import: batch}})

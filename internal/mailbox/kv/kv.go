@@ -39,15 +39,22 @@ func ParseKey(key []byte) (number uint64, suffix []byte) {
 // Reader reads from a snapshot or a batch. It is not safe for concurrent use: see RunParallel.
 type Reader struct {
 	source pebble.Reader
-	// lookups serves Get. Unlike pebble.Reader.Get, an iterator keeps its blocks between nearby
-	// keys and can use the last level's bloom filters. It is nil until needed, and after a write.
-	lookups *pebble.Iterator
-	err     error
+	// sourceMutex serializes NewIter: a batch's iterators may be used, but not created, concurrently.
+	sourceMutex *sync.Mutex
+	lookups     []tableLookup
+	err         error
+}
+
+// tableLookup serves Get for one table, until the next write. Unlike pebble.Reader.Get, an iterator
+// keeps its files and blocks between nearby keys.
+type tableLookup struct {
+	table    byte
+	iterator *pebble.Iterator
 }
 
 // Read calls read with a Reader on source, and returns the first error.
 func Read(source pebble.Reader, read func(*Reader)) error {
-	reader := &Reader{source: source}
+	reader := &Reader{source: source, sourceMutex: new(sync.Mutex)}
 	read(reader)
 	reader.closeLookups()
 	return reader.err
@@ -60,30 +67,40 @@ func (r *Reader) SetError(err error) {
 	}
 }
 
-func (r *Reader) openLookups() {
-	if r.lookups == nil && r.err == nil {
-		r.lookups, r.err = r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+func (r *Reader) closeLookups() {
+	for _, lookup := range r.lookups {
+		r.SetError(lookup.iterator.Close())
 	}
+	r.lookups = r.lookups[:0]
 }
 
-func (r *Reader) closeLookups() {
-	if r.lookups != nil {
-		r.SetError(r.lookups.Close())
-		r.lookups = nil
+func (r *Reader) getLookupIterator(table byte) *pebble.Iterator {
+	for _, lookup := range r.lookups {
+		if lookup.table == table {
+			return lookup.iterator
+		}
 	}
+	r.sourceMutex.Lock()
+	defer r.sourceMutex.Unlock()
+	iterator, err := r.source.NewIter(nil)
+	if r.SetError(err); err == nil {
+		r.lookups = append(r.lookups, tableLookup{table, iterator})
+	}
+	return iterator
 }
 
 // Get returns the value of key, or nil. The value is valid until the next Get or write.
 func (r *Reader) Get(key []byte) []byte {
-	if r.openLookups(); r.err != nil {
+	iterator := r.getLookupIterator(key[0])
+	if r.err != nil {
 		return nil
 	}
 	// With the default comparer, a key's prefix is the whole key.
-	if !r.lookups.SeekPrefixGE(key) {
-		r.SetError(r.lookups.Error())
+	if !iterator.SeekPrefixGE(key) {
+		r.SetError(iterator.Error())
 		return nil
 	}
-	value, err := r.lookups.ValueAndErr()
+	value, err := iterator.ValueAndErr()
 	r.SetError(err)
 	return value
 }
@@ -125,9 +142,7 @@ func RunParallel[T any](r *Reader, items []T, process func(*Reader, []T)) {
 	var readers []*Reader
 	var workers sync.WaitGroup
 	for chunk := range slices.Chunk(items, max(minItemsPerWorker, len(items)/runtime.GOMAXPROCS(0)+1)) {
-		// A batch's iterators may be used concurrently, but not created or closed concurrently.
-		reader := &Reader{source: r.source, err: r.err}
-		reader.openLookups()
+		reader := &Reader{source: r.source, sourceMutex: r.sourceMutex, err: r.err}
 		readers = append(readers, reader)
 		workers.Go(func() { process(reader, chunk) })
 	}

@@ -53,7 +53,7 @@ func (t transaction) stageChunk(stage *hushpb.MailboxShardCommand_Stage) {
 	}
 	round.StagedChunks = append(round.StagedChunks, stage.ChunkIndex)
 	for _, record := range stage.Records {
-		t.Set(buildRecordKey(address(record.Address), link{number, writeID(record.WriteId)}), record.Value)
+		t.Set(buildRecordKey(address(record.Address), link{round: number, writeID: writeID(record.WriteId)}), record.Value)
 	}
 }
 
@@ -63,12 +63,16 @@ func (t transaction) applyDecisions(decide *hushpb.MailboxShardCommand_Decide) {
 		if decision.Round <= t.head.LastDecision.GetRound() {
 			continue
 		}
+		if decision.PreviousRound > t.head.LastDecision.GetRound() && decision.Round <= decide.AcceptedLossRound {
+			t.head.LastLossRound = decision.PreviousRound // Control has lost the decisions in between.
+		}
 		if slices.Contains(decision.MailboxShards, t.Shard) {
 			switch round := FindRound(t.head.StagedRounds, decision.Round); {
 			case isComplete(round):
 				t.commitRound(round)
 			case decision.Round <= decide.AcceptedLossRound:
 				t.dropResults(decision.Round)
+				t.head.LastLossRound = decision.Round
 			default:
 				t.head.LostRound = decision.Round
 				return
@@ -124,6 +128,10 @@ func (t transaction) commitRound(round *Round) {
 			}
 		}
 	})
+	var lossRound uint64
+	if round.Round <= t.head.LastLossRound+t.AddressRounds {
+		lossRound = t.head.LastLossRound
+	}
 	var candidates []*reportCandidate
 	for _, update := range updates {
 		for _, write := range update.writes {
@@ -131,6 +139,7 @@ func (t transaction) commitRound(round *Round) {
 				t.Delete(buildRecordKey(update.mailbox, write.location))
 				continue
 			}
+			write.location.lossRound = max(lossRound, update.extent.lossRound)
 			t.appendLink(update.mailbox, &update.extent, write.location, write.writeIndexes)
 			if update.extent.first == 0 && update.extent.end == write.fragmentCount {
 				candidates = append(candidates, &reportCandidate{mailbox: update.mailbox, fragmentCount: write.fragmentCount})

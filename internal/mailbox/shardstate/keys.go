@@ -18,7 +18,7 @@ const (
 	recordTable  = 'r' // round, address, write ID: StoredRecord.value
 
 	extentTag  = 'e' // no suffix: extent
-	linkTag    = 'l' // index: link
+	linkTag    = 'l' // index: write ID, round, loss round
 	writeIDTag = 'w' // write ID: indexes
 )
 
@@ -42,13 +42,24 @@ type extent struct {
 	first, end uint64
 	// The round of every link is in [minRound, maxRound].
 	minRound, maxRound uint64
+	// lossRound is that of the last link. The loss rounds of the links never decrease.
+	lossRound uint64
 }
 
 // link locates the record at one index of a mailbox.
 type link struct {
 	round   uint64
 	writeID writeID
+	// lossRound is 0, or the last lost round in which the mailbox may have lost earlier records.
+	lossRound uint64
 }
+
+// maxRoundSizeBits bounds the records that one round can add to a mailbox.
+const maxRoundSizeBits = 24
+
+// getPublicIndex returns the index that clients see. After a loss it skips every index that a lost
+// record can have had, because a reader that consumed those would otherwise miss as many new records.
+func (l link) getPublicIndex(index uint64) uint64 { return l.lossRound<<maxRoundSizeBits + index }
 
 func buildMailboxKey(mailbox address, tag byte) []byte {
 	return append(append(append(make([]byte, 0, 64), mailboxTable), mailbox[:]...), tag)
@@ -76,7 +87,7 @@ func buildRecordKey(mailbox address, location link) []byte {
 
 func parseRecordKey(key []byte) (address, link) {
 	round, suffix := kv.ParseKey(key)
-	return address(suffix), link{round, writeID(suffix[onion.AddressSize:])}
+	return address(suffix), link{round: round, writeID: writeID(suffix[onion.AddressSize:])}
 }
 
 func parseNumbers(value []byte) (numbers []uint64) {
@@ -100,27 +111,28 @@ func (t transaction) storeNumbers(key []byte, numbers ...uint64) {
 }
 
 func loadExtent(reader *kv.Reader, mailbox address) extent {
-	var fields [4]uint64
+	var fields [5]uint64
 	copy(fields[:], parseNumbers(reader.Get(buildMailboxKey(mailbox, extentTag))))
-	return extent{fields[0], fields[1], fields[2], fields[3]}
+	return extent{fields[0], fields[1], fields[2], fields[3], fields[4]}
 }
 
 func (t transaction) storeExtent(mailbox address, e extent) {
 	if key := buildMailboxKey(mailbox, extentTag); e.first == e.end {
 		t.Delete(key)
 	} else {
-		t.storeNumbers(key, e.first, e.end, e.minRound, e.maxRound)
+		t.storeNumbers(key, e.first, e.end, e.minRound, e.maxRound, e.lossRound)
 	}
 }
 
 // loadLink requires an index inside the mailbox's extent.
 func loadLink(reader *kv.Reader, mailbox address, index uint64) link {
 	value := reader.Get(buildLinkKey(mailbox, index))
-	if len(value) != 8+onion.WriteIDSize {
+	rounds := parseNumbers(value[min(len(value), onion.WriteIDSize):])
+	if len(rounds) != 2 {
 		reader.SetError(errMissingKey)
 		return link{}
 	}
-	return link{binary.BigEndian.Uint64(value), writeID(value[8:])}
+	return link{round: rounds[0], writeID: writeID(value), lossRound: rounds[1]}
 }
 
 // loadWriteIndexes returns the indexes at which a write ID is linked, ascending. There are several
@@ -150,12 +162,12 @@ func (c Config) splitValue(value []byte) (body, trailer []byte) {
 // appendLink makes a stored record visible at the end of its mailbox. writeIndexes is the result of
 // loadWriteIndexes. The caller stores e.
 func (t transaction) appendLink(mailbox address, e *extent, location link, writeIndexes []uint64) {
-	t.Set(buildLinkKey(mailbox, e.end), append(binary.BigEndian.AppendUint64(make([]byte, 0, 24), location.round), location.writeID[:]...))
+	t.Set(buildLinkKey(mailbox, e.end), binary.AppendUvarint(binary.AppendUvarint(location.writeID[:], location.round), location.lossRound))
 	t.storeNumbers(buildWriteIDKey(mailbox, location.writeID), append(writeIndexes, e.end)...)
 	if e.first == e.end {
 		e.minRound = location.round
 	}
-	e.end, e.maxRound = e.end+1, location.round
+	e.end, e.maxRound, e.lossRound = e.end+1, location.round, location.lossRound
 }
 
 // removeFirstLink removes location, the link at e.first. The caller stores e.

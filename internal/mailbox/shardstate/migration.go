@@ -81,9 +81,9 @@ func (c Config) BuildExportRequest(head *Head, source uint32) *hushpb.ExportReco
 
 // ExportRecords returns the next batch of the committed records and reports of some partitions.
 // The shard must have applied request.LastRound.
-func (c Config) ExportRecords(reader *kv.Reader, request *hushpb.ExportRecordsRequest) *hushpb.ExportRecordsResponse {
+func (c Config) ExportRecords(reader *kv.Reader, head *Head, request *hushpb.ExportRecordsRequest) *hushpb.ExportRecordsResponse {
 	partitions, cursor := (*dataflow.AddressPartitions)(request.AddressPartitions), request.Cursor
-	response := &hushpb.ExportRecordsResponse{Cursor: &hushpb.ExportCursor{CompleteRound: cursor.GetCompleteRound()}}
+	response := &hushpb.ExportRecordsResponse{Cursor: &hushpb.ExportCursor{CompleteRound: cursor.GetCompleteRound()}, LastLossRound: head.LastLossRound}
 	lastRound, isComplete := request.LastRound, true
 	// scanTable visits the selected keys from start, and returns where to resume. In both tables,
 	// a key begins with a round and an address.
@@ -110,9 +110,10 @@ func (c Config) ExportRecords(reader *kv.Reader, request *hushpb.ExportRecordsRe
 	response.Cursor.RecordKey = scanTable(recordTable, cursor.GetRecordKey(), func(key, value []byte) {
 		mailbox, location := parseRecordKey(key)
 		for _, index := range loadWriteIndexes(reader, mailbox, location.writeID) {
-			if loadLink(reader, mailbox, index) == location {
+			if linked := loadLink(reader, mailbox, index); linked.round == location.round {
 				response.Records = append(response.Records, &hushpb.StoredRecord{
-					Address: mailbox[:], WriteId: location.writeID[:], Value: bytes.Clone(value), Round: location.round, Index: index,
+					Address: mailbox[:], WriteId: location.writeID[:], Value: bytes.Clone(value),
+					Round: location.round, Index: index, LossRound: linked.lossRound,
 				})
 			}
 		}
@@ -135,11 +136,12 @@ func (t transaction) importRecords(batch *hushpb.MailboxShardCommand_Import) {
 		t.head.ImportCursors = map[uint32]*hushpb.ExportCursor{}
 	}
 	t.head.ImportCursors[source] = batch.Response.Cursor
+	t.head.LastLossRound = max(t.head.LastLossRound, batch.Response.LastLossRound)
 	for _, record := range batch.Response.Records {
 		if record.Round < t.head.EraseEndRound {
 			continue
 		}
-		mailbox, location := address(record.Address), link{record.Round, writeID(record.WriteId)}
+		mailbox, location := address(record.Address), link{record.Round, writeID(record.WriteId), record.LossRound}
 		e := loadExtent(t.Reader, mailbox)
 		if e.end != record.Index { // The source has erased all earlier records.
 			for e.first < e.end {

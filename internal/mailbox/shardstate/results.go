@@ -19,6 +19,8 @@ type view struct {
 	mailbox address
 	// The visible indexes are [first, end). Both are 0 if there are none.
 	first, end uint64
+	// hasGaps is false if every index equals its public index.
+	hasGaps bool
 }
 
 func (c Config) newView(reader *kv.Reader, mailbox address, stored extent, round uint64) view {
@@ -28,15 +30,25 @@ func (c Config) newView(reader *kv.Reader, mailbox address, stored extent, round
 		} else if minRound > stored.maxRound {
 			return stored.end
 		}
-		return stored.first + uint64(sort.Search(int(stored.end-stored.first), func(offset int) bool {
-			return loadLink(reader, mailbox, stored.first+uint64(offset)).round >= minRound
-		}))
+		return searchIndexes(stored.first, stored.end, func(index uint64) bool { return loadLink(reader, mailbox, index).round >= minRound })
 	}
 	first, end := findFirstIndex(subtractRounds(round, c.LifetimeRounds)), findFirstIndex(round+1)
 	if first == end {
 		first, end = 0, 0
 	}
-	return view{reader, mailbox, first, end}
+	return view{reader, mailbox, first, end, stored.lossRound != 0 && first < end}
+}
+
+func (v view) loadPublicIndex(index uint64) uint64 {
+	if !v.hasGaps {
+		return index
+	}
+	return loadLink(v.reader, v.mailbox, index).getPublicIndex(index)
+}
+
+// searchIndexes returns the first index in [first, end) that satisfies a monotonic condition, or end.
+func searchIndexes(first, end uint64, condition func(index uint64) bool) uint64 {
+	return first + uint64(sort.Search(int(end-first), func(offset int) bool { return condition(first + uint64(offset)) }))
 }
 
 // findVisible returns the first of indexes that is visible.
@@ -78,13 +90,19 @@ func (c Config) ComputeResults(reader *kv.Reader, round uint64, input *Input, si
 }
 
 func (c Config) computeResult(v view, operation *Operation, sign SignFunc) *onion.Result {
-	result := &onion.Result{RecordCount: v.end}
+	result := new(onion.Result)
+	if v.first < v.end {
+		result.RecordCount = v.loadPublicIndex(v.end-1) + 1
+	}
 	if operation.Kind == onion.OperationRead {
 		result.Kind = onion.ResultRecords
-		for index := max(operation.StartIndex, v.first); index < v.end && len(result.Records) < c.Layout.RecordsPerReply; index++ {
+		first := searchIndexes(v.first, v.end, func(index uint64) bool { return v.loadPublicIndex(index) >= operation.StartIndex })
+		for index := first; index < v.end && len(result.Records) < c.Layout.RecordsPerReply; index++ {
 			location := loadLink(v.reader, v.mailbox, index)
 			body, trailer := c.splitValue(c.loadRecordValue(v.reader, v.mailbox, location))
-			result.Records = append(result.Records, onion.Record{Index: index, Round: location.round, WriteID: location.writeID, Body: body, Trailer: trailer})
+			result.Records = append(result.Records, onion.Record{
+				Index: location.getPublicIndex(index), Round: location.round, WriteID: location.writeID, Body: body, Trailer: trailer,
+			})
 		}
 	} else if index, found := v.findVisible(loadWriteIndexes(v.reader, v.mailbox, operation.WriteID)); found {
 		location := loadLink(v.reader, v.mailbox, index)

@@ -34,6 +34,8 @@ type Config struct {
 	LifetimeRounds uint64
 	// ReportRounds is how long a report stays in the intake. It is at least LifetimeRounds.
 	ReportRounds uint64
+	// AddressRounds is the longest time for which clients write to one address.
+	AddressRounds uint64
 	// BatchBytes is the approximate size of one Stage command, export or batch of reports.
 	BatchBytes int
 	// BatchKeys is the most records that one Erase command removes, and that one export skips.
@@ -41,8 +43,9 @@ type Config struct {
 }
 
 // ConfigureOptions implements pebblestate.Config.ConfigureOptions. Record bytes go to blob files,
-// which compactions do not rewrite. Ciphertext does not compress. See journal/mailbox-storage.md.
+// so key scans do not read them. Ciphertext does not compress. See journal/mailbox-storage.md.
 func ConfigureOptions(options *pebble.Options) {
+	options.TargetFileSizes[0] = 32 << 20 // Random reads over many small files overflow the file cache.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{

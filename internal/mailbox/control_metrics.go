@@ -1,0 +1,28 @@
+package mailbox
+
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+var shardPartitionsDesc = prometheus.NewDesc("hush_mailbox_shard_partitions",
+	"Address partitions that a shard owns or is importing. A shard without any can be removed.", []string{"shard"}, nil)
+
+// partitionCollector is the prometheus.Collector of the partition map.
+type partitionCollector struct{ *Control }
+
+func (partitionCollector) Describe(descs chan<- *prometheus.Desc) { descs <- shardPartitionsDesc }
+
+func (c partitionCollector) Collect(samples chan<- prometheus.Metric) {
+	partitionMap, counts := c.group.head.Load().PartitionMap, map[uint32]float64{}
+	for partition, owner := range partitionMap.GetOwners() {
+		counts[owner]++
+		if migration := partitionMap.Migration; migration != nil && migration.NextOwners[partition] != owner {
+			counts[migration.NextOwners[partition]]++
+		}
+	}
+	for shard, count := range counts {
+		samples <- prometheus.MustNewConstMetric(shardPartitionsDesc, prometheus.GaugeValue, count, fmt.Sprint(shard))
+	}
+}
