@@ -117,6 +117,7 @@ func TestAnswerQueueIsBounded(t *testing.T) {
 }
 
 func TestExpiryAndMigrationLeaveNoKeys(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		s := newSimulation(t, seed)
 		s.runSchedule()
