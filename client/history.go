@@ -134,13 +134,8 @@ func foldText(text string) string {
 func (c *Client) FindFirstUnread(conversationID string) (Message, error) {
 	return evaluate(c, func() (Message, error) {
 		id := parseIdentifier(conversationID)
-		var firstID identifier
-		for _, value := range c.store.Scan(store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(id[:])))) {
-			firstID = identifier(value)
-			break
-		}
-		if first := c.findMessage(firstID); first != nil {
-			return c.presentMessage(first), nil
+		if unread := c.listReferencedMessages(store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(id[:]))), 1); len(unread) > 0 {
+			return c.presentMessage(unread[0]), nil
 		}
 		return Message{}, fmt.Errorf("unread message %w in conversation %.40q", ErrNotFound, conversationID)
 	})
@@ -149,22 +144,32 @@ func (c *Client) FindFirstUnread(conversationID string) (Message, error) {
 // MarkRead marks a history as read up to and including lastMessageID, or wholly if that is empty.
 // It starts the timers of disappearing messages, so pass the last message that the member has seen.
 func (c *Client) MarkRead(conversationID, lastMessageID string) error {
-	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
-		span := store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(conversation.ID[:])))
-		if lastMessageID != "" {
-			last, err := c.getHistoryMessage(conversation.ID, lastMessageID)
-			if err != nil {
-				return err
-			}
+	var span store.Span
+	err := c.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		if span = store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(conversation.ID[:]))); lastMessageID == "" {
+			return nil
+		}
+		last, err := c.getHistoryMessage(conversation.ID, lastMessageID)
+		if err == nil {
 			span.End = tableUnread.buildKey(last.buildKey(), []byte{0})
 		}
-		for _, message := range c.listReferencedMessages(span) {
-			c.clearUnread(message)
-			c.startTimer(message)
-			c.putMessage(message)
-		}
-		return nil
+		return err
 	})
+	// Each batch is a transaction of its own: a missed round would show the entry that much was unread.
+	const batchSize = 500
+	for markedCount := batchSize; err == nil && markedCount == batchSize; {
+		err = c.update(func() error {
+			messages := c.listReferencedMessages(span, batchSize)
+			for _, message := range messages {
+				c.clearUnread(message)
+				c.startTimer(message)
+				c.putMessage(message)
+			}
+			markedCount = len(messages)
+			return nil
+		})
+	}
+	return err
 }
 
 // DeleteMessage erases a text and its evidence from this profile only.

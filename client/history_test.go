@@ -38,6 +38,17 @@ func TestPagesUnreadRepliesAndSearch(t *testing.T) {
 	expectEqual(t, "matches in another conversation", len(requireValue(alice.SearchMessages(otherID, "yes", 0))), 0)
 }
 
+func TestMarkReadSpansBatches(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	var sent []Message
+	for range 510 {
+		sent = append(sent, alice.sendText(id, "text"))
+	}
+	s.runUntilIdle()
+	requireNoError(bob.MarkRead(id, sent[506].ID))
+	expectEqual(t, "unread count", bob.findConversation(id).UnreadCount, 3)
+}
+
 func TestTimerNeedsAgreementAndStartsOnRead(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	requireNoError(alice.SetTimer(id, time.Minute))

@@ -159,11 +159,14 @@ func (c *Client) getHistoryMessage(conversationID identifier, messageID string) 
 	return message, err
 }
 
-// listReferencedMessages returns the messages whose IDs are the values in span.
-func (c *Client) listReferencedMessages(span store.Span) (messages []*messageRecord) {
+// listReferencedMessages returns the first limit messages whose IDs are the values in span.
+func (c *Client) listReferencedMessages(span store.Span, limit int) (messages []*messageRecord) {
 	for _, id := range c.store.Scan(span) {
 		if message := c.findMessage(identifier(id)); message != nil {
 			messages = append(messages, message)
+		}
+		if len(messages) == limit {
+			break
 		}
 	}
 	return messages

@@ -71,7 +71,7 @@ func (c *Client) deleteExpiredMessages() {
 		return
 	}
 	expired := store.Span{Start: tableExpiries.buildKey(), End: tableExpiries.buildKey(encodeUint64(uint64(nowMs + 1)))}
-	for _, message := range c.listReferencedMessages(expired) {
+	for _, message := range c.listReferencedMessages(expired, math.MaxInt) {
 		c.deleteMessage(message)
 	}
 	c.nextExpiryMs = math.MaxInt64

@@ -34,6 +34,7 @@ type call struct {
 	IsEnabled      bool            `json:"is_enabled"`
 	Seconds        uint32          `json:"seconds"`
 	AnchorIDs      []string        `json:"anchor_ids"`
+	MessageIDs     []string        `json:"message_ids"`
 	Category       client.Category `json:"category"`
 	Evidence       []byte          `json:"evidence"`
 	client.LinkOptions
@@ -55,12 +56,13 @@ var memberMethods = map[string]func(call) (any, error){
 	"acceptRequest":  func(c call) (any, error) { return c.AcceptRequest(c.ID, "") },
 	"declineRequest": func(c call) (any, error) { return nil, c.DeclineRequest(c.ID) },
 
-	"getHistory":     getHistory,
-	"searchMessages": func(c call) (any, error) { return c.SearchMessages("", c.Text, pageSize) },
-	"sendMessage":    func(c call) (any, error) { return c.SendReply(c.ConversationID, c.Text, c.ReplyTo) },
-	"retryMessage":   func(c call) (any, error) { return c.RetryMessage(c.ID) },
-	"deleteMessage":  func(c call) (any, error) { return nil, c.DeleteMessage(c.ID) },
-	"markRead":       func(c call) (any, error) { return nil, c.MarkRead(c.ConversationID, c.ID) },
+	"getHistory":          getHistory,
+	"searchMessages":      func(c call) (any, error) { return c.SearchMessages("", c.Text, pageSize) },
+	"findDeletedMessages": findDeletedMessages,
+	"sendMessage":         func(c call) (any, error) { return c.SendReply(c.ConversationID, c.Text, c.ReplyTo) },
+	"retryMessage":        func(c call) (any, error) { return c.RetryMessage(c.ID) },
+	"deleteMessage":       func(c call) (any, error) { return nil, c.DeleteMessage(c.ID) },
+	"markRead":            func(c call) (any, error) { return nil, c.MarkRead(c.ConversationID, c.ID) },
 
 	"getDetails":         getDetails,
 	"setLocalName":       func(c call) (any, error) { return nil, c.SetLocalName(c.ConversationID, c.Name) },

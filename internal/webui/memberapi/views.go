@@ -114,6 +114,13 @@ func (c call) loadWindow(anchorID string) (view history, err error) {
 	return view, nil
 }
 
+func findDeletedMessages(c call) (any, error) {
+	return slices.DeleteFunc(c.MessageIDs, func(id string) bool {
+		_, err := c.GetMessage(id)
+		return err == nil
+	}), nil
+}
+
 func getDetails(c call) (any, error) {
 	view := struct {
 		SafetyNumber string               `json:"safety_number,omitempty"`

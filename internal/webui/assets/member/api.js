@@ -73,6 +73,7 @@ import { postJSON } from '../shared/rpc.js';
  *   declineRequest: [ById, null],
  *   getHistory: [InConversation & {anchor_ids: string[]}, History],
  *   searchMessages: [{text: string}, Message[]],
+ *   findDeletedMessages: [{message_ids: string[]}, string[]],
  *   sendMessage: [InConversation & {text: string, reply_to?: string}, Message],
  *   retryMessage: [ById, Message],
  *   deleteMessage: [ById, null],

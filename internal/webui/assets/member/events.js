@@ -12,6 +12,8 @@ import { strings } from './strings/index.js';
 /** @import { ClientEvent } from './api.js' */
 
 const reconnectDelayMs = 1000;
+/** An offline client deletes expired messages only when it is called, and dates change with no event. */
+const idleRefreshIntervalMs = 15_000;
 
 /** Loads the session, and follows its events if the profile is open. */
 export async function loadSession() {
@@ -21,6 +23,7 @@ export async function loadSession() {
 }
 
 async function followEvents() {
+  setInterval(() => state.isDisconnected || refreshState(), idleRefreshIntervalMs);
   for (;;) {
     try {
       const stream = await postRequest('watchEvents', '');

@@ -95,7 +95,7 @@ function renderMessage(chat, conversation, message, { startsRun, isActive }) {
     html.p({ class: 'message-text' }, renderText(message.text)),
     renderMetadata(message)),
   html.div({ class: 'message-actions' },
-    direction === 'in' && renderIconButton('flag', strings.report, () => openReportDialog(id), { class: 'icon-button report', tabindex }),
+    direction === 'in' && !isReported(id) && renderIconButton('flag', strings.report, () => openReportDialog(id), { class: 'icon-button report', tabindex }),
     conversation.can_send && message.state !== 'failed' && renderIconButton('reply', strings.reply, startReply, { tabindex }),
     (message.state === 'delivered' || message.state === 'failed') && renderIconButton('trash', strings.deleteMessage, deleteMessage, { tabindex })));
 }

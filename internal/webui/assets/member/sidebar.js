@@ -19,12 +19,15 @@ import { strings } from './strings/index.js';
 /** @import { View } from './state.js' */
 
 const maxExcerptLength = 120;
+/** At this width, which style.css repeats, the sidebar is the only pane whenever it shows. */
+const phoneWidthQuery = matchMedia('(max-width: 45rem)');
+phoneWidthQuery.addEventListener('change', renderPage);
 
 export function renderSidebar() {
   const { conversations, request_count } = state.overview;
   const connection = state.isDisconnected ? 'offline' : state.status?.state ?? 'connecting';
   const isSavingData = connection === 'online' && state.status?.is_background;
-  return html.nav({ class: 'sidebar', 'aria-label': strings.chats },
+  return html.div({ class: 'sidebar', role: phoneWidthQuery.matches ? 'main' : 'navigation', 'aria-label': strings.chats },
     html.div({ class: 'sidebar-header row' },
       html.h1({ class: 'row' }, renderBrand('Hush')),
       html.span({ class: `connection grow ${connection}` }, isSavingData ? strings.dataSaver : strings.connection[connection]),

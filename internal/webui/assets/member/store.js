@@ -2,7 +2,7 @@
 
 import { focusElement } from '../shared/dom.js';
 import { setLanguage } from '../shared/locale.js';
-import { renderPage } from '../shared/page.js';
+import { renderPage, showToast } from '../shared/page.js';
 import { coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
 import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessage } from './scroll.js';
@@ -17,6 +17,7 @@ let navigationCount = 0;
 
 export const refreshState = coalesceCalls(async () => {
   const overview = await callMethod('getOverview', {});
+  await dropDeletedMessages();
   const { chat } = state;
   if (chat && overview.conversations.some(({ id }) => id === chat.id)) {
     const [history, details] = await Promise.all([
@@ -34,6 +35,18 @@ export const refreshState = coalesceCalls(async () => {
   renderPage();
   void markVisibleRead();
 }, refreshIntervalMs);
+
+/** Removes the search results and quotes whose messages have disappeared or were deleted. */
+async function dropDeletedMessages() {
+  const drafts = Object.values(state.drafts);
+  const message_ids = [...(state.searchResults ?? []), ...drafts.flatMap(({ replyTo }) => replyTo ?? [])].map(({ id }) => id);
+  if (message_ids.length === 0) return;
+  const deletedIds = await callMethod('findDeletedMessages', { message_ids });
+  state.searchResults &&= state.searchResults.filter(({ id }) => !deletedIds.includes(id));
+  for (const draft of drafts) {
+    if (draft.replyTo && deletedIds.includes(draft.replyTo.id)) draft.replyTo = undefined;
+  }
+}
 
 /** @type {Caller} Calls a method, and resolves once the page shows its effect. */
 export const applyChange = async (method, parameters) => {
@@ -61,7 +74,7 @@ export function openView(view) {
   navigationCount++;
   state.view = view;
   state.chat = null;
-  renderPage();
+  showToast('');
   focusElement(view === 'home' ? `[data-target="${previousId}"]` : 'main h1');
 }
 

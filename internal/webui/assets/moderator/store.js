@@ -1,7 +1,7 @@
 // The state that all views share, and its loading.
 
 import { focusElement } from '../shared/dom.js';
-import { describeError, renderPage } from '../shared/page.js';
+import { describeError, renderPage, showToast } from '../shared/page.js';
 import { CallError, coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
 /** @import { Content } from '../shared/dom.js' */
@@ -57,7 +57,7 @@ export const applyChange = (method, parameters) => callMethod(method, parameters
 /** @param {View} view */
 export function openView(view) {
   state.view = view;
-  renderPage();
+  showToast('');
   focusElement('main h1');
   return refreshState();
 }

@@ -57,6 +57,7 @@ export function renderPage() {
 }
 
 /**
+ * Renders the page with a toast, or with none if text is empty.
  * @param {string} text
  * @param {string} className
  */

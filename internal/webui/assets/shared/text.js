@@ -64,7 +64,7 @@ export function formatBytes(base64) {
   return Array.from(atob(base64), (byte) => formatHexadecimal(byte, 2)).join('').toLowerCase();
 }
 
-/** @param {string} fingerprint */
+/** @param {string} fingerprint It appears in groups, and is copied without spaces. */
 export function renderFingerprint(fingerprint) {
-  return html.code({ class: 'fingerprint', translate: 'no' }, fingerprint.replace(/.{4}(?=.)/g, '$& '));
+  return html.code({ class: 'fingerprint', translate: 'no' }, fingerprint.match(/.{1,4}/g)?.map((group) => [html.span({}, group), html.wbr({})]));
 }

@@ -201,7 +201,7 @@ export const english = {
   reportName: 'Report a name or request',
   reportTitle: 'Report to the moderators',
   reportPreview: 'A moderator will see only this',
-  reportPrivacy: 'The report does not say who you are, or include any other message.',
+  reportPrivacy: 'The report does not say who you are, or include any other message. If the sender is warned or suspended, they may guess who reported.',
   reportableUntil: (/** @type {string} */ date) => `You can report it until ${date}.`,
   reportWindowEnded: (/** @type {string} */ date) => `The time to report it ended on ${date}, so it may be refused.`,
   sender: 'Sender',

@@ -202,7 +202,7 @@ export const spanish = {
   reportName: 'Denunciar un nombre o una solicitud',
   reportTitle: 'Denunciar ante la moderación',
   reportPreview: 'La moderación solo verá esto',
-  reportPrivacy: 'La denuncia no dice quién eres ni incluye ningún otro mensaje.',
+  reportPrivacy: 'La denuncia no dice quién eres ni incluye ningún otro mensaje. Si el remitente recibe una sanción, podría adivinar quién denunció.',
   reportableUntil: (date) => `Puedes denunciarlo hasta el ${date}.`,
   reportWindowEnded: (date) => `El plazo para denunciarlo terminó el ${date}, así que podría no admitirse.`,
   sender: 'Remitente',
