@@ -8,13 +8,13 @@ import (
 )
 
 // VerifyManifests takes one part of each of a hop's Peel tasks, and checks that the hop and its
-// predecessor each account for every onion: input = output + dropped.
+// predecessor each account for every onion: input = output + dropped, modulo 2^32.
 func VerifyManifests(parts []Part) error {
-	var missingCount, upstreamMissingCount int64
+	var missingCount, upstreamMissingCount int32
 	for _, part := range parts {
 		missingCount += countMissing(part.Manifest)
 		if upstream := part.Manifest.GetUpstream(); upstream != nil {
-			upstreamMissingCount += countMissing(upstream) + int64(upstream.OutputCount) - int64(part.Manifest.InputCount)
+			upstreamMissingCount += countMissing(upstream) + int32(upstream.OutputCount-part.Manifest.InputCount)
 		}
 	}
 	if missingCount != 0 || upstreamMissingCount != 0 {
@@ -23,6 +23,6 @@ func VerifyManifests(parts []Part) error {
 	return nil
 }
 
-func countMissing(manifest *hushpb.Manifest) int64 {
-	return int64(manifest.GetInputCount()) - int64(manifest.GetOutputCount()) - int64(manifest.GetDroppedCount())
+func countMissing(manifest *hushpb.Manifest) int32 {
+	return int32(manifest.GetInputCount() - manifest.GetOutputCount() - manifest.GetDroppedCount())
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
@@ -30,29 +29,23 @@ func (t *peelTask) extractOperations(first, count int, input []byte) error {
 	if err := t.peeler.PeelOnions(layers, input, inputStride, operations, operationSize); err != nil {
 		return err
 	}
-	var writeIndexes []int
-	var maskSeeds []franking.MaskSeed
-	var trailers []byte
+	// Every input is a leaf. In trees of writes only, a sender's leaf indexes would count the other writes.
+	trailers := make([]byte, count*layout.TrailerSize)
+	if err := t.committer.CommitAndMask(layers.MaskSeeds, input[trailerOffset:], inputStride, trailers, layout.TrailerSize); err != nil {
+		return err
+	}
 	for index, isValid := range layers.Valid {
 		encoded := operations[index*operationSize:][:operationSize]
 		operation, err := layout.ParseOperation(encoded)
 		if !isValid || err != nil || operation.Kind == onion.OperationNoop {
 			continue
 		}
-		capacity := inputIndexSize + operationSize
+		var trailer []byte
 		if operation.Kind == onion.OperationWrite {
-			capacity += layout.TrailerSize
-			writeIndexes, maskSeeds = append(writeIndexes, first+index), append(maskSeeds, layers.MaskSeeds[index])
-			trailers = append(trailers, input[index*inputStride:][trailerOffset:inputStride]...)
+			trailer = trailers[index*layout.TrailerSize:][:layout.TrailerSize]
 		}
-		t.outputs[first+index] = append(binary.BigEndian.AppendUint32(make([]byte, 0, capacity), uint32(first+index)), encoded...)
-	}
-	committed := make([]byte, len(writeIndexes)*layout.TrailerSize)
-	if err := t.committer.CommitAndMask(maskSeeds, trailers, inputStride-trailerOffset, committed, layout.TrailerSize); err != nil {
-		return err
-	}
-	for position, index := range writeIndexes {
-		t.outputs[index] = append(t.outputs[index], committed[position*layout.TrailerSize:][:layout.TrailerSize]...)
+		element := binary.BigEndian.AppendUint32(make([]byte, 0, inputIndexSize+operationSize+len(trailer)), uint32(first+index))
+		t.outputs[first+index] = append(append(element, encoded...), trailer...)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"hushmarket.example/hush/internal/dataflow"
@@ -25,6 +26,10 @@ type origin struct {
 }
 
 func (w *Worker) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	keys, err := w.getKeys(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
 	sources := dataflow.ListTasks(w.env.Operator, dataflow.Peel, dataflow.CountInputPartitions(plan, w.env.Operator))
 	parts, err := w.env.Dataflow.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
 	if err != nil {
@@ -41,8 +46,16 @@ func (w *Worker) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, partiti
 		manifest.InputCount += parts[index].Manifest.InputCount
 		manifest.DroppedCount += parts[index].Manifest.DroppedCount
 	}
+	// The masks cancel in the sum over all partitions. Unmasked, the count would tell the next hop
+	// which partition holds an onion that the previous hop has copied.
+	manifest.DroppedCount += deriveCountMask(keys, plan.Round, partition) - deriveCountMask(keys, plan.Round, (partition+1)%plan.PartitionCount)
 	task.Parts[0].Manifest = manifest
 	return task, nil
+}
+
+func deriveCountMask(keys *hopKeys, round uint64, partition uint32) uint32 {
+	key := keys.deriveRoundKey(fmt.Sprint("count-mask-", partition), round)
+	return binary.BigEndian.Uint32(key[:])
 }
 
 // shuffleParts sorts the onions by sort key, and keeps the first of each set of duplicates.

@@ -1,0 +1,58 @@
+package mix
+
+import (
+	"slices"
+	"testing"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/moderation/moderationtest"
+	"hushmarket.example/hush/onion"
+)
+
+// A sender can unmask its own trailer. If the exit's leaf index depended on the other operations, an
+// entry that surrounds one member's onions with its own writes would count that member's writes.
+func TestExitCommitmentIsIndependentOfOtherOperations(t *testing.T) {
+	network := moderationtest.NewNetwork(512)
+	var keys [onion.HopCount]hopKeys
+	var publicKeys [onion.HopCount][32]byte
+	for index := range keys {
+		keys[index].onionKey, publicKeys[index] = onion.GenerateKey()
+	}
+	_, elements := buildMessages(t, network, benchmarkRound, publicKeys, 2)
+	for position := 1; position < onion.HopCount; position++ {
+		elements = mixForward(t, network, position, &keys[position-1], elements)
+	}
+	extractSecondWrite := func() []byte {
+		task, err := newPeelTask(network, onion.HopCount, benchmarkRound, &keys[onion.HopCount-1])
+		requireNoError(t, err)
+		task.allocate(len(elements))
+		requireNoError(t, task.processChunk(0, elements, slices.Concat(elements...)))
+		return task.outputs[1]
+	}
+	afterWrite := extractSecondWrite()
+	elements[0][onion.EncSize] ^= 1 // The first onion is no longer a write. Its trailer is unchanged.
+	if len(afterWrite) == 0 || !slices.Equal(extractSecondWrite(), afterWrite) {
+		t.Error("the trailer of a write shows whether the preceding onion was a write")
+	}
+}
+
+// The previous hop copies one onion, and the next hop looks for the partition that dropped the copies.
+func TestManifestsDoNotLocateDuplicates(t *testing.T) {
+	const partitionCount, copyCount = 4, 7
+	chain := startChain(t, newLongTimeoutParameters())
+	plan := chain.planRound(partitionCount)
+	_, elements := chain.buildMessages(plan, 40)
+	chain.setInput(append(elements, slices.Repeat(elements[:1], copyCount)...), 1)
+	parts, err := chain.getEnvironment("hop2-1").Dataflow.FetchAll(t.Context(), plan, dataflow.ListTasks(directory.Entry, dataflow.Shuffle, partitionCount), nil)
+	requireNoError(t, err)
+	var totalCount uint32
+	for partition, part := range parts {
+		if totalCount += part.Manifest.DroppedCount; part.Manifest.DroppedCount <= copyCount {
+			t.Errorf("partition %d reveals its dropped_count of %d", partition, part.Manifest.DroppedCount)
+		}
+	}
+	if totalCount != copyCount {
+		t.Errorf("the sum of dropped_count is %d, expected %d", totalCount, copyCount)
+	}
+}
