@@ -1,0 +1,51 @@
+# The web pages
+
+## Problem
+
+Two live pages, with no build step and no framework, that show hostile text, keep the focus and the scroll position during updates, stay quick
+with 100,000 messages, and leak nothing that the protocol hides.
+
+## Rendering
+
+| Option | Result |
+| --- | --- |
+| Replace a subtree on each event (on paper) | Loses the focus, the selection and half-typed input |
+| Update code for each event kind (on paper) | A second copy of the client's rules for ordering, expiry and unread counts |
+| **Describe the page as a function of the state, and patch by key** | About 100 lines in `dom.js`. An event only causes a coalesced reload. No code parses markup, and Trusted Types enforces that |
+
+## Long histories
+
+The page holds at most 201 messages: 100 on each side of the first visible one. Scrolling, search results, quotes and the first unread message all
+use that one query. A list that only grows (on paper) cannot jump to an old search result. The client gained `Page.AfterID` for this.
+
+Measured in headless Chromium 156, from the input to the text in the document, with an encrypted profile of 120 conversations, one of which had
+100,000 unread messages with evidence. Other work overloaded the 32-core machine in both series, so these are upper bounds. The harness was temporary.
+
+| Step | Load average 420 to 780 | Load average about 600, with the other browser tests running too |
+| --- | --- | --- |
+| Unlock, key derivation included, to the list of chats | 0.91, 0.92, 0.93 s | 2.6, 3.0, 5.1 s |
+| Open the long conversation | 0.19, 0.30, 0.52 s | 1.1, 1.7, 2.4 s |
+| Search all messages | 1.6, 1.7, 1.8 s | 4.7, 5.5, 7.1 s |
+| Mark all as read (one run) | 13 s, in batches of 500 | 15 s, in one transaction |
+
+The last row was a wrong guess: `MarkRead` looked cheap, but it held the client's mutex throughout, and the missed rounds would show the entry that
+much was unread. Batches do not make it faster. They let rounds run in between.
+
+## Choices made for privacy, all on paper
+
+- **The schedule does not follow tab visibility.** A notification brings the member back to the tab, so a switch to the foreground would tell the
+  entry when a message arrived. The browser test asserts that a whole session calls neither `setBackground` nor `boost`.
+- **No routes in the URL.** A conversation's ID is the same for all of its members, and browser history is unencrypted and often synchronized.
+  The cost is that the browser's Back button does not move within the page.
+- **A random port.** On a fixed port, another local user could install a service worker while Hush is stopped, and later read the token. The cost is
+  that the browser forgets the notification permission, and that preferences live in a file.
+- **`hush ui` does not start a browser.** The token would be in the browser's command line, which other local users can read.
+- **Reading needs focus and input in the last minute.** Otherwise an unattended page would start a disappearing threat's timer.
+- **The report dialog holds the evidence,** so a timer that ends while it is open cannot void the report.
+- **`<bdi>` is not enough,** because a U+2069 in the text ends the isolate. Bidirectional controls are always marked. Joiners and variation selectors,
+  which emoji need, are marked only in evidence, and evidence travels as bytes because JSON replaces invalid UTF-8.
+
+## Checks
+
+axe-core ran on 23 screens, each at two widths and in both themes. It found one fault, now fixed: the phone's chat list had no main landmark.
+Nobody has tried the pages with a real screen reader, and the Spanish is model-written.
