@@ -148,8 +148,8 @@ func TestReusedProcessIDIsNotSignaled(t *testing.T) {
 
 func TestStartReportsInvalidConfig(t *testing.T) {
 	cluster := createCluster(t)
-	requireNoError(t, os.WriteFile(cluster.Deployment.GetNodeConfigPath("hop2-1"), []byte("format = 1\nnmae = 'hop2-1'\n"), 0o600))
-	if err := cluster.StartNode("hop2-1"); err == nil || !strings.Contains(err.Error(), `line 2: unknown key "nmae"`) {
+	requireNoError(t, os.WriteFile(cluster.Deployment.GetNodeConfigPath("hop2-1"), []byte("format = 1\ntitle = 'hop2-1'\n"), 0o600))
+	if err := cluster.StartNode("hop2-1"); err == nil || !strings.Contains(err.Error(), `line 2: unknown key "title"`) {
 		t.Fatalf("StartNode returned %v, expected the unknown key", err)
 	}
 }

@@ -32,7 +32,7 @@ type Problem struct {
 // Diagnose interprets the statuses of all nodes of store's topologies.
 func Diagnose(store *directory.Store, statuses []NodeStatus) Diagnosis {
 	diagnosis := Diagnosis{Problems: []Problem{}}
-	answered := slices.DeleteFunc(slices.Clone(statuses), func(status NodeStatus) bool { return status.Detail == nil || status.Detail.Round == 0 })
+	answered := slices.DeleteFunc(slices.Clone(statuses), func(status NodeStatus) bool { return status.Detail == nil || status.Detail.Failure != "" })
 	var rounds []uint64
 	for _, status := range answered {
 		rounds = append(rounds, status.Detail.Round)
@@ -90,7 +90,7 @@ func (d *Diagnosis) findClockSkews(network *directory.Network, statuses []NodeSt
 	reportedGroup := ""
 	for _, status := range statuses {
 		skew := network.OpenTime(status.Detail.Round).Sub(network.OpenTime(d.OpenRound))
-		if skew.Abs() > clockTolerance+network.RoundInterval && status.Group != reportedGroup {
+		if skew.Abs() > clockTolerance+network.RoundInterval && status.Group != reportedGroup && status.Detail.IsControlReplica() {
 			d.addProblem(status.Group, "has a wrong time: %s differs from the other nodes by %v", status.Name, skew)
 			reportedGroup = status.Group
 		}
@@ -120,7 +120,14 @@ func (d *Diagnosis) findLateTask(statuses []NodeStatus) {
 	first := slices.MinFunc(tasks, func(a, b lateTask) int {
 		return cmp.Or(cmp.Compare(a.Round, b.Round), cmp.Compare(a.position, b.position), cmp.Compare(b.ComputeSeconds, a.ComputeSeconds))
 	})
-	d.addProblem(first.node.Group, "delays round %d: on %s, %v", first.Round, first.node.Name, first.TaskStatus)
+	// A task that waits at the boundary of its hop waits for the neighboring hop.
+	operator, _ := directory.ParseOperator(first.node.Group)
+	if first.ComputeSeconds == 0 && first.Stage == "peel" && operator != directory.Entry {
+		operator--
+	} else if first.ComputeSeconds == 0 && first.Stage == "unshuffle" {
+		operator++
+	}
+	d.addProblem(directory.FormatOperator(operator), "delays round %d: on %s, %v", first.Round, first.node.Name, first.TaskStatus)
 }
 
 // getPipelinePosition orders a round's stages: forward from the entry to the mailbox, and then back.

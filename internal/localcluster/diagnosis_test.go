@@ -27,7 +27,7 @@ func TestFindLateTask(t *testing.T) {
 		},
 		"unreachable input": {
 			[]NodeStatus{newStatus("hop5", 8, "peel", 0), newStatus("hop4", 8, "peel", 0)},
-			[]Problem{{"hop4", "delays round 8: on hop4-1, peel 0 waits for an input"}},
+			[]Problem{{"hop3", "delays round 8: on hop4-1, peel 0 waits for an input"}},
 		},
 	} {
 		var diagnosis Diagnosis

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -64,8 +65,8 @@ func (c *Cluster) StartNode(nodeName string) error {
 	timeout := time.After(startTimeout)
 	for {
 		select {
-		case <-exited:
-			return fmt.Errorf("node %s ended with %v: %s (see %s)", nodeName, command.ProcessState, c.readLastLogLine(nodeName), c.GetLogPath(nodeName))
+		case err := <-exited:
+			return fmt.Errorf("node %s ended with %w: %s (see %s)", nodeName, cmp.Or(err, os.ErrProcessDone), c.readLastLogLine(nodeName), c.GetLogPath(nodeName))
 		case <-timeout:
 			return errors.Join(fmt.Errorf("node %s did not start within %v", nodeName, startTimeout), command.Process.Kill())
 		case <-time.After(processPollInterval):

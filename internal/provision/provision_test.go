@@ -80,7 +80,7 @@ func TestNodeConfigErrors(t *testing.T) {
 	}
 	requireNoError(t, loadConfig("\ufeff"+strings.ReplaceAll(original, "\n", "\r\n")))
 	for _, test := range []struct{ old, replacement, expected string }{
-		{"\nname =", "\nnmae =", `node.toml: line 3: unknown key "nmae"`},
+		{"\nname =", "\ntitle =", `node.toml: line 3: unknown key "title"`},
 		{"format = 1", "format = 'one'", "node.toml: line 1"},
 		{"format = 1", "format = 2", "format is 2"},
 		{"data_dir", "#", `"data_dir" is required`},

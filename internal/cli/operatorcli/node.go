@@ -113,10 +113,12 @@ data directory, and copies the state of its peers.`,
 		if err != nil {
 			return err
 		}
+		daemon.RefreshTopologies(command.Context(), &files)
 		if err := daemon.Bootstrap(files.Topology, config.Name, config.DataDirectory, options); err != nil {
 			return addDiscardHint(err)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Bootstrapped %s with incarnation %d.\n", config.Name, options.Incarnation)
+		fmt.Fprintf(command.OutOrStdout(), "Bootstrapped %s with incarnation %d, from version %d of the topology. Both numbers must match its peers'.\n",
+			config.Name, options.Incarnation, files.Topology.Version)
 		return nil
 	})
 }

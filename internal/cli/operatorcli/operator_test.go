@@ -159,6 +159,9 @@ func TestSeparateOperators(t *testing.T) {
 	s.expectFailure("based on version 1", "operator", "publish", "hop2", "--dir", staleDirectory, "--admin-address", s.adminAddresses["hop2-1"])
 	s.expectFailure("no control replica", "operator", "publish", "hop2", "--dir", staleDirectory, "--admin-address", s.adminAddresses["hop2-new"])
 	s.expectFailure("a running node holds", "node", "bootstrap", s.getConfigFlag("hop2-1"), "--discard-state")
+	if output := s.runCommand("node", "bootstrap", s.getConfigFlag("hop2-1"), "--data-dir", t.TempDir()); !strings.Contains(output, "from version 2") {
+		t.Errorf("a node with an old bundle did not bootstrap from the current topology: %s", output)
+	}
 	for path, expected := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusOK, "/debug/pprof/": http.StatusNotFound} {
 		if statusCode, _ := s.fetchAdminPage("hop2-new", path); statusCode != expected {
 			t.Errorf("%s has status %d, expected %d", path, statusCode, expected)

@@ -62,8 +62,26 @@ func TestMailboxResumesAfterAcceptedLoss(t *testing.T) {
 	c := f.startConversation(f.createInvite(cluster))
 	c.deliverMessage()
 	c.checkReceived()
-	for index, raftGroup := range []string{"shard-1", ""} {
-		requireNoError(cluster.Rebootstrap(directory.Mailbox, raftGroup, uint64(2+index)))
+	dataRoot, oldDisks := filepath.Dir(cluster.GetDataDirectory("mailbox-1")), t.TempDir()
+	copyDisks := func(source, destination string) {
+		names := cluster.Store.Topology(directory.Mailbox).Control
+		for _, name := range names {
+			requireNoError(cluster.KillNode(name))
+			requireNoError(os.RemoveAll(filepath.Join(destination, name)))
+			requireNoError(os.CopyFS(filepath.Join(destination, name), os.DirFS(filepath.Join(source, name))))
+		}
+		requireNoError(cluster.Start(names...))
+	}
+	copyDisks(dataRoot, oldDisks)
+	c.deliverMessage()
+	c.checkReceived()
+	// After each loss, the recipient has read more records than the mailbox holds.
+	for _, loseData := range []func(){
+		func() { copyDisks(oldDisks, dataRoot) },
+		func() { requireNoError(cluster.Rebootstrap(directory.Mailbox, "shard-1", 2)) },
+		func() { requireNoError(cluster.Rebootstrap(directory.Mailbox, "", 3)) },
+	} {
+		loseData()
 		var currentRound uint64
 		nodetest.WaitUntil(t, "the mailbox tier halts", func() bool {
 			if detail := requireValue(cluster.GetNodeStatus(f.ctx, "mailbox-1")).Detail; detail != nil && detail.LostRound > 0 {

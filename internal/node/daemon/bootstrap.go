@@ -1,14 +1,20 @@
 package daemon
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation"
+	"hushmarket.example/hush/internal/provision"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
 )
 
 // FirstIncarnation is the incarnation of a group that has never lost all of its disks.
@@ -27,6 +33,30 @@ type BootstrapOptions struct {
 // SelectsGroup reports whether the options apply to group.
 func (o BootstrapOptions) SelectsGroup(group role.Group) bool {
 	return len(o.RaftGroups) == 0 || slices.Contains(o.RaftGroups, group.Name)
+}
+
+// RefreshTopologies updates files from every control replica that answers. A node's files are as old
+// as its bundle, and replicas that bootstrap from different member lists form no group.
+func RefreshTopologies(ctx context.Context, files *provision.NodeFiles) {
+	const timeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	pool := transport.NewPool(files.Store, files.Certificate)
+	defer pool.Close()
+	var calls sync.WaitGroup
+	for _, operator := range directory.Operators {
+		for _, nodeName := range files.Store.Topology(operator).Control {
+			calls.Go(func() {
+				if connection, err := pool.Dial(nodeName); err == nil {
+					// No node answers before a network's first start, and Merge skips invalid documents.
+					response, _ := hushpb.NewGossipClient(connection).Sync(ctx, files.Store.Summarize())
+					_ = files.Store.Merge(response.GetMissing())
+				}
+			})
+		}
+	}
+	calls.Wait()
+	files.Topology = files.Store.Topology(files.Topology.Operator)
 }
 
 // Bootstrap writes the initial state of new Raft groups into the data directory of a stopped node.
