@@ -217,3 +217,27 @@ func TestCopiedFragmentCannotHideAChange(t *testing.T) {
 	s.runUntilIdle()
 	s.expectTexts(reader, groupID, "after the removal")
 }
+
+// One admin sets an abusive name, and another approves a request. A report must not name the second.
+func TestAdminDoesNotFrankAnotherAdminsGroupName(t *testing.T) {
+	s := newSimulation(t)
+	approver, author, joiner := s.addMember("Approver"), s.addMember("Author"), s.addMember("Joiner")
+	groupID := s.createGroup(approver, author)
+	requireNoError(approver.SetGroupAdmin(groupID, author.GetProfile().Member, true))
+	s.runUntilIdle()
+	requireNoError(author.RenameGroup(groupID, "abuse"))
+	s.joinGroup(groupID, approver, joiner)
+	preview := requireValue(joiner.PreviewReport(joiner.findConversation(groupID).DisplayNameID))
+	expectEqual(t, "name and sender", [2]string{preview.Text, preview.Sender}, [2]string{"abuse", author.GetProfile().Member})
+
+	// An author that returns and repeats its name for a new member does not undo a later renaming.
+	author.isOffline = true
+	s.joinGroup(groupID, approver, s.addMember("Second joiner"))
+	requireNoError(approver.RenameGroup(groupID, "Restored"))
+	s.runUntilIdle()
+	author.isOffline = false
+	s.runUntilIdle()
+	for _, m := range s.members {
+		expectEqual(t, m.profile.Name+"'s group name", m.findConversation(groupID).DisplayName, "Restored")
+	}
+}

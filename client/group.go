@@ -231,6 +231,7 @@ func (c *Client) receivePost(conversation *conversationRecord, key channel.Key, 
 		g.Departed = append(g.Departed, author.MemberKey)
 		c.saveConversation(conversation)
 		c.reconcileGroup(conversation)
+	case payload.GetIsRepeatedName() && conversation.DisplayName != "":
 	case conversation.State == ConversationActive && !c.isBlocked(author.MemberKey):
 		return c.applyGroupContent(conversation, author, c.verifyContent(envelope, payload, author.MemberKey))
 	}

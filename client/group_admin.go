@@ -30,10 +30,8 @@ type intent struct {
 	// Member is the roster entry to add, remove or update.
 	Member             group.Member
 	IsAnnouncementOnly bool
-	// GroupName is the name that the admin saw on approving a request. The welcome franks it in the admin's name.
-	GroupName    string
-	WelcomeRoute route
-	IsProposed   bool
+	WelcomeRoute       route
+	IsProposed         bool
 }
 
 // RemoveGroupMember removes the member with the given fingerprint, and changes the group's key.
@@ -84,6 +82,15 @@ func (c *Client) RenameGroup(groupID, name string) error {
 		c.saveConversation(conversation)
 		return nil
 	})
+}
+
+// newOwnGroupNamePayload returns a payload that franks the group's name, or nil unless this member
+// chose it. Franking another admin's text would make it reportable against this member (I2).
+func newOwnGroupNamePayload(conversation *conversationRecord) *hushpb.Payload {
+	if conversation.DisplayName == "" || !conversation.DisplayNameID.isZero() {
+		return nil
+	}
+	return newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: conversation.DisplayName})
 }
 
 func (c *Client) isAdmin(conversation *conversationRecord) bool {
@@ -268,6 +275,10 @@ func (c *Client) applyChange(conversation *conversationRecord, author group.Memb
 	}
 	if len(next.Roster)+len(change.RemovedMemberKeys) > len(previous.Roster) {
 		c.invalidateAnnouncement(conversation)
+		if payload := newOwnGroupNamePayload(conversation); payload != nil && c.isAdmin(conversation) && author.MemberKey != c.profile.MemberKey {
+			payload.Control = &hushpb.Payload_IsRepeatedName{IsRepeatedName: true}
+			c.sendPayload(conversation, payload)
+		}
 	}
 	c.reconcileGroup(conversation)
 	return true

@@ -102,7 +102,7 @@ func (c *Client) approveGroupRequest(conversation *conversationRecord, memberKey
 	}
 	c.addIntent(conversation, intent{
 		Kind: intentAdd, Member: group.Member{MemberKey: memberKey, AuthorKey: request.AuthorKey},
-		GroupName: conversation.DisplayName, WelcomeRoute: request.WelcomeRoute,
+		WelcomeRoute: request.WelcomeRoute,
 	})
 	return nil
 }
@@ -120,7 +120,7 @@ func (c *Client) sendWelcomes(conversation *conversationRecord, round uint64) {
 			c.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
 			welcome = &hushpb.GroupWelcome{SnapshotKey: key[:], Round: round}
 		}
-		payload := newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: added.GroupName})
+		payload := cmp.Or(newOwnGroupNamePayload(conversation), c.newNamePayload())
 		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: welcome}
 		c.enqueueEnvelope(conversation, added.WelcomeRoute, hushpb.Marshal(payload), payload)
 	}
@@ -133,11 +133,15 @@ func (c *Client) receiveWelcome(conversation *conversationRecord, envelope *rece
 		return false
 	}
 	name := c.verifyContent(envelope, payload, joining.AdminKey)
-	if name == nil || name.Content.Kind != franking.KindGroupName {
+	if name == nil {
 		return false
 	}
 	joining.SnapshotKey, joining.Round = channel.Key(welcome.SnapshotKey), welcome.Round
-	c.insertGroupName(conversation, name)
+	conversation.DisplayName, conversation.DisplayNameID = "", identifier{} // A name from an earlier membership may be outdated.
+	if name.Content.Kind == franking.KindGroupName {
+		c.insertGroupName(conversation, name)
+	}
+	c.saveConversation(conversation)
 	c.updateReaders(conversation)
 	c.probeChannel(c.findReader(conversation.ID, joining.SnapshotKey), joining.Round, c.progress.BroadcastRound)
 	return true

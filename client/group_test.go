@@ -65,7 +65,7 @@ func TestGroupLifecycle(t *testing.T) {
 	}
 	s.expectTexts(carol, id, "hello")
 	expectEqual(t, "Carol's key opens earlier posts", s.canDecrypt(carol.getGroup(id).state.Key, "before Carol"), false)
-	expectEqual(t, "author of the group name", requireValue(carol.PreviewReport(carol.findConversation(id).DisplayNameID)).Sender, bob.GetProfile().Member)
+	expectEqual(t, "author of the group name", requireValue(carol.PreviewReport(carol.findConversation(id).DisplayNameID)).Sender, alice.GetProfile().Member)
 
 	departedKey := alice.getGroup(id).state.Key
 	alice.sendText(id, "goodbye")

@@ -40,6 +40,7 @@ type Payload struct {
 	//	*Payload_GroupWelcome
 	//	*Payload_GroupChange
 	//	*Payload_GroupLeave
+	//	*Payload_IsRepeatedName
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -164,6 +165,15 @@ func (x *Payload) GetGroupLeave() bool {
 	return false
 }
 
+func (x *Payload) GetIsRepeatedName() bool {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_IsRepeatedName); ok {
+			return x.IsRepeatedName
+		}
+	}
+	return false
+}
+
 type isPayload_Control interface {
 	isPayload_Control()
 }
@@ -194,6 +204,11 @@ type Payload_GroupLeave struct {
 	GroupLeave bool `protobuf:"varint,10,opt,name=group_leave,json=groupLeave,proto3,oneof"`
 }
 
+type Payload_IsRepeatedName struct {
+	// The content is a group name that its author repeats for members who have none.
+	IsRepeatedName bool `protobuf:"varint,11,opt,name=is_repeated_name,json=isRepeatedName,proto3,oneof"`
+}
+
 func (*Payload_ContactRequest) isPayload_Control() {}
 
 func (*Payload_TimerSeconds) isPayload_Control() {}
@@ -205,6 +220,8 @@ func (*Payload_GroupWelcome) isPayload_Control() {}
 func (*Payload_GroupChange) isPayload_Control() {}
 
 func (*Payload_GroupLeave) isPayload_Control() {}
+
+func (*Payload_IsRepeatedName) isPayload_Control() {}
 
 // ContactRequest is written to a contact link's channel.
 type ContactRequest struct {
@@ -338,7 +355,8 @@ func (x *GroupRequest) GetWelcomeKey() []byte {
 	return nil
 }
 
-// GroupWelcome tells a new member where the GroupSnapshot is. Its content is the group's name.
+// GroupWelcome tells a new member where the GroupSnapshot is. Its content is the group's name if the
+// admin chose that, and otherwise the admin's display name.
 type GroupWelcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the snapshot, and the key of its channel.
@@ -554,7 +572,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xbe\x03\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xea\x03\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -567,7 +585,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\fgroup_change\x18\t \x01(\v2\x14.hush.v1.GroupChangeH\x00R\vgroupChange\x12!\n" +
 	"\vgroup_leave\x18\n" +
 	" \x01(\bH\x00R\n" +
-	"groupLeaveB\t\n" +
+	"groupLeave\x12*\n" +
+	"\x10is_repeated_name\x18\v \x01(\bH\x00R\x0eisRepeatedNameB\t\n" +
 	"\acontrol\"s\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
@@ -644,6 +663,7 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_GroupWelcome)(nil),
 		(*Payload_GroupChange)(nil),
 		(*Payload_GroupLeave)(nil),
+		(*Payload_IsRepeatedName)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
