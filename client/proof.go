@@ -103,6 +103,9 @@ func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
 	if err != nil {
 		return ProofSummary{}, fmt.Errorf("the proof has an invalid answer: %w", err)
 	}
+	if submittedRound, _ := findCompletionRound(network, p.Acknowledgements); isExpiredResend(network, p.Report, submittedRound, answer) {
+		return ProofSummary{}, errors.New("the proof's answer is to a later attempt than its acknowledgements")
+	}
 	summary.Verdict = answer.Verdict.String()
 	if answer.DueRound != 0 {
 		summary.DueAt = network.CloseTime(answer.DueRound)
@@ -142,12 +145,14 @@ func (p ReportProof) verifySubmission(network *directory.Network, directories []
 	if len(p.Acknowledgements) != len(writes) {
 		return ProofSummary{}, fmt.Errorf("the proof has %d acknowledgements, expected %d", len(p.Acknowledgements), len(writes))
 	}
-	var lastRound uint64
 	for index, acknowledgement := range p.Acknowledgements {
 		if err := reportwire.VerifyAcknowledgement(network, writes[index], acknowledgement.Round, acknowledgement.Signature); err != nil {
 			return ProofSummary{}, fmt.Errorf("acknowledgement %d is invalid: %w", index, err)
 		}
-		lastRound = max(lastRound, acknowledgement.Round)
+	}
+	lastRound, ok := findCompletionRound(network, p.Acknowledgements)
+	if !ok {
+		return ProofSummary{}, errors.New("the report's first fragment expired before its last was stored")
 	}
 	// Otherwise a reporter could seal to an erased key, and then claim to have been ignored.
 	if oldestEpoch := network.EpochOf(lastRound - min(lastRound, network.CountRounds(directory.ReportWindow))); recipient.Epoch < oldestEpoch {

@@ -8,6 +8,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/reportwire"
 )
 
@@ -68,4 +69,30 @@ func FuzzProof(f *testing.F) {
 			expectEqual(t, "text", summary.Text, "threat")
 		}
 	})
+}
+
+// Each proof here has only genuine signatures, and would accuse an honest moderation.
+func TestReporterCannotProveAFalseAccusation(t *testing.T) {
+	s, reporter, getReport := newSubmittedReport(t)
+	report := s.intake[0]
+	for name, alter := range map[string]func(*ReportProof){
+		"expired answer to a late resend": func(p *ReportProof) {
+			p.Answer = hushpb.Marshal(s.network.Sign(s.identityKeys[directory.Moderation], &hushpb.ReportAnswer{
+				ReportHash: reportwire.HashReport(p.Report), Verdict: uint32(franking.VerdictExpired),
+				ReportRound: report.round + s.network.CountRounds(directory.ReportWindow),
+			}))
+		},
+		"fragment stored after the others expired": func(p *ReportProof) {
+			write := requireValue(reportwire.Filing{Secret: reportwire.Secret(p.Secret), Category: report.Category, Report: p.Report}.Seal(s.network, s.keys))[0]
+			round := report.round + s.network.CountRounds(directory.MessageLifetime) + 1000
+			signed := s.network.Sign(s.identityKeys[directory.Mailbox], reportwire.NewAcknowledgement(write.Address, write.Body, round))
+			p.Acknowledgements[0] = Acknowledgement{round, signed.Signature}
+		},
+	} {
+		proof := requireValue(reporter.GetReportProof(getReport().ID))
+		requireValue(proof.Verify(s.network.ID))
+		if alter(&proof); getError(proof.Verify(s.network.ID)) == nil {
+			t.Errorf("%s: the proof verifies", name)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -67,14 +66,14 @@ type reportAttempt struct {
 	inFlightMask uint64
 }
 
-func (a *reportAttempt) findCompletionRound() (round uint64, isComplete bool) {
-	for _, acknowledgement := range a.Acknowledgements {
-		if acknowledgement.Signature == nil {
-			return 0, false
-		}
-		round = max(round, acknowledgement.Round)
+// findCompletionRound returns the round that stored a report's last fragment. ok is false if the
+// first may have expired by then, in which case the mailbox did not pass the report to moderation.
+func findCompletionRound(network *directory.Network, acknowledgements []Acknowledgement) (lastRound uint64, ok bool) {
+	firstRound := acknowledgements[0].Round
+	for _, acknowledgement := range acknowledgements {
+		firstRound, lastRound = min(firstRound, acknowledgement.Round), max(lastRound, acknowledgement.Round)
 	}
-	return round, true
+	return lastRound, lastRound-firstRound < network.CountRounds(directory.MessageLifetime)
 }
 
 func (c *Client) appendReportFlow(flows []flow) []flow {
@@ -107,8 +106,7 @@ func (c *Client) startReportWrite(report *reportRecord, plan *roundPlan) *task {
 	if report.Sending == nil {
 		writes, err := report.Filing.Seal(c.network, plan.keys)
 		if err != nil {
-			c.stopClient(fmt.Errorf("seal a report: %w", err))
-			return nil
+			return nil // The directory's moderation key is invalid. The report waits for the next directory.
 		}
 		report.Sending = &reportAttempt{
 			Number: report.Filing.Attempt, DirectorySerial: plan.keys.Serial, Writes: writes, Acknowledgements: make([]Acknowledgement, len(writes)),
@@ -137,11 +135,15 @@ func (c *Client) startReportWrite(report *reportRecord, plan *roundPlan) *task {
 func (c *Client) completeAttempt(report *reportRecord) {
 	c.saveRecord(report)
 	attempt := report.Sending
-	lastRound, isComplete := attempt.findCompletionRound()
-	if !isComplete {
+	if slices.ContainsFunc(attempt.Acknowledgements, func(a Acknowledgement) bool { return a.Signature == nil }) {
 		return
 	}
-	report.Sending, attempt.Writes, report.SubmittedRound = nil, nil, lastRound
+	report.Sending, attempt.Writes = nil, nil
+	lastRound, ok := findCompletionRound(c.network, attempt.Acknowledgements)
+	if !ok {
+		return // The next attempt starts at once.
+	}
+	report.SubmittedRound = lastRound
 	report.ResendRound = lastRound + verdictTimeoutRounds<<min(attempt.Number, maxBackoffExponent)
 	report.NextProbeRound = lastRound + reportwire.AnswerDelayRounds + rand.N[uint64](2)
 	if report.Submitted == nil {
@@ -194,10 +196,13 @@ func (c *Client) finishProbe(report *reportRecord, round uint64, result *onion.R
 }
 
 func (c *Client) applyAnswer(report *reportRecord, answer reportwire.Answer, round uint64) {
+	submittedRound, _ := findCompletionRound(c.network, report.Submitted.Acknowledgements)
 	switch {
+	case answer.ReportRound > round:
+		// A round in the future would postpone the due date.
 	case answer.Verdict == franking.VerdictUnavailable:
 		report.ResendRound = min(report.ResendRound, round+1<<min(report.Filing.Attempt, maxBackoffExponent))
-	case answer.Verdict == franking.VerdictExpired && c.answersLateResend(report, answer):
+	case isExpiredResend(c.network, report.Filing.Report, submittedRound, answer):
 		// Moderation still owes the verdict on the first attempt.
 	case answer.Supersedes(report.Answer):
 		c.deleteRecord(report) // A final answer changes its key.
@@ -207,9 +212,10 @@ func (c *Client) applyAnswer(report *reportRecord, answer reportwire.Answer, rou
 	}
 }
 
-// answersLateResend reports whether answer is to a later attempt than the first, which was in time.
-func (c *Client) answersLateResend(report *reportRecord, answer reportwire.Answer) bool {
-	parsed, err := franking.ParseReport(report.Filing.Report)
-	submittedRound, _ := report.Submitted.findCompletionRound()
-	return err == nil && answer.ReportRound > submittedRound && submittedRound < parsed.Round+c.network.CountRounds(directory.ReportWindow)
+// isExpiredResend reports whether answer says "expired" about a later attempt than the one that was
+// completed in submittedRound, although that one was in time.
+func isExpiredResend(network *directory.Network, report []byte, submittedRound uint64, answer reportwire.Answer) bool {
+	parsed, err := franking.ParseReport(report)
+	return err == nil && answer.Verdict == franking.VerdictExpired && answer.ReportRound > submittedRound &&
+		submittedRound <= parsed.Round+network.CountRounds(directory.ReportWindow)
 }

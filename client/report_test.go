@@ -19,6 +19,10 @@ func (s *simulation) answerReport(index int, signer directory.Operator, verdict 
 	if verdict == franking.VerdictVerified {
 		answer.DueRound = report.round + s.network.CountRounds(reportwire.ReviewPeriod)
 	}
+	s.writeAnswer(report, signer, answer)
+}
+
+func (s *simulation) writeAnswer(report receivedReport, signer directory.Operator, answer *hushpb.ReportAnswer) {
 	sealed := reportwire.SealAnswer(s.network, report.AnswerSecret, s.network.Sign(s.identityKeys[signer], answer))
 	s.appendRecord(onion.Operation{Address: [32]byte(sealed.Address), WriteID: [16]byte(sealed.WriteId), Body: sealed.Body}, nil)
 }
@@ -84,4 +88,30 @@ func TestReportIsResentUntilAVerdict(t *testing.T) {
 	s.runUntil(func() bool { return getReport().Verdict == "verified" })
 	s.runRounds(1000)
 	expectEqual(t, "attempt count", len(s.intake), 4)
+}
+
+func TestModerationCannotPostponeTheDueDate(t *testing.T) {
+	const delayRounds = 1 << 28
+	for name, reportRoundOffset := range map[string]uint64{"due_round": 0, "report_round": delayRounds} {
+		s, _, getReport := newSubmittedReport(t)
+		report := s.intake[0]
+		s.writeAnswer(report, directory.Moderation, &hushpb.ReportAnswer{
+			ReportHash: reportwire.HashReport(report.Report), Verdict: uint32(franking.VerdictVerified),
+			ReportRound: report.round + reportRoundOffset, DueRound: report.round + s.network.CountRounds(reportwire.ReviewPeriod) + delayRounds,
+		})
+		s.runRounds(10)
+		expectEqual(t, "state after an answer with a postponed "+name, getReport().State, ReportSubmitted)
+	}
+}
+
+// If only reporters went offline, an invalid moderation key would show the entry who they are.
+func TestInvalidModerationKeyDoesNotStopAReporter(t *testing.T) {
+	s, _, reporter, id := newContactPair(t)
+	validKey := s.keys.ModerationKey
+	s.keys.ModerationKey = [32]byte{}
+	requireValue(reporter.SubmitEncodedReport([]byte("report"), ""))
+	s.runRounds(3)
+	expectError(t, getError(reporter.Send(id, "text")), nil)
+	s.keys.ModerationKey = validKey
+	s.runUntil(func() bool { return len(s.intake) == 1 })
 }

@@ -659,7 +659,7 @@ type StoredRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	WriteId []byte                 `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	// Report flag (1 byte), report fragment count (1), body, trailer.
+	// Report fragment count or 0 (1 byte), body, trailer.
 	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// Set in an export only.
 	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`

@@ -91,15 +91,15 @@ func (m *model) generateWrite(random *rand.Rand, address [32]byte, bucket uint32
 }
 
 // generateOperations returns a round's operations, in which addresses and write IDs often collide.
-// Three consecutive rounds share a report address, which takes up to two fragments.
+// Three consecutive rounds share a report address, which takes two fragments and one in excess.
 func (m *model) generateOperations(random *rand.Rand, round uint64) (operations []operation) {
 	buckets := []uint32{0, 1, 2, 3, 1 << 20, onion.BucketNone, onion.BucketBroadcast}
 	for range random.IntN(12) {
 		next := m.generateWrite(random, generateAddress(random), buckets[random.IntN(len(buckets))])
 		if random.IntN(4) == 0 {
 			binary.BigEndian.PutUint64(next.Address[:], (round/3+1)*0x9e3779b97f4a7c15)
-			next.Bucket, next.WriteID[0] = onion.BucketReport, next.WriteID[0]%2
-			copy(next.Body, []byte{1, next.WriteID[0], 2})
+			next.Bucket, next.WriteID[0] = onion.BucketReport, next.WriteID[0]%3
+			copy(next.Body, []byte{1, next.WriteID[0] % 2, 2})
 		}
 		switch random.IntN(4) {
 		case 0:
@@ -204,7 +204,7 @@ func (m *model) computeResult(request operation, visible []modelRecord) onion.Re
 			}
 		} else if record.WriteID == request.WriteID {
 			result.Kind, result.Round, result.Trailer = onion.ResultStored, record.round, record.trailer
-			if record.Bucket == onion.BucketReport {
+			if record.Bucket == onion.BucketReport && record.position < reportwire.CountFragments(record.Body) {
 				result.Signature = m.sign(reportwire.NewAcknowledgement(record.Address, record.Body, record.round))
 			}
 		}

@@ -167,9 +167,7 @@ func (m *Moderation) decideRecord(verifier verifier, record *hushpb.ReportRecord
 	}
 	found := verifier.decideReport(opened.Report, record.Round)
 	answer := &hushpb.ReportAnswer{ReportHash: reportwire.HashReport(opened.Report), ReportRound: record.Round, Verdict: uint32(found.Verdict)}
-	if found.opensCase() {
-		answer.DueRound = record.Round + m.env.Network.CountRounds(reportwire.ReviewPeriod)
-	}
+	answer.DueRound = reportwire.ComputeDueRound(m.env.Network, found.Verdict, record.Round)
 	sealedAnswer := reportwire.SealAnswer(m.env.Network, opened.AnswerSecret, m.sign(answer))
 	sealedAnswer.VisibleRound = record.Round + reportwire.AnswerDelayRounds
 	return decidedReport{found, opened, answer, sealedAnswer}

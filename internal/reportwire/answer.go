@@ -78,6 +78,14 @@ func (a Answer) computeRank() int {
 	return 0
 }
 
+// ComputeDueRound returns the DueRound of an answer, which is 0 if verdict opens no case.
+func ComputeDueRound(network *directory.Network, verdict franking.Verdict, reportRound uint64) uint64 {
+	if verdict != franking.VerdictVerified && verdict != franking.VerdictEntryFault {
+		return 0
+	}
+	return reportRound + network.CountRounds(ReviewPeriod)
+}
+
 // HashReport returns the ReportHash of an answer to the encoded report.
 func HashReport(report []byte) []byte {
 	sum := sha256.Sum256(report)
@@ -115,6 +123,10 @@ func VerifyAnswer(network *directory.Network, report []byte, signed *hushpb.Sign
 	}
 	verdict := franking.Verdict(document.Verdict)
 	if uint32(verdict) != document.Verdict || !verdict.IsValid() || document.Resolution > uint32(ResolutionSuspended) {
+		return Answer{}, ErrInvalidAnswer
+	}
+	// Moderation cannot avoid an overdue report by choosing its due date.
+	if document.DueRound != ComputeDueRound(network, verdict, document.ReportRound) || document.DueRound == 0 && document.Resolution != 0 {
 		return Answer{}, ErrInvalidAnswer
 	}
 	return Answer{signed, verdict, document.ReportRound, document.DueRound, Resolution(document.Resolution)}, nil

@@ -97,7 +97,7 @@ func TestAcknowledgementBindsAddressBodyAndRound(t *testing.T) {
 
 func TestOpenAnswer(t *testing.T) {
 	report, secret := []byte("report"), NewSecret().DeriveAnswerSecret()
-	largest := &hushpb.ReportAnswer{ReportHash: HashReport(report), ReportRound: math.MaxUint64 - 1, Verdict: 1, DueRound: math.MaxUint64, Resolution: 3}
+	largest := &hushpb.ReportAnswer{ReportHash: HashReport(report), ReportRound: math.MaxUint64 - testNetwork.CountRounds(ReviewPeriod), Verdict: 1, DueRound: math.MaxUint64, Resolution: 3}
 	signed := testNetwork.Sign(moderationtest.DeriveIdentityKey(directory.Moderation), largest)
 	record := SealAnswer(testNetwork, secret, signed)
 	answer, err := OpenAnswer(testNetwork, secret, report, record.Body)

@@ -111,7 +111,7 @@ func (c Config) encodeRecords(writes []*Operation) []*hushpb.StoredRecord {
 	for index, write := range writes {
 		value := values[index*c.getValueSize():][:c.getValueSize()]
 		if write.Bucket == onion.BucketReport {
-			value[reportFlagOffset], value[fragmentCountOffset] = 1, byte(reportwire.CountFragments(write.Body))
+			value[fragmentCountOffset] = byte(reportwire.CountFragments(write.Body))
 		}
 		body, trailer := c.splitValue(value)
 		copy(body, write.Body)

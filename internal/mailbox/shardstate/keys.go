@@ -24,9 +24,8 @@ const (
 
 // Offsets in StoredRecord.value.
 const (
-	reportFlagOffset    = 0
-	fragmentCountOffset = 1
-	bodyOffset          = 2
+	fragmentCountOffset = 0
+	bodyOffset          = 1
 )
 
 var errMissingKey = fmt.Errorf("%w: a mailbox refers to a missing link or record", replica.ErrCorrupt)

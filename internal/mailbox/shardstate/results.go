@@ -109,7 +109,9 @@ func (c Config) computeResult(v view, operation *Operation, sign SignFunc) *onio
 		value := c.loadRecordValue(v.reader, v.mailbox, location)
 		body, trailer := c.splitValue(value)
 		result.Kind, result.Round, result.Trailer = onion.ResultStored, location.round, trailer
-		if value[reportFlagOffset] != 0 {
+		// Only the records that assembleReports would stream are signed. Otherwise a reporter could
+		// displace a fragment with another write, and hold a proof that moderation ignored the report.
+		if index < uint64(value[fragmentCountOffset]) {
 			result.Signature = sign(reportwire.NewAcknowledgement(v.mailbox, body, location.round))
 		}
 	} else if operation.Kind == onion.OperationQuery {
