@@ -4,12 +4,18 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/keyring"
 )
+
+// maxDirectoriesPerEpoch bounds what a hop that keeps replacing its keys can make every party
+// retain, and the number of key sets under which a forged report is checked.
+const maxDirectoriesPerEpoch = 32
 
 // GetKeyringRange returns the key range that must be compacted to erase earlier ratchet states.
 func GetKeyringRange() (start, end []byte) {
@@ -53,13 +59,17 @@ func (v *View) IsPublished(command *hushpb.ModerationCommand_PublishKeys) bool {
 	return issued == nil && proto.Equal(record, get[hushpb.EpochDirectories](v, buildEpochKey(command.Template.Epoch)))
 }
 
-func (t *transaction) publishKeys(command *hushpb.ModerationCommand_PublishKeys) {
+func (t *transaction) publishKeys(command *hushpb.ModerationCommand_PublishKeys) error {
 	record, issued := t.mergeHopKeys(command)
 	if issued != nil {
+		if len(record.Directories) >= maxDirectoriesPerEpoch {
+			return status.Errorf(codes.FailedPrecondition, "epoch %d has reached the limit of %d directories", issued.Epoch, maxDirectoriesPerEpoch)
+		}
 		t.Totals.LastSerial = issued.Serial
 		record.Directories = append(record.Directories, t.Sign(issued))
 	}
 	t.put(buildEpochKey(command.Template.Epoch), record)
+	return nil
 }
 
 // mergeHopKeys returns the epoch's record with the documents of command added. It also returns a

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -79,5 +80,20 @@ func TestImportRestartsIntakeAndCannotUndoErasure(t *testing.T) {
 	m.expect(codes.Unavailable, advance)
 	if round, count := query(m, getCursor).Round, query(m, getVerifiedCount); round != 0 || count != 0 {
 		t.Fatalf("after new keys, cursor is %d and count is %d, expected 0 and 0", round, count)
+	}
+}
+
+// Every party retains each directory, and moderation tries each on every forged report.
+func TestHopCannotCauseUnlimitedDirectories(t *testing.T) {
+	m := newTestMachine(t)
+	for _, hop := range directory.Hops {
+		m.expect(codes.OK, buildPublishCommand(hop, "a", "key", nil))
+	}
+	for index := 1; index < maxDirectoriesPerEpoch; index++ {
+		m.expect(codes.OK, buildPublishCommand(directory.Exit, strconv.Itoa(index), "key", nil))
+	}
+	m.expect(codes.FailedPrecondition, buildPublishCommand(directory.Exit, "excess", "key", nil))
+	if count := len(m.describeDirectories()); count != maxDirectoriesPerEpoch {
+		t.Errorf("the epoch has %d directories, expected %d", count, maxDirectoriesPerEpoch)
 	}
 }

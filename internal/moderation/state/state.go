@@ -69,7 +69,7 @@ func (t *transaction) execute() error {
 	case *hushpb.ModerationCommand_AddRatchets_:
 		t.addRatchets(command.AddRatchets)
 	case *hushpb.ModerationCommand_PublishKeys_:
-		t.publishKeys(command.PublishKeys)
+		return t.publishKeys(command.PublishKeys)
 	case *hushpb.ModerationCommand_Expire_:
 		t.expire(command.Expire)
 	case *hushpb.ModerationCommand_Certify_:
