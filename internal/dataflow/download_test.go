@@ -44,12 +44,15 @@ func TestManifestsExposeALostOnion(t *testing.T) {
 	}
 }
 
-func FuzzSplitChunk(f *testing.F) {
-	f.Add([]byte("abc"), uint32(1), uint32(2))
-	f.Fuzz(func(t *testing.T, data []byte, firstLength, secondLength uint32) {
-		elements, err := splitChunk(&hushpb.FetchResponse{Data: data, Lengths: []uint32{firstLength, secondLength}}, 2)
-		if err == nil && (len(elements[0]) != int(firstLength) || !bytes.HasPrefix(data, slices.Concat(elements...))) {
-			t.Error("the elements do not match the chunk")
+func FuzzChunk(f *testing.F) {
+	f.Add((&chunk{manifest: &hushpb.Manifest{ElementCount: 3}, elements: [][]byte{{1}, {}, {2, 3}}}).MarshalBuffers().Materialize())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var parsed, reparsed chunk
+		if parsed.UnmarshalOwned(encoded) != nil {
+			return
+		}
+		if err := reparsed.UnmarshalOwned(parsed.MarshalBuffers().Materialize()); err != nil || !slices.EqualFunc(parsed.elements, reparsed.elements, bytes.Equal) {
+			t.Errorf("the chunk did not survive a round trip: %v", err)
 		}
 	})
 }

@@ -113,11 +113,15 @@ func (e *Engine) releaseRounds(isFinished func(*roundState) bool) {
 // A reply task uses it to get the private state of its forward task.
 func (e *Engine) Compute(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32) (Output, error) {
 	defer StartInputWait(ctx)()
-	execution, err := e.startTask(plan, Task{e.operator, stage, partition})
+	forward, err := e.startTask(plan, Task{e.operator, stage, partition})
 	if err != nil {
 		return nil, err
 	}
-	return execution.wait(ctx, e.getOverdueTimeout(), func() {})
+	return forward.wait(ctx, e.getOverdueTimeout(), func() {}, func() {
+		if caller, isTask := ctx.Value(executionKey{}).(*execution); isTask {
+			caller.markIsolated()
+		}
+	})
 }
 
 // getOverdueTimeout returns how long a task may compute before a copy is started. A task that
@@ -150,7 +154,8 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error
 	round.runningCount++
 	e.workers.Go(func() {
 		defer close(started.done)
-		started.output, started.err = handler(context.WithValue(round.ctx, executionKey{}, started), plan, task.Partition)
+		ctx := transport.WithIsolationHandler(context.WithValue(round.ctx, executionKey{}, started), started.markIsolated)
+		started.output, started.err = handler(ctx, plan, task.Partition)
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		round.runningCount--

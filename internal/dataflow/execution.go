@@ -13,6 +13,9 @@ type execution struct {
 	done   chan struct{}
 	output Output
 	err    error
+	// isolated is closed by markIsolated, once this node can reach no source of some input.
+	isolated     chan struct{}
+	markIsolated func()
 
 	mutex             sync.Mutex
 	pendingInputCount int
@@ -23,7 +26,9 @@ type execution struct {
 type executionKey struct{}
 
 func newExecution() *execution {
-	return &execution{done: make(chan struct{}), lastInputTime: time.Now()}
+	e := &execution{done: make(chan struct{}), isolated: make(chan struct{}), lastInputTime: time.Now()}
+	e.markIsolated = sync.OnceFunc(func() { close(e.isolated) })
+	return e
 }
 
 // StartInputWait records that the task running under ctx, if any, waits for an input. The returned
@@ -53,20 +58,26 @@ func (e *execution) measureComputeTime() time.Duration {
 	return time.Since(e.lastInputTime)
 }
 
-// wait returns the task's result. It calls reportOverdue once if the compute time exceeds overdueTimeout.
-func (e *execution) wait(ctx context.Context, overdueTimeout time.Duration, reportOverdue func()) (Output, error) {
+// wait returns the task's result. It makes at most one report: that the compute time exceeds
+// overdueTimeout, or that the node is isolated.
+func (e *execution) wait(ctx context.Context, overdueTimeout time.Duration, reportOverdue, reportIsolated func()) (Output, error) {
 	timer := time.NewTimer(max(overdueTimeout-e.measureComputeTime(), time.Millisecond))
 	defer timer.Stop()
-	for {
+	for isolated := e.isolated; ; {
 		select {
 		case <-e.done:
 			return e.output, e.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-isolated:
+			isolated = nil
+			timer.Stop()
+			reportIsolated()
 		case <-timer.C:
 			if remaining := overdueTimeout - e.measureComputeTime(); remaining > 0 {
 				timer.Reset(remaining)
 			} else {
+				isolated = nil
 				reportOverdue()
 			}
 		}

@@ -2,7 +2,6 @@ package dataflow
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,8 +12,6 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/transport"
 )
-
-var errMalformedPart = errors.New("chunk does not match the part's manifest")
 
 // Consumer receives a part as it arrives: the manifest, and then each chunk exactly once, in
 // order, one call at a time. It may retain the elements but not modify them.
@@ -117,46 +114,31 @@ func fetchRemote(ctx context.Context, attempt *transport.Attempt, request *hushp
 	if err != nil {
 		return err
 	}
-	response, err := stream.Recv()
-	if response.GetOverdue() {
+	var received chunk
+	if err = stream.RecvMsg(&received); received.isOverdue {
 		reportOverdue()
-		response, err = stream.Recv()
+		err = stream.RecvMsg(&received)
 	}
 	if err != nil {
 		return err
 	}
-	if err := target.acceptManifest(response.Manifest); err != nil {
+	if err := target.acceptManifest(received.manifest); err != nil {
 		return err
 	}
-	for first, total := 0, int(response.Manifest.ElementCount); first < total; first += ChunkSize {
+	for first, total := 0, int(received.manifest.ElementCount); first < total; first += ChunkSize {
 		if first > 0 {
-			if response, err = stream.Recv(); err != nil {
+			if err := stream.RecvMsg(&received); err != nil {
 				return err
 			}
 		}
-		elements, err := splitChunk(response, min(ChunkSize, total-first))
-		if err != nil {
-			return err
+		if len(received.elements) != min(ChunkSize, total-first) {
+			return errMalformedPart
 		}
-		if err := target.acceptChunk(first, elements); err != nil {
+		if err := target.acceptChunk(first, received.elements); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func splitChunk(response *hushpb.FetchResponse, expectedCount int) ([][]byte, error) {
-	if len(response.Lengths) != expectedCount {
-		return nil, errMalformedPart
-	}
-	elements, data := make([][]byte, expectedCount), response.Data
-	for index, length := range response.Lengths {
-		if int64(length) > int64(len(data)) {
-			return nil, errMalformedPart
-		}
-		elements[index], data = data[:length:length], data[length:]
-	}
-	return elements, nil
 }
 
 // download merges the identical streams of concurrent attempts into one Consumer.

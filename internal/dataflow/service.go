@@ -2,7 +2,6 @@ package dataflow
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -36,26 +35,16 @@ func (s service) Fetch(request *hushpb.FetchRequest, stream grpc.ServerStreaming
 		return status.Errorf(codes.PermissionDenied, "node %s may not fetch the %s stage", nodeName, FormatStage(task.Stage))
 	}
 	part, err := s.engine.computePart(stream.Context(), request, func() {
-		_ = stream.Send(&hushpb.FetchResponse{Overdue: true}) // The next Send reports a broken stream.
+		_ = stream.SendMsg(&chunk{isOverdue: true}) // The next send reports a broken stream.
 	})
 	if err != nil {
 		return err
 	}
-	if len(part.Elements) == 0 {
-		return stream.Send(&hushpb.FetchResponse{Manifest: part.Manifest})
+	for first := 0; err == nil && (first == 0 || first < len(part.Elements)); first += ChunkSize {
+		err = stream.SendMsg(&chunk{manifest: part.Manifest, elements: part.Elements[first:min(first+ChunkSize, len(part.Elements))]})
+		part.Manifest = nil
 	}
-	manifest := part.Manifest
-	for chunk := range slices.Chunk(part.Elements, ChunkSize) {
-		response := &hushpb.FetchResponse{Manifest: manifest, Data: slices.Concat(chunk...), Lengths: make([]uint32, len(chunk))}
-		for index, element := range chunk {
-			response.Lengths[index] = uint32(len(element))
-		}
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-		manifest = nil
-	}
-	return nil
+	return err
 }
 
 // computePart returns the requested part of a task on this node, with a complete manifest.
@@ -64,7 +53,7 @@ func (e *Engine) computePart(ctx context.Context, request *hushpb.FetchRequest, 
 	if err != nil {
 		return Part{}, err
 	}
-	output, err := execution.wait(ctx, e.getOverdueTimeout(), reportOverdue)
+	output, err := execution.wait(ctx, e.getOverdueTimeout(), reportOverdue, reportOverdue)
 	if err != nil {
 		return Part{}, err
 	}

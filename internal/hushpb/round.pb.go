@@ -371,15 +371,15 @@ func (x *Selector) GetAddressPartitions() []byte {
 	return nil
 }
 
+// FetchResponse is the header of a chunk. On the wire, a varint length precedes it, and the elements follow it.
 type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The task has had its inputs for too long: the caller should start a copy on another node.
 	Overdue bool `protobuf:"varint,1,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// Set once, before or with the first chunk.
 	Manifest *Manifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// One chunk: the concatenated elements, and the length of each.
-	Data          []byte   `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	Lengths       []uint32 `protobuf:"varint,4,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	// The length of each element of the chunk.
+	Lengths       []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,13 +424,6 @@ func (x *FetchResponse) GetOverdue() bool {
 func (x *FetchResponse) GetManifest() *Manifest {
 	if x != nil {
 		return x.Manifest
-	}
-	return nil
-}
-
-func (x *FetchResponse) GetData() []byte {
-	if x != nil {
-		return x.Data
 	}
 	return nil
 }
@@ -545,12 +538,11 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\bselector\x18\x04 \x01(\v2\x11.hush.v1.SelectorR\bselector\"O\n" +
 	"\bSelector\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
-	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\"\x86\x01\n" +
+	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\"r\n" +
 	"\rFetchResponse\x12\x18\n" +
 	"\aoverdue\x18\x01 \x01(\bR\aoverdue\x12-\n" +
-	"\bmanifest\x18\x02 \x01(\v2\x11.hush.v1.ManifestR\bmanifest\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x12\x18\n" +
-	"\alengths\x18\x04 \x03(\rR\alengths\"\xc7\x01\n" +
+	"\bmanifest\x18\x02 \x01(\v2\x11.hush.v1.ManifestR\bmanifest\x12\x18\n" +
+	"\alengths\x18\x03 \x03(\rR\alengths\"\xc7\x01\n" +
 	"\bManifest\x12#\n" +
 	"\relement_count\x18\x01 \x01(\rR\felementCount\x12\x1f\n" +
 	"\vinput_count\x18\x02 \x01(\rR\n" +

@@ -79,10 +79,11 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, call func
 	defer cancel()
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	for {
+	for startedCount := 0; ; {
 		if !slices.ContainsFunc(running, (*Attempt).isHealthy) && len(queue) > 0 && time.Now().After(queue[0].notBefore) {
 			name := queue[0].nodeName
 			queue = queue[1:]
+			startedCount++
 			link, err := pool.getLink(name)
 			if err != nil {
 				lastError, queue = err, append(queue, candidate{name, time.Now().Add(retryDelay)})
@@ -106,6 +107,9 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, call func
 				lastError = fmt.Errorf("node %s: %w", result.attempt.NodeName, result.err)
 			}
 		case <-ticker.C:
+			if startedCount >= len(nodeNames) {
+				pool.reportIsolation(ctx, nodeNames)
+			}
 		case <-ctx.Done():
 			return zero, fmt.Errorf("%w: %w", ctx.Err(), lastError)
 		}

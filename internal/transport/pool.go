@@ -19,8 +19,9 @@ import (
 
 // Pool holds one connection and one failure detector for each node that has been dialed.
 type Pool struct {
-	// Dialer, if not nil, replaces the TCP dialer. Set it before the first use.
-	Dialer Dialer
+	// NodeName is this node's. Dialer, if not nil, replaces the TCP dialer. Set them before the first use.
+	NodeName string
+	Dialer   Dialer
 
 	store       *directory.Store
 	certificate tls.Certificate
@@ -77,7 +78,7 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 		grpc.WithNoProxy(),
 		grpc.WithContextDialer(p.Dialer),
 		grpc.WithDisableRetry(),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize), grpc.ForceCodecV2(newCodec())),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithWriteBufferSize(writeBufferSize),

@@ -32,6 +32,7 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 	s := &Server{store: store, callers: map[string][]directory.Operator{}}
 	s.server = grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(newMutualTLSConfig(store.Network, certificate))),
+		grpc.ForceServerCodecV2(newCodec()),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.StaticStreamWindowSize(streamWindowSize),
