@@ -141,9 +141,13 @@ func (r *runner) listProcesses() []sampledProcess {
 	if r.Cluster == nil {
 		return processes
 	}
+	return append(processes, listNodeProcesses(r.Cluster)...)
+}
+
+func listNodeProcesses(cluster *localcluster.Cluster) (processes []sampledProcess) {
 	for _, operator := range directory.Operators {
-		for _, node := range r.Cluster.Store.Topology(operator).Nodes {
-			if pid, err := r.Cluster.FindProcess(node.Name); err == nil && pid != 0 {
+		for _, node := range cluster.Store.Topology(operator).Nodes {
+			if pid, err := cluster.FindProcess(node.Name); err == nil && pid != 0 {
 				processes = append(processes, sampledProcess{node.Name, directory.FormatOperator(operator), pid})
 			}
 		}

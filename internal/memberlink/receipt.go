@@ -27,6 +27,18 @@ func GetSlotSize(network *directory.Network) int {
 	return SlotHeaderSize + network.OnionLayout.OnionSize(int(directory.Entry))
 }
 
+// EncodeSlots returns the value of Submission.slots. onions holds one onion for each tag.
+func EncodeSlots(tags []franking.SignedTag, onions []byte) []byte {
+	onionSize := len(onions) / len(tags)
+	encoded := make([]byte, 0, len(tags)*SlotHeaderSize+len(onions))
+	for index := range tags {
+		encoded = append(encoded, tags[index].Tag[:]...)
+		encoded = append(encoded, tags[index].Signature[:]...)
+		encoded = append(encoded, onions[index*onionSize:][:onionSize]...)
+	}
+	return encoded
+}
+
 // HashSubmission returns the digest that a Receipt proves.
 func HashSubmission(memberKey [32]byte, submission *hushpb.Submission) (digest Digest) {
 	header := append(append(make([]byte, 0, 96), labelSubmission...), memberKey[:]...)

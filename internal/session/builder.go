@@ -78,15 +78,8 @@ func (b *builder) buildSlots(network *directory.Network, keys *directory.Directo
 	if batch.err != nil {
 		return nil, nil, batch.err
 	}
-	slotSize := memberlink.GetSlotSize(network)
-	onionSize := slotSize - memberlink.SlotHeaderSize
-	encoded := make([]byte, 0, len(slots)*slotSize)
-	for index := start; index < end; index++ {
-		encoded = append(encoded, batch.tags[index].Tag[:]...)
-		encoded = append(encoded, batch.tags[index].Signature[:]...)
-		encoded = append(encoded, batch.onions[index*onionSize:][:onionSize]...)
-	}
-	return encoded, batch.replyKeys[start:end], nil
+	onionSize := network.OnionLayout.OnionSize(int(directory.Entry))
+	return memberlink.EncodeSlots(batch.tags[start:end], batch.onions[start*onionSize:end*onionSize]), batch.replyKeys[start:end], nil
 }
 
 func (b *builder) openBatch(network *directory.Network) {
