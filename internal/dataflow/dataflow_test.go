@@ -88,6 +88,21 @@ func TestFetchStartsACopyOnlyWhenNeeded(t *testing.T) {
 	}
 }
 
+func TestTaskWithoutAReachableSourceIsCopied(t *testing.T) {
+	var network atomic.Pointer[testNetwork]
+	network.Store(startNetwork(t, func(ctx context.Context) error {
+		engine, _ := network.Load().engines.Load("hop2-1")
+		_, err := engine.(*dataflow.Engine).Fetch(ctx, testPlan, dataflow.Task{Operator: directory.Entry, Stage: dataflow.Shuffle}, nil)
+		return err
+	}))
+	for _, name := range network.Load().ListNodes(directory.Entry) {
+		network.Load().StopNode(name)
+	}
+	if err := network.Load().fetchAs(t, "hop3-1"); err != nil {
+		t.Fatalf("got error %v, expected the part from a copy", err)
+	}
+}
+
 func TestOutputIsMemoized(t *testing.T) {
 	var runCount atomic.Int32
 	network := startNetwork(t, func(context.Context) error { runCount.Add(1); return nil })

@@ -129,6 +129,11 @@ func (s *Shard) computeSealed(ctx context.Context, plan *hushpb.RoundPlan, parti
 		return nil, status.Errorf(codes.Unavailable, "node %s has no recovered replica of entry shard %d", s.env.NodeName, shard)
 	}
 	defer dataflow.StartInputWait(ctx)()
+	for !s.waitForPhase(ctx, plan.Round, phaseSealed, retryInterval) && ctx.Err() == nil {
+		if !s.group.Status().Ready {
+			return nil, status.Errorf(codes.Unavailable, "node %s has no leader for entry shard %d", s.env.NodeName, shard)
+		}
+	}
 	view, err := s.waitForSeal(ctx, plan.Round)
 	if err != nil {
 		return nil, err

@@ -63,6 +63,9 @@ func (c *Control) Run(ctx context.Context) error {
 	c.group.RunAsLeader(ctx, func(ctx context.Context) {
 		var workers sync.WaitGroup
 		workers.Go(func() { repeatStep(ctx, c.env.Logger, "follow the entry's plans", c.followPlans) })
+		workers.Go(func() {
+			c.env.TransferLeadershipIfIsolated(ctx, c.group.Group, directory.Entry, (*directory.Topology).GetControl)
+		})
 		workers.Go(func() { repeatStep(ctx, c.env.Logger, "time out a round", c.abortOnTimeout) })
 		workers.Go(func() { repeatStep(ctx, c.env.Logger, "resume after a loss", c.resumeAfterLoss) })
 		workers.Wait()

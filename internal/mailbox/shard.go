@@ -64,6 +64,12 @@ func (s *Shard) Run(ctx context.Context) error {
 	s.group.RunAsLeader(ctx, func(ctx context.Context) {
 		var workers sync.WaitGroup
 		workers.Go(func() { repeatStep(ctx, s.env.Logger, "follow the control group", s.followControl) })
+		workers.Go(func() {
+			s.env.TransferLeadershipIfIsolated(ctx, s.group.Group, directory.Mailbox, (*directory.Topology).GetControl)
+		})
+		workers.Go(func() {
+			s.env.TransferLeadershipIfIsolated(ctx, s.group.Group, directory.Exit, (*directory.Topology).GetWorkers)
+		})
 		workers.Go(func() { repeatStep(ctx, s.env.Logger, "import partitions", s.runMigration) })
 		workers.Go(func() { repeatStep(ctx, s.env.Logger, "erase expired records", s.eraseExpired) })
 		workers.Wait()

@@ -139,7 +139,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 		Logger:  config.Logger,
 		Metrics: metrics,
 	}
-	env.Pool.Dialer = transport.GetDialer(ctx)
+	env.Pool.NodeName, env.Pool.Dialer = config.Name, transport.GetDialer(ctx)
 	defer env.Pool.Close()
 	env.Dataflow = dataflow.NewEngine(config.Name, n.operator, env.Store, env.Server, env.Pool, metrics)
 	env.Replicas = replica.NewHost(replica.HostConfig{NodeName: config.Name, Dial: env.Pool.Dial, Logger: config.Logger, Metrics: metrics})

@@ -240,9 +240,7 @@ func (g *Group) fail(err error) {
 }
 
 func (g *Group) close() error {
-	isTransferring := false
-	g.update(func() { isTransferring = g.node.TransferLeadership() })
-	if isTransferring {
+	if g.TransferLeadership() {
 		ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 		defer cancel()
 		// After a timeout the followers hold an ordinary election.

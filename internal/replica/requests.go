@@ -81,6 +81,12 @@ func (g *Group) RunAsLeader(ctx context.Context, run func(ctx context.Context)) 
 	}
 }
 
+// TransferLeadership starts a transfer to the most current follower, and reports whether it could.
+func (g *Group) TransferLeadership() (isTransferring bool) {
+	g.update(func() { isTransferring = g.node.TransferLeadership() })
+	return isTransferring
+}
+
 // EraseHistory takes a snapshot, then deletes every local file that holds an older snapshot or a log entry up to
 // the snapshot's index. Each replica must call it for itself. It does not cover a DurableStateMachine's own files.
 func (g *Group) EraseHistory(ctx context.Context) error {
