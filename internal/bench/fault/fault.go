@@ -57,6 +57,9 @@ func NewSchedule(load *workload.Workload, cluster *localcluster.Cluster) (*Sched
 		if len(nodeNames) == 0 {
 			return nil, fmt.Errorf("fault.target %q matches none of the nodes %v", fault.Target, cluster.ListNodes())
 		}
+		if fault.Peers != "" && len(selectNodes(random, cluster.ListNodes(), fault.Peers)) == 0 {
+			return nil, fmt.Errorf("fault.peers %q matches none of the nodes %v", fault.Peers, cluster.ListNodes())
+		}
 		schedule.faults = append(schedule.faults, &injection{Schedule: schedule, Fault: fault, nodeNames: nodeNames, seed: load.Seed + uint64(fault.At)})
 	}
 	return schedule, schedule.prepareRandomFaults()

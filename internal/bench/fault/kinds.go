@@ -53,21 +53,25 @@ var kinds = map[string]kind{
 	"empty_disk":   {steps: []step{killNode, eraseDisk, waitForDuration, startNode}},
 	"rebootstrap":  {steps: []step{killNode, eraseDisk, waitForDuration, bootstrapDisk, startNode}},
 
-	"partition": newImpairmentKind(func(*rand.Rand, []string) impairment.Impairment {
+	"partition": newImpairmentKind(func(*injection) impairment.Impairment {
 		return impairment.Impairment{BlocksSent: true, BlocksReceived: true}
 	}),
-	"one_way_partition": newImpairmentKind(func(random *rand.Rand, _ []string) impairment.Impairment {
-		return drawElement(random, []impairment.Impairment{{BlocksSent: true}, {BlocksReceived: true}, {BlocksDialed: true}, {BlocksAccepted: true}})
+	"one_way_partition": newImpairmentKind(func(fault *injection) impairment.Impairment {
+		return drawElement(fault.newRandom(), []impairment.Impairment{{BlocksSent: true}, {BlocksReceived: true}, {BlocksDialed: true}, {BlocksAccepted: true}})
 	}),
-	"partial_partition": newImpairmentKind(func(random *rand.Rand, allNodes []string) impairment.Impairment {
-		peers := slices.DeleteFunc(allNodes, func(string) bool { return random.IntN(2) == 0 })
+	"partial_partition": newImpairmentKind(func(fault *injection) impairment.Impairment {
+		random := fault.newRandom()
+		peers := selectNodes(random, fault.cluster.ListNodes(), fault.Peers)
+		if fault.Peers == "" {
+			peers = slices.DeleteFunc(fault.cluster.ListNodes(), func(string) bool { return random.IntN(2) == 0 })
+		}
 		return impairment.Impairment{BlocksSent: true, BlocksReceived: true, Peers: peers}
 	}),
-	"slow_disk": newImpairmentKind(func(random *rand.Rand, _ []string) impairment.Impairment {
-		return impairment.Impairment{SyncDelay: drawElement(random, syncDelays)}
+	"slow_disk": newImpairmentKind(func(fault *injection) impairment.Impairment {
+		return impairment.Impairment{SyncDelay: drawElement(fault.newRandom(), syncDelays)}
 	}),
 	// Pebble ends the process if it cannot write its manifest. The last step does what systemd would.
-	"full_disk": newImpairmentKind(func(*rand.Rand, []string) impairment.Impairment {
+	"full_disk": newImpairmentKind(func(*injection) impairment.Impairment {
 		return impairment.Impairment{IsDiskFull: true}
 	}, waitForExit, startNode),
 }
@@ -82,10 +86,10 @@ func wrapMethod(method func(*localcluster.Cluster, string) error) step {
 	}
 }
 
-func newImpairmentKind(draw func(random *rand.Rand, allNodes []string) impairment.Impairment, laterSteps ...step) kind {
+func newImpairmentKind(draw func(*injection) impairment.Impairment, laterSteps ...step) kind {
 	impairNode := func(ctx context.Context, fault *injection, nodeName string) error {
 		return errors.Join(
-			fault.impairments.SetImpairment(nodeName, draw(fault.newRandom(), fault.cluster.ListNodes())),
+			fault.impairments.SetImpairment(nodeName, draw(fault)),
 			waitForDuration(ctx, fault, nodeName),
 			fault.impairments.SetImpairment(nodeName, impairment.Impairment{}))
 	}

@@ -97,6 +97,7 @@ func (g *Generator) Generate(ctx context.Context, start time.Time) error {
 	var group errgroup.Group
 	group.Go(func() error { return g.generateMessages(ctx, start) })
 	group.Go(func() error { return g.generateFlood(ctx, start) })
+	group.Go(func() error { return g.boostMembers(ctx, start) })
 	group.Go(func() error { return g.measureTraffic(ctx, start) })
 	return group.Wait()
 }
@@ -108,6 +109,22 @@ func (g *Generator) generateMessages(ctx context.Context, start time.Time) error
 			return err
 		}
 		g.members[send.Sender].startSend(index, scheduled)
+	}
+	return nil
+}
+
+func (g *Generator) boostMembers(ctx context.Context, start time.Time) error {
+	random := g.Plan.Workload.NewRandom("boosts", g.Plan.Slice.Index)
+	for _, phase := range g.Plan.Workload.Phases {
+		if err := notify.Sleep(ctx, time.Until(start)); err != nil {
+			return err
+		}
+		for _, member := range g.members {
+			if member.presence == workload.PresenceForeground && random.Float64() < phase.BoostedShare {
+				member.boostClient(phase.Duration)
+			}
+		}
+		start = start.Add(phase.Duration)
 	}
 	return nil
 }
@@ -143,9 +160,7 @@ func (g *Generator) Drain(ctx context.Context) {
 		}
 		online = append(online, &member.participant)
 		if member.outstandingCount.Load() >= boostedBacklog {
-			member.clientMutex.RLock()
-			member.client.Boost(g.Plan.Workload.DrainTimeout)
-			member.clientMutex.RUnlock()
+			member.boostClient(g.Plan.Workload.DrainTimeout)
 		}
 	}
 	for _, flooder := range g.flooders {

@@ -105,6 +105,12 @@ func (m *member) startSend(index int, scheduled time.Time) {
 	})
 }
 
+func (m *member) boostClient(duration time.Duration) {
+	m.clientMutex.RLock()
+	defer m.clientMutex.RUnlock()
+	m.client.Boost(duration)
+}
+
 func (m *member) sendText(conversationID, text string) error {
 	m.clientMutex.RLock()
 	defer m.clientMutex.RUnlock()

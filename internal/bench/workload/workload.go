@@ -82,6 +82,8 @@ type Phase struct {
 	Duration time.Duration `toml:"duration"`
 	// Rate is in deliveries per second, over all slices.
 	Rate float64 `toml:"rate"`
+	// BoostedShare is the share of the foreground members who ask for the per-member slot limit.
+	BoostedShare float64 `toml:"boosted_share"`
 }
 
 // Size is one element of the size mix.
@@ -112,6 +114,8 @@ type Fault struct {
 	Kind     string        `toml:"kind"`
 	Target   string        `toml:"target"`
 	Duration time.Duration `toml:"duration"`
+	// Peers is a pattern of the nodes from which a partial_partition cuts the target off. It defaults to a random half.
+	Peers string `toml:"peers"`
 	// ClockOffset is used by the kind clock_skew.
 	ClockOffset time.Duration `toml:"clock_offset"`
 }
@@ -203,6 +207,7 @@ func (w *Workload) validate() error {
 	for _, phase := range w.Phases {
 		requireRange("phase.duration in seconds", phase.Duration.Seconds(), 0.001, maxSeconds)
 		requireRange("phase.rate", phase.Rate, 0, maxCount)
+		requireRange("phase.boosted_share", phase.BoostedShare, 0, 1)
 		messageCount += phase.Rate * (phase.Duration + w.Warmup).Seconds()
 	}
 	requireRange("the message count", messageCount, 0, maxMessageCount)
