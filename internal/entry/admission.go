@@ -10,6 +10,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
 )
@@ -22,10 +23,9 @@ const maxClockError = time.Second
 
 // submission is a Submission on its way to exactly one call of conn.finishSubmission.
 type submission struct {
-	candidate
+	// Slots is nil once the submission has been proposed.
+	entrystate.Submission
 	conn *connection
-	// slots is nil once the submission has been proposed.
-	slots []byte
 	// isOnlyCopy is true while no replica can have proposed the submission.
 	isOnlyCopy bool
 	received   time.Time
@@ -34,9 +34,15 @@ type submission struct {
 func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request *hushpb.Submission) {
 	slotCount := len(request.Slots) / s.slotSize
 	sub := &submission{
-		candidate:  candidate{conn.member, memberlink.HashSubmission(conn.member, request), request.Round, request.DirectorySerial, slotCount},
+		Submission: entrystate.Submission{
+			Member:          conn.member,
+			Digest:          memberlink.HashSubmission(conn.member, request),
+			Round:           request.Round,
+			DirectorySerial: request.DirectorySerial,
+			SlotCount:       slotCount,
+			Slots:           request.Slots,
+		},
 		conn:       conn,
-		slots:      request.Slots,
 		isOnlyCopy: request.FirstAttempt,
 		received:   time.Now(),
 	}
@@ -44,24 +50,24 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 		s.dropSubmission(ctx, sub, cause)
 		return
 	}
-	if sub.round == 0 || slotCount == 0 || slotCount > directory.MaxSlotsPerRound || len(sub.slots)%s.slotSize != 0 {
+	if sub.Round == 0 || slotCount == 0 || slotCount > directory.MaxSlotsPerRound || len(sub.Slots)%s.slotSize != 0 {
 		s.refuseInvalid(sub, errInvalidSlots)
 		return
 	}
 	network, now := s.env.Network, s.env.Clock.Now()
-	isTimely := network.RoundAt(now) <= sub.round && sub.round <= network.RoundAt(now.Add(maxClockError))+1
-	if isTimely && sub.round > conn.lastDemandRound {
-		conn.lastDemandRound = sub.round
-		s.demand.addDemand(sub.round, min(uint64(slotCount)*uint64(s.slotDivisor.Load()), directory.MaxSlotsPerRound))
+	isTimely := network.RoundAt(now) <= sub.Round && sub.Round <= network.RoundAt(now.Add(maxClockError))+1
+	if isTimely && sub.Round > conn.lastDemandRound {
+		conn.lastDemandRound = sub.Round
+		s.demand.addDemand(sub.Round, min(uint64(slotCount)*uint64(s.slotDivisor.Load()), directory.MaxSlotsPerRound))
 	}
-	isEarly := isTimely && s.state.viewRound(sub.round).phase == phaseUnknown
+	isEarly := isTimely && s.state.ViewRound(sub.Round).Phase == entrystate.PhaseUnknown
 	switch {
 	case !isEarly && s.answerFromState(ctx, sub):
 	case !s.bufferSlots.TryAcquire(int64(slotCount)):
 		s.dropSubmission(ctx, sub, errQueueFull)
 	case isEarly:
 		s.workers.Go(func() {
-			s.waitForPhase(ctx, sub.round, phaseOpen, network.CloseTime(sub.round).Sub(now))
+			s.waitForPhase(ctx, sub.Round, entrystate.PhaseOpen, network.CloseTime(sub.Round).Sub(now))
 			sub.received = time.Now()
 			s.queue <- sub
 		})
@@ -72,11 +78,11 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 
 // answerFromState answers sub and returns true, unless sub can be admitted now.
 func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
-	switch saved, cause := s.state.findOutcome(&sub.candidate); {
-	case saved.batch != nil:
+	switch saved, cause := s.state.FindOutcome(&sub.Submission); {
+	case saved.Batch != nil:
 		s.sendReceipt(sub, saved)
 		s.subscribeToReplies(ctx, sub, saved)
-	case cause == errOutcomeUnknown, cause == nil && !s.uptime.coversRound(sub.round):
+	case cause == entrystate.ErrOutcomeUnknown, cause == nil && !s.uptime.coversRound(sub.Round):
 		s.dropSubmission(ctx, sub, errRoundNotOpen)
 	case cause != nil:
 		s.refuseSubmission(sub, cause)
@@ -86,20 +92,16 @@ func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
 	return true
 }
 
-func (s *Shard) sendReceipt(sub *submission, saved admission) {
-	batch := saved.batch
-	batch.signOnce.Do(func() {
-		batch.receipts = memberlink.SignReceipts(s.env.Network, s.env.IdentityKey, batch.plan.Round, batch.digests)
-	})
-	sub.conn.sendFrames(&hushpb.ServerFrame{Receipt: batch.receipts[saved.leafIndex]})
-	s.metrics.receiptedOnions.Add(float64(sub.slotCount))
+func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
+	sub.conn.sendFrames(&hushpb.ServerFrame{Receipt: saved.SignReceipt(s.env.Network, s.env.IdentityKey)})
+	s.metrics.receiptedOnions.Add(float64(sub.SlotCount))
 	s.metrics.receiptLatency.Observe(time.Since(sub.received).Seconds())
 }
 
 // refuseSubmission requires a cause that holds on every replica.
 func (s *Shard) refuseSubmission(sub *submission, cause *refusal, decisions ...*hushpb.Signed) {
-	s.metrics.refusals[cause.reason].Inc()
-	frame := cause.buildFrame(sub.round)
+	s.metrics.refusals[cause.Reason].Inc()
+	frame := cause.BuildFrame(sub.Round)
 	frame.Decisions = decisions
 	sub.conn.finishSubmission(frame)
 }
@@ -113,20 +115,20 @@ func (s *Shard) refuseInvalid(sub *submission, cause *refusal) {
 // dropSubmission refuses sub for a cause that is local to this replica. If a copy may be in the
 // round nonetheless, it reports an unknown outcome instead, with the round's decision if there is one.
 func (s *Shard) dropSubmission(ctx context.Context, sub *submission, cause *refusal) {
-	sub.slots = nil
+	sub.Slots = nil
 	switch {
 	case sub.isOnlyCopy:
 		s.refuseSubmission(sub, cause)
-	case !s.decisions.isSettled(sub.round):
-		s.refuseSubmission(sub, errOutcomeUnknown)
+	case !s.decisions.isSettled(sub.Round):
+		s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
 	default:
 		s.workers.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
-			if settled, err := s.decisions.findDecision(ctx, sub.round); err == nil {
-				s.refuseSubmission(sub, errOutcomeUnknown, settled.signed)
+			if settled, err := s.decisions.findDecision(ctx, sub.Round); err == nil {
+				s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown, settled.signed)
 			} else {
-				s.refuseSubmission(sub, errOutcomeUnknown)
+				s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
 			}
 		})
 	}
@@ -140,7 +142,7 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 		for slotCount == 0 || slotCount < maxBatchSlots && len(s.queue) > 0 {
 			select {
 			case sub := <-s.queue:
-				batches[sub.round], slotCount = append(batches[sub.round], sub), slotCount+sub.slotCount
+				batches[sub.Round], slotCount = append(batches[sub.Round], sub), slotCount+sub.SlotCount
 			case <-ctx.Done():
 				return
 			}
@@ -166,7 +168,7 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 
 func countSlots(batch []*submission) (slotCount int) {
 	for _, sub := range batch {
-		slotCount += sub.slotCount
+		slotCount += sub.SlotCount
 	}
 	return slotCount
 }
@@ -175,10 +177,10 @@ func countSlots(batch []*submission) (slotCount int) {
 func (s *Shard) verifyBatch(batch []*submission) []*submission {
 	tags := make([]franking.SignedTag, 0, countSlots(batch))
 	for _, sub := range batch {
-		for slot := range slices.Chunk(sub.slots, s.slotSize) {
+		for slot := range slices.Chunk(sub.Slots, s.slotSize) {
 			tags = append(tags, franking.SignedTag{
-				MemberKey: sub.member,
-				Round:     sub.round,
+				MemberKey: sub.Member,
+				Round:     sub.Round,
 				Tag:       [franking.TagSize]byte(slot),
 				Signature: [franking.SignatureSize]byte(slot[franking.TagSize:]),
 			})
@@ -188,12 +190,12 @@ func (s *Shard) verifyBatch(batch []*submission) []*submission {
 	franking.VerifyTags(s.env.Network.ID, tags, valid)
 	verified := batch[:0]
 	for _, sub := range batch {
-		if slices.Contains(valid[:sub.slotCount], false) {
+		if slices.Contains(valid[:sub.SlotCount], false) {
 			s.refuseInvalid(sub, errInvalidTag)
 		} else {
 			verified = append(verified, sub)
 		}
-		valid = valid[sub.slotCount:]
+		valid = valid[sub.SlotCount:]
 	}
 	return verified
 }
@@ -203,31 +205,18 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
 	if len(batch) == 0 {
 		return
 	}
-	command := encodeAdmission(batch, s.getLane(), s.slotSize)
+	submissions := make([]*entrystate.Submission, len(batch))
+	for index, sub := range batch {
+		submissions[index] = &sub.Submission
+	}
+	command := entrystate.EncodeAdmission(submissions, s.getLane(), s.slotSize)
 	for _, sub := range batch {
-		sub.slots, sub.isOnlyCopy = nil, false
+		sub.Slots, sub.isOnlyCopy = nil, false
 	}
 	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
 	for _, sub := range batch {
 		if !s.answerFromState(ctx, sub) {
-			s.refuseSubmission(sub, errOutcomeUnknown)
+			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
 		}
 	}
-}
-
-// encodeAdmission lays out the body as elements of the Sealed stage, so that no replica copies them again.
-func encodeAdmission(batch []*submission, lane uint32, slotSize int) []byte {
-	header := &hushpb.EntryAdmission{Round: batch[0].round, Lane: lane, Digests: make([]byte, 0, len(batch)*digestSize)}
-	for _, sub := range batch {
-		header.Digests = append(header.Digests, sub.digest[:]...)
-		header.SlotCounts = append(header.SlotCounts, uint32(sub.slotCount))
-	}
-	bodySize := countSlots(batch) * (memberKeySize + slotSize)
-	command := encodeRecord(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Admit{Admit: header}}, bodySize)
-	for _, sub := range batch {
-		for slot := range slices.Chunk(sub.slots, slotSize) {
-			command = append(append(command, sub.member[:]...), slot...)
-		}
-	}
-	return command
 }

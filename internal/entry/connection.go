@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 )
 
@@ -21,7 +22,7 @@ type frameWriter interface {
 type connection struct {
 	link frameWriter
 	// member is set once, by Hello.
-	member       memberKey
+	member       entrystate.MemberKey
 	subscription indexSubscription
 	// lastDemandRound is the last round in whose demand the connection was counted. The reader owns it.
 	lastDemandRound uint64
@@ -111,7 +112,7 @@ func (c *connection) closeWithRefusal(cause *refusal) {
 }
 
 func (c *connection) closeLocked(cause *refusal) {
-	c.enqueueLocked(cause.buildFrame(0))
+	c.enqueueLocked(cause.BuildFrame(0))
 	c.isClosed, c.closeCause = true, cause
 }
 

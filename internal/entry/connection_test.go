@@ -66,7 +66,7 @@ func TestMovedMemberGetsPendingRepliesFirst(t *testing.T) {
 		if causes = append(causes, conn.startSubmission()); !slices.Equal(causes, []*refusal{nil, errWrongShard}) {
 			t.Fatalf("refusals are %v, expected only the second submission to be refused", causes)
 		}
-		expected := []*hushpb.ServerFrame{errWrongShard.buildFrame(8), {Replies: &hushpb.Replies{Round: 7}}, errWrongShard.buildFrame(0)}
+		expected := []*hushpb.ServerFrame{errWrongShard.BuildFrame(8), {Replies: &hushpb.Replies{Round: 7}}, errWrongShard.BuildFrame(0)}
 		conn.finishSubmission(expected[0])
 		conn.finishSubmission(expected[1])
 		<-link.closed

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/replica"
@@ -21,7 +22,7 @@ type Control struct {
 
 	env       *role.Environment
 	group     *replica.Group
-	state     *controlState
+	state     *entrystate.Control
 	uptime    *uptime
 	decisions *decisionFeed
 	reports   reportTable
@@ -39,7 +40,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 	}
 	var err error
 	c.group, err = env.StartGroup(role.RoundsGroup, func(string) (replica.StateMachine, error) {
-		c.state = newControlState()
+		c.state = entrystate.NewControl()
 		return c.state, nil
 	})
 	if err != nil {
@@ -86,7 +87,7 @@ func (c *Control) WatchPlans(request *hushpb.WatchPlansRequest, stream grpc.Serv
 	afterRound := request.AfterRound
 	for unsent := []*hushpb.RoundPlan{nil}; ; unsent = nil {
 		changed := c.state.Changed()
-		state := c.state.current.Load()
+		state := c.state.GetState()
 		for _, plan := range state.Undecided {
 			if plan.Round > afterRound {
 				unsent, afterRound = append(unsent, plan), plan.Round
@@ -109,7 +110,7 @@ func (c *Control) WatchPlans(request *hushpb.WatchPlansRequest, stream grpc.Serv
 func (c *Control) abortUnsealableRounds(ctx context.Context) {
 	// This replica may have missed reports before its term, so silence counts from now.
 	for delay := abortTimeout; notify.Sleep(ctx, delay) == nil; delay = retryInterval {
-		for _, plan := range c.state.current.Load().Undecided {
+		for _, plan := range c.state.GetState().Undecided {
 			// The barrier stops a deposed leader that finds every report stale after a pause.
 			if c.isUnsealable(plan) && c.group.ReadBarrier(ctx) == nil && c.isUnsealable(plan) {
 				c.metrics.abortRequests.Inc()

@@ -10,22 +10,18 @@
 //   - a member has at most directory.MaxSlotsPerRound onions in the shard's part of a round;
 //   - a slow member delays no other.
 //
-// The replicated state machines (control_state.go, shard_state.go) and the overload controller
+// The replicated state machines (package entrystate) and the overload controller
 // (governor.go) use no clock and do no I/O. docs/entry.md describes the protocol.
 package entry
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
@@ -34,37 +30,6 @@ import (
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
 )
-
-// recordVersion is the first byte of every command and snapshot.
-const recordVersion = 1
-
-// encodeRecord returns a command or snapshot: the version and the length-prefixed header, with
-// capacity for the caller to append bodySize bytes.
-func encodeRecord(header proto.Message, bodySize int) []byte {
-	encoded := hushpb.Marshal(header)
-	record := make([]byte, 0, 1+protowire.SizeBytes(len(encoded))+bodySize)
-	return protowire.AppendBytes(append(record, recordVersion), encoded)
-}
-
-// decodeRecord is the inverse of encodeRecord. body aliases record.
-func decodeRecord(record []byte, header proto.Message) (body []byte, err error) {
-	if len(record) == 0 || record[0] != recordVersion {
-		return nil, fmt.Errorf("entry record does not have version %d", recordVersion)
-	}
-	encoded, size := protowire.ConsumeBytes(record[1:])
-	if size < 0 {
-		return nil, fmt.Errorf("decode entry record: %w", protowire.ParseError(size))
-	}
-	return record[1+size:], proto.Unmarshal(encoded, header)
-}
-
-func readSnapshot(reader io.Reader, state proto.Message) error {
-	record, err := io.ReadAll(reader)
-	if err == nil {
-		_, err = decodeRecord(record, state)
-	}
-	return err
-}
 
 // proposeCommand returns once command has been applied locally. After an error, it may still commit.
 func proposeCommand(ctx context.Context, group *replica.Group, command []byte) error {

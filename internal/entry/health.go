@@ -14,7 +14,7 @@ import (
 func (s *Shard) monitorHealth(ctx context.Context) {
 	var lastHealthy time.Time
 	for {
-		if s.group.Status().Ready && s.decisions.isSettled(s.state.getReleasedRound()) {
+		if s.group.Status().Ready && s.decisions.isSettled(s.state.GetReleasedRound()) {
 			lastHealthy = time.Now()
 		}
 		isServing := time.Since(lastHealthy) < evictionTimeout
@@ -35,7 +35,7 @@ func (s *Shard) sendReports(ctx context.Context) {
 	for ctx.Err() == nil {
 		sealed, delay := s.sealSignal.Changed(), retryInterval
 		if round := s.env.CurrentRound(); s.uptime.coversRound(round) && s.group.Status().Ready {
-			report := s.state.buildReport()
+			report := s.state.BuildReport()
 			report.Shard, report.Demand = s.number, s.demand.getDemand(round-1)
 			for _, nodeName := range s.env.Topology().Control {
 				s.workers.Go(func() { s.sendReport(ctx, nodeName, report) })

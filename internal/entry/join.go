@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/role"
 )
@@ -52,7 +53,7 @@ func (f *joinForwarder) forwardJoin(ctx context.Context, source net.Addr, sealed
 		return response.Certificate, nil
 	case codes.InvalidArgument:
 		limiter.Reserve()
-		return nil, &refusal{hushpb.Refusal_REASON_INVALID, strings.ToValidUTF8(result.Message(), "")}
+		return nil, entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, strings.ToValidUTF8(result.Message(), ""))
 	default:
 		return nil, errNoModeration
 	}

@@ -6,13 +6,14 @@ import (
 	"sync"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 )
 
 // memberTable holds the authenticated connections.
 type memberTable struct {
 	mutex sync.Mutex
-	byKey map[memberKey][]*connection // oldest first
+	byKey map[entrystate.MemberKey][]*connection // oldest first
 }
 
 // addConnection ends the member's oldest connections beyond maxConnectionsPerMember.
@@ -64,7 +65,7 @@ func (s *Shard) registerMember(conn *connection, hello *hushpb.Hello) error {
 		conn.sendFrames(&hushpb.ServerFrame{SlotDivisor: divisor})
 		sentDivisor = divisor
 	}
-	sendWarning(conn, nil, s.state.getSuspensions().findStanding(conn.member))
+	sendWarning(conn, nil, s.state.GetSuspensions().FindStanding(conn.member))
 	if cause := s.checkMember(conn.member); cause != nil {
 		conn.closeWithRefusal(cause)
 	}
@@ -76,20 +77,20 @@ func (s *Shard) unregisterMember(conn *connection) {
 	s.metrics.connections.Dec()
 }
 
-func (s *Shard) checkMember(member memberKey) *refusal {
+func (s *Shard) checkMember(member entrystate.MemberKey) *refusal {
 	switch {
 	case !s.ownsMember(s.env.Topology(), member):
 		return errWrongShard
 	case !s.isServing.Load():
 		return errNotServing
-	case s.state.getSuspensions().findStanding(member).GetSuspended():
+	case s.state.GetSuspensions().FindStanding(member).GetSuspended():
 		return errSuspended
 	default:
 		return nil
 	}
 }
 
-func (s *Shard) ownsMember(topology *directory.Topology, member memberKey) bool {
+func (s *Shard) ownsMember(topology *directory.Topology, member entrystate.MemberKey) bool {
 	return topology.AssignShard(member[:]).GetNumber() == s.number
 }
 
@@ -141,13 +142,13 @@ func (s *Shard) publishPublicState(ctx context.Context) {
 
 // enforceSuspensions passes on warnings, and ends the connections of suspended members.
 func (s *Shard) enforceSuspensions(ctx context.Context) {
-	enforced := new(suspensionList)
-	for s.state.WaitUntil(ctx, func() bool { return s.state.getSuspensions() != enforced }) == nil {
+	enforced := new(entrystate.SuspensionList)
+	for s.state.WaitUntil(ctx, func() bool { return s.state.GetSuspensions() != enforced }) == nil {
 		previous := enforced
-		enforced = s.state.getSuspensions()
+		enforced = s.state.GetSuspensions()
 		for _, conn := range s.members.listConnections() {
-			standing := enforced.findStanding(conn.member)
-			sendWarning(conn, previous.findStanding(conn.member), standing)
+			standing := enforced.FindStanding(conn.member)
+			sendWarning(conn, previous.FindStanding(conn.member), standing)
 			if standing.GetSuspended() {
 				conn.closeWithRefusal(errSuspended)
 			}

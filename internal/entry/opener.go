@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 )
 
@@ -33,7 +34,7 @@ type openedRound struct {
 // newOpener continues with the capacity of the previous leader's last round.
 func newOpener(c *Control) *opener {
 	capacity := c.env.Network.Parameters.MaxRoundSize
-	for _, plan := range c.state.current.Load().Undecided {
+	for _, plan := range c.state.GetState().Undecided {
 		capacity = plan.ShardQuota * uint32(len(plan.EntryShards))
 	}
 	return &opener{Control: c, governor: newGovernor(c.env.Network.RoundInterval, capacity)}
@@ -74,8 +75,8 @@ func (o *opener) observeDecisions() {
 // openRound does nothing, without an error, if a condition for opening round does not hold now.
 func (o *opener) openRound(ctx context.Context, round uint64) error {
 	network, topology := o.env.Network, o.env.Topology()
-	state, err := applyDecision(o.state.current.Load(), o.decisions.getNewest().signed)
-	if err != nil || round < firstRound || !canOpenRound(state, round) || !o.uptime.coversRound(round) {
+	state, err := entrystate.ApplyDecision(o.state.GetState(), o.decisions.getNewest().signed)
+	if err != nil || round < firstRound || !entrystate.CanOpenRound(state, round) || !o.uptime.coversRound(round) {
 		return err
 	}
 	reports := o.reports.listReports(exclusionTimeout)
@@ -107,7 +108,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	}}
 	opened := time.Now()
 	closed := opened.Add(max(network.CloseTime(round).Sub(o.env.Clock.Now()), 0))
-	if err := proposeCommand(ctx, o.group, encodeRecord(command, 0)); err != nil || o.state.current.Load().LastRound != round {
+	if err := proposeCommand(ctx, o.group, entrystate.EncodeCommand(command)); err != nil || o.state.GetState().LastRound != round {
 		return err
 	}
 	o.inFlight = append(o.inFlight, openedRound{round, opened, closed})

@@ -10,6 +10,7 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 )
 
@@ -54,13 +55,13 @@ func (r *laneResult) sendReplies(recipient replyRecipient) {
 
 // subscribeToReplies finishes a saved submission with its round's decision and its replies. A
 // resubmission may be in another replica's lane, which this replica then fetches too.
-func (s *Shard) subscribeToReplies(ctx context.Context, sub *submission, saved admission) {
-	round := s.startRound(ctx, saved.batch.plan)
-	s.startReplyPass(ctx, round, saved.batch.lane)
-	recipient := replyRecipient{sub.conn, saved.firstElement, sub.slotCount}
+func (s *Shard) subscribeToReplies(ctx context.Context, sub *submission, saved entrystate.Admission) {
+	round := s.startRound(ctx, saved.Batch.Plan)
+	s.startReplyPass(ctx, round, saved.Batch.Lane)
+	recipient := replyRecipient{sub.conn, saved.FirstElement, sub.SlotCount}
 	round.mutex.Lock()
 	defer round.mutex.Unlock()
-	if lane := &round.lanes[saved.batch.lane]; lane.result == nil {
+	if lane := &round.lanes[saved.Batch.Lane]; lane.result == nil {
 		lane.recipients = append(lane.recipients, recipient)
 	} else {
 		lane.result.sendReplies(recipient)
@@ -140,8 +141,8 @@ func (s *Shard) fetchReplies(ctx context.Context, round *liveRound, lane uint32)
 	if err != nil {
 		return nil, err
 	}
-	if len(part.Elements) != len(view.lanes[lane]) {
-		return nil, fmt.Errorf("received %d replies, expected %d", len(part.Elements), len(view.lanes[lane]))
+	if len(part.Elements) != len(view.Lanes[lane]) {
+		return nil, fmt.Errorf("received %d replies, expected %d", len(part.Elements), len(view.Lanes[lane]))
 	}
 	return part.Elements, nil
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/notify"
 )
@@ -17,7 +18,7 @@ import (
 // that no step waits for an election to assign it.
 func (s *Shard) startRounds(ctx context.Context) {
 	_ = s.state.WaitUntil(ctx, func() bool {
-		for _, plan := range s.state.listPlans() {
+		for _, plan := range s.state.ListPlans() {
 			s.startRound(ctx, plan)
 		}
 		return false
@@ -48,8 +49,8 @@ func (s *Shard) closeRound(ctx context.Context, round *liveRound) {
 	number := round.plan.Round
 	closeTime := s.env.Network.CloseTime(number)
 	for s.env.Clock.WaitUntil(ctx, closeTime.Add(sealDelay)) == nil && ctx.Err() == nil {
-		switch phase := s.state.viewRound(number).phase; {
-		case phase == phaseSealed:
+		switch phase := s.state.ViewRound(number).Phase; {
+		case phase == entrystate.PhaseSealed:
 			s.sealSignal.Broadcast()
 			// The reply pass lets the hops release the round, so it runs for an empty lane too,
 			// unless this replica is catching up.
@@ -57,13 +58,13 @@ func (s *Shard) closeRound(ctx context.Context, round *liveRound) {
 				s.startReplyPass(ctx, round, s.getLane())
 			}
 			return
-		case phase == phaseOpen:
+		case phase == entrystate.PhaseOpen:
 			if s.proposeClose(ctx, number) == nil {
 				continue
 			}
-		case phase == phaseAbandoned && !s.decisions.isSettled(number):
+		case phase == entrystate.PhaseAbandoned && !s.decisions.isSettled(number):
 			requestAbort(ctx, s.env, number)
-		case phase != phaseUnknown: // A round is unknown here only during the replay after a snapshot.
+		case phase != entrystate.PhaseUnknown: // A round is unknown here only during the replay after a snapshot.
 			return
 		}
 		_ = notify.Sleep(ctx, retryInterval)
@@ -83,7 +84,7 @@ func (s *Shard) proposeClose(ctx context.Context, round uint64) error {
 	} else if !s.group.Status().IsLeader {
 		delay = followerSealDelay
 	}
-	if s.waitForPhase(ctx, round, phaseSealed, delay) {
+	if s.waitForPhase(ctx, round, entrystate.PhaseSealed, delay) {
 		return nil
 	}
 	return s.proposeHeader(ctx, command)
@@ -93,29 +94,29 @@ func (s *Shard) proposeClose(ctx context.Context, round uint64) error {
 func (s *Shard) releaseRound(ctx context.Context, round uint64) {
 	// A peer may release the round although this replica has not received the decision.
 	for !s.decisions.isSettled(round) {
-		if s.waitForPhase(ctx, round, phaseReleased, retryInterval) || ctx.Err() != nil {
+		if s.waitForPhase(ctx, round, entrystate.PhaseReleased, retryInterval) || ctx.Err() != nil {
 			return
 		}
 	}
-	for delay := retentionDelay; !s.waitForPhase(ctx, round, phaseReleased, delay) && ctx.Err() == nil; delay = retryInterval {
+	for delay := retentionDelay; !s.waitForPhase(ctx, round, entrystate.PhaseReleased, delay) && ctx.Err() == nil; delay = retryInterval {
 		_ = s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Release{Release: round}})
 	}
 }
 
 // waitForPhase reports whether round reached phase, or a later one, within timeout.
-func (s *Shard) waitForPhase(ctx context.Context, round uint64, phase roundPhase, timeout time.Duration) bool {
+func (s *Shard) waitForPhase(ctx context.Context, round uint64, phase entrystate.Phase, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return s.state.WaitUntil(ctx, func() bool { return s.state.viewRound(round).phase >= phase }) == nil
+	return s.state.WaitUntil(ctx, func() bool { return s.state.ViewRound(round).Phase >= phase }) == nil
 }
 
 // waitForSeal returns a sealed round, or an ABORTED error if it was abandoned or released.
-func (s *Shard) waitForSeal(ctx context.Context, round uint64) (view roundView, err error) {
+func (s *Shard) waitForSeal(ctx context.Context, round uint64) (view entrystate.RoundView, err error) {
 	err = s.state.WaitUntil(ctx, func() bool {
-		view = s.state.viewRound(round)
-		return view.phase >= phaseSealed
+		view = s.state.ViewRound(round)
+		return view.Phase >= entrystate.PhaseSealed
 	})
-	if err == nil && view.phase != phaseSealed {
+	if err == nil && view.Phase != entrystate.PhaseSealed {
 		err = status.Errorf(codes.Aborted, "entry shard %d has abandoned or released round %d", s.number, round)
 	}
 	return view, err
@@ -129,7 +130,7 @@ func (s *Shard) computeSealed(ctx context.Context, plan *hushpb.RoundPlan, parti
 		return nil, status.Errorf(codes.Unavailable, "node %s has no recovered replica of entry shard %d", s.env.NodeName, shard)
 	}
 	defer dataflow.StartInputWait(ctx)()
-	for !s.waitForPhase(ctx, plan.Round, phaseSealed, retryInterval) && ctx.Err() == nil {
+	for !s.waitForPhase(ctx, plan.Round, entrystate.PhaseSealed, retryInterval) && ctx.Err() == nil {
 		if !s.group.Status().Ready {
 			return nil, status.Errorf(codes.Unavailable, "node %s has no leader for entry shard %d", s.env.NodeName, shard)
 		}
@@ -138,8 +139,8 @@ func (s *Shard) computeSealed(ctx context.Context, plan *hushpb.RoundPlan, parti
 	if err != nil {
 		return nil, err
 	}
-	if !proto.Equal(plan, view.plan) {
+	if !proto.Equal(plan, view.Plan) {
 		return nil, status.Errorf(codes.FailedPrecondition, "round %d was opened under another plan", plan.Round)
 	}
-	return dataflow.Parts{{Elements: view.lanes[lane]}}, nil
+	return dataflow.Parts{{Elements: view.Lanes[lane]}}, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
 	"hushmarket.example/hush/internal/notify"
@@ -26,7 +27,7 @@ type Shard struct {
 	number   uint32
 	slotSize int
 	group    *replica.Group
-	state    *shardState
+	state    *entrystate.Shard
 	uptime   *uptime
 	metrics  shardMetrics
 	// workers counts the goroutines that Run waits for.
@@ -64,7 +65,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		decisions:   newDecisionFeed(env),
 		indexes:     newIndexCache(env),
 		joins:       newJoinForwarder(env),
-		members:     memberTable{byKey: map[memberKey][]*connection{}},
+		members:     memberTable{byKey: map[entrystate.MemberKey][]*connection{}},
 		queue:       make(chan *submission, maxBufferedSlots),
 		bufferSlots: semaphore.NewWeighted(maxBufferedSlots),
 		rounds:      map[uint64]*liveRound{},
@@ -72,7 +73,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	s.slotDivisor.Store(1)
 	var err error
 	s.group, err = env.StartGroup(role.ShardGroup(number), func(string) (replica.StateMachine, error) {
-		s.state = newShardState(memberKeySize + s.slotSize)
+		s.state = entrystate.NewShard(s.slotSize)
 		return s.state, nil
 	})
 	if err != nil {
@@ -112,7 +113,7 @@ func (s *Shard) getLane() uint32 {
 }
 
 func (s *Shard) proposeHeader(ctx context.Context, command *hushpb.EntryShardCommand) error {
-	return proposeCommand(ctx, s.group, encodeRecord(command, 0))
+	return proposeCommand(ctx, s.group, entrystate.EncodeCommand(command))
 }
 
 // followPlans copies this shard's plans into its log. Every replica does so, and any one suffices.
@@ -130,7 +131,7 @@ func (s *Shard) followPlans(ctx context.Context) {
 				return nil
 			}
 			s.publishSlotDivisor(response.SlotDivisor)
-			if slices.Contains(plan.EntryShards, s.number) && s.state.viewRound(plan.Round).phase == phaseUnknown {
+			if slices.Contains(plan.EntryShards, s.number) && s.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
 				if err := s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}}); err != nil {
 					return err
 				}
@@ -147,7 +148,7 @@ func (s *Shard) followSuspensions(ctx context.Context) {
 		ListNodes:   func() []string { return s.env.Store.Topology(directory.Moderation).Control },
 		IdleTimeout: suspensionIdleTimeout,
 		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchSuspensionsResponse], error) {
-			request := &hushpb.WatchSuspensionsRequest{HeldList: s.state.getSuspensions().signed}
+			request := &hushpb.WatchSuspensionsRequest{HeldList: s.state.GetSuspensions().Signed}
 			return hushpb.NewModerationMembersClient(connection).WatchSuspensions(ctx, request)
 		},
 		Handle: func(response *hushpb.WatchSuspensionsResponse) error {
@@ -155,7 +156,7 @@ func (s *Shard) followSuspensions(ctx context.Context) {
 				return nil
 			}
 			var list hushpb.SuspensionList
-			if err := s.env.Network.Verify(directory.Moderation, response.List, &list); err != nil || list.Version <= s.state.getSuspensions().version {
+			if err := s.env.Network.Verify(directory.Moderation, response.List, &list); err != nil || list.Version <= s.state.GetSuspensions().Version {
 				return err
 			}
 			return s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: response.List}})

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/mix/hopstate"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 )
@@ -21,7 +22,7 @@ const clockTolerance = 200 * time.Millisecond
 type Control struct {
 	hushpb.UnimplementedHopControlServer
 	env       *role.Environment
-	state     *controlState
+	state     *hopstate.State
 	group     *replica.Group
 	startTime time.Time
 }
@@ -31,7 +32,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 	control := &Control{env: env, startTime: time.Now()}
 	var err error
 	control.group, err = env.StartGroup(role.ControlGroup, func(string) (replica.StateMachine, error) {
-		control.state = newControlState(env.Network)
+		control.state = hopstate.New(env.Network)
 		return control.state, nil
 	})
 	if err != nil {
@@ -65,7 +66,7 @@ func (c *Control) Bind(ctx context.Context, binding *hushpb.Binding) (*hushpb.Bi
 	}
 	// If every disk of the hop was rolled back, a binding from before the restart is lost. So a
 	// replica adds none for a round that could have been bound before it started.
-	if c.env.Clock.Now().Sub(earliest) > time.Since(c.startTime) && !c.state.isBound(binding) {
+	if c.env.Clock.Now().Sub(earliest) > time.Since(c.startTime) && !c.state.IsBound(binding) {
 		return nil, status.Errorf(codes.Unavailable, "round %d closed before this replica started", binding.Round)
 	}
 	refusal, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: &hushpb.HopCommand_Bind{Bind: binding}})
@@ -85,7 +86,7 @@ func (c *Control) GetRoundKeys(_ context.Context, request *hushpb.GetRoundKeysRe
 		return nil, err
 	}
 	keys := new(hushpb.RoundKeys)
-	c.state.viewSecrets(c.env.Network.EpochOf(request.Round), func(secrets *hushpb.EpochSecrets) {
+	c.state.ViewSecrets(c.env.Network.EpochOf(request.Round), func(secrets *hushpb.EpochSecrets) {
 		keys.OnionKey = bytes.Clone(secrets.OnionKeys[c.env.Network.OnionKeyIndex(request.Round)])
 		keys.FrankingSeed = bytes.Clone(secrets.FrankingSeed)
 		keys.EnvelopeKey = bytes.Clone(secrets.EnvelopeKey)

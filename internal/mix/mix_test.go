@@ -178,7 +178,7 @@ func TestExpiredKeysLeaveTheDisk(t *testing.T) {
 	chain := startChain(t, nil)
 	var secrets [][]byte
 	nodetest.WaitUntil(t, "the replica has its keys", func() bool {
-		return chain.controls["hop1-1"].state.viewSecrets(0, func(held *hushpb.EpochSecrets) {
+		return chain.controls["hop1-1"].state.ViewSecrets(0, func(held *hushpb.EpochSecrets) {
 			secrets = [][]byte{bytes.Clone(held.OnionKeys[0]), bytes.Clone(held.FrankingSeed)}
 		})
 	})

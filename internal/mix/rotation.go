@@ -47,9 +47,9 @@ func (c *Control) publishEpoch(ctx context.Context, epoch uint64) error {
 		frankingKey, keys.OnionKeys = franking.DerivePublicKey([32]byte(secrets.FrankingSeed)), secrets.OnionPublicKeys
 		lacksEnvelopeKey = c.env.Operator == directory.Entry && secrets.EnvelopeKey == nil
 	}
-	if !c.state.viewSecrets(epoch, readKeys) {
+	if !c.state.ViewSecrets(epoch, readKeys) {
 		command := &hushpb.HopCommand_AddSecrets{AddSecrets: generateSecrets(c.env.Network, epoch)}
-		if _, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: command}); err != nil || !c.state.viewSecrets(epoch, readKeys) {
+		if _, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: command}); err != nil || !c.state.ViewSecrets(epoch, readKeys) {
 			return err
 		}
 	}
@@ -115,7 +115,7 @@ func (c *Control) raiseFloor(ctx context.Context) {
 // start, in case a crash interrupted the last erasure.
 func (c *Control) eraseHistory(ctx context.Context) error {
 	for c.group.WaitReady(ctx) == nil {
-		erased := c.state.erased.Changed()
+		erased := c.state.Erased.Changed()
 		if err := c.group.EraseHistory(ctx); err != nil && ctx.Err() == nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package entry
+package entrystate
 
 import (
 	"bytes"
@@ -24,7 +24,7 @@ const (
 // shardLog is a random log in which any command may be repeated later. Command i has index 2*(i+1).
 type shardLog struct {
 	commands    [][]byte
-	submissions []*submission
+	submissions []*Submission
 }
 
 func encodeOpen(round uint64) []byte {
@@ -32,16 +32,16 @@ func encodeOpen(round uint64) []byte {
 	return encodeRecord(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}}, 0)
 }
 
-func newTestSubmission(id, member byte, round uint64, slotCount int) *submission {
-	sub := &submission{candidate: candidate{member: memberKey{member}, digest: memberlink.Digest{id}, round: round, slotCount: slotCount}}
+func newTestSubmission(id, member byte, round uint64, slotCount int) *Submission {
+	sub := &Submission{Member: MemberKey{member}, Digest: memberlink.Digest{id}, Round: round, SlotCount: slotCount}
 	for slot := range slotCount {
-		sub.slots = append(sub.slots, id, byte(slot))
+		sub.Slots = append(sub.Slots, id, byte(slot))
 	}
 	return sub
 }
 
 func drawShardLog(t *rapid.T) (log shardLog) {
-	byRound := map[uint64][]*submission{}
+	byRound := map[uint64][]*Submission{}
 	for id := range byte(10 * testRoundCount) {
 		round := uint64(id%testRoundCount + 1)
 		sub := newTestSubmission(id, rapid.ByteMax(4).Draw(t, "member"), round, rapid.IntRange(1, directory.MaxSlotsPerRound).Draw(t, "slotCount"))
@@ -56,7 +56,7 @@ func drawShardLog(t *rapid.T) (log shardLog) {
 			command = encodeOpen(round)
 		case kind < 16:
 			batch := rapid.SliceOfN(rapid.SampledFrom(byRound[round]), 1, 4).Draw(t, "batch")
-			command = encodeAdmission(batch, rapid.Uint32Max(dataflow.LaneCount-1).Draw(t, "lane"), testSlotSize)
+			command = EncodeAdmission(batch, rapid.Uint32Max(dataflow.LaneCount-1).Draw(t, "lane"), testSlotSize)
 		case kind == 16:
 			header.Command = &hushpb.EntryShardCommand_Seal{Seal: round}
 		case kind == 17:
@@ -102,21 +102,21 @@ func copySnapshot(t rapid.TB, source, target replica.StateMachine) uint64 {
 
 func TestReceiptsAndRefusalsAreFinal(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		log, state := drawShardLog(t), newShardState(memberKeySize+testSlotSize)
-		admitted, refused := map[*submission]admission{}, map[*submission]bool{}
+		log, state := drawShardLog(t), NewShard(testSlotSize)
+		admitted, refused := map[*Submission]Admission{}, map[*Submission]bool{}
 		for position, command := range log.commands {
 			applyCommand(t, state, position, command)
 			for _, sub := range log.submissions {
-				saved, cause := state.findOutcome(&sub.candidate)
-				if previous := admitted[sub]; previous.batch != nil && saved != previous && sub.round > state.getReleasedRound() {
+				saved, cause := state.FindOutcome(sub)
+				if previous := admitted[sub]; previous.Batch != nil && saved != previous && sub.Round > state.GetReleasedRound() {
 					t.Fatalf("admission changed from %v to %v", previous, saved)
 				}
-				if saved.batch != nil {
+				if saved.Batch != nil {
 					admitted[sub] = saved
 				}
-				refused[sub] = refused[sub] || cause != nil && cause != errOutcomeUnknown
-				if refused[sub] && admitted[sub].batch != nil {
-					t.Fatalf("submission %d was both admitted and refused", sub.digest[0])
+				refused[sub] = refused[sub] || cause != nil && cause != ErrOutcomeUnknown
+				if refused[sub] && admitted[sub].Batch != nil {
+					t.Fatalf("submission %d was both admitted and refused", sub.Digest[0])
 				}
 			}
 		}
@@ -125,35 +125,35 @@ func TestReceiptsAndRefusalsAreFinal(t *testing.T) {
 
 func TestLanesHoldExactlyTheAdmittedSlots(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		log, state := drawShardLog(t), newShardState(memberKeySize+testSlotSize)
-		closed := map[uint64]roundView{}
+		log, state := drawShardLog(t), NewShard(testSlotSize)
+		closed := map[uint64]RoundView{}
 		for position, command := range log.commands {
 			applyCommand(t, state, position, command)
-			for _, plan := range state.listPlans() {
-				view, onionCount, slotCounts := state.viewRound(plan.Round), 0, map[memberKey]int{}
+			for _, plan := range state.ListPlans() {
+				view, onionCount, slotCounts := state.ViewRound(plan.Round), 0, map[MemberKey]int{}
 				for _, sub := range log.submissions {
-					saved, _ := state.findOutcome(&sub.candidate)
-					if sub.round != plan.Round || saved.batch == nil {
+					saved, _ := state.FindOutcome(sub)
+					if sub.Round != plan.Round || saved.Batch == nil {
 						continue
 					}
-					onionCount += sub.slotCount
-					if slotCounts[sub.member] += sub.slotCount; slotCounts[sub.member] > directory.MaxSlotsPerRound {
-						t.Fatalf("a member has %d slots", slotCounts[sub.member])
+					onionCount += sub.SlotCount
+					if slotCounts[sub.Member] += sub.SlotCount; slotCounts[sub.Member] > directory.MaxSlotsPerRound {
+						t.Fatalf("a member has %d slots", slotCounts[sub.Member])
 					}
-					for slot := range sub.slotCount {
-						actual, expected := view.lanes[saved.batch.lane][saved.firstElement+slot], append(sub.member[:], sub.digest[0], byte(slot))
-						if !bytes.Equal(actual, expected) || saved.batch.digests[saved.leafIndex] != sub.digest {
+					for slot := range sub.SlotCount {
+						actual, expected := view.Lanes[saved.Batch.Lane][saved.FirstElement+slot], append(sub.Member[:], sub.Digest[0], byte(slot))
+						if !bytes.Equal(actual, expected) || saved.Batch.digests[saved.leafIndex] != sub.Digest {
 							t.Fatalf("element is %x, expected %x, or its leaf is wrong", actual, expected)
 						}
 					}
 				}
-				if elementCount := len(slices.Concat(view.lanes[:]...)); elementCount != onionCount || onionCount > testQuota {
+				if elementCount := len(slices.Concat(view.Lanes[:]...)); elementCount != onionCount || onionCount > testQuota {
 					t.Fatalf("lanes hold %d elements, expected %d, within the quota of %d", elementCount, onionCount, testQuota)
 				}
 				if previous, found := closed[plan.Round]; found && !reflect.DeepEqual(previous, view) {
 					t.Fatalf("round %d changed after it closed", plan.Round)
 				}
-				if view.phase > phaseOpen {
+				if view.Phase > PhaseOpen {
 					closed[plan.Round] = view
 				}
 			}
@@ -162,26 +162,26 @@ func TestLanesHoldExactlyTheAdmittedSlots(t *testing.T) {
 }
 
 func TestShardSnapshotAndReplayReproduceTheState(t *testing.T) {
-	describeState := func(state *shardState, log shardLog) []any {
-		description := []any{state.getSuspensions().version, state.appliedIndex}
+	describeState := func(state *Shard, log shardLog) []any {
+		description := []any{state.GetSuspensions().Version, state.appliedIndex}
 		for _, sub := range log.submissions {
-			saved, cause := state.findOutcome(&sub.candidate)
-			view := state.viewRound(sub.round)
-			description = append(description, cause, saved.leafIndex, saved.firstElement, view.phase, view.lanes)
-			if saved.batch != nil {
-				description = append(description, saved.batch.digests, state.rounds[sub.round].baseIndex)
+			saved, cause := state.FindOutcome(sub)
+			view := state.ViewRound(sub.Round)
+			description = append(description, cause, saved.leafIndex, saved.FirstElement, view.Phase, view.Lanes)
+			if saved.Batch != nil {
+				description = append(description, saved.Batch.digests, state.rounds[sub.Round].baseIndex)
 			}
 		}
 		return description
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		log, state := drawShardLog(t), newShardState(memberKeySize+testSlotSize)
-		restored := newShardState(state.elementSize)
+		log, state := drawShardLog(t), NewShard(testSlotSize)
+		restored := NewShard(testSlotSize)
 		var previousIndex uint64
 		for position, command := range log.commands {
 			applyCommand(t, state, position, command)
 			index := copySnapshot(t, state, restored)
-			if index < previousIndex || len(state.listPlans()) == 0 && index != state.appliedIndex {
+			if index < previousIndex || len(state.ListPlans()) == 0 && index != state.appliedIndex {
 				t.Fatalf("snapshot index went from %d to %d at applied index %d", previousIndex, index, state.appliedIndex)
 			}
 			previousIndex = index
@@ -196,16 +196,16 @@ func TestShardSnapshotAndReplayReproduceTheState(t *testing.T) {
 }
 
 func TestAdmissionRules(t *testing.T) {
-	state := newShardState(memberKeySize + testSlotSize)
+	state := NewShard(testSlotSize)
 	applyCommand(t, state, 0, encodeOpen(1))
 	for index, step := range []struct {
 		member    byte
 		slotCount int
-		expected  *refusal
-	}{{1, 10, nil}, {1, 7, errSlotLimit}, {1, 6, nil}, {2, 16, nil}, {3, 9, errQuotaReached}, {3, 8, nil}, {4, 1, errQuotaReached}} {
+		expected  *Refusal
+	}{{1, 10, nil}, {1, 7, ErrSlotLimit}, {1, 6, nil}, {2, 16, nil}, {3, 9, ErrQuotaReached}, {3, 8, nil}, {4, 1, ErrQuotaReached}} {
 		sub := newTestSubmission(byte(index), step.member, 1, step.slotCount)
-		applyCommand(t, state, index+1, encodeAdmission([]*submission{sub}, uint32(index%dataflow.LaneCount), testSlotSize))
-		if saved, cause := state.findOutcome(&sub.candidate); cause != step.expected || (saved.batch != nil) != (step.expected == nil) {
+		applyCommand(t, state, index+1, EncodeAdmission([]*Submission{sub}, uint32(index%dataflow.LaneCount), testSlotSize))
+		if saved, cause := state.FindOutcome(sub); cause != step.expected || (saved.Batch != nil) != (step.expected == nil) {
 			t.Errorf("step %d: refusal is %v with admission %v, expected refusal %v", index, cause, saved, step.expected)
 		}
 	}
@@ -214,19 +214,19 @@ func TestAdmissionRules(t *testing.T) {
 // FuzzApplyRecord checks that no record panics, and that one which a shard accepts is idempotent.
 func FuzzApplyRecord(f *testing.F) {
 	f.Add(encodeOpen(2))
-	f.Add(encodeAdmission([]*submission{newTestSubmission(1, 1, 1, 2)}, 0, testSlotSize))
+	f.Add(EncodeAdmission([]*Submission{newTestSubmission(1, 1, 1, 2)}, 0, testSlotSize))
 	f.Fuzz(func(t *testing.T, record []byte) {
-		_, _ = newControlState().Apply(1, record)
-		_ = newControlState().Restore(1, bytes.NewReader(record))
-		_ = newShardState(1).Restore(1, bytes.NewReader(record))
-		state := newShardState(memberKeySize + testSlotSize)
+		_, _ = NewControl().Apply(1, record)
+		_ = NewControl().Restore(1, bytes.NewReader(record))
+		_ = NewShard(1).Restore(1, bytes.NewReader(record))
+		state := NewShard(testSlotSize)
 		applyCommand(t, state, 0, encodeOpen(1))
 		if _, err := state.Apply(3, record); err != nil {
 			return
 		}
-		expected := state.viewRound(1)
+		expected := state.ViewRound(1)
 		applyCommand(t, state, 1, record)
-		if !reflect.DeepEqual(state.viewRound(1), expected) {
+		if !reflect.DeepEqual(state.ViewRound(1), expected) {
 			t.Fatal("a repeated command changed the round")
 		}
 	})

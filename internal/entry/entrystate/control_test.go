@@ -1,4 +1,4 @@
-package entry
+package entrystate
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ import (
 // Stale leaders and repeated commands must not reopen a round, fork the chain or exceed the window.
 func TestControlStateOpensOneChainOfRounds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		state := newControlState()
+		state := NewControl()
 		var commands []*hushpb.EntryControlCommand
 		var undecided []*hushpb.RoundPlan
 		var lastRound uint64
@@ -42,10 +42,10 @@ func TestControlStateOpensOneChainOfRounds(t *testing.T) {
 				undecided, lastRound = append(undecided, plan), plan.Round
 			}
 
-			restored := newControlState()
+			restored := NewControl()
 			copySnapshot(t, state, restored)
 			state = restored
-			actual := state.current.Load()
+			actual := state.GetState()
 			if actual.LastRound != lastRound || !slices.EqualFunc(actual.Undecided, undecided, func(a, b *hushpb.RoundPlan) bool { return proto.Equal(a, b) }) {
 				t.Fatalf("state is %v, expected last round %d and plans %v", actual, lastRound, undecided)
 			}

@@ -1,4 +1,4 @@
-package entry
+package entrystate
 
 import (
 	"io"
@@ -13,9 +13,9 @@ import (
 	"hushmarket.example/hush/internal/replica"
 )
 
-// controlState is the state machine of the group that opens rounds. Opened rounds ascend, each names
+// Control is the state machine of the group that opens rounds. Opened rounds ascend, each names
 // the one before it, and at most directory.MaxUndecidedRounds are undecided.
-type controlState struct {
+type Control struct {
 	// Signal is broadcast after each change.
 	notify.Signal
 	// current points to an immutable value.
@@ -23,14 +23,18 @@ type controlState struct {
 	appliedIndex uint64
 }
 
-func newControlState() *controlState {
-	state := new(controlState)
+// NewControl returns the state before any command.
+func NewControl() *Control {
+	state := new(Control)
 	state.current.Store(new(hushpb.EntryControlState))
 	return state
 }
 
-// applyDecision returns a copy of state that reflects signed, a verified Decision or nil.
-func applyDecision(state *hushpb.EntryControlState, signed *hushpb.Signed) (*hushpb.EntryControlState, error) {
+// GetState returns the current state, which is immutable.
+func (s *Control) GetState() *hushpb.EntryControlState { return s.current.Load() }
+
+// ApplyDecision returns a copy of state that reflects signed, a verified Decision or nil.
+func ApplyDecision(state *hushpb.EntryControlState, signed *hushpb.Signed) (*hushpb.EntryControlState, error) {
 	held, err := hushpb.Unmarshal[hushpb.Decision](state.LastDecision.GetPayload())
 	if err != nil {
 		return nil, err
@@ -48,40 +52,41 @@ func applyDecision(state *hushpb.EntryControlState, signed *hushpb.Signed) (*hus
 	return next, nil
 }
 
-func canOpenRound(state *hushpb.EntryControlState, round uint64) bool {
+// CanOpenRound reports whether state allows a plan for round.
+func CanOpenRound(state *hushpb.EntryControlState, round uint64) bool {
 	return round > state.LastRound && len(state.Undecided) < directory.MaxUndecidedRounds
 }
 
 // Apply implements replica.StateMachine.
-func (s *controlState) Apply(index uint64, record []byte) ([]byte, error) {
+func (s *Control) Apply(index uint64, record []byte) ([]byte, error) {
 	var command hushpb.EntryControlCommand
 	if _, err := decodeRecord(record, &command); err != nil {
 		return nil, err
 	}
-	next, err := applyDecision(s.current.Load(), command.LastDecision)
+	next, err := ApplyDecision(s.current.Load(), command.LastDecision)
 	if err != nil {
 		return nil, err
 	}
-	if plan := command.Plan; canOpenRound(next, plan.GetRound()) && plan.PreviousRound == next.LastRound {
+	if plan := command.Plan; CanOpenRound(next, plan.GetRound()) && plan.PreviousRound == next.LastRound {
 		next.LastRound, next.Undecided, next.SlotDivisor = plan.Round, append(next.Undecided, plan), command.SlotDivisor
 	}
 	s.publishState(index, next)
 	return nil, nil
 }
 
-func (s *controlState) publishState(index uint64, next *hushpb.EntryControlState) {
+func (s *Control) publishState(index uint64, next *hushpb.EntryControlState) {
 	s.appliedIndex = index
 	s.current.Store(next)
 	s.Broadcast()
 }
 
 // Snapshot implements replica.StateMachine.
-func (s *controlState) Snapshot() (replica.Snapshot, error) {
+func (s *Control) Snapshot() (replica.Snapshot, error) {
 	return replica.NewBytesSnapshot(s.appliedIndex, encodeRecord(s.current.Load(), 0)), nil
 }
 
 // Restore implements replica.StateMachine.
-func (s *controlState) Restore(index uint64, reader io.Reader) error {
+func (s *Control) Restore(index uint64, reader io.Reader) error {
 	restored := new(hushpb.EntryControlState)
 	if err := readSnapshot(reader, restored); err != nil {
 		return err
@@ -91,4 +96,4 @@ func (s *controlState) Restore(index uint64, reader io.Reader) error {
 }
 
 // Close implements replica.StateMachine.
-func (s *controlState) Close() error { return nil }
+func (s *Control) Close() error { return nil }
