@@ -35,6 +35,15 @@ type indexRange struct {
 	firstRound, lastRound uint64
 }
 
+// alignStart extends the range backward, to a multiple of a power of two that covers its length. The
+// exact start is the round in which a member left, by which the mailbox tier could link that member's
+// reads to its previous session. It stays in the epoch, since the prefix may not fit an earlier one.
+func (r indexRange) alignStart(epochRounds uint64) indexRange {
+	alignment := uint64(1) << bits.Len64(min(r.lastRound-r.firstRound, maxIndexAlignment-1))
+	r.firstRound = max(r.firstRound-min(r.firstRound%alignment, r.firstRound%epochRounds), 1)
+	return r
+}
+
 // findMissingLocked returns the rounds, up to decidedRound, that the member is due.
 func (u *indexSubscription) findMissingLocked(decidedRound uint64) (missing indexRange, found bool) {
 	end := decidedRound + 1
@@ -103,7 +112,10 @@ func (s *Shard) catchUpIndex(ctx context.Context, conn *connection) {
 		if !found {
 			return
 		}
-		response, err := s.indexes.getIndexes(ctx, missing)
+		response, err := s.indexes.getIndexes(ctx, missing.alignStart(s.env.Network.Parameters.EpochRounds))
+		if err == nil && response.LastRound < missing.firstRound {
+			response, err = s.indexes.getIndexes(ctx, missing)
+		}
 		if err != nil {
 			_ = notify.Sleep(ctx, retryInterval)
 			continue
