@@ -5,8 +5,12 @@ import (
 	"slices"
 )
 
-// maxLagRounds is the usual limit of the time from a write to its read, if the reader is online.
-const maxLagRounds = 2
+const (
+	// maxLagRounds is the usual limit of the time from a write to its read, if the reader is online.
+	maxLagRounds = 2
+	// trendRadiusRounds is the radius of the moving mean that separates presence from single messages.
+	trendRadiusRounds = 8
+)
 
 // series has a row for each member, and a column for each round index.
 type series [][]float32
@@ -36,14 +40,29 @@ func computeDotProduct(first, second []float32) (sum float64) {
 	return sum
 }
 
-// getWindow returns the elements of row that are at most maxLagRounds from index.
-func getWindow(row []float32, index int) []float32 {
-	return row[max(index-maxLagRounds, 0):min(index+maxLagRounds+1, len(row))]
+// getWindow returns the elements of row that are at most radius from index.
+func getWindow(row []float32, index, radius int) []float32 {
+	return row[max(index-radius, 0):min(index+radius+1, len(row))]
 }
 
-// correlateSlots looks for members whose slot counts follow each other.
+func computeSum(values []float32) (sum float32) {
+	for _, value := range values {
+		sum += value
+	}
+	return sum
+}
+
+// correlateSlots looks for members whose changes of slot count follow each other.
 func correlateSlots(view *entryView) scorer {
-	return correlateSeries(view.buildSeries(func(submitted submission) float32 { return float32(submitted.slotCount) }))
+	rows := view.buildSeries(func(submitted submission) float32 { return float32(submitted.slotCount) })
+	for member, row := range rows {
+		rows[member] = make([]float32, len(row))
+		for index, value := range row {
+			window := getWindow(row, index, trendRadiusRounds)
+			rows[member][index] = value - computeSum(window)/float32(len(window))
+		}
+	}
+	return correlateSeries(rows)
 }
 
 // correlateSeries scores by the Pearson correlation, summed over the lags from 1 to maxLagRounds in
@@ -55,10 +74,7 @@ func correlateSeries(rows series) scorer {
 	return func(target int) []float64 {
 		lagged := make([]float32, len(rows[target]))
 		for index := range lagged {
-			for _, value := range getWindow(rows[target], index) {
-				lagged[index] += value
-			}
-			lagged[index] -= rows[target][index]
+			lagged[index] = computeSum(getWindow(rows[target], index, maxLagRounds)) - rows[target][index]
 		}
 		scores := make([]float64, len(rows))
 		for member, row := range rows {
@@ -70,12 +86,9 @@ func correlateSeries(rows series) scorer {
 
 // standardizeRow gives row a mean of 0 and, unless it is constant, a norm of 1.
 func standardizeRow(row []float32) {
-	var sum float32
-	for _, value := range row {
-		sum += value
-	}
+	mean := computeSum(row) / float32(len(row))
 	for index := range row {
-		row[index] -= sum / float32(len(row))
+		row[index] -= mean
 	}
 	if norm := float32(math.Sqrt(computeDotProduct(row, row))); norm > 0 {
 		for index := range row {
@@ -90,7 +103,7 @@ func intersectPresence(view *entryView) scorer {
 	for member, row := range rows {
 		widened := make([]float32, len(row))
 		for index := range row {
-			widened[index] = slices.Max(getWindow(row, index))
+			widened[index] = slices.Max(getWindow(row, index, maxLagRounds))
 		}
 		rows[member], sizes[member] = widened, computeDotProduct(widened, widened)
 	}

@@ -42,6 +42,8 @@ type observation struct {
 	// hops 2 to 5 are nil unless isScanned.
 	inputs    [directory.Mailbox][]dataflow.Part
 	isScanned bool
+	// isOverloaded means that the entry had divided every member's slot rate.
+	isOverloaded bool
 	// hintCounts is the size of each bucket's index.
 	hintCounts []int
 	// err is set if the round aborted or could not be fetched.
@@ -88,6 +90,7 @@ func (o *observer) followRounds(ctx context.Context, pending chan<- chan *observ
 				return nil
 			}
 			observed, done := &observation{round: response.Plan.Round, isScanned: openedCount%scanPeriodRounds == 0}, make(chan *observation, 1)
+			observed.isOverloaded = response.SlotDivisor > 1
 			afterRound, openedCount = observed.round, openedCount+1
 			fetching.Go(func() {
 				observed.err = o.fetchRound(ctx, response.Plan, observed)

@@ -87,6 +87,9 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, options Options, pr
 	if err != nil {
 		return nil, err
 	}
+	if bucketCount := len(recorded.rounds[0].hintCounts); bucketCount != options.BucketCount {
+		return nil, fmt.Errorf("the cluster has %d buckets, expected %d", bucketCount, options.BucketCount)
+	}
 	members.disconnectAll()
 	result := analyzeRecording(recorded, plan)
 	result.Options = options

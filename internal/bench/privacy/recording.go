@@ -130,6 +130,9 @@ func (r *recording) addRound(network *directory.Network, observed *observation) 
 		}
 	}
 	r.rounds, r.ReadCount = append(r.rounds, round), int(r.members.readCount.Load())
+	if observed.isOverloaded {
+		r.OverloadedRoundCount++
+	}
 
 	traffic := r.members.backgroundMember.GetTraffic()
 	if elapsed := round.number - r.rounds[0].number; elapsed == 0 {

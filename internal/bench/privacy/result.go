@@ -38,6 +38,8 @@ type Traffic struct {
 	// ElapsedRoundCount includes the rounds that were skipped, and the LostRoundCount that aborted or could not be fetched.
 	ElapsedRoundCount int `json:"elapsed_round_count"`
 	LostRoundCount    int `json:"lost_round_count"`
+	// OverloadedRoundCount rounds had a slot divisor. Members then skip rounds, which weakens the analyses.
+	OverloadedRoundCount int `json:"overloaded_round_count"`
 	// BackgroundBytesPerRound counts both directions, TLS included. It is 0 for a short run.
 	BackgroundBytesPerRound float64 `json:"background_bytes_per_round"`
 }
@@ -89,9 +91,9 @@ func (e Estimate) String() string { return fmt.Sprintf("%.3f (%.3f to %.3f)", e.
 // WriteText prints the result as tables.
 func (r *Result) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%d pairs among %d members in %d buckets. Recorded %d of %d rounds: %d onions, %d messages sent, %d read.\n",
+	fmt.Fprintf(table, "%d pairs among %d members in %d buckets. Recorded %d of %d rounds (%d overloaded): %d onions, %d messages sent, %d read.\n",
 		r.Options.PairCount, r.Options.MemberCount, r.Options.BucketCount, r.Options.RoundCount, r.Traffic.ElapsedRoundCount,
-		r.Traffic.OnionCount, r.Traffic.SentCount, r.Traffic.ReadCount)
+		r.Traffic.OverloadedRoundCount, r.Traffic.OnionCount, r.Traffic.SentCount, r.Traffic.ReadCount)
 	fmt.Fprintf(table, "Logs, metrics and status pages: %d findings in %d bytes.\n", len(r.Diagnostics.Findings), r.Diagnostics.ByteCount)
 	if rate := r.Traffic.BackgroundBytesPerRound; rate > 0 {
 		fmt.Fprintf(table, "A background member's traffic: %.0f bytes per round, or %.1f MB in %d rounds.\n", rate, rate*DayRounds/1e6, DayRounds)
