@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +36,8 @@ type Engine struct {
 	handlers     map[hushpb.Stage]Handler
 	taskDuration *prometheus.HistogramVec
 	hedgeCount   prometheus.Counter
+	// nextSlowHedgeRound is the first round in which an overdue task may be copied.
+	nextSlowHedgeRound atomic.Uint64
 
 	workers sync.WaitGroup
 	mutex   sync.Mutex

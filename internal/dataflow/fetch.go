@@ -13,6 +13,11 @@ import (
 	"hushmarket.example/hush/internal/transport"
 )
 
+const (
+	maxAlwaysWatchedCount  = 4
+	slowHedgeBackoffRounds = 30
+)
+
 // Consumer receives a part as it arrives: the manifest, and then each chunk exactly once, in
 // order, one call at a time. It may retain the elements but not modify them.
 type Consumer interface {
@@ -23,29 +28,40 @@ type Consumer interface {
 
 // Stream fetches one part of a task's output from any node that can run the task.
 func (e *Engine) Stream(ctx context.Context, plan *hushpb.RoundPlan, task Task, selector *hushpb.Selector, consumer Consumer) error {
+	return e.streamPart(ctx, plan, task, selector, consumer, nil)
+}
+
+// streamPart is Stream. If gate is not nil, the first node is given until it ends to answer.
+func (e *Engine) streamPart(ctx context.Context, plan *hushpb.RoundPlan, task Task, selector *hushpb.Selector, consumer Consumer, gate context.Context) error {
 	if !task.existsIn(plan) {
 		return newUnknownTaskError(task)
 	}
 	target := &download{consumer: consumer, maxElementCount: e.store.Network.Parameters.MaxRoundSize, endInputWait: StartInputWait(ctx)}
 	defer target.endInputWait()
 	request := &hushpb.FetchRequest{Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: selector}
-	var hasStarted, hasHedgedSlowNode atomic.Bool
+	var hasStarted atomic.Bool
+	var slowAttempt atomic.Pointer[transport.Attempt]
 	nodeNames := task.listNodes(e.store.Topology(task.Operator), plan, e.nodeName)
-	_, err := transport.Hedge(ctx, e.pool, nodeNames, func(ctx context.Context, attempt *transport.Attempt) (struct{}, error) {
+	winner, err := transport.Hedge(ctx, e.pool, nodeNames, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
 		if hasStarted.Swap(true) {
 			e.hedgeCount.Inc()
+		} else if gate != nil {
+			attempt.WatchAfter(gate)
 		}
-		// If a copy is slow too, the cause is load, and more copies would add to it.
 		reportOverdue := func() {
-			if !hasHedgedSlowNode.Swap(true) {
+			if plan.Round >= e.nextSlowHedgeRound.Load() && slowAttempt.CompareAndSwap(nil, attempt) {
 				attempt.MarkSlow()
 			}
 		}
 		if attempt.NodeName == e.nodeName {
-			return struct{}{}, e.fetchLocal(ctx, request, reportOverdue, target)
+			return attempt, e.fetchLocal(ctx, request, reportOverdue, target)
 		}
-		return struct{}{}, fetchRemote(ctx, attempt, request, reportOverdue, target)
+		return attempt, fetchRemote(ctx, attempt, request, reportOverdue, target)
 	})
+	// If a copy was no faster than the overdue task, the cause is load, and more copies would add to it.
+	if err == nil && winner == slowAttempt.Load() {
+		e.nextSlowHedgeRound.Store(plan.Round + slowHedgeBackoffRounds)
+	}
 	return err
 }
 
@@ -60,9 +76,20 @@ func (e *Engine) Fetch(ctx context.Context, plan *hushpb.RoundPlan, task Task, s
 func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []Task, selector *hushpb.Selector) ([]Part, error) {
 	parts := make([]Part, len(tasks))
 	group, ctx := errgroup.WithContext(ctx)
+	// Probing every source would cost P² calls for each probe interval of the wait. Only a
+	// straggler can be failing, so probes start once half of the parts are in.
+	gate, openGate := context.WithTimeout(ctx, 2*e.getOverdueTimeout())
+	defer openGate()
+	if len(tasks) <= maxAlwaysWatchedCount {
+		openGate()
+	}
+	var completedCount atomic.Int32
 	for index, task := range tasks {
-		group.Go(func() (err error) {
-			parts[index], err = e.Fetch(ctx, plan, task, selector)
+		group.Go(func() error {
+			err := e.streamPart(ctx, plan, task, selector, (*collector)(&parts[index]), gate)
+			if 2*int(completedCount.Add(1)) >= len(tasks) {
+				openGate()
+			}
 			return err
 		})
 	}

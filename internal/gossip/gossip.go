@@ -28,6 +28,9 @@ const (
 	// urgentSyncInterval applies while the node lacks the agreed time or the current directory.
 	urgentSyncInterval = 100 * time.Millisecond
 	syncTimeout        = 3 * time.Second
+	// The other nodes of a large operator pull less often, to spare its control replicas.
+	nodesPerInterval  = 50
+	maxIntervalFactor = 5
 
 	// The cache file is a version byte and an encoded PublicState.
 	cacheFileName = "public-state"
@@ -74,6 +77,9 @@ func (g *Gossip) Run(ctx context.Context) error {
 		interval := syncInterval
 		if !g.env.Clock.IsAgreed() || g.env.Store.FindNewestDirectory(g.env.CurrentRound()) == nil {
 			interval = urgentSyncInterval
+		}
+		if topology := g.env.Topology(); !slices.Contains(topology.Control, g.env.NodeName) {
+			interval *= time.Duration(min(1+len(topology.Nodes)/nodesPerInterval, maxIntervalFactor))
 		}
 		if notify.Sleep(ctx, interval) != nil {
 			return nil

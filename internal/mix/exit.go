@@ -113,7 +113,7 @@ func (t *peelTask) sealResults(partition uint32, results [][]byte) (dataflow.Par
 // listResultTasks waits for the round's decision, which names the shards that hold its results.
 func (w *Worker) listResultTasks(ctx context.Context, round uint64) ([]dataflow.Task, error) {
 	defer dataflow.StartInputWait(ctx)()
-	decision, err := transport.Call(ctx, w.env.Pool, w.env.Store.Topology(directory.Mailbox).Control,
+	decision, err := transport.Call(ctx, w.env.Pool, transport.PreferNode(w.env.Store.Topology(directory.Mailbox).Control, w.env.NodeName),
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.Decision, error) {
 			stream, err := hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: round - 1})
 			decision := new(hushpb.Decision)

@@ -15,11 +15,13 @@ const (
 	connectTimeout    = 3 * time.Second
 	maxReconnectDelay = 250 * time.Millisecond
 
-	// A node is probed every probeInterval while a call to it is outstanding, and is suspected
-	// once a probe has failed or has gone unanswered for suspicionTimeout.
-	probeInterval    = 100 * time.Millisecond
-	suspicionTimeout = 200 * time.Millisecond
-	probeTimeout     = 2 * time.Second
+	// A node is probed when it has been silent for probeInterval during a call. It is suspected once
+	// a probe has failed, or the silence has continued for the suspicion timeout.
+	probeInterval       = 100 * time.Millisecond
+	minSuspicionTimeout = 200 * time.Millisecond
+	maxSuspicionTimeout = time.Second
+	silenceHalfLife     = 15 * time.Second
+	probeTimeout        = 2 * time.Second
 
 	// pollInterval is how often a waiting call looks at the failure detector.
 	pollInterval = 50 * time.Millisecond

@@ -2,8 +2,10 @@ package transport
 
 import (
 	"context"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -49,9 +51,13 @@ func RotateNodes(nodeNames []string, start int) []string {
 	return slices.Concat(nodeNames[start:], nodeNames[:start])
 }
 
-// PreferNode returns nodeNames rotated to begin at preferred, if it is among them.
+// PreferNode returns nodeNames rotated to begin at preferred, if it is among them. Otherwise the
+// rotation is a hash of preferred, which spreads many callers over the nodes.
 func PreferNode(nodeNames []string, preferred string) []string {
-	return RotateNodes(nodeNames, max(slices.Index(nodeNames, preferred), 0))
+	if index := slices.Index(nodeNames, preferred); index >= 0 {
+		return RotateNodes(nodeNames, index)
+	}
+	return RotateNodes(nodeNames, int(crc32.ChecksumIEEE([]byte(preferred))>>1))
 }
 
 func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscription Subscription[T]) error {
@@ -61,9 +67,12 @@ func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscri
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// Streams carry about one message in each round, so the node is probed only when the next is nearly due.
+	start := time.Now()
+	var probeDelay atomic.Int64
 	go func() {
 		for notify.Sleep(ctx, pollInterval) == nil {
-			if link.probe() {
+			if time.Since(start) > time.Duration(probeDelay.Load()) && link.probe() {
 				cancel()
 			}
 		}
@@ -80,6 +89,7 @@ func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscri
 			return err
 		}
 		idleTimer.Stop()
+		probeDelay.Store(int64(time.Since(start) + pool.store.Network.RoundInterval - minSuspicionTimeout))
 		if err := subscription.Handle(message); err != nil {
 			return err
 		}

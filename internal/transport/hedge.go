@@ -29,14 +29,23 @@ type Attempt struct {
 	NodeName   string
 	Connection grpc.ClientConnInterface
 
-	link   *link
-	isSlow atomic.Bool
+	link        *link
+	isSlow      atomic.Bool
+	isUnwatched atomic.Bool
 }
 
 // MarkSlow asks Hedge to start another attempt while this one continues.
 func (a *Attempt) MarkSlow() { a.isSlow.Store(true) }
 
-func (a *Attempt) isHealthy() bool { return !a.isSlow.Load() && !a.link.probe() }
+// WatchAfter makes Hedge neither probe nor hedge this attempt until gate ends.
+func (a *Attempt) WatchAfter(gate context.Context) {
+	a.isUnwatched.Store(true)
+	context.AfterFunc(gate, func() { a.isUnwatched.Store(false) })
+}
+
+func (a *Attempt) isHealthy() bool {
+	return a.isUnwatched.Load() || !a.isSlow.Load() && !a.link.probe()
+}
 
 // Call runs a short idempotent call on any of the named replicas, as Hedge does.
 func Call[T any](ctx context.Context, pool *Pool, nodeNames []string, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {

@@ -1,16 +1,13 @@
 package transport
 
 import (
-	"context"
 	"crypto/tls"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
@@ -73,10 +70,11 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 	}
 	config := NewClientTLSConfig(p.store.Network.IdentityKey(operator), nodeName)
 	config.Certificates = []tls.Certificate{p.certificate}
-	connection, err := grpc.NewClient("passthrough:///"+node.Address,
+	added := &link{address: node.Address}
+	added.connection, err = grpc.NewClient("passthrough:///"+node.Address,
 		grpc.WithTransportCredentials(credentials.NewTLS(config)),
 		grpc.WithNoProxy(),
-		grpc.WithContextDialer(p.Dialer),
+		grpc.WithContextDialer(added.monitorReads(p.Dialer)),
 		grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize), grpc.ForceCodecV2(newCodec())),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
@@ -91,8 +89,8 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.links[nodeName] = &link{address: node.Address, connection: connection}
-	return p.links[nodeName], nil
+	p.links[nodeName] = added
+	return added, nil
 }
 
 // sortByHealth returns nodeNames with the suspected nodes last, and probes those again.
@@ -106,41 +104,4 @@ func (p *Pool) sortByHealth(nodeNames []string) []string {
 		}
 	}
 	return append(healthy, suspected...)
-}
-
-// link is a connection and its failure detector. Suspicion affects only which replica is asked.
-type link struct {
-	address    string
-	connection *grpc.ClientConn
-
-	mutex       sync.Mutex
-	probeStart  time.Time
-	isProbing   bool
-	probeFailed bool
-}
-
-func (l *link) isSuspected() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.probeFailed || l.isProbing && time.Since(l.probeStart) >= suspicionTimeout
-}
-
-// probe starts a health check if one is due, and reports whether the node is suspected now.
-func (l *link) probe() bool {
-	l.mutex.Lock()
-	if !l.isProbing && time.Since(l.probeStart) >= probeInterval {
-		l.isProbing, l.probeStart = true, time.Now()
-		go l.checkHealth()
-	}
-	l.mutex.Unlock()
-	return l.isSuspected()
-}
-
-func (l *link) checkHealth() {
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-	defer cancel()
-	_, err := grpc_health_v1.NewHealthClient(l.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isProbing, l.probeFailed = false, err != nil
 }

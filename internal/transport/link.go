@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+)
+
+// link is a connection and its failure detector. Suspicion affects only which replica is asked.
+//
+// A false suspicion repeats a task, which adds load and so causes more of them. The detector therefore
+// takes any received byte as a sign of life, because a probe can queue behind bulk data, and it
+// lengthens its timeout after a silence that ended.
+type link struct {
+	address    string
+	connection *grpc.ClientConn
+
+	mutex       sync.Mutex
+	lastRead    time.Time
+	probeStart  time.Time
+	isProbing   bool
+	probeFailed bool
+	// longestSilence is the longest that the node has kept a probe waiting, as of longestSilenceEnd.
+	longestSilence    time.Duration
+	longestSilenceEnd time.Time
+}
+
+// monitorReads returns a dialer whose connections report their reads to the link. dial may be nil.
+func (l *link) monitorReads(dial Dialer) Dialer {
+	return func(ctx context.Context, address string) (socket net.Conn, err error) {
+		if dial != nil {
+			socket, err = dial(ctx, address)
+		} else {
+			socket, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return monitoredSocket{socket, l}, nil
+	}
+}
+
+type monitoredSocket struct {
+	net.Conn
+	link *link
+}
+
+func (s monitoredSocket) Read(buffer []byte) (int, error) {
+	size, err := s.Conn.Read(buffer)
+	if size > 0 {
+		s.link.recordRead(time.Now())
+	}
+	return size, err
+}
+
+func (l *link) recordRead(now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// A longer silence was a pause, and says nothing about the node's load.
+	if silence := l.measureSilence(now); silence > l.recallSilence(now) && silence < maxSuspicionTimeout && !l.probeFailed {
+		l.longestSilence, l.longestSilenceEnd = silence, now
+	}
+	l.lastRead = now
+}
+
+// measureSilence returns how long the node has owed an answer and sent nothing.
+func (l *link) measureSilence(now time.Time) time.Duration {
+	if !l.isProbing {
+		return 0
+	}
+	return min(now.Sub(l.probeStart), now.Sub(l.lastRead))
+}
+
+// recallSilence returns longestSilence, halved for each silenceHalfLife of its age.
+func (l *link) recallSilence(now time.Time) time.Duration {
+	return l.longestSilence >> max(now.Sub(l.longestSilenceEnd)/silenceHalfLife, 0)
+}
+
+func (l *link) isSuspected() bool { return l.isSuspectedAt(time.Now()) }
+
+func (l *link) isSuspectedAt(now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.probeFailed || l.measureSilence(now) >= min(minSuspicionTimeout+2*l.recallSilence(now), maxSuspicionTimeout)
+}
+
+// probe starts a health check if one is due, and reports whether the node is suspected now.
+func (l *link) probe() bool {
+	l.mutex.Lock()
+	if !l.isProbing && time.Since(l.probeStart) >= probeInterval && (l.probeFailed || time.Since(l.lastRead) >= probeInterval) {
+		l.isProbing, l.probeStart = true, time.Now()
+		go l.checkHealth()
+	}
+	l.mutex.Unlock()
+	return l.isSuspected()
+}
+
+func (l *link) checkHealth() {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	_, err := grpc_health_v1.NewHealthClient(l.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isBusy := ctx.Err() != nil && time.Since(l.lastRead) < minSuspicionTimeout
+	l.isProbing, l.probeFailed = false, err != nil && !isBusy
+}
