@@ -18,6 +18,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/kv"
+	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/onion"
@@ -25,16 +26,16 @@ import (
 
 // generateLoad returns count writes to new mailboxes, numbered from storedCount, and readCount
 // reads of uniformly random earlier ones.
-func (m *model) generateLoad(random *rand.Rand, storedCount, count, readCount int) dataflow.Parts {
-	var operations []operation
+func generateLoad(m *mailboxtest.Model, random *rand.Rand, storedCount, count, readCount int) dataflow.Parts {
+	var operations []mailboxtest.Operation
 	for number := range count {
-		operations = append(operations, m.generateWrite(random, sha256.Sum256(fmt.Append(nil, storedCount+number)), random.Uint32N(4)))
+		operations = append(operations, m.GenerateWrite(random, sha256.Sum256(fmt.Append(nil, storedCount+number)), random.Uint32N(4)))
 	}
 	for range readCount {
 		address := sha256.Sum256(fmt.Append(nil, random.IntN(max(storedCount, 1))))
-		operations = append(operations, operation{Operation: onion.Operation{Kind: onion.OperationRead, Address: address}})
+		operations = append(operations, mailboxtest.Operation{Operation: onion.Operation{Kind: onion.OperationRead, Address: address}})
 	}
-	return m.selectParts(operations, allPartitions)
+	return m.SelectParts(operations, allPartitions)
 }
 
 // BenchmarkRound measures one replicated shard, from the exit's output to the indexes and to the results.
@@ -45,7 +46,7 @@ func BenchmarkRound(b *testing.B) {
 			h.runRounds(1)
 			var indexTime, resultTime time.Duration
 			for iteration := 0; b.Loop(); iteration++ {
-				parts := h.generateLoad(h.random, iteration*load.writeCount, load.writeCount, load.readCount)
+				parts := generateLoad(h.Model, h.random, iteration*load.writeCount, load.writeCount, load.readCount)
 				getStartTime := sync.OnceValue(time.Now)
 				plan := h.openRound(func(_ context.Context, _ *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
 					getStartTime()
@@ -77,7 +78,7 @@ func BenchmarkStorage(b *testing.B) {
 			writeStatistics := vfs.NewDiskWriteStatsCollector()
 			fileSystem, closer := vfs.WithDiskHealthChecks(vfs.Default, time.Hour, writeStatistics, func(vfs.DiskSlowInfo) {})
 			defer closer.Close()
-			stateDirectory, generator, random := b.TempDir(), newModel(b, layout, 0, nil), rand.New(rand.NewPCG(1, 2))
+			stateDirectory, generator, random := b.TempDir(), mailboxtest.NewModel(b, layout, 0, nil), rand.New(rand.NewPCG(1, 2))
 			stateConfig := pebblestate.Config{Apply: config.Apply, ConfigureOptions: func(options *pebble.Options) {
 				shardstate.ConfigureOptions(options)
 				options.FS = fileSystem
@@ -86,7 +87,7 @@ func BenchmarkStorage(b *testing.B) {
 			requireNoError(b, err)
 			var writeTime time.Duration
 			for round := range roundCount {
-				writeTime += storeRound(b, state, config, uint64(round+1), generator.generateLoad(random, round*roundSize, roundSize, 0))
+				writeTime += storeRound(b, state, config, uint64(round+1), generateLoad(generator, random, round*roundSize, roundSize, 0))
 			}
 			requireNoError(b, state.Close())
 			openStart := time.Now()
@@ -96,7 +97,7 @@ func BenchmarkStorage(b *testing.B) {
 			openTime := time.Since(openStart)
 			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 			for b.Loop() {
-				input, err := config.ParseInput(generator.generateLoad(random, roundCount*roundSize, 0, roundSize))
+				input, err := config.ParseInput(generateLoad(generator, random, roundCount*roundSize, 0, roundSize))
 				requireNoError(b, err)
 				requireNoError(b, state.View(func(source pebble.Reader) error {
 					return kv.Read(source, func(reader *kv.Reader) {

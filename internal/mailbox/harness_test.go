@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/role"
@@ -22,14 +23,14 @@ import (
 // the model. Shard 1 shares its nodes with the control group.
 type harness struct {
 	*nodetest.Cluster
-	*model
+	*mailboxtest.Model
 	tb     testing.TB
 	ctx    context.Context
 	chain  *fakeChain
 	random *rand.Rand
 
 	round           uint64
-	committedRounds map[uint64][]operation
+	committedRounds map[uint64][]mailboxtest.Operation
 }
 
 func startHarness(t testing.TB, shardCount int) *harness {
@@ -39,9 +40,9 @@ func startHarness(t testing.TB, shardCount int) *harness {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	chain := &fakeChain{environments: map[directory.Operator]*role.Environment{}}
-	h := &harness{tb: t, ctx: ctx, chain: chain, random: rand.New(rand.NewPCG(1, 2)), committedRounds: map[uint64][]operation{}}
+	h := &harness{tb: t, ctx: ctx, chain: chain, random: rand.New(rand.NewPCG(1, 2)), committedRounds: map[uint64][]mailboxtest.Operation{}}
 	h.Cluster = nodetest.Start(t, nodetest.Options{BuildRoles: chain.buildRoles, Parameters: parameters, ShardCount: shardCount})
-	h.model = newModel(t, h.Network.OnionLayout, h.Network.CountRounds(directory.MessageLifetime), func(acknowledgement *hushpb.ReportAcknowledgement) []byte {
+	h.Model = mailboxtest.NewModel(t, h.Network.OnionLayout, h.Network.CountRounds(directory.MessageLifetime), func(acknowledgement *hushpb.ReportAcknowledgement) []byte {
 		return h.Network.Sign(h.IdentityKeys[directory.Mailbox], acknowledgement).Signature
 	})
 	h.publishDirectory(time.Now())
@@ -67,16 +68,16 @@ func (h *harness) updateTopology(update func(*hushpb.Topology)) {
 	h.PublishTopology(topology)
 }
 
-func (h *harness) newPeelHandler(operations []operation) dataflow.Handler {
+func (h *harness) newPeelHandler(operations []mailboxtest.Operation) dataflow.Handler {
 	return func(_ context.Context, _ *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
 		return outputFunc(func(selector *hushpb.Selector) dataflow.Part {
-			return h.selectParts(operations, selector.AddressPartitions)[partition]
+			return h.SelectParts(operations, selector.AddressPartitions)[partition]
 		}), nil
 	}
 }
 
 func (h *harness) openRound(peel dataflow.Handler) *hushpb.RoundPlan {
-	plan := &hushpb.RoundPlan{PreviousRound: h.round, DirectorySerial: 1, PartitionCount: exitPartitionCount, EntryShards: []uint32{1}}
+	plan := &hushpb.RoundPlan{PreviousRound: h.round, DirectorySerial: 1, PartitionCount: mailboxtest.ExitPartitionCount, EntryShards: []uint32{1}}
 	h.round = max(h.round+1, h.chain.getEnvironment(directory.Entry).CurrentRound(), 2)
 	plan.Round = h.round
 	h.chain.updateState(func() { h.chain.plan, h.chain.peel = plan, peel })
@@ -104,7 +105,7 @@ func (h *harness) waitForDecision(plan *hushpb.RoundPlan, isCommitted bool) (*hu
 
 func (h *harness) fetchResults(plan *hushpb.RoundPlan, shards ...uint32) (elements [][]byte, err error) {
 	for _, shard := range shards {
-		for partition := range uint32(exitPartitionCount) {
+		for partition := range uint32(mailboxtest.ExitPartitionCount) {
 			task := dataflow.Task{Operator: directory.Mailbox, Stage: dataflow.Results, Partition: shard}
 			part, err := h.chain.getEnvironment(directory.Exit).Dataflow.Fetch(h.ctx, plan, task, &hushpb.Selector{Index: partition})
 			if err != nil {
@@ -117,11 +118,11 @@ func (h *harness) fetchResults(plan *hushpb.RoundPlan, shards ...uint32) (elemen
 }
 
 // requireCommit waits for plan to commit, and checks its results and indexes.
-func (h *harness) requireCommit(plan *hushpb.RoundPlan, operations []operation, answers ...*hushpb.AnswerRecord) *hushpb.Decision {
+func (h *harness) requireCommit(plan *hushpb.RoundPlan, operations []mailboxtest.Operation, answers ...*hushpb.AnswerRecord) *hushpb.Decision {
 	h.tb.Helper()
 	decision, indexes := h.waitForDecision(plan, true)
 	h.committedRounds[plan.Round] = operations
-	h.commitRound(plan.Round, answers, operations)
+	h.CommitRound(plan.Round, answers, operations)
 	elements, err := h.fetchResults(plan, decision.MailboxShards...)
 	// Hop 4 retries the exit's task in the same way, for example until gossip has announced a new shard.
 	for err != nil && !transport.IsFinal(err) && notify.Sleep(h.ctx, 50*time.Millisecond) == nil {
@@ -131,7 +132,7 @@ func (h *harness) requireCommit(plan *hushpb.RoundPlan, operations []operation, 
 	if len(elements) != len(operations) || len(indexes) != 5 {
 		h.tb.Fatalf("round has %d results and %d indexes, expected %d and 5", len(elements), len(indexes), len(operations))
 	}
-	h.checkResults(plan.Round, operations, elements)
+	h.CheckResults(plan.Round, operations, elements)
 	for _, signed := range indexes {
 		h.checkSignedIndexes([]*hushpb.Signed{signed}, plan.PreviousRound+1, plan.Round)
 	}
@@ -145,7 +146,7 @@ func (h *harness) checkSignedIndexes(indexes []*hushpb.Signed, nextRound, lastRo
 		if index.FirstRound != nextRound {
 			h.tb.Fatalf("index starts at round %d, expected %d", index.FirstRound, nextRound)
 		}
-		h.checkIndex(index, h.committedRounds)
+		h.CheckIndex(index, h.committedRounds)
 		nextRound = index.LastRound + 1
 	}
 	if nextRound != lastRound+1 {
@@ -156,7 +157,7 @@ func (h *harness) checkSignedIndexes(indexes []*hushpb.Signed, nextRound, lastRo
 func (h *harness) runRounds(count int) (last *hushpb.Decision) {
 	h.tb.Helper()
 	for range count {
-		operations := h.generateOperations(h.random, uint64(len(h.committedRounds)))
+		operations := h.GenerateOperations(h.random, uint64(len(h.committedRounds)))
 		last = h.requireCommit(h.openRound(h.newPeelHandler(operations)), operations)
 	}
 	return last
@@ -165,7 +166,7 @@ func (h *harness) runRounds(count int) (last *hushpb.Decision) {
 // checkIntake requires that the streams of shards hold every report.
 func (h *harness) checkIntake(shards ...uint32) {
 	for _, shard := range shards {
-		h.receiveReports(callMailbox(h, directory.Moderation, role.ShardGroup(shard), func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WatchReportsResponse, error) {
+		h.ReceiveReports(callMailbox(h, directory.Moderation, role.ShardGroup(shard), func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WatchReportsResponse, error) {
 			stream, err := hushpb.NewMailboxIntakeClient(connection).WatchReports(ctx, &hushpb.WatchReportsRequest{Shard: shard})
 			merged := new(hushpb.WatchReportsResponse)
 			for err == nil && merged.CompleteRound < h.round {
@@ -176,8 +177,15 @@ func (h *harness) checkIntake(shards ...uint32) {
 			return merged, err
 		}))
 	}
-	if len(h.reports) == 0 {
+	if h.CountReports() == 0 {
 		h.tb.Fatalf("the test generated no complete report")
 	}
-	h.checkReportsReceived(0)
+	h.CheckReportsReceived(0)
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/onion"
@@ -22,7 +23,7 @@ func TestRoundsCommitWhileEachNodeRestarts(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 2)
 	for _, name := range h.ListNodes(directory.Mailbox) {
-		operations := h.generateOperations(h.random, uint64(len(h.committedRounds)))
+		operations := h.GenerateOperations(h.random, uint64(len(h.committedRounds)))
 		plan := h.openRound(h.newPeelHandler(operations))
 		h.StopNode(name)
 		h.requireCommit(plan, operations)
@@ -38,13 +39,13 @@ func TestAbortedRoundsLeaveNoRecords(t *testing.T) {
 	h := startHarness(t, 2)
 	h.runRounds(3)
 	// Shard 1 owns partition 0 and stages this write. Shard 2 is down, so the rounds cannot commit.
-	write := h.generateWrite(h.random, [32]byte{31: 1}, 0)
-	answer := &hushpb.AnswerRecord{Address: write.Address[:], WriteId: generateBytes(h.random, 16), Body: generateBytes(h.random, h.layout.RecordBodySize)}
+	write := h.GenerateWrite(h.random, [32]byte{31: 1}, 0)
+	answer := &hushpb.AnswerRecord{Address: write.Address[:], WriteId: mailboxtest.GenerateBytes(h.random, 16), Body: mailboxtest.GenerateBytes(h.random, h.Layout.RecordBodySize)}
 	callMailbox(h, directory.Moderation, role.ControlGroup, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
 		return hushpb.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: []*hushpb.AnswerRecord{answer, answer}})
 	})
 	h.restartGroup(role.ShardGroup(2), func() {
-		requested := h.openRound(h.newPeelHandler([]operation{write}))
+		requested := h.openRound(h.newPeelHandler([]mailboxtest.Operation{write}))
 		h.waitForShardHead(1, "the round is staged", func(head *hushpb.MailboxShardHead) bool { return len(head.StagedRounds) > 0 })
 		h.abortRound(requested)
 		if _, err := h.fetchResults(requested, 1); status.Code(err) != codes.Aborted {
@@ -53,11 +54,11 @@ func TestAbortedRoundsLeaveNoRecords(t *testing.T) {
 		h.waitForDecision(h.openRound(func(context.Context, *hushpb.RoundPlan, uint32) (dataflow.Output, error) {
 			return nil, status.Error(codes.FailedPrecondition, "the hop refuses the round")
 		}), false)
-		timedOut := h.openRound(h.newPeelHandler([]operation{write}))
+		timedOut := h.openRound(h.newPeelHandler([]mailboxtest.Operation{write}))
 		h.advanceClocks(72 * time.Hour)
 		h.waitForDecision(timedOut, false)
 	})
-	probes := []operation{
+	probes := []mailboxtest.Operation{
 		{Operation: onion.Operation{Kind: onion.OperationRead, Address: write.Address}},
 		{Operation: onion.Operation{Kind: onion.OperationQuery, Address: write.Address, WriteID: write.WriteID}},
 	}

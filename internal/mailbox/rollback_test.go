@@ -12,6 +12,7 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
@@ -91,7 +92,7 @@ func TestRolledBackShardHaltsUntilLossIsAccepted(t *testing.T) {
 	h.editDisks(group, saveBackup)
 	h.requireCommit(h.openRound(h.newPeelHandler(nil)), nil)
 	h.editDisks(group, restoreBackup)
-	h.lossRound, h.firstLostPartition = h.round, secondShardPartition
+	h.LossRound, h.FirstLostPartition = h.round, secondShardPartition
 	h.waitForMetric(group, "hush_mailbox_shard_lost_round")
 
 	blocked := h.openRound(h.newPeelHandler(nil))
@@ -106,16 +107,16 @@ func TestIndexesOfLostRecordsAreNotReused(t *testing.T) {
 	h, address := startHarness(t, 2), [32]byte{0xff}
 	// appendAndRead writes a record, reads it at startIndex, and returns the reader's next index.
 	appendAndRead := func(startIndex uint64) uint64 {
-		write := h.generateWrite(h.random, address, 0)
-		write.WriteID = [16]byte(generateBytes(h.random, 16))
-		plan := h.openRound(h.newPeelHandler([]operation{{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}}, write}))
+		write := h.GenerateWrite(h.random, address, 0)
+		write.WriteID = [16]byte(mailboxtest.GenerateBytes(h.random, 16))
+		plan := h.openRound(h.newPeelHandler([]mailboxtest.Operation{{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}}, write}))
 		decision, _ := h.waitForDecision(plan, true)
 		elements, err := h.fetchResults(plan, decision.MailboxShards...)
 		requireNoError(t, err)
 		var result onion.Result
-		requireNoError(t, h.layout.ParseResult(elements[0][4:], &result))
+		requireNoError(t, h.Layout.ParseResult(elements[0][4:], &result))
 		if len(result.Records) != 1 || result.Records[0].WriteID != write.WriteID || result.RecordCount != result.Records[0].Index+1 {
-			t.Fatalf("the read at index %d returned %s, expected the new record", startIndex, formatResult(result))
+			t.Fatalf("the read at index %d returned %s, expected the new record", startIndex, mailboxtest.FormatResult(result))
 		}
 		return result.RecordCount
 	}
@@ -123,7 +124,7 @@ func TestIndexesOfLostRecordsAreNotReused(t *testing.T) {
 	h.editDisks(role.ShardGroup(2), saveBackup)
 	nextIndex = appendAndRead(appendAndRead(nextIndex))
 	h.editDisks(role.ShardGroup(2), restoreBackup)
-	h.lossRound, h.firstLostPartition = h.round, secondShardPartition
+	h.LossRound, h.FirstLostPartition = h.round, secondShardPartition
 	h.acceptLoss()
 	nextIndex = appendAndRead(appendAndRead(nextIndex))
 
@@ -170,7 +171,7 @@ func TestEntryExposesRollbackOfWholeTier(t *testing.T) {
 	h.editDisks(role.ControlGroup, func(nodeName, _ string) error { return saveBackup(nodeName, h.GetDataDirectory(nodeName)) })
 	h.requireCommit(h.openRound(h.newPeelHandler(nil)), nil)
 	h.editDisks(role.ControlGroup, func(nodeName, _ string) error { return restoreBackup(nodeName, h.GetDataDirectory(nodeName)) })
-	h.lossRound = h.round
+	h.LossRound = h.round
 	h.waitForMetric(role.ControlGroup, "hush_mailbox_control_lost_round")
 	h.acceptLoss()
 	h.runRounds(10)

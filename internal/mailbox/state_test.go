@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/controlstate"
 	"hushmarket.example/hush/internal/mailbox/kv"
+	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
 	"hushmarket.example/hush/onion"
 )
@@ -17,17 +18,17 @@ import (
 var allPartitions = slices.Repeat([]byte{0xff}, len(dataflow.AddressPartitions{}))
 
 // openSingleShardRound opens a round with 256 buckets, and returns the command that commits it.
-func openSingleShardRound(control *machine[controlstate.Head], random *rand.Rand, round uint64) *controlstate.Command {
-	open := &hushpb.MailboxControlCommand_Open{Plan: &hushpb.RoundPlan{Round: round}, BucketBits: 8, NoiseSeed: generateBytes(random, 32), ActiveShards: []uint32{1}}
-	control.applyCommand(&controlstate.Command{Command: &hushpb.MailboxControlCommand_Open_{Open: open}})
+func openSingleShardRound(control *mailboxtest.Machine[controlstate.Head], random *rand.Rand, round uint64) *controlstate.Command {
+	open := &hushpb.MailboxControlCommand_Open{Plan: &hushpb.RoundPlan{Round: round}, BucketBits: 8, NoiseSeed: mailboxtest.GenerateBytes(random, 32), ActiveShards: []uint32{1}}
+	control.ApplyCommand(&controlstate.Command{Command: &hushpb.MailboxControlCommand_Open_{Open: open}})
 	planDigest := dataflow.HashPlan(open.Plan)
 	return &controlstate.Command{Command: &hushpb.MailboxControlCommand_Staged{
 		Staged: &hushpb.StagedReport{Shard: 1, Round: round, PlanDigest: planDigest[:], AddressPartitions: allPartitions},
 	}}
 }
 
-func newControlMachine(t *testing.T) (*machine[controlstate.Head], *rand.Rand) {
-	return newMachine(t, controlstate.Config{RetentionRounds: 5000}.Apply, controlstate.LoadHead), rand.New(rand.NewPCG(1, 2))
+func newControlMachine(t *testing.T) (*mailboxtest.Machine[controlstate.Head], *rand.Rand) {
+	return mailboxtest.NewMachine(t, controlstate.Config{RetentionRounds: 5000}.Apply, controlstate.LoadHead), rand.New(rand.NewPCG(1, 2))
 }
 
 func TestMismatchedStagedReportCommitsNothing(t *testing.T) {
@@ -41,8 +42,8 @@ func TestMismatchedStagedReportCommitsNothing(t *testing.T) {
 	} {
 		command := openSingleShardRound(control, random, 7)
 		alter(command.GetStaged())
-		if control.applyCommand(command); control.head.LastDecision != nil {
-			t.Fatalf("a report with another %s caused decision %v", field, control.head.LastDecision)
+		if control.ApplyCommand(command); control.Head.LastDecision != nil {
+			t.Fatalf("a report with another %s caused decision %v", field, control.Head.LastDecision)
 		}
 	}
 }
@@ -57,13 +58,13 @@ func TestIndexSizeIsPaddedAndThenGeometric(t *testing.T) {
 		for round := range uint64(roundCount) {
 			command := openSingleShardRound(control, random, round+1)
 			for index := range bucketCount * realCount {
-				write := &onion.Operation{Kind: onion.OperationWrite, Bucket: uint32(index % bucketCount), Hint: [onion.HintSize]byte(generateBytes(random, onion.HintSize))}
+				write := &onion.Operation{Kind: onion.OperationWrite, Bucket: uint32(index % bucketCount), Hint: [onion.HintSize]byte(mailboxtest.GenerateBytes(random, onion.HintSize))}
 				// A repeated hint must count once.
 				command.GetStaged().Hints = controlstate.AppendStagedHint(controlstate.AppendStagedHint(command.GetStaged().Hints, write), write)
 			}
-			control.applyCommand(command)
-			indexes := readState(control, func(reader *kv.Reader) []*hushpb.Index {
-				return controlstate.BuildRoundIndexes(reader, control.head, control.head.LastDecision)
+			control.ApplyCommand(command)
+			indexes := mailboxtest.ReadState(control, func(reader *kv.Reader) []*hushpb.Index {
+				return controlstate.BuildRoundIndexes(reader, control.Head, control.Head.LastDecision)
 			})
 			for _, index := range indexes[:bucketCount] {
 				frequencies[len(index.Rounds[0].Hints)/onion.HintSize-max(realCount, padding.MinHintCount)] += 1.0 / (roundCount * bucketCount)
@@ -79,21 +80,21 @@ func TestIndexSizeIsPaddedAndThenGeometric(t *testing.T) {
 
 func TestControlErasesOnlyAfterCommittedRound(t *testing.T) {
 	control, random := newControlMachine(t)
-	control.applyCommand(openSingleShardRound(control, random, 1023))
-	control.applyCommand(openSingleShardRound(control, random, 1024))
+	control.ApplyCommand(openSingleShardRound(control, random, 1023))
+	control.ApplyCommand(openSingleShardRound(control, random, 1024))
 	for _, step := range []struct {
 		round, expectedOldestRound uint64
 		isAborted                  bool
 	}{{6023, 1023, false}, {6024, 1023, true}, {6025, 1024, false}} {
 		command := openSingleShardRound(control, random, step.round)
 		command.GetStaged().Refused = step.isAborted
-		control.applyCommand(command)
-		if oldest := readState(control, func(reader *kv.Reader) *hushpb.Decision { return controlstate.ListDecisions(reader, 0, 1)[0] }); oldest.Round != step.expectedOldestRound {
+		control.ApplyCommand(command)
+		if oldest := mailboxtest.ReadState(control, func(reader *kv.Reader) *hushpb.Decision { return controlstate.ListDecisions(reader, 0, 1)[0] }); oldest.Round != step.expectedOldestRound {
 			t.Fatalf("after round %d, the oldest decision is of round %d, expected %d", step.round, oldest.Round, step.expectedOldestRound)
 		}
 	}
-	if index := readState(control, func(reader *kv.Reader) *hushpb.Index {
-		return controlstate.BuildRangeIndex(reader, control.head, 0, 1, 9000)
+	if index := mailboxtest.ReadState(control, func(reader *kv.Reader) *hushpb.Index {
+		return controlstate.BuildRangeIndex(reader, control.Head, 0, 1, 9000)
 	}); index.FirstRound != 1024 {
 		t.Fatalf("the index starts at round %d, expected 1024", index.FirstRound)
 	}
@@ -103,36 +104,23 @@ func TestAnswerQueueIsBounded(t *testing.T) {
 	control, random := newControlMachine(t)
 	const bodySize = controlstate.MaxQueuedAnswerBytes / 8
 	writeAnswer := func() (isRefused bool) {
-		answers := []*hushpb.AnswerRecord{{Address: generateBytes(random, 32), WriteId: make([]byte, 16), Body: make([]byte, bodySize)}}
-		return control.applyCommand(&controlstate.Command{Command: &hushpb.MailboxControlCommand_Answers{Answers: &hushpb.WriteAnswersRequest{Answers: answers}}})
+		answers := []*hushpb.AnswerRecord{{Address: mailboxtest.GenerateBytes(random, 32), WriteId: make([]byte, 16), Body: make([]byte, bodySize)}}
+		return control.ApplyCommand(&controlstate.Command{Command: &hushpb.MailboxControlCommand_Answers{Answers: &hushpb.WriteAnswersRequest{Answers: answers}}})
 	}
 	for count := range 9 {
 		if isRefused := writeAnswer(); isRefused != (count == 8) {
 			t.Fatalf("answer %d: refused is %t, expected only answer 8 to be refused", count, isRefused)
 		}
 	}
-	if control.applyCommand(openSingleShardRound(control, random, 7)); writeAnswer() {
+	if control.ApplyCommand(openSingleShardRound(control, random, 7)); writeAnswer() {
 		t.Fatal("an answer was refused after a committed round emptied the queue")
-	}
-}
-
-func TestExpiryAndMigrationLeaveNoKeys(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(10) {
-		s := newSimulation(t, seed)
-		s.runSchedule()
-		s.isIdle = true
-		s.openedRound += 2 * simulatedReportWindow
-		s.runUntil("each shard holds only its head", func() bool {
-			return !slices.ContainsFunc(s.shards, func(shard *simulatedShard) bool { return shard.countKeys() > 1 })
-		})
 	}
 }
 
 func FuzzParseInput(f *testing.F) {
 	config := shardstate.Config{Layout: onion.Layout{RecordBodySize: 256, RecordsPerReply: 1, TrailerSize: 8}, BatchBytes: 1000}
-	generator := newModel(f, config.Layout, 0, nil)
-	for _, element := range generator.selectParts(generator.generateOperations(rand.New(rand.NewPCG(1, 2)), 1), allPartitions)[0].Elements {
+	generator := mailboxtest.NewModel(f, config.Layout, 0, nil)
+	for _, element := range generator.SelectParts(generator.GenerateOperations(rand.New(rand.NewPCG(1, 2)), 1), allPartitions)[0].Elements {
 		f.Add(element)
 		f.Add(element[1:])
 	}
@@ -141,12 +129,12 @@ func FuzzParseInput(f *testing.F) {
 		if err != nil {
 			return
 		}
-		parsed := operation{Operation: input.Operations[0].Operation}
+		parsed := mailboxtest.Operation{Operation: input.Operations[0].Operation}
 		_, builders := config.SplitStageCommands(&hushpb.RoundAssignment{Plan: &hushpb.RoundPlan{}}, input)
 		for _, record := range builders[0]().GetStage().Records {
-			parsed.trailer = record.Value[len(record.Value)-config.Layout.TrailerSize:]
+			parsed.Trailer = record.Value[len(record.Value)-config.Layout.TrailerSize:]
 		}
-		if encoded := newModel(t, config.Layout, 0, nil).encodeOperation(parsed); !slices.Equal(encoded, element[4:]) {
+		if encoded := mailboxtest.NewModel(t, config.Layout, 0, nil).EncodeOperation(parsed); !slices.Equal(encoded, element[4:]) {
 			t.Fatalf("the parsed operation encodes to %x, expected %x", encoded, element[4:])
 		}
 	})

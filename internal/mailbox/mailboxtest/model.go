@@ -1,4 +1,6 @@
-package mailbox_test
+// Package mailboxtest holds a sequential specification of the mailbox tier, and runs the tier's state
+// machines in memory. Only tests import it.
+package mailboxtest
 
 import (
 	"bytes"
@@ -14,44 +16,46 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// exitPartitionCount is P in every test plan. Operation i of a round is input i of partition i mod P.
-const exitPartitionCount = 2
+// ExitPartitionCount is P in every test plan. Operation i of a round is input i of partition i mod P.
+const ExitPartitionCount = 2
 
-type testingT interface {
+// T is the part of testing.TB that this package uses.
+type T interface {
 	Helper()
 	Cleanup(func())
 	Fatalf(format string, arguments ...any)
 }
 
-func requireNoError(t testingT, err error) {
+func requireNoError(t T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatalf("unexpected error: %v", err)
 	}
 }
 
-type operation struct {
+// Operation is an element of the exit's output.
+type Operation struct {
 	onion.Operation
-	trailer []byte
+	Trailer []byte
 }
 
-// model specifies the mailbox tier as one sequential process that never erases anything.
-type model struct {
-	t              testingT
-	layout         onion.Layout
+// Model specifies the mailbox tier as one sequential process that never erases anything.
+type Model struct {
+	t              T
+	Layout         onion.Layout
 	lifetimeRounds uint64
 	sign           shardstate.SignFunc
 
 	mailboxes map[[32]byte][]modelRecord
 	// reports maps each complete report's encoding to whether the intake has delivered it.
 	reports map[string]bool
-	// Partitions from firstLostPartition on have lost round lossRound, if that is not 0.
-	lossRound          uint64
-	firstLostPartition int
+	// Partitions from FirstLostPartition on have lost round LossRound, if that is not 0.
+	LossRound          uint64
+	FirstLostPartition int
 }
 
 type modelRecord struct {
-	operation
+	Operation
 	round uint64
 	// The record's index is *baseIndex + position. A mailbox whose records have all expired may
 	// restart at index 0, so the first result after that sets *baseIndex, which is -1 until then.
@@ -61,11 +65,13 @@ type modelRecord struct {
 	lossOffset uint64
 }
 
-func newModel(t testingT, layout onion.Layout, lifetimeRounds uint64, sign shardstate.SignFunc) *model {
-	return &model{t, layout, lifetimeRounds, sign, map[[32]byte][]modelRecord{}, map[string]bool{}, 0, 0}
+// NewModel returns a model without records. Its checks fail t.
+func NewModel(t T, layout onion.Layout, lifetimeRounds uint64, sign shardstate.SignFunc) *Model {
+	return &Model{t, layout, lifetimeRounds, sign, map[[32]byte][]modelRecord{}, map[string]bool{}, 0, 0}
 }
 
-func generateBytes(random *rand.Rand, size int) []byte {
+// GenerateBytes returns size seeded bytes.
+func GenerateBytes(random *rand.Rand, size int) []byte {
 	generated := make([]byte, 0, size+8)
 	for len(generated) < size {
 		generated = binary.LittleEndian.AppendUint64(generated, random.Uint64())
@@ -73,29 +79,30 @@ func generateBytes(random *rand.Rand, size int) []byte {
 	return generated[:size]
 }
 
-// generateAddress returns one of 16 addresses, with a skew.
-func generateAddress(random *rand.Rand) [32]byte {
+// GenerateAddress returns one of 16 addresses, with a skew.
+func GenerateAddress(random *rand.Rand) [32]byte {
 	number := byte(random.IntN(1+random.IntN(16)) * 85)
 	return [32]byte{number + number%7*16, number}
 }
 
-func (m *model) generateWrite(random *rand.Rand, address [32]byte, bucket uint32) operation {
-	return operation{onion.Operation{
+// GenerateWrite returns a write with one of 12 write IDs.
+func (m *Model) GenerateWrite(random *rand.Rand, address [32]byte, bucket uint32) Operation {
+	return Operation{onion.Operation{
 		Kind:    onion.OperationWrite,
 		Address: address,
 		WriteID: [16]byte{byte(random.IntN(12))},
 		Bucket:  bucket,
-		Hint:    [5]byte(generateBytes(random, 5)),
-		Body:    generateBytes(random, m.layout.RecordBodySize),
-	}, generateBytes(random, m.layout.TrailerSize)}
+		Hint:    [5]byte(GenerateBytes(random, 5)),
+		Body:    GenerateBytes(random, m.Layout.RecordBodySize),
+	}, GenerateBytes(random, m.Layout.TrailerSize)}
 }
 
-// generateOperations returns a round's operations, in which addresses and write IDs often collide.
+// GenerateOperations returns a round's operations, in which addresses and write IDs often collide.
 // Three consecutive rounds share a report address, which takes two fragments and one in excess.
-func (m *model) generateOperations(random *rand.Rand, round uint64) (operations []operation) {
+func (m *Model) GenerateOperations(random *rand.Rand, round uint64) (operations []Operation) {
 	buckets := []uint32{0, 1, 2, 3, 1 << 20, onion.BucketNone, onion.BucketBroadcast}
 	for range random.IntN(12) {
-		next := m.generateWrite(random, generateAddress(random), buckets[random.IntN(len(buckets))])
+		next := m.GenerateWrite(random, GenerateAddress(random), buckets[random.IntN(len(buckets))])
 		if random.IntN(4) == 0 {
 			binary.BigEndian.PutUint64(next.Address[:], (round/3+1)*0x9e3779b97f4a7c15)
 			next.Bucket, next.WriteID[0] = onion.BucketReport, next.WriteID[0]%3
@@ -103,56 +110,58 @@ func (m *model) generateOperations(random *rand.Rand, round uint64) (operations 
 		}
 		switch random.IntN(4) {
 		case 0:
-			next.Kind, next.StartIndex, next.trailer = onion.OperationRead, random.Uint64N(8), nil
+			next.Kind, next.StartIndex, next.Trailer = onion.OperationRead, random.Uint64N(8), nil
 		case 1:
-			next.Kind, next.trailer = onion.OperationQuery, nil
+			next.Kind, next.Trailer = onion.OperationQuery, nil
 		}
-		operations = append(operations, slices.Repeat([]operation{next}, 1+random.IntN(2))...)
+		operations = append(operations, slices.Repeat([]Operation{next}, 1+random.IntN(2))...)
 	}
 	return operations
 }
 
-func (m *model) encodeOperation(source operation) []byte {
-	encoded := make([]byte, m.layout.OperationSize())
-	requireNoError(m.t, m.layout.EncodeOperation(encoded, &source.Operation))
-	return append(encoded, source.trailer...)
+// EncodeOperation returns the encoded operation and its trailer.
+func (m *Model) EncodeOperation(source Operation) []byte {
+	encoded := make([]byte, m.Layout.OperationSize())
+	requireNoError(m.t, m.Layout.EncodeOperation(encoded, &source.Operation))
+	return append(encoded, source.Trailer...)
 }
 
-// selectParts returns what the exit gives to the owner of partitions.
-func (m *model) selectParts(operations []operation, partitions []byte) dataflow.Parts {
-	parts := make(dataflow.Parts, exitPartitionCount)
+// SelectParts returns what the exit gives to the owner of partitions.
+func (m *Model) SelectParts(operations []Operation, partitions []byte) dataflow.Parts {
+	parts := make(dataflow.Parts, ExitPartitionCount)
 	for index, selected := range operations {
 		if (*dataflow.AddressPartitions)(partitions).Contains(dataflow.AddressPartitionOf(selected.Address)) {
-			part := &parts[index%exitPartitionCount]
-			part.Elements = append(part.Elements, append(binary.BigEndian.AppendUint32(nil, uint32(index)), m.encodeOperation(selected)...))
+			part := &parts[index%ExitPartitionCount]
+			part.Elements = append(part.Elements, append(binary.BigEndian.AppendUint32(nil, uint32(index)), m.EncodeOperation(selected)...))
 		}
 	}
 	return parts
 }
 
-func (m *model) listVisible(address [32]byte, round uint64) []modelRecord {
+func (m *Model) listVisible(address [32]byte, round uint64) []modelRecord {
 	return slices.DeleteFunc(slices.Clone(m.mailboxes[address]), func(record modelRecord) bool {
 		return record.round > round || record.round+m.lifetimeRounds < round
 	})
 }
 
-func (m *model) commitRound(round uint64, answers []*hushpb.AnswerRecord, operations []operation) {
-	var writes []operation
+// CommitRound stores the writes of a committed round. Rounds must ascend.
+func (m *Model) CommitRound(round uint64, answers []*hushpb.AnswerRecord, operations []Operation) {
+	var writes []Operation
 	for _, answer := range answers {
 		write := onion.Operation{Kind: onion.OperationWrite, Address: [32]byte(answer.Address), WriteID: [16]byte(answer.WriteId), Body: answer.Body}
-		writes = append(writes, operation{write, make([]byte, m.layout.TrailerSize)})
+		writes = append(writes, Operation{write, make([]byte, m.Layout.TrailerSize)})
 	}
 	writes = append(writes, operations...)
-	slices.SortFunc(writes[len(answers):], func(a, b operation) int { return bytes.Compare(m.encodeOperation(a), m.encodeOperation(b)) })
-	slices.SortStableFunc(writes, func(a, b operation) int { return bytes.Compare(a.WriteID[:], b.WriteID[:]) })
+	slices.SortFunc(writes[len(answers):], func(a, b Operation) int { return bytes.Compare(m.EncodeOperation(a), m.EncodeOperation(b)) })
+	slices.SortStableFunc(writes, func(a, b Operation) int { return bytes.Compare(a.WriteID[:], b.WriteID[:]) })
 	for _, write := range writes {
 		visible := m.listVisible(write.Address, round)
 		if write.Kind != onion.OperationWrite || slices.ContainsFunc(visible, func(record modelRecord) bool { return record.WriteID == write.WriteID }) {
 			continue
 		}
-		record := modelRecord{operation: write, round: round, baseIndex: new(int)}
-		if dataflow.AddressPartitionOf(write.Address) >= m.firstLostPartition {
-			record.lossOffset = m.lossRound << 24
+		record := modelRecord{Operation: write, round: round, baseIndex: new(int)}
+		if dataflow.AddressPartitionOf(write.Address) >= m.FirstLostPartition {
+			record.lossOffset = m.LossRound << 24
 		}
 		if len(visible) > 0 {
 			record.baseIndex, record.position = visible[0].baseIndex, visible[len(visible)-1].position+1
@@ -167,30 +176,31 @@ func (m *model) commitRound(round uint64, answers []*hushpb.AnswerRecord, operat
 	}
 }
 
-// checkResults compares result elements of a committed round with the expected bytes.
-func (m *model) checkResults(round uint64, operations []operation, elements [][]byte) {
+// CheckResults compares result elements of a committed round with the expected bytes.
+func (m *Model) CheckResults(round uint64, operations []Operation, elements [][]byte) {
 	for _, element := range elements {
 		var actual onion.Result
-		requireNoError(m.t, m.layout.ParseResult(element[4:], &actual))
+		requireNoError(m.t, m.Layout.ParseResult(element[4:], &actual))
 		request := operations[binary.BigEndian.Uint32(element)]
 		visible := m.listVisible(request.Address, round)
 		if len(visible) > 0 && *visible[0].baseIndex < 0 {
 			*visible[0].baseIndex = max(0, int(actual.RecordCount)-visible[len(visible)-1].position-1)
 		}
 		expected := m.computeResult(request, visible)
-		encoded, err := m.layout.AppendResult(nil, &expected)
+		encoded, err := m.Layout.AppendResult(nil, &expected)
 		requireNoError(m.t, err)
 		if !bytes.Equal(element[4:], encoded) {
-			m.t.Fatalf("round %d, operation kind %d at %x: result is %s, expected %s", round, request.Kind, request.Address[:2], formatResult(actual), formatResult(expected))
+			m.t.Fatalf("round %d, operation kind %d at %x: result is %s, expected %s", round, request.Kind, request.Address[:2], FormatResult(actual), FormatResult(expected))
 		}
 	}
 }
 
-func formatResult(result onion.Result) string {
+// FormatResult describes result without its record bytes.
+func FormatResult(result onion.Result) string {
 	return fmt.Sprintf("{kind %d, count %d, round %d, %d records}", result.Kind, result.RecordCount, result.Round, len(result.Records))
 }
 
-func (m *model) computeResult(request operation, visible []modelRecord) onion.Result {
+func (m *Model) computeResult(request Operation, visible []modelRecord) onion.Result {
 	result := onion.Result{Kind: onion.ResultAbsent}
 	if request.Kind == onion.OperationRead {
 		result.Kind = onion.ResultRecords
@@ -199,11 +209,11 @@ func (m *model) computeResult(request operation, visible []modelRecord) onion.Re
 		index := uint64(*record.baseIndex+record.position) + record.lossOffset
 		result.RecordCount = index + 1
 		if request.Kind == onion.OperationRead {
-			if index >= request.StartIndex && len(result.Records) < m.layout.RecordsPerReply {
-				result.Records = append(result.Records, onion.Record{Index: index, Round: record.round, WriteID: record.WriteID, Body: record.Body, Trailer: record.trailer})
+			if index >= request.StartIndex && len(result.Records) < m.Layout.RecordsPerReply {
+				result.Records = append(result.Records, onion.Record{Index: index, Round: record.round, WriteID: record.WriteID, Body: record.Body, Trailer: record.Trailer})
 			}
 		} else if record.WriteID == request.WriteID {
-			result.Kind, result.Round, result.Trailer = onion.ResultStored, record.round, record.trailer
+			result.Kind, result.Round, result.Trailer = onion.ResultStored, record.round, record.Trailer
 			if record.Bucket == onion.BucketReport && record.position < reportwire.CountFragments(record.Body) {
 				result.Signature = m.sign(reportwire.NewAcknowledgement(record.Address, record.Body, record.round))
 			}
@@ -212,7 +222,8 @@ func (m *model) computeResult(request operation, visible []modelRecord) onion.Re
 	return result
 }
 
-func (m *model) receiveReports(response *hushpb.WatchReportsResponse) {
+// ReceiveReports requires that each report in response was committed, and marks it as received.
+func (m *Model) ReceiveReports(response *hushpb.WatchReportsResponse) {
 	for _, report := range response.Records {
 		encoded := string(hushpb.Marshal(report))
 		if _, exists := m.reports[encoded]; !exists {
@@ -222,8 +233,8 @@ func (m *model) receiveReports(response *hushpb.WatchReportsResponse) {
 	}
 }
 
-// checkReportsReceived requires that every report of firstRound or later was received since the last call.
-func (m *model) checkReportsReceived(firstRound uint64) {
+// CheckReportsReceived requires that every report of firstRound or later was received since the last call.
+func (m *Model) CheckReportsReceived(firstRound uint64) {
 	for encoded, isReceived := range m.reports {
 		report, err := hushpb.Unmarshal[hushpb.ReportRecord]([]byte(encoded))
 		requireNoError(m.t, err)
@@ -234,8 +245,8 @@ func (m *model) checkReportsReceived(firstRound uint64) {
 	}
 }
 
-// checkIndex requires that index lists the hints of committedRounds, and no hints of other rounds or buckets.
-func (m *model) checkIndex(index *hushpb.Index, committedRounds map[uint64][]operation) {
+// CheckIndex requires that index lists the hints of committedRounds, and no hints of other rounds or buckets.
+func (m *Model) CheckIndex(index *hushpb.Index, committedRounds map[uint64][]Operation) {
 	listed := map[uint64][][]byte{}
 	for _, entry := range index.Rounds {
 		round, hints := index.FirstRound+entry.Offset, slices.Collect(slices.Chunk(entry.Hints, onion.HintSize))
@@ -253,3 +264,6 @@ func (m *model) checkIndex(index *hushpb.Index, committedRounds map[uint64][]ope
 		}
 	}
 }
+
+// CountReports returns the number of complete reports.
+func (m *Model) CountReports() int { return len(m.reports) }
