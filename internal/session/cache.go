@@ -21,36 +21,37 @@ type documentCache[T any] struct {
 }
 
 type cacheEntry[T any] struct {
-	payload  []byte
-	document T
+	payload []byte
+	// verify runs once. Sessions get a document at the same time, and all but the first wait for the result.
+	verify func() (T, error)
 }
 
-// verifyDocument returns parse(network, signed), and remembers it if it succeeds.
+// verifyDocument returns parse(network, signed), which must be deterministic.
 func (c *documentCache[T]) verifyDocument(network *directory.Network, signed *hushpb.Signed, parse func(*directory.Network, *hushpb.Signed) (T, error)) (T, error) {
-	if document, found := c.findDocument(signed); found {
-		return document, nil
-	}
-	document, err := parse(network, signed)
-	if err != nil {
-		return document, err
+	c.mutex.RLock()
+	entry, found := c.findEntryLocked(signed)
+	c.mutex.RUnlock()
+	if found {
+		return entry.verify()
 	}
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.generations[0] == nil || c.firstSize > cacheGenerationSize {
-		c.generations, c.firstSize = [2]map[string]cacheEntry[T]{{}, c.generations[0]}, 0
+	if entry, found = c.findEntryLocked(signed); !found {
+		if c.generations[0] == nil || c.firstSize > cacheGenerationSize {
+			c.generations, c.firstSize = [2]map[string]cacheEntry[T]{{}, c.generations[0]}, 0
+		}
+		entry = cacheEntry[T]{signed.GetPayload(), sync.OnceValues(func() (T, error) { return parse(network, signed) })}
+		c.generations[0][string(signed.GetSignature())] = entry
+		c.firstSize += len(signed.GetSignature()) + len(entry.payload) + cacheEntryOverhead
 	}
-	c.generations[0][string(signed.Signature)] = cacheEntry[T]{signed.Payload, document}
-	c.firstSize += len(signed.Payload) + cacheEntryOverhead
-	return document, nil
+	c.mutex.Unlock()
+	return entry.verify()
 }
 
-func (c *documentCache[T]) findDocument(signed *hushpb.Signed) (document T, found bool) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+func (c *documentCache[T]) findEntryLocked(signed *hushpb.Signed) (cacheEntry[T], bool) {
 	for _, generation := range c.generations {
-		if entry, found := generation[string(signed.GetSignature())]; found && bytes.Equal(entry.payload, signed.Payload) {
-			return entry.document, true
+		if entry, found := generation[string(signed.GetSignature())]; found && bytes.Equal(entry.payload, signed.GetPayload()) {
+			return entry, true
 		}
 	}
-	return document, false
+	return cacheEntry[T]{}, false
 }
