@@ -16,8 +16,8 @@ import (
 const (
 	// maxGroupLagRounds is how far behind in a group's channel a member may be when it posts. So a
 	// superseded channel gets its last honest post within that many rounds of the change. It exceeds
-	// the 32 rounds between two background slots.
-	maxGroupLagRounds = 40
+	// the 64 rounds between two background slots.
+	maxGroupLagRounds = 72
 	// maxEagerGroupSize is the largest group whose members announce their names without having posted.
 	maxEagerGroupSize = 16
 )

@@ -165,9 +165,9 @@ func TestBackgroundMemberPostsAndReads(t *testing.T) {
 	background.slotCount = 1
 	s.runRounds(100)
 	background.sendText(id, "from the background")
-	s.runRounds(5 * 32)
+	s.runRounds(5 * 64)
 	s.expectTexts(admin, id, "from the background")
 	admin.sendText(id, "to the background")
-	s.runRounds(1300)
+	s.runRounds(1400)
 	s.expectTexts(background, id, "from the background", "to the background")
 }

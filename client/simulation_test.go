@@ -150,7 +150,7 @@ func (s *simulation) restartMember(m *member) {
 func (s *simulation) runRound() {
 	s.round++
 	slots, faults, hints := map[*member][]session.Slot{}, map[*member]fault{}, map[uint32][][]byte{}
-	online := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m.isOffline || m.isBackground && s.round%32 != 0 })
+	online := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m.isOffline || m.isBackground && s.round%64 != 0 })
 	for _, m := range online {
 		slots[m], _ = sessionHandler{m.Client}.FillSlots(s.round, s.keys, m.slotCount)
 		if len(slots[m]) > m.slotCount {

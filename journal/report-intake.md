@@ -3,7 +3,7 @@
 ## Reassembly
 
 The shortest report has 1,156 bytes and a record body has 512, so every genuine report has at least 3 fragments. A background
-client sends one fragment in 32 rounds, and may go offline between two. A flood of first fragments must neither fill
+client sends one fragment in 64 rounds, and may go offline between two. A flood of first fragments must neither fill
 moderation's memory nor evict those slow reports. All options were judged on paper.
 
 | Option | Result |

@@ -42,6 +42,7 @@ func describeNetwork(load *workload.Workload) provision.TestNetwork {
 		RecordBodySize:  load.Cluster.RecordBodySize,
 		RecordsPerReply: load.Cluster.RecordsPerReply,
 		CommitmentBatch: load.Cluster.CommitmentBatch,
+		ForegroundSlots: load.Cluster.ForegroundSlots,
 		EpochRounds:     load.Cluster.EpochRounds,
 		OnionKeyRounds:  load.Cluster.OnionKeyRounds,
 	})

@@ -43,6 +43,7 @@ func NewDefaultParameters() *hushpb.Parameters {
 		CommitmentBatch: 16,
 		EpochRounds:     86_400,
 		OnionKeyRounds:  3_600,
+		ForegroundSlots: 2,
 	}
 }
 
@@ -115,6 +116,7 @@ func validateParameters(p *hushpb.Parameters) error {
 		{"record_body_size", uint64(p.GetRecordBodySize()), 256, 4096},
 		{"records_per_reply", uint64(p.GetRecordsPerReply()), 1, 8},
 		{"commitment_batch", uint64(p.GetCommitmentBatch()), 1, 64},
+		{"foreground_slots", uint64(p.GetForegroundSlots()), 1, MaxSlotsPerRound},
 		{"onion_key_rounds", p.GetOnionKeyRounds(), 1, 1 << 32},
 		{"epoch_rounds", p.GetEpochRounds(), p.GetOnionKeyRounds(), 256 * p.GetOnionKeyRounds()},
 	} {

@@ -222,8 +222,11 @@ type Parameters struct {
 	EpochRounds uint64 `protobuf:"varint,7,opt,name=epoch_rounds,json=epochRounds,proto3" json:"epoch_rounds,omitempty"`
 	// Rounds covered by one onion key. Divides epoch_rounds.
 	OnionKeyRounds uint64 `protobuf:"varint,8,opt,name=onion_key_rounds,json=onionKeyRounds,proto3" json:"onion_key_rounds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Slots of a foreground member in each round. More slots shorten a busy member's queue, and cost every
+	// member about 10 MB per hour each at 1 s rounds. See journal/slot-schedule.md.
+	ForegroundSlots uint32 `protobuf:"varint,9,opt,name=foreground_slots,json=foregroundSlots,proto3" json:"foreground_slots,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Parameters) Reset() {
@@ -308,6 +311,13 @@ func (x *Parameters) GetEpochRounds() uint64 {
 func (x *Parameters) GetOnionKeyRounds() uint64 {
 	if x != nil {
 		return x.OnionKeyRounds
+	}
+	return 0
+}
+
+func (x *Parameters) GetForegroundSlots() uint32 {
+	if x != nil {
+		return x.ForegroundSlots
 	}
 	return 0
 }
@@ -877,7 +887,7 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\ridentity_keys\x18\x03 \x03(\fR\fidentityKeys\x123\n" +
 	"\n" +
 	"parameters\x18\x04 \x01(\v2\x13.hush.v1.ParametersR\n" +
-	"parameters\"\xd6\x02\n" +
+	"parameters\"\x81\x03\n" +
 	"\n" +
 	"Parameters\x12*\n" +
 	"\x11round_interval_ms\x18\x01 \x01(\rR\x0froundIntervalMs\x12(\n" +
@@ -887,7 +897,8 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x11records_per_reply\x18\x05 \x01(\rR\x0frecordsPerReply\x12)\n" +
 	"\x10commitment_batch\x18\x06 \x01(\rR\x0fcommitmentBatch\x12!\n" +
 	"\fepoch_rounds\x18\a \x01(\x04R\vepochRounds\x12(\n" +
-	"\x10onion_key_rounds\x18\b \x01(\x04R\x0eonionKeyRounds\"\x84\x03\n" +
+	"\x10onion_key_rounds\x18\b \x01(\x04R\x0eonionKeyRounds\x12)\n" +
+	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\x84\x03\n" +
 	"\bTopology\x12-\n" +
 	"\boperator\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\boperator\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +

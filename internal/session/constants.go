@@ -5,8 +5,7 @@ import "time"
 // The slot schedule (I10). Every client must use the same numbers, or the entry could tell them apart.
 const (
 	catchUpRoundCount      = 12
-	ForegroundSlotCount    = 2
-	backgroundPeriodRounds = 32
+	backgroundPeriodRounds = 64
 )
 
 // Local tuning choices. None is part of the protocol. journal/session-timing.md has the reasons.
@@ -27,7 +26,7 @@ const (
 	// outcomeTimeout is how long after the round timeout a submission still waits for its replies.
 	outcomeTimeout = 5 * time.Second
 	// maxUnsignedRoundCount is how far real slots may be ahead of the newest decision or index.
-	maxUnsignedRoundCount = 4 * backgroundPeriodRounds
+	maxUnsignedRoundCount = 2 * backgroundPeriodRounds
 
 	// The entry's clock is sampled in each of a connection's first rounds, and then periodically,
 	// which also keeps the connection alive.

@@ -18,7 +18,7 @@ func TestSlotsAreCountedIndependentlyOfTheFill(t *testing.T) {
 	requireNoError(t, store.Merge(entry.documents))
 	session := &Session{
 		store: store, network: entry.network, status: Status{State: StateOnline},
-		schedule: newSchedule(false), timing: newTiming(entry.network.RoundInterval),
+		schedule: newSchedule(2, false), timing: newTiming(entry.network.RoundInterval),
 	}
 	session.clock.addSample(time.Now().UnixNano(), readMonotonic(), readMonotonic())
 

@@ -14,15 +14,15 @@ import (
 func TestScheduleRateIsDivided(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		mode := rapid.IntRange(0, 2).Draw(t, "mode")
-		tested := schedule{isBackground: mode == 0, divisor: rapid.Uint32Range(1, 40).Draw(t, "divisor"), phase: rapid.Uint32().Draw(t, "phase")}
+		tested := schedule{foregroundSlotCount: 2, isBackground: mode == 0, divisor: rapid.Uint32Range(1, 40).Draw(t, "divisor"), phase: rapid.Uint32().Draw(t, "phase")}
 		if mode == 2 {
 			tested.boostEnd = 1
 		}
 		firstRound, slotCount := rapid.Uint64Max(1<<40).Draw(t, "firstRound"), 0
-		for offset := range 32 * uint64(tested.divisor) {
+		for offset := range 64 * uint64(tested.divisor) {
 			slotCount += tested.takeSlots(firstRound+offset, 0)
 		}
-		if expected := []int{1, 64, 512}[mode]; slotCount != expected {
+		if expected := []int{1, 128, 1024}[mode]; slotCount != expected {
 			t.Fatalf("slot count is %d, expected %d", slotCount, expected)
 		}
 	})

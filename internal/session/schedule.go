@@ -8,7 +8,8 @@ import (
 
 // schedule decides how many slots a round has. Its fields are all that the number depends on (I10).
 type schedule struct {
-	isBackground bool
+	foregroundSlotCount uint32
+	isBackground        bool
 	// catchUpRoundsLeft is set on coming online, and not on a failover.
 	catchUpRoundsLeft int
 	boostEnd          instant
@@ -18,13 +19,13 @@ type schedule struct {
 	phase uint32
 }
 
-func newSchedule(isBackground bool) schedule {
-	return schedule{isBackground: isBackground, divisor: 1, phase: rand.Uint32()}
+func newSchedule(foregroundSlotCount uint32, isBackground bool) schedule {
+	return schedule{foregroundSlotCount: foregroundSlotCount, isBackground: isBackground, divisor: 1, phase: rand.Uint32()}
 }
 
 // takeSlots returns the number of slots in round, and counts the round against the catch-up burst.
 func (s *schedule) takeSlots(round uint64, now instant) int {
-	slotCount, periodRounds := uint64(ForegroundSlotCount), uint64(s.divisor)
+	slotCount, periodRounds := uint64(s.foregroundSlotCount), uint64(s.divisor)
 	switch {
 	case s.catchUpRoundsLeft > 0 || now < s.boostEnd:
 		slotCount = directory.MaxSlotsPerRound

@@ -6,7 +6,6 @@ import (
 
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/session"
 )
 
 const (
@@ -63,7 +62,7 @@ func (s *sliceState) classifyMembers() {
 			s.getMember(recipient).offeredSlotCount += message.fragmentCount
 		}
 	}
-	slotCount := session.ForegroundSlotCount * int(s.network.CountRounds(s.workload.Warmup+s.duration))
+	slotCount := int(s.network.Parameters.ForegroundSlots) * int(s.network.CountRounds(s.workload.Warmup+s.duration))
 	for _, member := range s.members {
 		if member.presence == workload.PresenceForeground && member.offeredSlotCount > slotCount {
 			member.isOverSlotRate = true

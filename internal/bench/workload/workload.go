@@ -52,6 +52,7 @@ type Cluster struct {
 	RecordBodySize  uint32        `toml:"record_body_size"`
 	RecordsPerReply uint32        `toml:"records_per_reply"`
 	CommitmentBatch uint32        `toml:"commitment_batch"`
+	ForegroundSlots uint32        `toml:"foreground_slots"`
 	EpochRounds     uint64        `toml:"epoch_rounds"`
 	OnionKeyRounds  uint64        `toml:"onion_key_rounds"`
 }

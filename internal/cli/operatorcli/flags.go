@@ -27,6 +27,7 @@ func addParameterFlags(flags *pflag.FlagSet) *hushpb.Parameters {
 	flags.Uint32Var(&p.MaxRoundSize, "max-round-size", p.MaxRoundSize, "most `onions` in one round")
 	flags.Uint32Var(&p.RecordBodySize, "record-body-size", p.RecordBodySize, "`bytes` in the body of one record")
 	flags.Uint32Var(&p.RecordsPerReply, "records-per-reply", p.RecordsPerReply, "`records` in one reply")
+	flags.Uint32Var(&p.ForegroundSlots, "foreground-slots", p.ForegroundSlots, "`onions` of a foreground member in each round")
 	flags.Uint32Var(&p.CommitmentBatch, "commitment-batch", p.CommitmentBatch, "`onions` under one signature of a hop")
 	flags.Uint64Var(&p.EpochRounds, "epoch-rounds", p.EpochRounds, "`rounds` under one franking key")
 	flags.Uint64Var(&p.OnionKeyRounds, "onion-key-rounds", p.OnionKeyRounds, "`rounds` under one onion key")
