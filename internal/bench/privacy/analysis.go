@@ -62,19 +62,22 @@ func correlateSlots(view *entryView) scorer {
 			rows[member][index] = value - computeSum(window)/float32(len(window))
 		}
 	}
-	return correlateSeries(rows)
+	return correlateSeries(rows, view.lagWeights)
 }
 
-// correlateSeries scores by the Pearson correlation, summed over the lags from 1 to maxLagRounds in
-// both directions. It modifies rows.
-func correlateSeries(rows series) scorer {
+// correlateSeries scores by the Pearson correlation, summed over the lags in both directions with
+// lagWeights. It modifies rows.
+func correlateSeries(rows series, lagWeights []float32) scorer {
 	for _, row := range rows {
 		standardizeRow(row)
 	}
 	return func(target int) []float64 {
 		lagged := make([]float32, len(rows[target]))
-		for index := range lagged {
-			lagged[index] = computeSum(getWindow(rows[target], index, maxLagRounds)) - rows[target][index]
+		for lag, weight := range lagWeights {
+			for index := lag; index < len(lagged); index++ {
+				lagged[index] += weight * rows[target][index-lag]
+				lagged[index-lag] += weight * rows[target][index]
+			}
 		}
 		scores := make([]float64, len(rows))
 		for member, row := range rows {

@@ -51,6 +51,25 @@ func listMailboxActivity(rounds []recordedRound) map[[onion.AddressSize]byte]*ma
 	return mailboxes
 }
 
+// countReadLags returns how often a record was first read 0 to trendRadiusRounds-1 rounds after its write.
+func countReadLags(rounds []recordedRound) []float32 {
+	frequencies := make([]float32, trendRadiusRounds)
+	for _, mailbox := range listMailboxActivity(rounds) {
+		reads := mailbox.readRounds
+		for _, writeRound := range mailbox.writeRounds {
+			next, _ := slices.BinarySearch(reads, writeRound+1)
+			if next == len(reads) {
+				break
+			}
+			if lag := reads[next] - writeRound; lag < len(frequencies) {
+				frequencies[lag]++
+			}
+			reads = reads[next+1:]
+		}
+	}
+	return frequencies
+}
+
 // intersectMailboxes is the analysis of the entry and the exit together, over the first roundCount
 // rounds. The score is the expected number of mailboxes that one member writes and the other reads.
 func intersectMailboxes(view *entryView, mailboxes map[[onion.AddressSize]byte]*mailboxActivity, roundCount int) scorer {

@@ -74,7 +74,7 @@ func TestArrivalAnalysesFindDelayedRealSubmissions(t *testing.T) {
 				}
 			}
 		}
-		ranking, separation := rankPartners("", correlateSeries(view.computeArrivalResiduals()), pairs), compareArrivals(view, withoutCover)
+		ranking, separation := rankPartners("", correlateSeries(view.computeArrivalResiduals(), []float32{0, 1}), pairs), compareArrivals(view, withoutCover)
 		if expected := delay > 0; ranking.IsAboveChance != expected || separation.IsSeparated != expected {
 			t.Errorf("with a delay of %v, the results are %+v and %+v", delay, ranking, separation)
 		}

@@ -121,7 +121,7 @@ func analyzeRecording(recorded *recording, plan *schedule) *Result {
 		result.Entry = append(result.Entry, rankPartners(analysis.name, analysis.buildScorer(entry), plan.pairs))
 		result.WithoutCover = append(result.WithoutCover, rankPartners(analysis.name, analysis.buildScorer(control), plan.pairs))
 	}
-	result.Entry = append(result.Entry, rankPartners("arrival timing", correlateSeries(entry.computeArrivalResiduals()), plan.pairs))
+	result.Entry = append(result.Entry, rankPartners("arrival timing", correlateSeries(entry.computeArrivalResiduals(), entry.lagWeights), plan.pairs))
 	result.Arrivals = compareArrivals(entry, control)
 	result.Coordinated = rankPartners("intersection", intersectPresence(entry), plan.coordinatedPairs)
 	for _, divisor := range []int{8, 4, 2, 1} {

@@ -28,7 +28,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func TestNoSingleOperatorFindsThePairs(t *testing.T) {
-	options := Options{MemberCount: 80, PairCount: 20, BucketCount: 8, RoundCount: 64, SessionRounds: 20, ReportCount: 60, RoundInterval: 250 * time.Millisecond, Seed: 1}
+	options := Options{MemberCount: 128, PairCount: 32, BucketCount: 16, RoundCount: 64, SessionRounds: 20, ReportCount: 60, RoundInterval: 250 * time.Millisecond, Seed: 1}
 	requireNoError(t, options.Validate())
 	cluster, err := bench.StartCluster(t.Context(), t.TempDir(), options.DescribeCluster())
 	requireNoError(t, err)

@@ -188,10 +188,13 @@ type entryView struct {
 	hintCounts  [][]int
 	// buckets is by member. The entry reads it from each IndexRequest.
 	buckets []int
+	// lagWeights is the frequency of each number of rounds from a write to its read. The entry could
+	// measure it with two members of its own.
+	lagWeights []float32
 }
 
 func (r *recording) buildEntryView() *entryView {
-	view := new(entryView)
+	view := &entryView{lagWeights: countReadLags(r.rounds)}
 	for _, round := range r.rounds {
 		view.submissions, view.hintCounts = append(view.submissions, round.submissions), append(view.hintCounts, round.hintCounts)
 	}

@@ -44,8 +44,8 @@ func (s *scanner) addPattern(value []byte, label string) {
 // addEncodings adds value in each form in which Go programs commonly print bytes.
 func (s *scanner) addEncodings(value []byte, label string) {
 	for _, encoded := range []string{
-		string(value), fmt.Sprintf("%x", value), fmt.Sprintf("%X", value), fmt.Sprintf("%q", value)[1:], fmt.Sprint(value),
-		strings.ReplaceAll(fmt.Sprint(value), " ", ","), base64.StdEncoding.EncodeToString(value), base64.URLEncoding.EncodeToString(value),
+		string(value), fmt.Sprintf("%x", value), fmt.Sprintf("%X", value), fmt.Sprintf("%q", value)[1:], fmt.Sprintf("%d", value),
+		strings.ReplaceAll(fmt.Sprintf("%d", value), " ", ","), base64.StdEncoding.EncodeToString(value), base64.URLEncoding.EncodeToString(value),
 		base32.StdEncoding.EncodeToString(value), strings.ToLower(base32.StdEncoding.EncodeToString(value)),
 	} {
 		s.addPattern([]byte(encoded), label)
