@@ -67,7 +67,7 @@ func Join(ctx context.Context, shared *Shared, inviteCode string, memberKey ed25
 }
 
 func attemptJoin(ctx context.Context, dialer *dialer, code invite.Code, memberKey ed25519.PrivateKey) (Membership, error) {
-	connection, err := dialer.dialAny(ctx, code.Addresses)
+	connection, err := dialer.dialAny(ctx, dialer.shared.extendEntryAddresses(code.Addresses))
 	if err != nil {
 		return Membership{}, err
 	}

@@ -89,3 +89,23 @@ func (s *Shared) getReplicaActivity(address string) *atomic.Int64 {
 	activity, _ := s.replicaActivity.LoadOrStore(address, new(atomic.Int64))
 	return activity.(*atomic.Int64)
 }
+
+// extendEntryAddresses returns addresses and those of the entry's topology, if it is known. It
+// spreads a process's later joins over all shards.
+func (s *Shared) extendEntryAddresses(addresses []string) []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.store == nil {
+		return addresses
+	}
+	extended := slices.Clone(addresses)
+	topology := s.store.Topology(directory.Entry)
+	for _, shard := range topology.Shards {
+		for _, nodeName := range shard.Replicas {
+			if address := topology.FindNode(nodeName).PublicAddress; !slices.Contains(addresses, address) {
+				extended = append(extended, address)
+			}
+		}
+	}
+	return extended
+}

@@ -24,9 +24,11 @@ import (
 )
 
 const (
-	// connectConcurrency bounds the members that are joining, or connecting, at one time.
-	connectConcurrency = 256
-	pollInterval       = 20 * time.Millisecond
+	// connectConcurrency bounds the members that are joining, or connecting, at one time in all
+	// slices. Each slice has at least minConnectConcurrency.
+	connectConcurrency    = 256
+	minConnectConcurrency = 4
+	pollInterval          = 20 * time.Millisecond
 	// boostedBacklog is the number of outstanding answers from which a member is boosted for the drain.
 	boostedBacklog = 32
 )

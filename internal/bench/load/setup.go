@@ -18,6 +18,7 @@ const stepTimeout = time.Minute
 
 // SetUp joins the members, makes their contacts and groups, and connects those who are online.
 func (g *Generator) SetUp(ctx context.Context) error {
+	sliceConcurrency := max(connectConcurrency/g.Plan.Slice.Count, minConnectConcurrency)
 	g.members = make([]*member, len(g.Plan.Members))
 	g.flooders = make([]*flooder, g.Plan.Slice.CountShare(g.Plan.Workload.Flood.Members))
 	// The online members stand for ones who connected long ago.
@@ -28,11 +29,11 @@ func (g *Generator) SetUp(ctx context.Context) error {
 		count, concurrency int
 		run                func(ctx context.Context, index int) error
 	}{
-		{"join a member", len(g.members), connectConcurrency, g.joinMember},
+		{"join a member", len(g.members), sliceConcurrency, g.joinMember},
 		{"make a contact", len(g.Plan.Contacts), runtime.GOMAXPROCS(0), g.introduceContact},
 		{"make a group", len(g.Plan.Groups), runtime.GOMAXPROCS(0), g.introduceGroup},
-		{"connect a member", len(g.members), connectConcurrency, g.connectMember},
-		{"connect a flooding member", len(g.flooders), connectConcurrency, g.connectFlooder},
+		{"connect a member", len(g.members), sliceConcurrency, g.connectMember},
+		{"connect a flooding member", len(g.flooders), sliceConcurrency, g.connectFlooder},
 	} {
 		group, stepContext := errgroup.WithContext(ctx)
 		group.SetLimit(step.concurrency)
