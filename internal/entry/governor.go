@@ -1,6 +1,11 @@
 package entry
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
+)
 
 const (
 	// minCapacity keeps the governor from throttling a network that is slow for a reason other than load.
@@ -13,10 +18,11 @@ const (
 	provenDecay    = 0.9
 	// growthStep is added to the growth rate of the capacity by each consecutive fast round.
 	growthStep = 0.02
-	// Latencies from close to decision, in round intervals. Above fastLatency the capacity grows
-	// slowly. Above slowLatency, the limit on undecided rounds starts to skip rounds.
-	fastLatency = 2.25
-	slowLatency = 2.75
+	// Latencies from close to decision, in round intervals. Above fastLatency the capacity grows slowly, and
+	// above targetLatency not at all. Above slowLatency, the limit on undecided rounds starts to skip rounds.
+	fastLatency   = 1.5
+	targetLatency = 2.5
+	slowLatency   = 2.75
 )
 
 // roundSample describes one decided round. Times are on one monotonic clock.
@@ -32,8 +38,11 @@ type roundSample struct {
 // growing, and overload is confirmed only if a round that closed after that one's decision is slow too.
 // journal/entry-overload.md compares the alternatives.
 type governor struct {
-	roundInterval time.Duration
-	capacity      float64
+	roundInterval, roundTimeout time.Duration
+	capacity                    float64
+	// provenThroughput is the highest size over latency of any round, in onions per round interval. It
+	// is 0 until a round has had minCapacity onions: a smaller one measures only the chain's fixed costs.
+	provenThroughput float64
 	// provenSize is a decaying maximum of the sizes of the rounds that were not slow, or 0 if unknown.
 	provenSize float64
 	growthRate float64
@@ -43,8 +52,8 @@ type governor struct {
 	lastDemand    float64
 }
 
-func newGovernor(roundInterval time.Duration, capacity uint32) *governor {
-	return &governor{roundInterval: roundInterval, capacity: float64(capacity)}
+func newGovernor(roundInterval, roundTimeout time.Duration, capacity uint32) *governor {
+	return &governor{roundInterval: roundInterval, roundTimeout: roundTimeout, capacity: float64(capacity)}
 }
 
 // observeRound takes decided rounds in order.
@@ -67,8 +76,14 @@ func (g *governor) observeRound(sample roundSample) {
 	if latency.Seconds() > fastLatency*unit {
 		g.growthRate = 0
 	}
-	g.growthRate = min(g.growthRate+growthStep, 1)
-	g.capacity = max(g.capacity*(1+g.growthRate), g.scaleToRound(sample.onionCount, latency))
+	if latency.Seconds() <= targetLatency*unit {
+		g.growthRate = min(g.growthRate+growthStep, 1)
+	}
+	throughput := g.scaleToRound(sample.onionCount, latency)
+	g.capacity = max(g.capacity*(1+g.growthRate), throughput)
+	if sample.onionCount >= minCapacity {
+		g.provenThroughput = max(g.provenThroughput, throughput)
+	}
 }
 
 func (g *governor) observeSlowRound(sample roundSample) {
@@ -76,9 +91,13 @@ func (g *governor) observeSlowRound(sample roundSample) {
 	g.slowRounds = append(g.slowRounds, sample)
 	first := g.slowRounds[0]
 	if !sample.closed.After(first.decided) {
-		throughput := g.scaleToRound(first.onionCount, first.decided.Sub(first.closed))
+		// Scale the first slow round to targetLatency. Two slow rounds also measure the slowest stage.
+		size := targetLatency * g.scaleToRound(first.onionCount, first.decided.Sub(first.closed))
+		if count := len(g.slowRounds); count > 1 {
+			size = min(size, g.scaleToRound(sample.onionCount, sample.decided.Sub(g.slowRounds[count-2].decided)))
+		}
 		if g.provenSize > 0 {
-			g.capacity = min(g.capacity, max(throughput, provenHeadroom*g.provenSize))
+			g.capacity = min(g.capacity, max(size, provenHeadroom*g.provenSize))
 		}
 		return
 	}
@@ -102,13 +121,24 @@ func (g *governor) scaleToRound(onionCount float64, duration time.Duration) floa
 	return onionCount * float64(g.roundInterval) / float64(max(duration, time.Millisecond))
 }
 
+// computeSafeSize bounds the rounds of a sudden overload, which open before any feedback. Even if they
+// run one after another, at only the proven throughput, the last is decided within its timeout.
+func (g *governor) computeSafeSize() float64 {
+	if g.provenThroughput == 0 {
+		return math.Inf(1)
+	}
+	intervalCount := float64(g.roundTimeout)/float64(g.roundInterval) + directory.MaxUndecidedRounds - 1
+	return max(g.provenThroughput*intervalCount/directory.MaxUndecidedRounds, provenHeadroom*g.provenSize, minCapacity)
+}
+
 // planRound returns the limits of the next round. maxCapacity is the configured capacity, and demand
 // is the slot count that members would have offered to the last round with a divisor of 1.
 func (g *governor) planRound(maxCapacity uint32, demand float64) (capacity, slotDivisor uint32) {
 	sustainedDemand := min(demand, g.lastDemand)
 	g.lastDemand = demand
 	g.capacity = min(max(g.capacity, minCapacity), float64(maxCapacity))
+	limit := min(g.capacity, g.computeSafeSize())
 	// Rounding down keeps rounds full. The quota refuses the remainder.
-	divisor := sustainedDemand / (targetUtilization * g.capacity)
-	return uint32(g.capacity), uint32(min(max(divisor, 1), maxSlotDivisor))
+	divisor := sustainedDemand / (targetUtilization * limit)
+	return uint32(limit), uint32(min(max(divisor, 1), maxSlotDivisor))
 }

@@ -1,7 +1,6 @@
 package entry
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -38,7 +37,7 @@ type modelRound struct {
 
 func (m chainModel) simulateRounds() []modelRound {
 	toTime := func(seconds float64) time.Time { return time.Unix(0, int64(seconds*1e9)) }
-	g, rounds := newGovernor(time.Second, modelMaxCapacity), make([]modelRound, modelRoundCount)
+	g, rounds := newGovernor(time.Second, modelTimeout*time.Second, modelMaxCapacity), make([]modelRound, modelRoundCount)
 	busyUntil := make([]float64, m.stageCount)
 	var undecided []roundSample
 	var demands [modelRoundCount + 2]float64 // A round's demand is reported two rounds later.
@@ -109,30 +108,44 @@ func countRecoveryRounds(rounds []modelRound, start int) int {
 	return 0
 }
 
-// The three rounds that open before any feedback can time out, so goodput is asserted from one
-// round timeout after the onset. The figure that includes the onset is logged.
+// Goodput counts from the first round of the overload.
 func TestGovernorKeepsGoodputUnderOverload(t *testing.T) {
-	const peakRounds = 60
-	const onsetRounds = 3 + int(modelTimeout)
-	for _, stageCount := range []int{1, 2, 6} {
-		t.Run(fmt.Sprint(stageCount, " stages"), func(t *testing.T) {
-			peak := findPeakLoad(stageCount)
-			lowestShare, lowestOverallShare, longestRecovery := 2.0, 2.0, 0
-			for duration := peakRounds / 2; duration <= peakRounds; duration++ {
-				rounds := chainModel{stageCount: stageCount, baseLoad: peak / 2, peakLoad: 3 * peak, peakRounds: duration}.simulateRounds()
+	for stageCount := 1; stageCount <= 12; stageCount++ {
+		peak := findPeakLoad(stageCount)
+		lowestShare, longestRecovery := 2.0, 0
+		for _, utilization := range []float64{0.1, 0.2, 0.4, 0.5, 0.6} {
+			for duration := 30; duration <= 60; duration++ {
+				model := chainModel{stageCount: stageCount, baseLoad: utilization * peak, peakLoad: 3 * peak, peakRounds: duration}
+				rounds := model.simulateRounds()
 				overloaded := rounds[disturbanceStart:][:duration]
-				lowestShare = min(lowestShare, computeGoodput(overloaded[onsetRounds:])/modelThroughput/peak)
-				lowestOverallShare = min(lowestOverallShare, computeGoodput(overloaded)/modelThroughput/peak)
+				lowestShare = min(lowestShare, computeGoodput(overloaded)/modelThroughput/peak)
 				longestRecovery = max(longestRecovery, countRecoveryRounds(rounds, disturbanceStart+duration))
 				if !slices.ContainsFunc(overloaded, func(round modelRound) bool { return round.slotDivisor > 1 }) {
-					t.Errorf("an overload of %d rounds did not raise the slot divisor", duration)
+					t.Fatalf("%+v: the slot divisor did not rise", model)
+				}
+				if slices.ContainsFunc(rounds, func(round modelRound) bool { return round.latency >= modelTimeout }) {
+					t.Fatalf("%+v: a round timed out, expected only refusals before the receipt", model)
 				}
 			}
-			t.Logf("goodput is at least %.0f%% of the peak (%.0f%% with the onset), and recovery takes at most %d rounds", 100*lowestShare, 100*lowestOverallShare, longestRecovery)
-			if lowestShare < 0.8 || longestRecovery > 5 {
-				t.Error("expected at least 80% and at most 5 rounds")
+		}
+		t.Logf("%d stages: goodput is at least %.0f%% of the peak, and recovery takes at most %d rounds", stageCount, 100*lowestShare, longestRecovery)
+		if lowestShare < 0.8 || longestRecovery > 5 {
+			t.Error("expected at least 80% and at most 5 rounds")
+		}
+	}
+}
+
+// A member's slot count can rise eightfold at once.
+func TestGovernorAdmitsASuddenBurst(t *testing.T) {
+	for _, stageCount := range []int{1, 2, 6} {
+		peak := findPeakLoad(stageCount)
+		for _, load := range [][2]float64{{0.001, 0.8}, {0.03, 0.24}, {0.1, 0.8}, {0.5, 0.9}} {
+			for number, round := range (chainModel{stageCount: stageCount, baseLoad: load[0] * peak, peakLoad: load[1] * peak, peakRounds: 30}).simulateRounds() {
+				if round.slotDivisor > 1 || round.refusedCount > 0 {
+					t.Fatalf("%d stages, utilization from %v to %v: round %d is throttled: %+v", stageCount, load[0], load[1], number, round)
+				}
 			}
-		})
+		}
 	}
 }
 

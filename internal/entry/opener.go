@@ -37,7 +37,7 @@ func newOpener(c *Control) *opener {
 	for _, plan := range c.state.GetState().Undecided {
 		capacity = plan.ShardQuota * uint32(len(plan.EntryShards))
 	}
-	return &opener{Control: c, governor: newGovernor(c.env.Network.RoundInterval, capacity)}
+	return &opener{Control: c, governor: newGovernor(c.env.Network.RoundInterval, c.env.Network.RoundTimeout, capacity)}
 }
 
 // openRounds tries to open the current round from its open time until its close time, after which
