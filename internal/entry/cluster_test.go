@@ -244,6 +244,21 @@ func TestSealedRoundSurvivesRestartOfItsShard(t *testing.T) {
 	link.expectAcknowledgement(saved)
 }
 
+func TestRestartOfAWholeHopAbortsRoundsBeforeTheirTimeout(t *testing.T) {
+	markParallel(t)
+	parameters := directory.NewDefaultParameters()
+	parameters.RoundIntervalMs, parameters.RoundTimeoutMs = 500, 600_000
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: parameters})
+	cluster.WaitReady()
+	link, hop3 := newMember(t, cluster, 1).connectNode("hop1-1"), cluster.ListNodes(directory.Entry+2)
+	link.deliverWrite()
+	runOnNodes(hop3, cluster.StopNode)
+	stopRound := link.getCurrentRound()
+	nodetest.WaitUntil(t, "the undecided rounds have closed", func() bool { return link.getCurrentRound() > stopRound+directory.MaxUndecidedRounds })
+	runOnNodes(hop3, cluster.StartNode)
+	link.deliverWrite()
+}
+
 func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
 	markParallel(t)
 	cluster := startCluster(t, 1, 2*time.Second)

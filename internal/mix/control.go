@@ -18,6 +18,9 @@ import (
 // clockTolerance is how long before its close time, by this operator's clock, a round may be bound.
 const clockTolerance = 200 * time.Millisecond
 
+// codeStartedAfterRound means that this replica will never add the binding, although another may.
+const codeStartedAfterRound = codes.DataLoss
+
 // Control is one replica of a hop's control group.
 type Control struct {
 	hushpb.UnimplementedHopControlServer
@@ -66,8 +69,13 @@ func (c *Control) Bind(ctx context.Context, binding *hushpb.Binding) (*hushpb.Bi
 	}
 	// If every disk of the hop was rolled back, a binding from before the restart is lost. So a
 	// replica adds none for a round that could have been bound before it started.
-	if c.env.Clock.Now().Sub(earliest) > time.Since(c.startTime) && !c.state.IsBound(binding) {
-		return nil, status.Errorf(codes.Unavailable, "round %d closed before this replica started", binding.Round)
+	if c.env.Clock.Now().Sub(earliest) > time.Since(c.startTime) {
+		if err := c.group.ReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+		if !c.state.IsBound(binding) {
+			return nil, status.Errorf(codeStartedAfterRound, "round %d closed before this replica started", binding.Round)
+		}
 	}
 	refusal, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: &hushpb.HopCommand_Bind{Bind: binding}})
 	if err != nil {

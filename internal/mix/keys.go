@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -71,8 +72,8 @@ func (c *keyCache) getKeys(ctx context.Context, plan *hushpb.RoundPlan) (*hopKey
 	}); err != nil {
 		return nil, fmt.Errorf("wait for directory %d: %w", plan.DirectorySerial, err)
 	}
-	secrets, err := callControl(ctx, c.env, func(ctx context.Context, client hushpb.HopControlClient) (*hushpb.RoundKeys, error) {
-		return client.GetRoundKeys(ctx, &hushpb.GetRoundKeysRequest{Round: plan.Round})
+	secrets, err := callControl(ctx, c.env, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.RoundKeys, error) {
+		return hushpb.NewHopControlClient(connection).GetRoundKeys(ctx, &hushpb.GetRoundKeysRequest{Round: plan.Round})
 	})
 	if err != nil {
 		return nil, err

@@ -139,10 +139,7 @@ func TestRolledBackHopDoesNotBindARoundAgain(t *testing.T) {
 	bindRound := func(round uint64, digest string, timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		_, err := callControl(ctx, chain.getEnvironment("hop2-1"), func(ctx context.Context, client hushpb.HopControlClient) (*hushpb.BindResponse, error) {
-			return client.Bind(ctx, &hushpb.Binding{Round: round, InputDigest: []byte(digest)})
-		})
-		return err
+		return requestBinding(ctx, chain.getEnvironment("hop2-1"), &hushpb.Binding{Round: round, InputDigest: []byte(digest)})
 	}
 	round := chain.planRound(1).Round
 	requireNoError(t, bindRound(round, "first", time.Minute))
@@ -155,8 +152,8 @@ func TestRolledBackHopDoesNotBindARoundAgain(t *testing.T) {
 		requireNoError(t, os.CopyFS(chain.GetDataDirectory(name), os.DirFS(filepath.Join(backupDirectory, name))))
 	}
 	chain.restartNodes(hop2)
-	if err := bindRound(round, "second", 2*time.Second); err == nil {
-		t.Fatal("the hop bound a second input after a rollback")
+	if err := bindRound(round, "second", 30*time.Second); status.Code(err) != codes.Aborted {
+		t.Fatalf("second input after a rollback: got %v, expected code Aborted", err)
 	}
 	chain.runRound(1, 10)
 }

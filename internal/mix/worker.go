@@ -13,10 +13,13 @@ package mix
 import (
 	"context"
 	"crypto/sha256"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
@@ -60,15 +63,28 @@ func NewWorker(env *role.Environment) *Worker {
 func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyPass bool, partition uint32, inputDigest [sha256.Size]byte) error {
 	planDigest := dataflow.HashPlan(plan)
 	binding := &hushpb.Binding{Round: plan.Round, PlanDigest: planDigest[:], ReplyPass: isReplyPass, Partition: partition, InputDigest: inputDigest[:]}
-	_, err := callControl(ctx, w.env, func(ctx context.Context, client hushpb.HopControlClient) (*hushpb.BindResponse, error) {
-		return client.Bind(ctx, binding)
+	return requestBinding(ctx, w.env, binding)
+}
+
+// requestBinding fails with a final error once every control replica has started too late to add
+// binding, so that the round aborts before its timeout.
+func requestBinding(ctx context.Context, env *role.Environment, binding *hushpb.Binding) error {
+	var mutex sync.Mutex
+	lateReplicas := map[grpc.ClientConnInterface]bool{}
+	_, err := callControl(ctx, env, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.BindResponse, error) {
+		response, err := hushpb.NewHopControlClient(connection).Bind(ctx, binding)
+		if status.Code(err) == codeStartedAfterRound {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if lateReplicas[connection] = true; len(lateReplicas) >= len(env.Topology().Control) {
+				err = status.Errorf(codes.Aborted, "round %d closed before any control replica of this hop started", binding.Round)
+			}
+		}
+		return response, err
 	})
 	return err
 }
 
-func callControl[T any](ctx context.Context, env *role.Environment, call func(context.Context, hushpb.HopControlClient) (T, error)) (T, error) {
-	nodeNames := transport.PreferNode(env.Topology().Control, env.NodeName)
-	return transport.Call(ctx, env.Pool, nodeNames, func(ctx context.Context, connection grpc.ClientConnInterface) (T, error) {
-		return call(ctx, hushpb.NewHopControlClient(connection))
-	})
+func callControl[T any](ctx context.Context, env *role.Environment, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
+	return transport.Call(ctx, env.Pool, transport.PreferNode(env.Topology().Control, env.NodeName), call)
 }
