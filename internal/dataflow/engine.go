@@ -21,8 +21,8 @@ import (
 const (
 	// maxRoundCount bounds the rounds in memory: the undecided ones, and those in their reply pass.
 	maxRoundCount = 4 * directory.MaxUndecidedRounds
-	// releaseDelay is how long a round stays in memory after its reply pass has gone quiet here.
-	releaseDelay  = time.Second
+	// ReleaseDelay is how long a round stays in memory after its reply pass has gone quiet here.
+	ReleaseDelay  = 1750 * time.Millisecond
 	sweepInterval = 100 * time.Millisecond
 )
 
@@ -91,7 +91,7 @@ func (e *Engine) Run(ctx context.Context) error {
 	for notify.Sleep(ctx, sweepInterval) == nil {
 		e.mutex.Lock()
 		e.releaseRounds(func(round *roundState) bool {
-			return round.ctx.Err() != nil || round.hasReplied && round.runningCount == 0 && time.Since(round.lastUsed) > releaseDelay
+			return round.ctx.Err() != nil || round.hasReplied && round.runningCount == 0 && time.Since(round.lastUsed) > ReleaseDelay
 		})
 		e.mutex.Unlock()
 	}

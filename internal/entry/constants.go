@@ -1,6 +1,10 @@
 package entry
 
-import "time"
+import (
+	"time"
+
+	"hushmarket.example/hush/internal/dataflow"
+)
 
 // backgroundIndexRounds is the length of the aligned ranges in which a background member gets its
 // index. It is fixed by the protocol; the other constants are local tuning choices.
@@ -38,8 +42,9 @@ const (
 	// replyTimeout is how long after a round commits its replies may take.
 	replyTimeout = 5 * time.Second
 	// lateFetchWindow is how long after one lane's replies another lane's may be fetched. The hops
-	// release a round about 1 s after its reply pass, and a later fetch would make them mix it again.
-	lateFetchWindow = 750 * time.Millisecond
+	// release a round dataflow.ReleaseDelay after its reply pass, and a later fetch would make them mix it
+	// again. A member takes up to about 1.3 s to leave a paused replica.
+	lateFetchWindow = dataflow.ReleaseDelay - 250*time.Millisecond
 	// retentionDelay is how long after its decision a round still answers resubmissions.
 	retentionDelay = replyTimeout
 )
