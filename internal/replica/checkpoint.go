@@ -32,7 +32,10 @@ func (g *Group) runCheckpointer() (err error) {
 			return nil
 		case <-ticker.C:
 			if status, _ := g.watchStatus(); status.ReplaySize >= max(minReplaySize, uint64(snapshotSize)) {
-				snapshotSize, err = g.writeCheckpoint(defaultRetention)
+				// Beyond the size of a snapshot, a new snapshot is cheaper than the entries.
+				retention := defaultRetention
+				retention.MaxSpilledSize = g.sentSnapshotSize.Load()
+				snapshotSize, err = g.writeCheckpoint(retention)
 			}
 		case done := <-g.eraseRequests:
 			err = g.eraseHistory(done)
@@ -58,7 +61,10 @@ func (g *Group) writeCheckpoint(retention consensus.Retention) (snapshotSize int
 		return 0, err
 	}
 	// Sync may have seen an index whose task the applier has not yet reported to the node.
-	return snapshotSize, g.runOnApplier(func() { g.update(func() { g.node.Checkpoint(index, retention) }) })
+	if err := g.runOnApplier(func() { g.update(func() { g.node.Checkpoint(index, retention) }) }); err != nil {
+		return 0, err
+	}
+	return snapshotSize, g.spillOverflow(retention)
 }
 
 func (g *Group) eraseHistory(done chan<- struct{}) error {

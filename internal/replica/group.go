@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hushmarket.example/hush/internal/hushpb"
@@ -39,6 +40,8 @@ type Group struct {
 	applyTasks *queue[func() error]
 	// eraseRequests passes EraseHistory calls to the checkpointer, which closes each element when it is done.
 	eraseRequests chan chan struct{}
+	// sentSnapshotSize is about the most bytes that one snapshot transfer, complete or not, has sent.
+	sentSnapshotSize atomic.Uint64
 
 	mutex           sync.Mutex
 	node            *consensus.Node

@@ -37,18 +37,18 @@ func (d snapshotDirectory) initialize(checkpointIndex uint64) error {
 	if err := durable.MkdirAll(string(d)); err != nil {
 		return err
 	}
-	return d.removeFiles(func(path string) bool { return path != d.getPath(checkpointIndex) })
+	return removeFiles(string(d), func(path string) bool { return path != d.getPath(checkpointIndex) })
 }
 
 func (d snapshotDirectory) removeBefore(index uint64) error {
-	return d.removeFiles(func(path string) bool { return filepath.Ext(path) == snapshotSuffix && path < d.getPath(index) })
+	return removeFiles(string(d), func(path string) bool { return filepath.Ext(path) == snapshotSuffix && path < d.getPath(index) })
 }
 
-func (d snapshotDirectory) removeFiles(isObsolete func(path string) bool) error {
-	files, err := os.ReadDir(string(d))
+func removeFiles(directory string, isObsolete func(path string) bool) error {
+	files, err := os.ReadDir(directory)
 	for _, file := range files {
-		if path := filepath.Join(string(d), file.Name()); isObsolete(path) {
-			err = errors.Join(err, os.Remove(path), durable.SyncDirectory(string(d)))
+		if path := filepath.Join(directory, file.Name()); isObsolete(path) {
+			err = errors.Join(err, os.Remove(path), durable.SyncDirectory(directory))
 		}
 	}
 	return err

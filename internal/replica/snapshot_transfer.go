@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"hushmarket.example/hush/internal/hushpb"
@@ -47,7 +48,7 @@ func (g *Group) sendSnapshot(request consensus.SnapshotRequest, snapshot Snapsho
 	}
 	ctx, cancel := g.cancelOnStatus(g.ctx, func(status consensus.Status) bool { return status.Term != term })
 	defer cancel()
-	writer := &chunkWriter{timeout: time.AfterFunc(snapshotChunkTimeout, cancel)}
+	writer := &chunkWriter{maxSentSize: &g.sentSnapshotSize, timeout: time.AfterFunc(snapshotChunkTimeout, cancel)}
 	defer writer.timeout.Stop()
 	if writer.stream, err = hushpb.NewReplicaClient(connection).InstallSnapshot(ctx); err != nil {
 		return err
@@ -68,8 +69,10 @@ func (g *Group) sendSnapshot(request consensus.SnapshotRequest, snapshot Snapsho
 }
 
 type chunkWriter struct {
-	stream  hushpb.Replica_InstallSnapshotClient
-	timeout *time.Timer
+	stream      hushpb.Replica_InstallSnapshotClient
+	timeout     *time.Timer
+	sentSize    uint64
+	maxSentSize *atomic.Uint64
 }
 
 func (w *chunkWriter) Write(data []byte) (size int, err error) {
@@ -79,6 +82,8 @@ func (w *chunkWriter) Write(data []byte) (size int, err error) {
 			return size, err
 		}
 		size += len(chunk)
+		w.sentSize += uint64(len(chunk))
+		w.maxSentSize.Store(max(w.maxSentSize.Load(), w.sentSize))
 	}
 	return size, nil
 }

@@ -19,6 +19,7 @@ import (
 const (
 	logDirectoryName      = "log"
 	snapshotDirectoryName = "snapshots"
+	spillDirectoryName    = "spill"
 	stateDirectoryName    = "state"
 	corruptMarkerName     = "corrupt" // while it exists, everything else is to be deleted
 )
@@ -46,6 +47,7 @@ type storage struct {
 	directory      string
 	log            *wal.Log // used by the log writer only
 	snapshots      snapshotDirectory
+	spill          spillDirectory
 	machine        StateMachine
 	durableMachine DurableStateMachine // machine, or nil if it is not durable
 
@@ -57,6 +59,7 @@ type storage struct {
 func openStorage(config GroupConfig, nodeName string, logger *slog.Logger) (*storage, *hushpb.ReplicaRecord, error) {
 	for isRetry := false; ; isRetry = true {
 		s := &storage{directory: config.Directory, snapshots: snapshotDirectory(filepath.Join(config.Directory, snapshotDirectoryName))}
+		s.spill = spillDirectory(filepath.Join(config.Directory, spillDirectoryName))
 		stored, err := s.load(config, nodeName)
 		if err == nil {
 			return s, stored, nil
@@ -83,6 +86,9 @@ func (s *storage) load(config GroupConfig, nodeName string) (stored *hushpb.Repl
 	}
 	stateDirectory, checkpointIndex := filepath.Join(s.directory, stateDirectoryName), stored.GetCheckpoint().GetIndex()
 	if err := errors.Join(durable.MkdirAll(stateDirectory), s.snapshots.initialize(checkpointIndex)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.RemoveAll(string(s.spill)), os.Mkdir(string(s.spill), 0o700)); err != nil {
 		return nil, err
 	}
 	machine, err := config.Open(stateDirectory)
@@ -147,7 +153,7 @@ func discardDirectory(directory string) error {
 	if err := markCorrupt(directory); err != nil {
 		return err
 	}
-	for _, name := range []string{logDirectoryName, snapshotDirectoryName, stateDirectoryName, corruptMarkerName} {
+	for _, name := range []string{logDirectoryName, snapshotDirectoryName, spillDirectoryName, stateDirectoryName, corruptMarkerName} {
 		if err := errors.Join(os.RemoveAll(filepath.Join(directory, name)), durable.SyncDirectory(directory)); err != nil {
 			return err
 		}

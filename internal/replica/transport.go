@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -86,6 +88,12 @@ func (g *Group) streamMessages(peer *sender, first *hushpb.ReplicaMessage) (unse
 		return nil, err
 	}
 	for message := first; message != nil; message = peer.dequeueMessage(ctx) {
+		if err := g.storage.spill.loadEntries(message); err != nil {
+			if !errors.Is(err, fs.ErrNotExist) { // The log may have been compacted since message was queued.
+				g.fail(err)
+			}
+			return nil, err
+		}
 		if stream.Send(message) != nil {
 			if _, err = stream.CloseAndRecv(); message == first {
 				return nil, err

@@ -71,6 +71,10 @@ func (s *simulator) generateLoad(h *host) {
 	case draw < 23:
 		h.disk.snapshots[p.snapshot.index] = p.snapshot
 		p.node.Checkpoint(p.snapshot.index, Retention{MaxSize: s.random.Uint64N(4) * entryOverhead})
+		overflow, _ := p.node.ListOverflow(Retention{MaxSize: entryOverhead})
+		for _, entry := range overflow {
+			p.node.MarkSpilled(entry.Index, append([]byte{0}, entry.Data...)) // flushOutput removes the prefix.
+		}
 		s.flushOutput(h)
 	case draw < 26:
 		h.backups = append(h.backups, h.disk.clone())

@@ -130,6 +130,11 @@ func (s *simulator) flushOutput(h *host) {
 	output := p.node.TakeOutput()
 	p.writes, p.tasks = append(p.writes, output.Writes...), append(p.tasks, output.Tasks...)
 	for _, message := range output.Messages {
+		for _, entry := range message.Entries {
+			if entry.Type == SpilledEntryType {
+				entry.Type, entry.Data = 0, entry.Data[1:]
+			}
+		}
 		s.sendPacket(h, packet{message: message})
 		if s.drawChance(s.lossPercent) {
 			s.sendPacket(h, packet{message: message})

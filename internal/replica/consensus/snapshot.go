@@ -10,10 +10,12 @@ import (
 // A SnapshotRequest asks for a snapshot to be sent to a follower that needs entries no longer in the log.
 type SnapshotRequest struct{ followerID, term uint64 }
 
-// Retention limits the bytes of entries before a checkpoint that stay in memory, to catch up followers.
+// Retention limits the bytes of entries before a checkpoint that are kept, to catch up followers.
 type Retention struct {
 	MinSize uint64 // always kept
-	MaxSize uint64 // kept by a leader while an active follower needs them, such as during a snapshot transfer
+	MaxSize uint64 // kept by a leader while a live follower needs them, such as during a snapshot transfer
+	// MaxSpilledSize is kept likewise, before those MaxSize bytes. The caller moves it to disk: see ListOverflow.
+	MaxSpilledSize uint64
 }
 
 // Checkpoint reports that the state machine is durable up to index, which is at most Status.AppliedIndex.
@@ -29,11 +31,11 @@ func (n *Node) Checkpoint(index uint64, retention Retention) {
 	}
 	compactIndex := n.log.findSuffixStart(index, retention.MinSize)
 	for _, member := range n.log.membership.GetMembers() {
-		if n.isLeader() && n.isActive(member) {
+		if peer := n.peers[member.Name]; n.isLeader() && peer.id == member.Id && n.now-peer.contactTick < deadPeerTicks {
 			compactIndex = min(compactIndex, n.getMatchIndex(member.Id))
 		}
 	}
-	n.log.compact(max(compactIndex, n.log.findSuffixStart(index, retention.MaxSize)))
+	n.log.compact(max(compactIndex, n.log.findSuffixStart(index, retention.MaxSize+retention.MaxSpilledSize)))
 }
 
 func (n *Node) emitCheckpointTask(checkpoint *hushpb.ReplicaCheckpoint) {

@@ -1,0 +1,14 @@
+package replica
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/replica/consensus"
+)
+
+// SetMaxRetainedSize lowers the memory limit of retained entries until t ends. t must not be parallel.
+func SetMaxRetainedSize(t *testing.T, size uint64) {
+	previous := defaultRetention
+	t.Cleanup(func() { defaultRetention = previous })
+	defaultRetention = consensus.Retention{MaxSize: size}
+}
