@@ -96,8 +96,7 @@ func (m *Moderation) eraseOldKeys(ctx context.Context) error {
 		}); err != nil || readError != nil {
 			return errors.Join(err, readError)
 		}
-		start, end := state.GetKeyringRange()
-		if err := errors.Join(m.group.EraseHistory(ctx), m.database.Compact(ctx, start, end)); err != nil {
+		if err := errors.Join(m.group.EraseHistory(ctx), m.database.EraseOldValues(ctx, state.GetKeyringKey())); err != nil {
 			return err
 		}
 		erasedEpoch = floorEpoch

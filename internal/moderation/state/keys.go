@@ -17,10 +17,8 @@ import (
 // retain, and the number of key sets under which a forged report is checked.
 const maxDirectoriesPerEpoch = 32
 
-// GetKeyringRange returns the key range that must be compacted to erase earlier ratchet states.
-func GetKeyringRange() (start, end []byte) {
-	return keyringTable.buildKey(), computePrefixEnd(keyringTable.buildKey())
-}
+// GetKeyringKey returns the key whose overwritten values are the earlier ratchet states. It is never deleted.
+func GetKeyringKey() []byte { return keyringTable.buildKey() }
 
 // ListRatchets returns the ratchets, none of which is before Totals.FloorEpoch.
 func (v *View) ListRatchets() []*hushpb.Ratchet {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 
+	pebbleerrors "github.com/cockroachdb/errors"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +35,8 @@ type database struct {
 	generation uint64
 	lock       *pebble.Lock
 	users      sync.WaitGroup
+	// openViews holds a channel for each open pebble.Snapshot, which is closed after the snapshot.
+	openViews sync.Map
 	// failure is canceled with the first corruption or background error. Every later operation returns that error.
 	failure context.Context
 	fail    context.CancelCauseFunc
@@ -46,9 +50,14 @@ func (s *State) markComplete(db *database) error {
 	return durable.WriteFile(s.getPath(db.generation)+completeSuffix, nil)
 }
 
-func (s *State) removeDatabase(db *database) error {
-	path := s.getPath(db.generation)
-	return errors.Join(db.close(), os.RemoveAll(path+completeSuffix), os.RemoveAll(path))
+// startRemoval closes and deletes db once its users have finished.
+func (s *State) startRemoval(db *database) {
+	s.removers.Go(func() {
+		path := s.getPath(db.generation)
+		if err := errors.Join(db.close(), os.RemoveAll(path+completeSuffix), os.RemoveAll(path)); err != nil {
+			s.config.Logger.Warn("an unused database remains until the next start", "error", err)
+		}
+	})
 }
 
 // openCurrentDatabase also deletes what an interrupted Restore left behind.
@@ -98,9 +107,9 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 	options.Lock, options.ErrorIfNotExists = db.lock, mustExist
 	if db.DB, err = pebble.Open(path, options); err != nil {
 		// Pebble does not mark every parse error as corruption. With valid options and the lock held, an error that
-		// does not come from the operating system is about the files' content.
+		// does not come from the operating system is about the files' content. It can quote keys.
 		if _, isSystemError := errors.AsType[syscall.Errno](err); mustExist && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
-			err = fmt.Errorf("%w: %w", replica.ErrCorrupt, err)
+			err = fmt.Errorf("%w: %s", replica.ErrCorrupt, pebbleerrors.Redact(err))
 		}
 		return nil, errors.Join(err, db.lock.Close())
 	}
@@ -149,22 +158,65 @@ func (db *database) checkError(err error) error {
 	return err
 }
 
-// flush differs from DB.Flush in that it returns on a write error, where Pebble retries forever.
-func (db *database) flush() error {
+// runWrite returns when write does, or earlier if the database fails. Pebble blocks writes while its memtables are
+// full, and retries a failed flush forever.
+func (db *database) runWrite(write func() error) error {
 	if err := db.getFailure(); err != nil {
 		return err
 	}
-	flushed, err := db.AsyncFlush()
-	if err != nil {
-		return err
-	}
+	result := make(chan error, 1)
+	db.users.Go(func() { result <- write() })
 	select {
-	case <-flushed:
+	case err := <-result:
+		return db.checkError(err)
 	case <-db.failure.Done():
+		return db.getFailure()
 	}
-	return db.getFailure()
 }
 
+// commitBatch takes ownership of batch.
+func (db *database) commitBatch(batch *pebble.Batch) error {
+	return db.runWrite(func() error { return errors.Join(batch.Commit(pebble.NoSync), batch.Close()) })
+}
+
+func (db *database) flush() error {
+	return db.runWrite(func() error {
+		flushed, err := db.AsyncFlush()
+		if err == nil {
+			select {
+			case <-flushed:
+			case <-db.failure.Done():
+			}
+		}
+		return err
+	})
+}
+
+// openView returns a consistent view, and the function that closes it.
+func (db *database) openView() (view pebble.Reader, closeView func() error) {
+	closed := make(chan struct{})
+	db.openViews.Store(closed, nil)
+	view = db.NewSnapshot()
+	return view, func() error {
+		defer close(closed)
+		defer db.openViews.Delete(closed)
+		return view.Close()
+	}
+}
+
+// waitForOpenViews waits until the views that are open now have been closed.
+func (db *database) waitForOpenViews(ctx context.Context) error {
+	for closed := range maps.Collect(db.openViews.Range) {
+		select {
+		case <-closed.(chan struct{}):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// close blocks while a write is stalled, which on a full disk lasts until there is space.
 func (db *database) close() error {
 	db.users.Wait()
 	return errors.Join(db.Close(), db.lock.Close())
@@ -179,5 +231,15 @@ func (l pebbleLogger) Errorf(format string, _ ...any) {
 	l.logger.Error("Pebble error", "format", format)
 }
 
-// Fatalf must not return. Pebble calls it when it cannot write its manifest, and the process ends.
-func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
+// Fatalf must not return. Pebble calls it when it cannot write its manifest or an invariant fails, and the process
+// ends. Of the arguments, it reports only system error numbers.
+func (pebbleLogger) Fatalf(format string, arguments ...any) {
+	message := "Pebble: " + format
+	for _, argument := range arguments {
+		err, _ := argument.(error)
+		if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+			message += ": " + errno.Error()
+		}
+	}
+	panic(message)
+}

@@ -21,9 +21,10 @@ const (
 )
 
 type snapshot struct {
-	db    *database
-	view  *pebble.Snapshot
-	index uint64
+	db        *database
+	view      pebble.Reader
+	closeView func() error
+	index     uint64
 }
 
 // Snapshot implements replica.StateMachine.
@@ -32,7 +33,8 @@ func (s *State) Snapshot() (replica.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &snapshot{db: db, view: db.NewSnapshot()}
+	result := &snapshot{db: db}
+	result.view, result.closeView = db.openView()
 	if result.index, err = readAppliedIndex(result.view); err != nil {
 		return nil, errors.Join(db.checkError(err), result.Close())
 	}
@@ -43,7 +45,7 @@ func (s *snapshot) Index() uint64 { return s.index }
 
 func (s *snapshot) Close() error {
 	defer s.db.users.Done()
-	return s.view.Close()
+	return s.closeView()
 }
 
 func (s *snapshot) WriteTo(writer io.Writer) (size int64, err error) {
@@ -115,7 +117,8 @@ func (s *State) Restore(index uint64, reader io.Reader) error {
 		return err
 	}
 	if err := db.loadSnapshot(index, reader); err != nil {
-		return errors.Join(err, s.removeDatabase(db))
+		s.startRemoval(db)
+		return err
 	}
 	if err := s.markComplete(db); err != nil {
 		return errors.Join(err, db.close())
@@ -123,32 +126,24 @@ func (s *State) Restore(index uint64, reader io.Reader) error {
 	s.mutex.Lock()
 	s.current = db
 	s.mutex.Unlock()
-	s.removers.Go(func() {
-		if err := s.removeDatabase(previous); err != nil {
-			s.config.Logger.Warn("superseded database remains until the next start", "error", err)
-		}
-	})
+	s.startRemoval(previous)
 	return s.runAfterLoad()
 }
 
 func (db *database) loadSnapshot(expectedIndex uint64, reader io.Reader) error {
 	batch := db.NewBatch()
-	defer func() { _ = batch.Close() }()
-	commitBatch := func() error {
-		err := errors.Join(batch.Commit(pebble.NoSync), batch.Close())
-		batch = db.NewBatch()
-		return db.checkError(err)
-	}
 	err := decodeSnapshot(reader, func(key, value []byte) error {
 		if err := batch.Set(key, value, nil); err != nil || batch.Len() < restoreBatchSize {
 			return err
 		}
-		return commitBatch()
+		full := batch
+		batch = db.NewBatch()
+		return db.commitBatch(full)
 	})
 	if err != nil {
 		return err
 	}
-	if err := commitBatch(); err != nil {
+	if err := db.commitBatch(batch); err != nil {
 		return err
 	}
 	if index, err := readAppliedIndex(db); err != nil {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -96,8 +97,8 @@ func (s *State) useDatabase(use func(db *database) error) error {
 // If read meets corruption, the error wraps replica.ErrCorrupt and the next Apply stops the replica.
 func (s *State) View(read func(pebble.Reader) error) error {
 	return s.useDatabase(func(db *database) error {
-		view := db.NewSnapshot()
-		defer view.Close()
+		view, closeView := db.openView()
+		defer func() { _ = closeView() }()
 		return read(view)
 	})
 }
@@ -106,7 +107,6 @@ func (s *State) View(read func(pebble.Reader) error) error {
 func (s *State) Apply(index uint64, command []byte) (result []byte, err error) {
 	err = s.useDatabase(func(db *database) (err error) {
 		batch := db.NewIndexedBatch()
-		defer batch.Close()
 		result, err = s.config.Apply(batch, index, command)
 		if err := db.checkError(err); err != nil {
 			return err
@@ -114,7 +114,7 @@ func (s *State) Apply(index uint64, command []byte) (result []byte, err error) {
 		if err := batch.Set(appliedIndexKey, binary.BigEndian.AppendUint64(nil, index), nil); err != nil {
 			return err
 		}
-		return batch.Commit(pebble.NoSync)
+		return db.commitBatch(batch)
 	})
 	if err != nil {
 		return nil, err
@@ -136,15 +136,18 @@ func (s *State) Sync() (appliedIndex uint64, err error) {
 	return appliedIndex, err
 }
 
-// Compact flushes, then rewrites the files that hold keys in [start, end), so that their overwritten and deleted
-// values leave the disk. A value survives if a View or snapshot that can read it is still open, and the old files
-// are unlinked in the background. It is safe for concurrent use.
-func (s *State) Compact(ctx context.Context, start, end []byte) error {
+// EraseOldValues rewrites the files that hold key, so that its overwritten values leave the disk. key must exist and
+// never be deleted. It first waits for the open Views and snapshots, whose values Pebble would keep. The old files are
+// unlinked in the background. It is safe for concurrent use.
+func (s *State) EraseOldValues(ctx context.Context, key []byte) error {
 	return s.useDatabase(func(db *database) error {
-		if err := db.flush(); err != nil {
+		if err := db.waitForOpenViews(ctx); err != nil {
 			return err
 		}
-		return db.Compact(ctx, start, end, false)
+		// Pebble rewrites a file of the lowest level only if a newer file overlaps it. Appending nothing creates one.
+		return db.runWrite(func() error {
+			return errors.Join(db.Merge(key, nil, pebble.NoSync), db.Compact(ctx, key, append(slices.Clip(key), 0), false))
+		})
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -229,12 +230,10 @@ func FuzzDecodeSnapshot(f *testing.F) {
 	})
 }
 
-func TestCompactErasesOverwrittenValue(t *testing.T) {
+func TestEraseOldValuesAfterSnapshot(t *testing.T) {
 	const secret = "f3Kq9ZxW1bTn7RvYc5Hd" // incompressible, so that it appears verbatim
 	directory := t.TempDir()
-	state := openState(t, directory, Config{Apply: func(batch *pebble.Batch, _ uint64, command []byte) ([]byte, error) {
-		return nil, batch.Set([]byte("key"), command, nil)
-	}}, secret)
+	state := openState(t, directory, Config{Apply: setValue}, secret)
 	hasSecret := func() bool {
 		paths, _ := filepath.Glob(filepath.Join(directory, "*", "*"))
 		return slices.ContainsFunc(paths, func(path string) bool {
@@ -245,8 +244,17 @@ func TestCompactErasesOverwrittenValue(t *testing.T) {
 	if _, err := state.Sync(); !hasSecret() {
 		t.Fatalf("the value is not on disk after Sync: error %v", err)
 	}
-	_, err := state.Apply(2, []byte("replacement"))
-	requireNoError(t, errors.Join(err, state.Compact(t.Context(), []byte("k"), []byte("l")), state.Close()))
+	snapshot, err := state.Snapshot()
+	requireNoError(t, err)
+	_, err = state.Apply(2, []byte("replacement"))
+	// The snapshot makes this compaction keep both values, in one file of the lowest level.
+	requireNoError(t, errors.Join(err, state.current.Compact(t.Context(), []byte("k"), []byte("l"), false)))
+	time.AfterFunc(100*time.Millisecond, func() { _ = snapshot.Close() })
+	requireNoError(t, state.EraseOldValues(t.Context(), valueKey))
+	if value, err := readValue(state); value != "replacement" {
+		t.Errorf("value = %q with error %v, expected the replacement", value, err)
+	}
+	requireNoError(t, state.Close())
 	if hasSecret() {
 		t.Error("the overwritten value is still on disk")
 	}
