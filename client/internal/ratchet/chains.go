@@ -17,6 +17,8 @@ const (
 	maxIncompleteChains = 64
 	// maxSkippedKeys is the library's limit for one chain.
 	maxSkippedKeys = 2000
+	// maxEndedChainKeys bounds the state that a peer can cause by overstating the lengths of its chains.
+	maxEndedChainKeys = 2 * maxSkippedKeys
 )
 
 // decryptWithState decrypts received and returns the new state.
@@ -41,7 +43,7 @@ func decryptWithState(encodedState []byte, received *protocol.SignalMessage) (ne
 			endChain(ended[len(ended)-1], header.PreviousCounter+1)
 		}
 		ended = slices.DeleteFunc(ended, func(c *record.ChainStructure) bool { return len(c.MessageKeys) == 0 })
-		after.ReceiverChains = append(ended[max(len(ended)-maxIncompleteChains, 0):], current)
+		after.ReceiverChains = append(selectNewestChains(ended), current)
 	}})
 	if err != nil {
 		return nil, nil, err
@@ -50,6 +52,17 @@ func decryptWithState(encodedState []byte, received *protocol.SignalMessage) (ne
 		return nil, nil, err
 	}
 	return state.Serialize(), plaintext, nil
+}
+
+// selectNewestChains returns the longest suffix of ended within maxIncompleteChains and maxEndedChainKeys.
+func selectNewestChains(ended []*record.ChainStructure) []*record.ChainStructure {
+	keyCount := 0
+	for index, candidate := range slices.Backward(ended) {
+		if keyCount += len(candidate.MessageKeys); keyCount > maxEndedChainKeys || len(ended)-index > maxIncompleteChains {
+			return ended[index+1:]
+		}
+	}
+	return ended
 }
 
 // endChain stores the keys of the unreceived messages of a chain that carried messageCount messages.

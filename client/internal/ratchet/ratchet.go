@@ -2,8 +2,8 @@
 // compact wire format and with all state in one plain value.
 //
 // A message decrypts once, in any order, unless it is more than 2,000 messages ahead in its chain or
-// more than maxIncompleteChains later chains also have gaps. Operations return new state and never
-// modify their receiver, so a caller can discard the effect of a message that it rejects.
+// the gaps since then exceed maxIncompleteChains or maxEndedChainKeys. Operations return new state and
+// never modify their receiver, so a caller can discard the effect of a message that it rejects.
 package ratchet
 
 import (

@@ -137,3 +137,18 @@ func BenchmarkMessage(b *testing.B) {
 		})
 	}
 }
+
+// Each message of a peer can claim that its previous chain had any length.
+func TestPeerCannotInflateState(t *testing.T) {
+	alice, bob := newEndpoints()
+	for range 8 {
+		requireValue(alice.decryptText(bob.encryptText("ping")))
+		state := requireValue(stateSerializer{}.Deserialize(alice.sessions[0].State))
+		state.PreviousCounter = 1 << 30
+		alice.sessions[0].State = stateSerializer{}.Serialize(state)
+		requireValue(bob.decryptText(alice.encryptText("pong")))
+	}
+	if size := len(bob.sessions[0].State); size > 1<<20 {
+		t.Fatalf("the state has %d bytes, expected at most 1 MiB", size)
+	}
+}
