@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/notify"
@@ -85,6 +86,10 @@ type replicaSet struct {
 }
 
 func (r *replicaSet) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	// gRPC reports a request that cannot be encoded as Internal, like a transport failure.
+	if _, err := proto.Marshal(request.(proto.Message)); err != nil {
+		return statusError{status.New(codes.InvalidArgument, "an argument is not valid UTF-8")}
+	}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, defaultCallTimeout)

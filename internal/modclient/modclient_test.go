@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/textcode"
 	"hushmarket.example/hush/internal/transport"
 )
@@ -73,4 +74,17 @@ func FuzzParseCredential(f *testing.F) {
 			t.Fatalf("ParseCredential = %v, %v; expected %v", reparsed, err, credential)
 		}
 	})
+}
+
+func TestInvalidUTF8IsRefusedWithoutRetry(t *testing.T) {
+	publicKey, identityKey, _ := ed25519.GenerateKey(nil)
+	address := startReplica(t, identityKey, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+	client, err := New(Credential{IdentityKey: publicKey, Addresses: []string{address}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	if _, err := client.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{Label: "caf\xe9"}); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("error = %v, expected InvalidArgument", err)
+	}
 }

@@ -6,10 +6,13 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"strings"
+	"time"
 
+	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -28,6 +31,10 @@ const (
 	maxPageSize           = 1000
 	// maxTextSize bounds a note, a label, a query or an identifier, in bytes.
 	maxTextSize = 1000
+
+	// By default gRPC keeps any number of connections forever, and a replica stops when it has no file descriptor.
+	maxConsoleConnectionCount = 512
+	consoleIdleTimeout        = 10 * time.Second
 )
 
 // administrator is the caller who holds the token derived from the identity key.
@@ -62,13 +69,15 @@ func (m *Moderation) serveConsole(ctx context.Context) error {
 		grpc.MaxRecvMsgSize(maxConsoleRequestSize),
 		grpc.MaxHeaderListSize(maxConsoleRequestSize),
 		grpc.MaxConcurrentStreams(maxConsoleStreamCount),
+		grpc.ConnectionTimeout(consoleIdleTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: consoleIdleTimeout}),
 		grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(m.authenticate),
 	)
 	hushpb.RegisterModerationConsoleServer(server, &console{Moderation: m})
 	defer server.Stop()
 	defer context.AfterFunc(ctx, server.Stop)()
-	return server.Serve(m.listener)
+	return server.Serve(netutil.LimitListener(m.listener, maxConsoleConnectionCount))
 }
 
 // authenticate follows a read barrier, so that a revocation takes effect at once on every replica.
