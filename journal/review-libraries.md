@@ -1,0 +1,57 @@
+# Review of what the code assumes about its libraries
+
+A model that wrote none of the code read it against the source of raft v3.7.0, Pebble v2.1.7, go-sqlite3 v0.38.0 and libsignal v0.2.1.
+gRPC v1.86.0 and protobuf v1.36.12 were judged from their known behaviour and by tests; their source was not read.
+
+## Mismatches
+
+Each was reproduced on the code without its fix.
+
+| Library | Assumption | Fact | Fix | Test |
+| --- | --- | --- | --- | --- |
+| Raft | 256 MiB of retained entries cover a snapshot installation | Raft sends no entries during a transfer, and requests another snapshot if they are gone. The follower had to restore a second snapshot, which steady load would repeat | The leader spills entries to disk | `TestFollowerCatchesUpPastTheMemoryLimit` |
+| Pebble | A compaction erases moderation's old ratchet state | Any open view keeps the old value. Once both values share a file of the lowest level, a later compaction leaves it alone. The key stayed until a later epoch | Wait for the views, then overlap the file with an empty merge | `TestEraseOldValuesAfterSnapshot` |
+| Pebble | A full disk makes `Apply` fail | A write that is already stalled blocks while Pebble retries the flush. The replica hung and reported nothing | Writes return on the database's first failure | `TestFullDiskEndsWriteStall` |
+| Pebble | `Fatalf` is only about the manifest | Its invariant failures quote keys, which hold mailbox addresses | Only the format and the error number are reported. Corruption errors of `Open` are redacted too (no test) | `TestFatalErrorOmitsKeys` |
+| libsignal | 2,000 skipped keys per chain bound the state | We keep 64 chains, and the peer states their lengths. 64 messages made 14.7 MB of state in one of 4 sessions. SQLite's Go port panics past 256 MB | At most 4,000 keys of ended chains | `TestPeerCannotInflateState` |
+| gRPC | `Internal` is a transport failure | It is also a request with invalid UTF-8. The console client retried for 30 s, then blamed the servers | Refused before the first attempt | `TestInvalidUTF8IsRefusedWithoutRetry` |
+| gRPC | The defaults suit a public listener | Connections need no credential, and were unlimited and kept forever | 512 connections (no test), closed after 10 s idle | `TestConsoleClosesIdleConnection` |
+
+## Catching up from a large snapshot
+
+| Option | Result |
+| --- | --- |
+| A higher memory limit (on paper) | Memory would grow with retention |
+| Read old entries from the write-ahead log (on paper) | It needs an index, pins segments that each start reads whole, and puts disk reads under the group's mutex |
+| Send entries inside the snapshot stream (on paper) | It covers the transfer but not the restore, unless state machines can apply commands to a half-built database |
+| Spill files (chosen) | The log keeps a locator in place of the data, and the peer's sender goroutine loads it. Followers and the wire format are unchanged |
+
+The spill limit is the size of the largest snapshot sent so far, since beyond it a new snapshot is cheaper than the entries. It grows
+while a transfer runs. The leader also used to drop the retained entries if the follower had been silent for 500 ms at a checkpoint; it now allows 5 s.
+The test uses a 64 MiB snapshot and a 2 MiB memory limit. No shard of production size was tried.
+
+## Wrong guesses
+
+- That Pebble reports some transient read error as corruption, which makes a replica delete its directory. `TestReadErrorIsNotCorruption`
+  fails each read of an open and a lookup in turn, and none is.
+- That `transport.Hedge` can return a final status inside a context error. It wraps only errors that were not final.
+- That outside input can make `hushpb.Marshal` panic. Servers' strings have passed protobuf's own validation or are generated, message text is in
+  `bytes` fields, and the one status message that is copied to a `string` field is sanitized.
+
+## Read, with no mismatch found
+
+| Library | Checked |
+| --- | --- |
+| Raft | Order of asynchronous writes and responses; dropped proposals and configuration changes; read index contexts; snapshot membership; its log lines hold no command |
+| Pebble | Values and keys are copied before an iterator moves; iterators and snapshots are closed; writes to an indexed batch during a scan; durability without its write-ahead log |
+| gRPC, protobuf | Ownership of codec buffers; message limits against the largest senders; keepalive against the enforcement policy; stream cancellation |
+| SQLite | The journal is encrypted and its directory synced; the key is in no URI or error text; checksums; sticky errors; nested statements |
+| libsignal | The MAC is checked before the padding; the previous counter wraps; a failed decryption changes no state; the logger is replaced |
+
+## Limits that remain
+
+- Pebble ends the process if it cannot write its manifest. Its state is then uncertain, and the next start recovers.
+- Closing a database with a stalled write waits until the disk is writable. The replica has stopped and logged the cause by then.
+- A change of leader restarts a snapshot transfer.
+- Anyone who keeps 512 connections busy can block one replica's console. Restrict that port to moderators' networks.
+- A shard reports a round's hints in one Raft command, so they must fit in 16 MiB. `max_round_size` allows more than that.
