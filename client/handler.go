@@ -68,7 +68,6 @@ func (h sessionHandler) HandleIndex(index session.Index) error {
 func (h sessionHandler) HandleMembership(membership session.Membership) error {
 	return h.update(func() error {
 		h.profile.Membership = &membership
-		h.resumeReaders()
 		h.saveRecord(&h.profile)
 		return nil
 	})

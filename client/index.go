@@ -28,10 +28,10 @@ func (c *Client) applyBucketIndex(index session.Index) {
 	}
 	c.matchHints(index, previousRound)
 	c.progress.IndexRound = max(previousRound, index.LastRound)
+	c.resumeReaders()
 	if previousRound/progressSaveRounds != c.progress.IndexRound/progressSaveRounds {
 		c.saveRecord(&c.progress)
 		c.sweepTransients()
-		c.resumeReaders()
 	}
 	if c.isBackground && c.needsBackgroundProbe() {
 		c.probeBroadcastChannels(c.progress.IndexRound)

@@ -181,7 +181,8 @@ func (c *Client) consumeRecords(r *reader) {
 			c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
 			continue // No honest client writes outside the period, and such a record has no agreed order.
 		}
-		if !c.isExpired(next.Round) && len(c.session.Store().ListDirectories(next.Round)) == 0 {
+		// An epoch can have several directories. Only its round's index shows that the client holds the right one.
+		if next.Round > c.progress.IndexRound {
 			return // Discarding it would lose a delivered message. resumeReaders tries again.
 		}
 		c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
@@ -190,9 +191,15 @@ func (c *Client) consumeRecords(r *reader) {
 	}
 }
 
-// resumeReaders processes the records that waited for a directory.
+// resumeReaders processes the records that waited for an index.
 func (c *Client) resumeReaders() {
-	for _, r := range slices.Clone(c.readers) {
+	var pending []*reader // A record can change c.readers.
+	for _, r := range c.readers {
+		if len(r.cursors) > 0 {
+			pending = append(pending, r)
+		}
+	}
+	for _, r := range pending {
 		c.consumeRecords(r)
 	}
 }

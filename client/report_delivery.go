@@ -103,7 +103,8 @@ func (c *Client) startReportWrite(report *reportRecord, plan *roundPlan) *task {
 	if report.hasVerdict() || report.Sending == nil && report.probedRound < report.ResendRound {
 		return nil
 	}
-	if report.Sending == nil {
+	// A directory that only this member was given would mark the report, so no attempt outlives its directory.
+	if report.Sending == nil || report.Sending.DirectorySerial != plan.keys.Serial {
 		writes, err := report.Filing.Seal(c.network, plan.keys)
 		if err != nil {
 			return nil // The directory's moderation key is invalid. The report waits for the next directory.

@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/session"
 	"hushmarket.example/hush/onion"
 )
 
@@ -114,4 +115,20 @@ func TestInvalidModerationKeyDoesNotStopAReporter(t *testing.T) {
 	expectError(t, getError(reporter.Send(id, "text")), nil)
 	s.keys.ModerationKey = validKey
 	s.runUntil(func() bool { return len(s.intake) == 1 })
+}
+
+// The entry and moderation could otherwise identify a reporter by the key that its report is sealed to.
+func TestReportIsSealedUnderTheDirectoryOfItsRounds(t *testing.T) {
+	s, _, reporter, _ := newContactPair(t)
+	published, equivocated := s.keys, *s.keys
+	equivocated.Serial++
+	_, equivocated.ModerationKey = onion.GenerateKey()
+	s.keys, s.chooseFault = &equivocated, func(*member) fault { return faultRefused }
+	requireValue(reporter.SubmitEncodedReport([]byte("report"), ""))
+	var markedAddress [32]byte
+	s.alterSlot = func(_ *member, slot *session.Slot) { markedAddress = slot.Operation.Address }
+	s.runRounds(3)
+	s.keys, s.chooseFault, s.alterSlot = published, nil, nil
+	s.runUntil(func() bool { return len(s.intake)+len(s.mailboxes[markedAddress]) > 0 })
+	expectEqual(t, "count of fragments sealed to the equivocated key", len(s.mailboxes[markedAddress]), 0)
 }

@@ -69,6 +69,8 @@ type member struct {
 	backend   store.Store
 	isOffline bool
 	slotCount int
+	// isIndexRefused models a session that refuses its bucket's indexes because it lacks their directory.
+	isIndexRefused bool
 	// delayedOutcome is delivered after the outcome of the next round.
 	delayedOutcome *session.Outcome
 	operationCount map[onion.OperationKind]int
@@ -265,7 +267,9 @@ func (s *simulation) deliverIndexes(m *member) {
 		start, _ := slices.BinarySearchFunc(s.hints[bucket], firstRound, func(h session.RoundHints, round uint64) int { return int(h.Round) - int(round) })
 		_ = sessionHandler{m.Client}.HandleIndex(session.Index{IsBroadcast: bucket != 0, FirstRound: firstRound, LastRound: s.round, Rounds: s.hints[bucket][start:]})
 	}
-	deliverIndex(0, m.progress.IndexRound+1)
+	if !m.isIndexRefused {
+		deliverIndex(0, m.progress.IndexRound+1)
+	}
 	if !m.isBackground {
 		deliverIndex(onion.BucketBroadcast, s.round)
 	}

@@ -17,6 +17,8 @@ var (
 // Request describes one onion to build.
 type Request struct {
 	Round uint64
+	// DirectoryDigest identifies the directory that holds HopKeys.
+	DirectoryDigest [32]byte
 	// HopKeys holds each position's onion public key for Round.
 	HopKeys [HopCount][32]byte
 	// MaskSeeds is the value of [franking.Seed.DeriveMaskSeeds] for Round. No
@@ -67,7 +69,7 @@ func setupLayers(network [32]byte, requests []Request) ([]hpkebatch.Context, err
 	for hop := range HopCount {
 		for i := range requests {
 			recipients = append(recipients, hopKeyCache.getValue(requests[i].HopKeys[hop]))
-			parameters = append(parameters, parameterCache.getValue(layerInfo{network, hop + 1, requests[i].Round}))
+			parameters = append(parameters, parameterCache.getValue(layerInfo{network, requests[i].DirectoryDigest, hop + 1, requests[i].Round}))
 		}
 	}
 	return contexts, hpkebatch.SetupSenders(contexts, recipients, parameters)

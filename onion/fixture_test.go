@@ -12,9 +12,10 @@ import (
 const testRound = 0x0102030405060708
 
 var (
-	testNetwork   = repeatByte(1)
-	smallLayout   = onion.Layout{RecordBodySize: 4, RecordsPerReply: 2, TrailerSize: 7}
-	defaultLayout = onion.Layout{RecordBodySize: 512, RecordsPerReply: 1, TrailerSize: franking.Layout{CommitmentBatch: 16}.TrailerSize()}
+	testNetwork         = repeatByte(1)
+	testDirectoryDigest = repeatByte(2)
+	smallLayout         = onion.Layout{RecordBodySize: 4, RecordsPerReply: 2, TrailerSize: 7}
+	defaultLayout       = onion.Layout{RecordBodySize: 512, RecordsPerReply: 1, TrailerSize: franking.Layout{CommitmentBatch: 16}.TrailerSize()}
 
 	testWriteID = [16]byte(bytes.Repeat([]byte{0xbb}, 16))
 	testRecord  = onion.Record{Index: 8, Round: 77, WriteID: testWriteID, Body: []byte("body"), Trailer: []byte("trailer")}
@@ -54,7 +55,7 @@ func generateBytes(size int) []byte {
 func newRequests(operations ...onion.Operation) []onion.Request {
 	requests := make([]onion.Request, len(operations))
 	for i, operation := range operations {
-		requests[i] = onion.Request{Round: testRound, MaskSeeds: franking.NewSeed().DeriveMaskSeeds(testRound), Operation: operation}
+		requests[i] = onion.Request{Round: testRound, DirectoryDigest: testDirectoryDigest, MaskSeeds: franking.NewSeed().DeriveMaskSeeds(testRound), Operation: operation}
 		for hop := range onion.HopCount {
 			requests[i].HopKeys[hop] = onion.DerivePublicKey(getPrivateKey(hop + 1))
 		}
@@ -69,7 +70,7 @@ func buildOnions(t testing.TB, layout onion.Layout, requests []onion.Request) ([
 }
 
 func newPeelerConfig(layout onion.Layout, position int) onion.PeelerConfig {
-	return onion.PeelerConfig{Layout: layout, Network: testNetwork, Position: position, Round: testRound, PrivateKey: getPrivateKey(position)}
+	return onion.PeelerConfig{Layout: layout, Network: testNetwork, DirectoryDigest: testDirectoryDigest, Position: position, Round: testRound, PrivateKey: getPrivateKey(position)}
 }
 
 // peelOnions peels consecutive onions and returns consecutive inner onions.

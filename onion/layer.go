@@ -18,12 +18,13 @@ const (
 
 // layerInfo is what the HPKE info parameter of a layer binds.
 type layerInfo struct {
-	network  [32]byte
-	position int
-	round    uint64
+	network         [32]byte
+	directoryDigest [32]byte
+	position        int
+	round           uint64
 }
 
 func (l layerInfo) deriveParameters() *hpkebatch.Parameters {
-	info := binary.BigEndian.AppendUint64(slices.Concat([]byte(labelLayer), l.network[:], []byte{byte(l.position)}), l.round)
+	info := binary.BigEndian.AppendUint64(slices.Concat([]byte(labelLayer), l.network[:], l.directoryDigest[:], []byte{byte(l.position)}), l.round)
 	return hpkebatch.NewParameters(info, labelReplyKey)
 }

@@ -11,9 +11,9 @@
 //     that has no reply for an input uses [FillReply].
 //  5. The client calls [Layout.OpenReply].
 //
-// A layer opens only on the network, at the position and in the round for which
-// it was built. Sizes depend only on the [Layout] and the position, so no hop
-// before the exit can distinguish operations or results.
+// A layer opens only on the network, under the directory, at the position and in
+// the round for which it was built. Sizes depend only on the [Layout] and the
+// position, so no hop before the exit can distinguish operations or results.
 //
 // The package does no I/O and reads no clock. Everything in it is safe for
 // concurrent use. Batch functions run on the calling goroutine and retain no

@@ -17,6 +17,8 @@ type PeelerConfig struct {
 	Network  [32]byte
 	Position int
 	Round    uint64
+	// DirectoryDigest identifies the directory under which Round runs.
+	DirectoryDigest [32]byte
 	// PrivateKey is the hop's X25519 onion key for Round.
 	PrivateKey [32]byte
 }
@@ -38,7 +40,7 @@ func NewPeeler(config PeelerConfig) (*Peeler, error) {
 	}
 	return &Peeler{
 		onionSize:  config.Layout.OnionSize(config.Position),
-		parameters: layerInfo{config.Network, config.Position, config.Round}.deriveParameters(),
+		parameters: layerInfo{config.Network, config.DirectoryDigest, config.Position, config.Round}.deriveParameters(),
 		privateKey: hpkebatch.NewPrivateKey(config.PrivateKey),
 	}, nil
 }

@@ -42,14 +42,15 @@ func TestOnionRoundTrip(t *testing.T) {
 
 func TestEachRequestUsesItsOwnRoundAndKeys(t *testing.T) {
 	requests := newRequests(testOperations[:3]...)
-	configs := slices.Repeat([]onion.PeelerConfig{newPeelerConfig(smallLayout, 1)}, 5)
+	configs := slices.Repeat([]onion.PeelerConfig{newPeelerConfig(smallLayout, 1)}, 6)
 	requests[1].Round++
 	configs[1].Round++
 	configs[2].PrivateKey, requests[2].HopKeys[0] = onion.GenerateKey()
-	// No request matches the last two configurations.
+	// No request matches the last three configurations.
 	configs[3].Network[0] ^= 1
 	configs[4].Position++
 	configs[4].Layout.RecordBodySize += onion.LayerOverhead
+	configs[5].DirectoryDigest[0] ^= 1
 
 	onions, _ := buildOnions(t, smallLayout, requests)
 	for i, config := range configs {
@@ -75,7 +76,7 @@ func peelWithStandardLibrary(t *testing.T, packet []byte) peeledOnion {
 	keyBytes := getPrivateKey(1)
 	privateKey, err := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(keyBytes[:])
 	requireNoError(t, err)
-	info := binary.BigEndian.AppendUint64(slices.Concat([]byte("hush/v1/onion-layer\x00"), testNetwork[:], []byte{1}), testRound)
+	info := binary.BigEndian.AppendUint64(slices.Concat([]byte("hush/v1/onion-layer\x00"), testNetwork[:], testDirectoryDigest[:], []byte{1}), testRound)
 	recipient, err := hpke.NewRecipient(packet[:32], privateKey, hpke.HKDFSHA256(), hpke.AES128GCM(), info)
 	if err != nil {
 		return invalid

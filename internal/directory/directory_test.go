@@ -86,6 +86,33 @@ func TestModerationCannotSubstituteHopKeys(t *testing.T) {
 	}
 }
 
+func TestOneHopBoundsBucketBits(t *testing.T) {
+	network := newTestNetwork(t, 1)
+	for _, honestHop := range Hops {
+		document := newTestDirectory(network, 1, 0)
+		for index, hop := range Hops {
+			keys, _ := network.ParseHopKeys(hop, document.HopKeys[index])
+			if keys.MaxBucketBits = 32; hop == honestHop {
+				keys.MaxBucketBits = 4
+			}
+			document.HopKeys[index] = network.Sign(getIdentityKey(hop), keys)
+		}
+		if parsed, err := network.ParseDirectory(network.Sign(getIdentityKey(Moderation), document)); err != nil {
+			t.Fatal(err)
+		} else if parsed.BucketBits != 4 {
+			t.Errorf("BucketBits is %d, expected the 4 that %s signed", parsed.BucketBits, FormatOperator(honestHop))
+		}
+	}
+}
+
+func TestComputeBucketBits(t *testing.T) {
+	for memberCount, expected := range map[uint64]uint32{0: 0, 1999: 0, 2000: 1, 16_000: 4, 400_000: 8, 1 << 40: MaxBucketBits} {
+		if actual := ComputeBucketBits(memberCount); actual != expected {
+			t.Errorf("ComputeBucketBits(%d) = %d, expected %d", memberCount, actual, expected)
+		}
+	}
+}
+
 // The directories are the only state that any party needs in order to check a report's chain.
 func TestRetainedDirectoriesCoverTheWindowInUnderOneMegabyte(t *testing.T) {
 	const today = 100

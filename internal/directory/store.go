@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -54,6 +55,11 @@ func (s *Store) FindDirectory(serial uint64) *Directory {
 		return directories[index]
 	}
 	return nil
+}
+
+// HasDirectory reports whether the store holds the directory with the given Digest.
+func (s *Store) HasDirectory(digest []byte) bool {
+	return slices.ContainsFunc(s.state.Load().directories, func(d *Directory) bool { return bytes.Equal(d.Digest[:], digest) })
 }
 
 // FindNewestDirectory returns the directory under which a new round runs, or nil.

@@ -151,7 +151,9 @@ func (l *testLink) buildSubmission(round uint64, slotCount int) *testSubmission 
 		franking.SignTags(network.ID, []ed25519.PrivateKey{l.key}, tags)
 		write := onion.Operation{Kind: onion.OperationWrite, Hint: built.hint, Body: make([]byte, network.OnionLayout.RecordBodySize)}
 		rand.Read(write.Address[:])
-		request := onion.Request{Round: round, HopKeys: *keys.OnionKeys(round), MaskSeeds: seed.DeriveMaskSeeds(round), Operation: write}
+		request := onion.Request{
+			Round: round, DirectoryDigest: keys.Digest, HopKeys: *keys.OnionKeys(round), MaskSeeds: seed.DeriveMaskSeeds(round), Operation: write,
+		}
 		packet := make([]byte, network.OnionLayout.OnionSize(1))
 		requireNoError(l.t, network.OnionLayout.BuildOnions(network.ID, []onion.Request{request}, packet, built.replyKeys[slot:slot+1]))
 		built.Slots = slices.Concat(built.Slots, tags[0].Tag[:], tags[0].Signature[:], packet)

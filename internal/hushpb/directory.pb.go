@@ -338,7 +338,7 @@ type Topology struct {
 	PartitionCount uint32 `protobuf:"varint,7,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// Hop 1 only: the most onions admitted to one round. 0 means Parameters.max_round_size.
 	RoundCapacity uint32 `protobuf:"varint,8,opt,name=round_capacity,json=roundCapacity,proto3" json:"round_capacity,omitempty"`
-	// Moderation only: the daily active members, from which it sets Directory.bucket_bits.
+	// Hops only: the daily active members, from which the hop sets HopKeys.max_bucket_bits.
 	ActiveMemberCount uint64 `protobuf:"varint,9,opt,name=active_member_count,json=activeMemberCount,proto3" json:"active_member_count,omitempty"`
 	// Mailbox only: a group that halted because it lost this round or earlier ones resumes without them.
 	AcceptedLossRound uint64 `protobuf:"varint,10,opt,name=accepted_loss_round,json=acceptedLossRound,proto3" json:"accepted_loss_round,omitempty"`
@@ -573,10 +573,12 @@ func (x *Shard) GetDraining() bool {
 
 // HopKeys are one hop's public keys for one epoch. That hop signs them.
 type HopKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FrankingKey   []byte                 `protobuf:"bytes,2,opt,name=franking_key,json=frankingKey,proto3" json:"franking_key,omitempty"`
-	OnionKeys     [][]byte               `protobuf:"bytes,3,rep,name=onion_keys,json=onionKeys,proto3" json:"onion_keys,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Epoch       uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FrankingKey []byte                 `protobuf:"bytes,2,opt,name=franking_key,json=frankingKey,proto3" json:"franking_key,omitempty"`
+	OnionKeys   [][]byte               `protobuf:"bytes,3,rep,name=onion_keys,json=onionKeys,proto3" json:"onion_keys,omitempty"`
+	// The epoch's bucket_bits is the least of the five hops' values, so one honest hop keeps buckets large.
+	MaxBucketBits uint32 `protobuf:"varint,4,opt,name=max_bucket_bits,json=maxBucketBits,proto3" json:"max_bucket_bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +634,13 @@ func (x *HopKeys) GetOnionKeys() [][]byte {
 	return nil
 }
 
+func (x *HopKeys) GetMaxBucketBits() uint32 {
+	if x != nil {
+		return x.MaxBucketBits
+	}
+	return 0
+}
+
 // Directory holds the public keys of one epoch. Moderation signs it.
 type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -643,7 +652,6 @@ type Directory struct {
 	HopKeys []*Signed `protobuf:"bytes,3,rep,name=hop_keys,json=hopKeys,proto3" json:"hop_keys,omitempty"`
 	// X25519 key to which reports and join requests are sealed.
 	ModerationKey []byte `protobuf:"bytes,4,opt,name=moderation_key,json=moderationKey,proto3" json:"moderation_key,omitempty"`
-	BucketBits    uint32 `protobuf:"varint,5,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,13 +712,6 @@ func (x *Directory) GetModerationKey() []byte {
 		return x.ModerationKey
 	}
 	return nil
-}
-
-func (x *Directory) GetBucketBits() uint32 {
-	if x != nil {
-		return x.BucketBits
-	}
-	return 0
 }
 
 // PublicState is the set of signed documents that nodes exchange and store.
@@ -918,19 +919,18 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x05Shard\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"a\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\"\x89\x01\n" +
 	"\aHopKeys\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\ffranking_key\x18\x02 \x01(\fR\vfrankingKey\x12\x1d\n" +
 	"\n" +
-	"onion_keys\x18\x03 \x03(\fR\tonionKeys\"\xad\x01\n" +
+	"onion_keys\x18\x03 \x03(\fR\tonionKeys\x12&\n" +
+	"\x0fmax_bucket_bits\x18\x04 \x01(\rR\rmaxBucketBits\"\x8c\x01\n" +
 	"\tDirectory\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\bhop_keys\x18\x03 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x12%\n" +
-	"\x0emoderation_key\x18\x04 \x01(\fR\rmoderationKey\x12\x1f\n" +
-	"\vbucket_bits\x18\x05 \x01(\rR\n" +
-	"bucketBits\"q\n" +
+	"\x0emoderation_key\x18\x04 \x01(\fR\rmoderationKey\"q\n" +
 	"\vPublicState\x12/\n" +
 	"\n" +
 	"topologies\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\n" +

@@ -31,9 +31,11 @@ type Index struct {
 	FirstRound uint64 `protobuf:"varint,3,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
 	LastRound  uint64 `protobuf:"varint,4,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	// Ascending. Rounds without hints are left out.
-	Rounds        []*IndexRound `protobuf:"bytes,5,rep,name=rounds,proto3" json:"rounds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rounds []*IndexRound `protobuf:"bytes,5,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	// The SHA-256 hash of the Directory under which every committed round of the range ran.
+	DirectoryDigest []byte `protobuf:"bytes,6,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -97,6 +99,13 @@ func (x *Index) GetLastRound() uint64 {
 func (x *Index) GetRounds() []*IndexRound {
 	if x != nil {
 		return x.Rounds
+	}
+	return nil
+}
+
+func (x *Index) GetDirectoryDigest() []byte {
+	if x != nil {
+		return x.DirectoryDigest
 	}
 	return nil
 }
@@ -850,7 +859,7 @@ var File_hush_v1_mailbox_proto protoreflect.FileDescriptor
 
 const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xad\x01\n" +
+	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xd8\x01\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -859,7 +868,8 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x04 \x01(\x04R\tlastRound\x12+\n" +
-	"\x06rounds\x18\x05 \x03(\v2\x13.hush.v1.IndexRoundR\x06rounds\":\n" +
+	"\x06rounds\x18\x05 \x03(\v2\x13.hush.v1.IndexRoundR\x06rounds\x12)\n" +
+	"\x10directory_digest\x18\x06 \x01(\fR\x0fdirectoryDigest\":\n" +
 	"\n" +
 	"IndexRound\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +

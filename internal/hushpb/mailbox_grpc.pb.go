@@ -143,7 +143,7 @@ type MailboxRoundsClient interface {
 	// Asks for a round to abort. It has no effect on a decided round.
 	AbortRound(ctx context.Context, in *AbortRoundRequest, opts ...grpc.CallOption) (*AbortRoundResponse, error)
 	// Returns contiguous signed Indexes from first_round (or from the start of retention, if that is
-	// later). They are split only at multiples of 1024 rounds and where bucket_bits changes.
+	// later). They are split only at multiples of 1024 rounds and where the directory changes.
 	// A response is bounded, so it may end before last_round.
 	GetIndexes(ctx context.Context, in *GetIndexesRequest, opts ...grpc.CallOption) (*GetIndexesResponse, error)
 }
@@ -185,7 +185,7 @@ type MailboxRoundsServer interface {
 	// Asks for a round to abort. It has no effect on a decided round.
 	AbortRound(context.Context, *AbortRoundRequest) (*AbortRoundResponse, error)
 	// Returns contiguous signed Indexes from first_round (or from the start of retention, if that is
-	// later). They are split only at multiples of 1024 rounds and where bucket_bits changes.
+	// later). They are split only at multiples of 1024 rounds and where the directory changes.
 	// A response is bounded, so it may end before last_round.
 	GetIndexes(context.Context, *GetIndexesRequest) (*GetIndexesResponse, error)
 	mustEmbedUnimplementedMailboxRoundsServer()

@@ -1038,10 +1038,11 @@ type MailboxControlHead struct {
 	// Ascending, and all after last_decision.
 	PendingRounds []*MailboxControlHead_PendingRound `protobuf:"bytes,3,rep,name=pending_rounds,json=pendingRounds,proto3" json:"pending_rounds,omitempty"`
 	// Decisions and hints of earlier rounds are erased.
-	FirstRetainedRound uint64                                 `protobuf:"varint,4,opt,name=first_retained_round,json=firstRetainedRound,proto3" json:"first_retained_round,omitempty"`
-	BucketBitsChanges  []*MailboxControlHead_BucketBitsChange `protobuf:"bytes,5,rep,name=bucket_bits_changes,json=bucketBitsChanges,proto3" json:"bucket_bits_changes,omitempty"`
-	QueuedAnswerBytes  uint64                                 `protobuf:"varint,6,opt,name=queued_answer_bytes,json=queuedAnswerBytes,proto3" json:"queued_answer_bytes,omitempty"`
-	PartitionMap       *PartitionMap                          `protobuf:"bytes,7,opt,name=partition_map,json=partitionMap,proto3" json:"partition_map,omitempty"`
+	FirstRetainedRound uint64 `protobuf:"varint,4,opt,name=first_retained_round,json=firstRetainedRound,proto3" json:"first_retained_round,omitempty"`
+	// Ascending. Only the first can start at or before first_retained_round.
+	DirectoryChanges  []*MailboxControlHead_DirectoryChange `protobuf:"bytes,5,rep,name=directory_changes,json=directoryChanges,proto3" json:"directory_changes,omitempty"`
+	QueuedAnswerBytes uint64                                `protobuf:"varint,6,opt,name=queued_answer_bytes,json=queuedAnswerBytes,proto3" json:"queued_answer_bytes,omitempty"`
+	PartitionMap      *PartitionMap                         `protobuf:"bytes,7,opt,name=partition_map,json=partitionMap,proto3" json:"partition_map,omitempty"`
 	// The shards that have sent an ImportedReport for the current migration.
 	ImportedShards []uint32 `protobuf:"varint,8,rep,packed,name=imported_shards,json=importedShards,proto3" json:"imported_shards,omitempty"`
 	// The newest topology version that an Open has carried.
@@ -1115,9 +1116,9 @@ func (x *MailboxControlHead) GetFirstRetainedRound() uint64 {
 	return 0
 }
 
-func (x *MailboxControlHead) GetBucketBitsChanges() []*MailboxControlHead_BucketBitsChange {
+func (x *MailboxControlHead) GetDirectoryChanges() []*MailboxControlHead_DirectoryChange {
 	if x != nil {
-		return x.BucketBitsChanges
+		return x.DirectoryChanges
 	}
 	return nil
 }
@@ -1451,6 +1452,7 @@ type MailboxControlCommand_Open struct {
 	Invalid         bool     `protobuf:"varint,4,opt,name=invalid,proto3" json:"invalid,omitempty"`
 	TopologyVersion uint64   `protobuf:"varint,5,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	ActiveShards    []uint32 `protobuf:"varint,6,rep,packed,name=active_shards,json=activeShards,proto3" json:"active_shards,omitempty"`
+	DirectoryDigest []byte   `protobuf:"bytes,7,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1523,6 +1525,13 @@ func (x *MailboxControlCommand_Open) GetTopologyVersion() uint64 {
 func (x *MailboxControlCommand_Open) GetActiveShards() []uint32 {
 	if x != nil {
 		return x.ActiveShards
+	}
+	return nil
+}
+
+func (x *MailboxControlCommand_Open) GetDirectoryDigest() []byte {
+	if x != nil {
+		return x.DirectoryDigest
 	}
 	return nil
 }
@@ -1658,28 +1667,29 @@ func (x *MailboxControlHead_PendingRound) GetAborted() bool {
 	return false
 }
 
-type MailboxControlHead_BucketBitsChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstRound    uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	BucketBits    uint32                 `protobuf:"varint,2,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+type MailboxControlHead_DirectoryChange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FirstRound      uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	BucketBits      uint32                 `protobuf:"varint,2,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
+	DirectoryDigest []byte                 `protobuf:"bytes,3,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
-func (x *MailboxControlHead_BucketBitsChange) Reset() {
-	*x = MailboxControlHead_BucketBitsChange{}
+func (x *MailboxControlHead_DirectoryChange) Reset() {
+	*x = MailboxControlHead_DirectoryChange{}
 	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MailboxControlHead_BucketBitsChange) String() string {
+func (x *MailboxControlHead_DirectoryChange) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MailboxControlHead_BucketBitsChange) ProtoMessage() {}
+func (*MailboxControlHead_DirectoryChange) ProtoMessage() {}
 
-func (x *MailboxControlHead_BucketBitsChange) ProtoReflect() protoreflect.Message {
+func (x *MailboxControlHead_DirectoryChange) ProtoReflect() protoreflect.Message {
 	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1691,23 +1701,30 @@ func (x *MailboxControlHead_BucketBitsChange) ProtoReflect() protoreflect.Messag
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MailboxControlHead_BucketBitsChange.ProtoReflect.Descriptor instead.
-func (*MailboxControlHead_BucketBitsChange) Descriptor() ([]byte, []int) {
+// Deprecated: Use MailboxControlHead_DirectoryChange.ProtoReflect.Descriptor instead.
+func (*MailboxControlHead_DirectoryChange) Descriptor() ([]byte, []int) {
 	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{15, 1}
 }
 
-func (x *MailboxControlHead_BucketBitsChange) GetFirstRound() uint64 {
+func (x *MailboxControlHead_DirectoryChange) GetFirstRound() uint64 {
 	if x != nil {
 		return x.FirstRound
 	}
 	return 0
 }
 
-func (x *MailboxControlHead_BucketBitsChange) GetBucketBits() uint32 {
+func (x *MailboxControlHead_DirectoryChange) GetBucketBits() uint32 {
 	if x != nil {
 		return x.BucketBits
 	}
 	return 0
+}
+
+func (x *MailboxControlHead_DirectoryChange) GetDirectoryDigest() []byte {
+	if x != nil {
+		return x.DirectoryDigest
+	}
+	return nil
 }
 
 // Stage stores one chunk of a round's writes.
@@ -2073,7 +2090,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vnext_owners\x18\x02 \x03(\rR\n" +
 	"nextOwners\x12%\n" +
-	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\x86\x06\n" +
+	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xb1\x06\n" +
 	"\x15MailboxControlCommand\x129\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenH\x00R\x04open\x12/\n" +
 	"\x06staged\x18\x02 \x01(\v2\x15.hush.v1.StagedReportH\x00R\x06staged\x12!\n" +
@@ -2082,7 +2099,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\x04 \x01(\v2\x1c.hush.v1.WriteAnswersRequestH\x00R\aanswers\x125\n" +
 	"\bimported\x18\x05 \x01(\v2\x17.hush.v1.ImportedReportH\x00R\bimported\x12/\n" +
 	"\bevidence\x18\x06 \x01(\v2\x11.hush.v1.DecisionH\x00R\bevidence\x12?\n" +
-	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\xd8\x01\n" +
+	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\x83\x02\n" +
 	"\x04Open\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -2091,19 +2108,20 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"noise_seed\x18\x03 \x01(\fR\tnoiseSeed\x12\x18\n" +
 	"\ainvalid\x18\x04 \x01(\bR\ainvalid\x12)\n" +
 	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\x12#\n" +
-	"\ractive_shards\x18\x06 \x03(\rR\factiveShards\x1a\x94\x01\n" +
+	"\ractive_shards\x18\x06 \x03(\rR\factiveShards\x12)\n" +
+	"\x10directory_digest\x18\a \x01(\fR\x0fdirectoryDigest\x1a\x94\x01\n" +
 	"\x06Resume\x12\x1d\n" +
 	"\n" +
 	"halt_count\x18\x01 \x01(\x04R\thaltCount\x12/\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMapB\t\n" +
-	"\acommand\"\xde\b\n" +
+	"\acommand\"\x84\t\n" +
 	"\x12MailboxControlHead\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
 	"\x0epending_rounds\x18\x03 \x03(\v2(.hush.v1.MailboxControlHead.PendingRoundR\rpendingRounds\x120\n" +
-	"\x14first_retained_round\x18\x04 \x01(\x04R\x12firstRetainedRound\x12\\\n" +
-	"\x13bucket_bits_changes\x18\x05 \x03(\v2,.hush.v1.MailboxControlHead.BucketBitsChangeR\x11bucketBitsChanges\x12.\n" +
+	"\x14first_retained_round\x18\x04 \x01(\x04R\x12firstRetainedRound\x12X\n" +
+	"\x11directory_changes\x18\x05 \x03(\v2+.hush.v1.MailboxControlHead.DirectoryChangeR\x10directoryChanges\x12.\n" +
 	"\x13queued_answer_bytes\x18\x06 \x01(\x04R\x11queuedAnswerBytes\x12:\n" +
 	"\rpartition_map\x18\a \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x12'\n" +
 	"\x0fimported_shards\x18\b \x03(\rR\x0eimportedShards\x12)\n" +
@@ -2118,12 +2136,13 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenR\x04open\x12,\n" +
 	"\x12first_answer_round\x18\x02 \x01(\x04R\x10firstAnswerRound\x12#\n" +
 	"\rstaged_shards\x18\x03 \x03(\rR\fstagedShards\x12\x18\n" +
-	"\aaborted\x18\x04 \x01(\bR\aaborted\x1aT\n" +
-	"\x10BucketBitsChange\x12\x1f\n" +
+	"\aaborted\x18\x04 \x01(\bR\aaborted\x1a~\n" +
+	"\x0fDirectoryChange\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
-	"bucketBits\x1aG\n" +
+	"bucketBits\x12)\n" +
+	"\x10directory_digest\x18\x03 \x01(\fR\x0fdirectoryDigest\x1aG\n" +
 	"\x19FirstCommittedRoundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x05\n" +
@@ -2196,28 +2215,28 @@ func file_hush_v1_mailbox_tier_proto_rawDescGZIP() []byte {
 
 var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_hush_v1_mailbox_tier_proto_goTypes = []any{
-	(*WatchShardRoundsRequest)(nil),             // 0: hush.v1.WatchShardRoundsRequest
-	(*WatchShardRoundsResponse)(nil),            // 1: hush.v1.WatchShardRoundsResponse
-	(*RoundAssignment)(nil),                     // 2: hush.v1.RoundAssignment
-	(*StagedReport)(nil),                        // 3: hush.v1.StagedReport
-	(*ReportStagedResponse)(nil),                // 4: hush.v1.ReportStagedResponse
-	(*ImportedReport)(nil),                      // 5: hush.v1.ImportedReport
-	(*ReportImportedResponse)(nil),              // 6: hush.v1.ReportImportedResponse
-	(*GetShardHeadRequest)(nil),                 // 7: hush.v1.GetShardHeadRequest
-	(*ExportRecordsRequest)(nil),                // 8: hush.v1.ExportRecordsRequest
-	(*ExportRecordsResponse)(nil),               // 9: hush.v1.ExportRecordsResponse
-	(*ExportCursor)(nil),                        // 10: hush.v1.ExportCursor
-	(*StoredRecord)(nil),                        // 11: hush.v1.StoredRecord
-	(*PartitionMap)(nil),                        // 12: hush.v1.PartitionMap
-	(*PartitionMigration)(nil),                  // 13: hush.v1.PartitionMigration
-	(*MailboxControlCommand)(nil),               // 14: hush.v1.MailboxControlCommand
-	(*MailboxControlHead)(nil),                  // 15: hush.v1.MailboxControlHead
-	(*MailboxShardCommand)(nil),                 // 16: hush.v1.MailboxShardCommand
-	(*MailboxShardHead)(nil),                    // 17: hush.v1.MailboxShardHead
-	(*MailboxControlCommand_Open)(nil),          // 18: hush.v1.MailboxControlCommand.Open
-	(*MailboxControlCommand_Resume)(nil),        // 19: hush.v1.MailboxControlCommand.Resume
-	(*MailboxControlHead_PendingRound)(nil),     // 20: hush.v1.MailboxControlHead.PendingRound
-	(*MailboxControlHead_BucketBitsChange)(nil), // 21: hush.v1.MailboxControlHead.BucketBitsChange
+	(*WatchShardRoundsRequest)(nil),            // 0: hush.v1.WatchShardRoundsRequest
+	(*WatchShardRoundsResponse)(nil),           // 1: hush.v1.WatchShardRoundsResponse
+	(*RoundAssignment)(nil),                    // 2: hush.v1.RoundAssignment
+	(*StagedReport)(nil),                       // 3: hush.v1.StagedReport
+	(*ReportStagedResponse)(nil),               // 4: hush.v1.ReportStagedResponse
+	(*ImportedReport)(nil),                     // 5: hush.v1.ImportedReport
+	(*ReportImportedResponse)(nil),             // 6: hush.v1.ReportImportedResponse
+	(*GetShardHeadRequest)(nil),                // 7: hush.v1.GetShardHeadRequest
+	(*ExportRecordsRequest)(nil),               // 8: hush.v1.ExportRecordsRequest
+	(*ExportRecordsResponse)(nil),              // 9: hush.v1.ExportRecordsResponse
+	(*ExportCursor)(nil),                       // 10: hush.v1.ExportCursor
+	(*StoredRecord)(nil),                       // 11: hush.v1.StoredRecord
+	(*PartitionMap)(nil),                       // 12: hush.v1.PartitionMap
+	(*PartitionMigration)(nil),                 // 13: hush.v1.PartitionMigration
+	(*MailboxControlCommand)(nil),              // 14: hush.v1.MailboxControlCommand
+	(*MailboxControlHead)(nil),                 // 15: hush.v1.MailboxControlHead
+	(*MailboxShardCommand)(nil),                // 16: hush.v1.MailboxShardCommand
+	(*MailboxShardHead)(nil),                   // 17: hush.v1.MailboxShardHead
+	(*MailboxControlCommand_Open)(nil),         // 18: hush.v1.MailboxControlCommand.Open
+	(*MailboxControlCommand_Resume)(nil),       // 19: hush.v1.MailboxControlCommand.Resume
+	(*MailboxControlHead_PendingRound)(nil),    // 20: hush.v1.MailboxControlHead.PendingRound
+	(*MailboxControlHead_DirectoryChange)(nil), // 21: hush.v1.MailboxControlHead.DirectoryChange
 	nil,                                // 22: hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
 	(*MailboxShardCommand_Stage)(nil),  // 23: hush.v1.MailboxShardCommand.Stage
 	(*MailboxShardCommand_Decide)(nil), // 24: hush.v1.MailboxShardCommand.Decide
@@ -2251,7 +2270,7 @@ var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	19, // 16: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
 	29, // 17: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
 	20, // 18: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
-	21, // 19: hush.v1.MailboxControlHead.bucket_bits_changes:type_name -> hush.v1.MailboxControlHead.BucketBitsChange
+	21, // 19: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
 	12, // 20: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
 	22, // 21: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
 	29, // 22: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision

@@ -104,9 +104,9 @@ func (f outputFunc) SelectPart(selector *hushpb.Selector) (dataflow.Part, error)
 // publishDirectory publishes the directory for now, with 4 buckets and keys that nothing uses.
 func (h *harness) publishDirectory(now time.Time) {
 	key, epoch := make([]byte, 32), h.Network.EpochOf(h.Network.RoundAt(now))
-	document := &hushpb.Directory{Serial: epoch + 1, Epoch: epoch, ModerationKey: key, BucketBits: 2}
+	document := &hushpb.Directory{Serial: epoch + 1, Epoch: epoch, ModerationKey: key}
 	for _, hop := range directory.Hops {
-		keys := &hushpb.HopKeys{Epoch: epoch, FrankingKey: key, OnionKeys: slices.Repeat([][]byte{key}, h.Network.OnionKeyCount())}
+		keys := &hushpb.HopKeys{Epoch: epoch, MaxBucketBits: 2, FrankingKey: key, OnionKeys: slices.Repeat([][]byte{key}, h.Network.OnionKeyCount())}
 		document.HopKeys = append(document.HopKeys, h.Network.Sign(h.IdentityKeys[hop], keys))
 	}
 	documents := &hushpb.PublicState{Directories: []*hushpb.Signed{h.Network.Sign(h.IdentityKeys[directory.Moderation], document)}}

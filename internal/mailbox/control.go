@@ -106,7 +106,7 @@ func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan) error {
 	}
 	rand.Read(open.NoiseSeed)
 	if roundDirectory := c.waitForDirectory(ctx, plan); roundDirectory != nil {
-		open.BucketBits = roundDirectory.BucketBits
+		open.BucketBits, open.DirectoryDigest = roundDirectory.BucketBits, roundDirectory.Digest[:]
 	} else {
 		open.Invalid = true
 	}

@@ -1,6 +1,7 @@
 package mailbox_test
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"testing"
@@ -77,9 +78,9 @@ func (h *harness) newPeelHandler(operations []mailboxtest.Operation) dataflow.Ha
 }
 
 func (h *harness) openRound(peel dataflow.Handler) *hushpb.RoundPlan {
-	plan := &hushpb.RoundPlan{PreviousRound: h.round, DirectorySerial: 1, PartitionCount: mailboxtest.ExitPartitionCount, EntryShards: []uint32{1}}
+	plan := &hushpb.RoundPlan{PreviousRound: h.round, PartitionCount: mailboxtest.ExitPartitionCount, EntryShards: []uint32{1}}
 	h.round = max(h.round+1, h.chain.getEnvironment(directory.Entry).CurrentRound(), 2)
-	plan.Round = h.round
+	plan.Round, plan.DirectorySerial = h.round, h.Network.EpochOf(h.round)+1
 	h.chain.updateState(func() { h.chain.plan, h.chain.peel = plan, peel })
 	return plan
 }
@@ -147,6 +148,12 @@ func (h *harness) checkSignedIndexes(indexes []*hushpb.Signed, nextRound, lastRo
 			h.tb.Fatalf("index starts at round %d, expected %d", index.FirstRound, nextRound)
 		}
 		h.CheckIndex(index, h.committedRounds)
+		for _, hints := range index.Rounds {
+			round := index.FirstRound + hints.Offset
+			if expected := h.Store.FindNewestDirectory(round).Digest; !bytes.Equal(index.DirectoryDigest, expected[:]) {
+				h.tb.Fatalf("the index of round %d has directory_digest %x, expected %x", round, index.DirectoryDigest, expected)
+			}
+		}
 		nextRound = index.LastRound + 1
 	}
 	if nextRound != lastRound+1 {

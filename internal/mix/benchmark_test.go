@@ -52,7 +52,7 @@ func measureMixForward(b *testing.B, parameters *hushpb.Parameters) {
 		keys[index].onionKey, publicKeys[index] = onion.GenerateKey()
 		keys[index].frankingSeed, _ = franking.GenerateKey()
 	}
-	_, elements := buildMessages(b, network, benchmarkRound, publicKeys, benchmarkOnionCount)
+	_, elements := buildMessages(b, network, benchmarkRound, keys[0].directoryDigest, publicKeys, benchmarkOnionCount)
 	for position := 1; position < benchmarkPosition; position++ {
 		elements = mixForward(b, network, position, &keys[position-1], elements)
 	}

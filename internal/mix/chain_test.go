@@ -185,7 +185,7 @@ type testMessage struct {
 	replyKeys onion.ReplyKeys
 }
 
-func buildMessages(t testing.TB, network *directory.Network, round uint64, hopKeys [onion.HopCount][32]byte, count int) (messages []testMessage, elements [][]byte) {
+func buildMessages(t testing.TB, network *directory.Network, round uint64, directoryDigest [32]byte, hopKeys [onion.HopCount][32]byte, count int) (messages []testMessage, elements [][]byte) {
 	requests, tags, privateKeys := make([]onion.Request, count), make([]franking.SignedTag, count), make([]ed25519.PrivateKey, count)
 	messages = make([]testMessage, count)
 	for index := range messages {
@@ -196,7 +196,7 @@ func buildMessages(t testing.TB, network *directory.Network, round uint64, hopKe
 		tags[index] = franking.SignedTag{Round: round, Tag: message.seed.ComputeTag(round, message.content)}
 		operation := onion.Operation{Kind: onion.OperationWrite, Body: make([]byte, network.OnionLayout.RecordBodySize)}
 		rand.Read(operation.Address[:])
-		requests[index] = onion.Request{Round: round, HopKeys: hopKeys, MaskSeeds: message.seed.DeriveMaskSeeds(round), Operation: operation}
+		requests[index] = onion.Request{Round: round, DirectoryDigest: directoryDigest, HopKeys: hopKeys, MaskSeeds: message.seed.DeriveMaskSeeds(round), Operation: operation}
 	}
 	franking.SignTags(network.ID, privateKeys, tags)
 	onionSize := network.OnionLayout.OnionSize(1)
@@ -211,7 +211,8 @@ func buildMessages(t testing.TB, network *directory.Network, round uint64, hopKe
 }
 
 func (c *testChain) buildMessages(plan *hushpb.RoundPlan, count int) ([]testMessage, [][]byte) {
-	return buildMessages(c.t, c.Network, plan.Round, *c.GetNodeStore("hop1-1").FindDirectory(plan.DirectorySerial).OnionKeys(plan.Round), count)
+	keys := c.GetNodeStore("hop1-1").FindDirectory(plan.DirectorySerial)
+	return buildMessages(c.t, c.Network, plan.Round, keys.Digest, *keys.OnionKeys(plan.Round), count)
 }
 
 func requireNoError(t testing.TB, err error) {

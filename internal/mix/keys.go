@@ -22,6 +22,8 @@ import (
 // hopKeys are a hop's secrets for one onion key period.
 type hopKeys struct {
 	onionKey, frankingSeed, envelopeKey [32]byte
+	// directoryDigest identifies the directory that publishes them.
+	directoryDigest [32]byte
 }
 
 // deriveRoundKey returns a secret for one purpose in one round. It derives from the onion key, so
@@ -78,7 +80,7 @@ func (c *keyCache) getKeys(ctx context.Context, plan *hushpb.RoundPlan) (*hopKey
 	if err != nil {
 		return nil, err
 	}
-	keys := new(hopKeys)
+	keys := &hopKeys{directoryDigest: published.Digest}
 	copy(keys.onionKey[:], secrets.OnionKey)
 	copy(keys.frankingSeed[:], secrets.FrankingSeed)
 	if copy(keys.envelopeKey[:], secrets.EnvelopeKey) != len(keys.envelopeKey) && c.env.Operator == directory.Entry {

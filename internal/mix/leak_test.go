@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/moderationtest"
 	"hushmarket.example/hush/onion"
 )
@@ -19,7 +20,7 @@ func TestExitCommitmentIsIndependentOfOtherOperations(t *testing.T) {
 	for index := range keys {
 		keys[index].onionKey, publicKeys[index] = onion.GenerateKey()
 	}
-	_, elements := buildMessages(t, network, benchmarkRound, publicKeys, 2)
+	_, elements := buildMessages(t, network, benchmarkRound, keys[0].directoryDigest, publicKeys, 2)
 	for position := 1; position < onion.HopCount; position++ {
 		elements = mixForward(t, network, position, &keys[position-1], elements)
 	}
@@ -54,5 +55,24 @@ func TestManifestsDoNotLocateDuplicates(t *testing.T) {
 	}
 	if totalCount != copyCount {
 		t.Errorf("the sum of dropped_count is %d, expected %d", totalCount, copyCount)
+	}
+}
+
+// The entry and moderation could give one member a directory with its own moderation key, which
+// would mark that member's reports.
+func TestOnionUnderAnEquivocatedDirectoryIsDropped(t *testing.T) {
+	chain := startChain(t, newLongTimeoutParameters())
+	plan := chain.planRound(1)
+	document, err := hushpb.Unmarshal[hushpb.Directory](chain.GetNodeStore("hop1-1").FindDirectory(plan.DirectorySerial).Signed.Payload)
+	requireNoError(t, err)
+	document.ModerationKey[0] ^= 1
+	equivocated, err := chain.Network.ParseDirectory(chain.Network.Sign(chain.IdentityKeys[directory.Moderation], document))
+	requireNoError(t, err)
+	_, marked := buildMessages(t, chain.Network, plan.Round, equivocated.Digest, *equivocated.OnionKeys(plan.Round), 1)
+	_, others := chain.buildMessages(plan, 3)
+	chain.setInput(append(others, marked...), 1)
+	output, err := chain.fetchAs("hop3-1", plan, dataflow.Task{Operator: hop2, Stage: dataflow.Shuffle})
+	if err != nil || len(output) != len(others) {
+		t.Errorf("hop 2 returned %d onions and error %v, expected %d onions", len(output), err, len(others))
 	}
 }

@@ -69,7 +69,8 @@ func (w *Worker) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition 
 
 func newPeelTask(network *directory.Network, position int, round uint64, keys *hopKeys) (*peelTask, error) {
 	peeler, peelerError := onion.NewPeeler(onion.PeelerConfig{
-		Layout: network.OnionLayout, Network: network.ID, Position: position, Round: round, PrivateKey: keys.onionKey,
+		Layout: network.OnionLayout, Network: network.ID, Position: position, Round: round,
+		DirectoryDigest: keys.directoryDigest, PrivateKey: keys.onionKey,
 	})
 	committer, committerError := franking.NewCommitter(franking.CommitterConfig{
 		Layout: network.FrankingLayout, Network: network.ID, Position: position, Round: round,

@@ -42,7 +42,7 @@ func (c *Control) publishEpoch(ctx context.Context, epoch uint64) error {
 	defer cancel()
 	var frankingKey [32]byte
 	var lacksEnvelopeKey bool
-	keys := &hushpb.HopKeys{Epoch: epoch, FrankingKey: frankingKey[:]}
+	keys := &hushpb.HopKeys{Epoch: epoch, FrankingKey: frankingKey[:], MaxBucketBits: directory.ComputeBucketBits(c.env.Topology().ActiveMemberCount)}
 	readKeys := func(secrets *hushpb.EpochSecrets) {
 		frankingKey, keys.OnionKeys = franking.DerivePublicKey([32]byte(secrets.FrankingSeed)), secrets.OnionPublicKeys
 		lacksEnvelopeKey = c.env.Operator == directory.Entry && secrets.EnvelopeKey == nil

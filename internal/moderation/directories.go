@@ -3,7 +3,6 @@ package moderation
 import (
 	"context"
 	"crypto/rand"
-	"math/bits"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -15,9 +14,6 @@ import (
 	"hushmarket.example/hush/internal/moderation/state"
 	"hushmarket.example/hush/internal/transport"
 )
-
-// minBucketSize is the least number of active members in one bucket.
-const minBucketSize = 1000
 
 // loadedKeys is a result of loadKeys, and the totals of the state that it came from. It is immutable.
 type loadedKeys struct {
@@ -100,7 +96,6 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 		Serial:        slices.Max(append(s.env.Store.Summarize().DirectorySerials, s.getNowUnixMs()-1)) + 1,
 		Epoch:         epoch,
 		ModerationKey: keys.Sealing[keyIndex].Public[:],
-		BucketBits:    computeBucketBits(s.env.Topology().ActiveMemberCount),
 	}
 	if err := s.commitKeys(ctx, command); err != nil {
 		return nil, err
@@ -148,8 +143,4 @@ func findEpochDirectory(store *directory.Store, epoch uint64) *directory.Directo
 		return found
 	}
 	return nil
-}
-
-func computeBucketBits(activeMemberCount uint64) uint32 {
-	return min(uint32(bits.Len64(max(activeMemberCount/minBucketSize, 1))-1), directory.MaxBucketBits)
 }

@@ -88,11 +88,3 @@ func FuzzDecideReport(f *testing.F) {
 		}
 	})
 }
-
-func TestComputeBucketBits(t *testing.T) {
-	for memberCount, expected := range map[uint64]uint32{0: 0, 1999: 0, 2000: 1, 16_000: 4, 400_000: 8, 1 << 40: directory.MaxBucketBits} {
-		if actual := computeBucketBits(memberCount); actual != expected {
-			t.Errorf("computeBucketBits(%d) = %d, expected %d", memberCount, actual, expected)
-		}
-	}
-}

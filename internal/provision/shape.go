@@ -76,8 +76,6 @@ func (s Shape) BuildTopology(operator directory.Operator) *hushpb.Topology {
 		shardCount, topology.PartitionCount, topology.RoundCapacity = s.EntryShardCount, s.PartitionCount, s.RoundCapacity
 	case directory.Mailbox:
 		shardCount = s.MailboxShardCount
-	case directory.Moderation:
-		topology.ActiveMemberCount = s.ActiveMemberCount
 	}
 	for index := range shardCount {
 		replicas := slices.Clone(topology.Control[:ShardReplicaCount])
@@ -87,6 +85,7 @@ func (s Shape) BuildTopology(operator directory.Operator) *hushpb.Topology {
 		topology.Shards = append(topology.Shards, &hushpb.Shard{Number: uint32(index + 1), Replicas: replicas})
 	}
 	if operator <= directory.Exit {
+		topology.ActiveMemberCount = s.ActiveMemberCount
 		if !s.DedicatedControl {
 			topology.Workers = slices.Clone(topology.Control)
 		}

@@ -19,7 +19,7 @@ type topologyFile struct {
 	Workers           []string     `toml:"workers,omitempty" comment:"Nodes that mix onions."`
 	PartitionCount    uint32       `toml:"partition_count,omitempty" comment:"Mix partitions of each round, at every hop."`
 	RoundCapacity     uint32       `toml:"round_capacity,omitempty" comment:"Most onions admitted to one round."`
-	ActiveMemberCount uint64       `toml:"active_member_count,omitempty" comment:"Daily active members. It sets the number of buckets."`
+	ActiveMemberCount uint64       `toml:"active_member_count,omitempty" comment:"Daily active members. The lowest of the five hops' values sets the number of buckets."`
 	AcceptedLossRound uint64       `toml:"accepted_loss_round,omitempty" comment:"A group that lost rounds up to this one resumes without them."`
 	Shards            []shardEntry `toml:"shard,omitempty"`
 	Nodes             []nodeEntry  `toml:"node"`
@@ -85,7 +85,7 @@ func validateApplicableKeys(t *hushpb.Topology) error {
 		{"shard", len(t.Shards) > 0, t.Operator == directory.Entry || t.Operator == directory.Mailbox},
 		{"partition_count", t.PartitionCount > 0, t.Operator == directory.Entry},
 		{"round_capacity", t.RoundCapacity > 0, t.Operator == directory.Entry},
-		{"active_member_count", t.ActiveMemberCount > 0, t.Operator == directory.Moderation},
+		{"active_member_count", t.ActiveMemberCount > 0, t.Operator <= directory.Exit},
 		{"accepted_loss_round", t.AcceptedLossRound > 0, t.Operator == directory.Mailbox},
 	} {
 		if key.isSet && !key.isApplicable {

@@ -61,7 +61,9 @@ func (b *builder) buildSlots(network *directory.Network, keys *directory.Directo
 	batch := b.open
 	start := len(batch.requests)
 	for _, slot := range slots {
-		batch.requests = append(batch.requests, onion.Request{Round: round, HopKeys: *keys.OnionKeys(round), MaskSeeds: slot.maskSeeds, Operation: slot.operation})
+		batch.requests = append(batch.requests, onion.Request{
+			Round: round, DirectoryDigest: keys.Digest, HopKeys: *keys.OnionKeys(round), MaskSeeds: slot.maskSeeds, Operation: slot.operation,
+		})
 		batch.tags = append(batch.tags, franking.SignedTag{Round: round, Tag: slot.tag})
 		batch.memberKeys = append(batch.memberKeys, memberKey)
 	}

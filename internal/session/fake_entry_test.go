@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"net"
 	"sync"
@@ -23,13 +24,14 @@ const testTimeout = time.Minute
 
 // fakeEntry is a shard of three replicas that answers Hello and Ping, and leaves the rest to the test.
 type fakeEntry struct {
-	t            testing.TB
-	network      *directory.Network
-	identityKeys map[directory.Operator]ed25519.PrivateKey
-	onionKeys    [onion.HopCount][32]byte
-	documents    *hushpb.PublicState
-	clockOffset  atomic.Int64
-	isSuspending atomic.Bool
+	t               testing.TB
+	network         *directory.Network
+	identityKeys    map[directory.Operator]ed25519.PrivateKey
+	onionKeys       [onion.HopCount][32]byte
+	documents       *hushpb.PublicState
+	directoryDigest [32]byte
+	clockOffset     atomic.Int64
+	isSuspending    atomic.Bool
 
 	submissions   chan received[*hushpb.Submission]
 	subscriptions chan received[*hushpb.IndexRequest]
@@ -83,11 +85,11 @@ func startFakeEntry(t testing.TB) *fakeEntry {
 	entry.network, err = directory.NewNetwork(time.Now().Add(-40*24*time.Hour), publicKeys, parameters)
 	requireNoError(t, err)
 
-	keys := &hushpb.Directory{Serial: 1, ModerationKey: make([]byte, 32), BucketBits: 4}
+	keys := &hushpb.Directory{Serial: 1, ModerationKey: make([]byte, 32)}
 	for index, hop := range directory.Hops {
 		var publicKey [32]byte
 		entry.onionKeys[index], publicKey = onion.GenerateKey()
-		keys.HopKeys = append(keys.HopKeys, entry.signDocument(hop, &hushpb.HopKeys{FrankingKey: make([]byte, 32), OnionKeys: [][]byte{publicKey[:]}}))
+		keys.HopKeys = append(keys.HopKeys, entry.signDocument(hop, &hushpb.HopKeys{MaxBucketBits: 4, FrankingKey: make([]byte, 32), OnionKeys: [][]byte{publicKey[:]}}))
 	}
 	topology := &hushpb.Topology{Operator: directory.Entry, Version: 1, PartitionCount: 1}
 	for index := range 3 {
@@ -100,6 +102,7 @@ func startFakeEntry(t testing.TB) *fakeEntry {
 		Topologies:  []*hushpb.Signed{entry.signDocument(directory.Entry, topology)},
 		Directories: []*hushpb.Signed{entry.signDocument(directory.Moderation, keys)},
 	}
+	entry.directoryDigest = sha256.Sum256(hushpb.Marshal(keys))
 	return entry
 }
 
@@ -181,7 +184,9 @@ func (e *fakeEntry) mixSubmission(message *hushpb.Submission, result onion.Resul
 	for index := range e.countSlots(message) {
 		input, layers := message.Slots[index*slotSize:][memberlink.SlotHeaderSize:slotSize], onion.NewLayers(onion.HopCount)
 		for hop, key := range e.onionKeys {
-			peeler, err := onion.NewPeeler(onion.PeelerConfig{Layout: layout, Network: e.network.ID, Position: hop + 1, Round: message.Round, PrivateKey: key})
+			peeler, err := onion.NewPeeler(onion.PeelerConfig{
+				Layout: layout, Network: e.network.ID, DirectoryDigest: e.directoryDigest, Position: hop + 1, Round: message.Round, PrivateKey: key,
+			})
 			requireNoError(e.t, err)
 			output := make([]byte, layout.OnionSize(hop+2))
 			requireNoError(e.t, peeler.PeelOnions(layers.Slice(hop, hop+1), input, len(input), output, len(output)))

@@ -26,7 +26,8 @@ type Handler interface {
 	// HandleDecision reports a verified decision. Rounds strictly increase but may be omitted. Every
 	// round up to decision.Round is final: it can no longer store a write.
 	HandleDecision(decision *hushpb.Decision) error
-	// HandleIndex reports verified hints. Every round up to index.LastRound is final.
+	// HandleIndex reports verified hints. Every round up to index.LastRound is final. Unless
+	// index.IsBroadcast, Session.Store holds the directory under which those rounds ran.
 	HandleIndex(index Index) error
 	// HandleMembership reports a membership with newer public state, to be persisted.
 	HandleMembership(membership Membership) error

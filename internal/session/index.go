@@ -17,6 +17,7 @@ const minIndexRetention = directory.MessageLifetime - time.Hour
 type bucketIndex struct {
 	Index
 	bucket, bucketBits uint32
+	directoryDigest    []byte
 }
 
 func parseIndex(network *directory.Network, signed *hushpb.Signed) (*bucketIndex, error) {
@@ -35,7 +36,7 @@ func parseIndex(network *directory.Network, signed *hushpb.Signed) (*bucketIndex
 	if !isValid {
 		return nil, fmt.Errorf("index of rounds %d to %d is malformed", index.FirstRound, index.LastRound)
 	}
-	return &bucketIndex{index, document.Bucket, document.BucketBits}, nil
+	return &bucketIndex{index, document.Bucket, document.BucketBits, document.DirectoryDigest}, nil
 }
 
 // handleIndex gives the Handler the rounds of an index that it has not yet seen. The caller holds mutex.
@@ -53,6 +54,10 @@ func (s *Session) handleIndex(signed *hushpb.Signed) error {
 		ageRounds := max(s.lastDecidedRound, index.LastRound) - index.FirstRound
 		if index.FirstRound > *nextRound && ageRounds < s.network.CountRounds(minIndexRetention) {
 			return fmt.Errorf("the entry withheld the index of rounds %d to %d", *nextRound, index.FirstRound-1)
+		}
+		// Every committed round has hints, if only dummies.
+		if len(index.Rounds) > 0 && !s.store.HasDirectory(verified.directoryDigest) {
+			return fmt.Errorf("the entry withheld the directory of rounds %d to %d", index.FirstRound, index.LastRound)
 		}
 	}
 	if index.LastRound < *nextRound {

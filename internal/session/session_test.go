@@ -229,9 +229,9 @@ func TestIndexesAreContiguous(t *testing.T) {
 			t.Fatalf("subscription is %v, expected %v", subscription.message, expected)
 		}
 	}
-	hints := []byte("12345")
+	hints, directoryDigest := []byte("12345"), entry.directoryDigest
 	sendIndex := func(signer directory.Operator, bucket uint32, firstRound, lastRound uint64) {
-		index := &hushpb.Index{Bucket: bucket, BucketBits: 4, FirstRound: firstRound, LastRound: lastRound,
+		index := &hushpb.Index{Bucket: bucket, BucketBits: 4, DirectoryDigest: directoryDigest[:], FirstRound: firstRound, LastRound: lastRound,
 			Rounds: []*hushpb.IndexRound{{Hints: hints}, {Offset: lastRound - firstRound, Hints: hints}}}
 		subscription.link.sendFrame(&hushpb.ServerFrame{Indexes: []*hushpb.Signed{entry.signDocument(signer, index)}})
 	}
@@ -252,12 +252,15 @@ func TestIndexesAreContiguous(t *testing.T) {
 	sendIndex(directory.Mailbox, 0xa, oldest, recent)
 	expectIndex(Index{FirstRound: oldest, LastRound: recent, FollowsGap: true, Rounds: []RoundHints{{oldest, hints}, {recent, hints}}})
 
-	// A withheld round, another bucket and a forgery each end the connection.
+	// A withheld round, another bucket, a forgery and a withheld directory each end the connection.
 	sendIndex(directory.Mailbox, 0xa, recent+2, recent+3)
 	expectSubscription(recent+1, true)
 	sendIndex(directory.Mailbox, 0xb, recent+1, recent+3)
 	expectSubscription(recent+1, true)
 	sendIndex(directory.Entry, 0xa, recent+1, recent+3)
+	expectSubscription(recent+1, true)
+	directoryDigest[0] ^= 1
+	sendIndex(directory.Mailbox, 0xa, recent+1, recent+3)
 	expectSubscription(recent+1, true)
 
 	sendIndex(directory.Mailbox, onion.BucketBroadcast, 20, 21)

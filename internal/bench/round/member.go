@@ -84,7 +84,9 @@ func (m *member) buildSubmission(keys *directory.Directory, round uint64, writeC
 	requests, tags := make([]onion.Request, len(m.operations)), make([]franking.SignedTag, len(m.operations))
 	for index, operation := range m.operations {
 		seed := franking.NewSeed()
-		requests[index] = onion.Request{Round: round, HopKeys: *keys.OnionKeys(round), MaskSeeds: seed.DeriveMaskSeeds(round), Operation: operation}
+		requests[index] = onion.Request{
+			Round: round, DirectoryDigest: keys.Digest, HopKeys: *keys.OnionKeys(round), MaskSeeds: seed.DeriveMaskSeeds(round), Operation: operation,
+		}
 		tags[index] = franking.SignedTag{Round: round, Tag: seed.ComputeTag(round, nil)}
 	}
 	franking.SignTags(m.network.ID, slices.Repeat([]ed25519.PrivateKey{m.key}, len(tags)), tags)

@@ -43,9 +43,10 @@ func (t transaction) takeStagedHints(round uint64) (hints []byte) {
 
 // storeHints adds dummies to the hints of a committed round, and stores them by bucket.
 func (t transaction) storeHints(decision *hushpb.Decision, open *hushpb.MailboxControlCommand_Open, stagedHints []byte) {
-	if bucketBits, _ := findBucketBits(t.head, decision.Round); bucketBits != open.BucketBits {
-		t.head.BucketBitsChanges = append(t.head.BucketBitsChanges,
-			&hushpb.MailboxControlHead_BucketBitsChange{FirstRound: decision.PreviousRound + 1, BucketBits: open.BucketBits})
+	if held, _ := findDirectory(t.head, decision.Round); held.GetBucketBits() != open.BucketBits || !bytes.Equal(held.GetDirectoryDigest(), open.DirectoryDigest) {
+		t.head.DirectoryChanges = append(t.head.DirectoryChanges, &hushpb.MailboxControlHead_DirectoryChange{
+			FirstRound: decision.PreviousRound + 1, BucketBits: open.BucketBits, DirectoryDigest: open.DirectoryDigest,
+		})
 	}
 	hintsByBucket := map[uint32][]hint{}
 	for ; len(stagedHints) >= stagedHintSize; stagedHints = stagedHints[stagedHintSize:] {
@@ -89,15 +90,15 @@ func buildIndexKey(bucket uint32, round uint64) []byte {
 	return binary.BigEndian.AppendUint16(key, uint16(round%SegmentRounds))
 }
 
-// findBucketBits returns the bucket_bits of a decided round, and the last decided round before they change.
-func findBucketBits(head *Head, round uint64) (bucketBits uint32, lastRound uint64) {
-	for _, change := range head.BucketBitsChanges {
+// findDirectory returns the change in effect at a decided round, or nil, and the last decided round before the next change.
+func findDirectory(head *Head, round uint64) (current *hushpb.MailboxControlHead_DirectoryChange, lastRound uint64) {
+	for _, change := range head.DirectoryChanges {
 		if change.FirstRound > round {
-			return bucketBits, change.FirstRound - 1
+			return current, change.FirstRound - 1
 		}
-		bucketBits = change.BucketBits
+		current = change
 	}
-	return bucketBits, head.LastDecision.GetRound()
+	return current, head.LastDecision.GetRound()
 }
 
 // BuildRoundIndexes returns the index of every bucket, the broadcast bucket last, for the rounds
@@ -106,9 +107,12 @@ func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision)
 	if decision.Round < head.FirstRetainedRound {
 		reader.SetError(fmt.Errorf("the hints of round %d have expired", decision.Round))
 	}
-	bucketBits, _ := findBucketBits(head, decision.Round)
-	for _, bucket := range listBuckets(bucketBits) {
-		index := &hushpb.Index{Bucket: bucket, BucketBits: bucketBits, FirstRound: decision.PreviousRound + 1, LastRound: decision.Round}
+	current, _ := findDirectory(head, decision.Round)
+	for _, bucket := range listBuckets(current.GetBucketBits()) {
+		index := &hushpb.Index{
+			Bucket: bucket, BucketBits: current.GetBucketBits(), DirectoryDigest: current.GetDirectoryDigest(),
+			FirstRound: decision.PreviousRound + 1, LastRound: decision.Round,
+		}
 		if hints := reader.Get(buildIndexKey(bucket, decision.Round)); hints != nil {
 			index.Rounds = []*hushpb.IndexRound{{Offset: index.LastRound - index.FirstRound, Hints: bytes.Clone(hints)}}
 		}
@@ -118,7 +122,7 @@ func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision)
 }
 
 // BuildRangeIndex returns the first Index that covers the retained, decided rounds of a range, or
-// nil if there are none. It ends with the range, at a change of bucket_bits, or with the first
+// nil if there are none. It ends with the range, at a change of directory, or with the first
 // segment that has a decision, so that a gap of any length takes one Index.
 func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRound, lastRound uint64) *hushpb.Index {
 	firstRound = max(firstRound, head.FirstRetainedRound, 1)
@@ -127,12 +131,13 @@ func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRo
 		return nil
 	}
 	segmentStart := decisions[0].Round / SegmentRounds * SegmentRounds
-	bucketBits, lastRoundWithBits := findBucketBits(head, firstRound)
+	current, lastDirectoryRound := findDirectory(head, firstRound)
 	index := &hushpb.Index{
-		Bucket:     directory.BucketOf(bucketPrefix, bucketBits),
-		BucketBits: bucketBits,
-		FirstRound: firstRound,
-		LastRound:  min(lastRound, lastRoundWithBits, segmentStart+SegmentRounds-1),
+		Bucket:          directory.BucketOf(bucketPrefix, current.GetBucketBits()),
+		BucketBits:      current.GetBucketBits(),
+		DirectoryDigest: current.GetDirectoryDigest(),
+		FirstRound:      firstRound,
+		LastRound:       min(lastRound, lastDirectoryRound, segmentStart+SegmentRounds-1),
 	}
 	for key, loadValue := range reader.Scan(buildIndexKey(index.Bucket, decisions[0].Round), append(buildIndexKey(index.Bucket, index.LastRound), 0)) {
 		round := segmentStart + uint64(binary.BigEndian.Uint16(key[len(key)-2:]))

@@ -127,5 +127,8 @@ func (t transaction) eraseExpired(committedRound uint64) {
 		t.head.FirstRetainedRound = segment * SegmentRounds
 		t.DeleteRange([]byte{decisionTable}, kv.BuildKey(decisionTable, t.head.FirstRetainedRound))
 		t.DeleteRange([]byte{indexTable}, kv.BuildKey(indexTable, segment))
+		for len(t.head.DirectoryChanges) > 1 && t.head.DirectoryChanges[1].FirstRound <= t.head.FirstRetainedRound {
+			t.head.DirectoryChanges = t.head.DirectoryChanges[1:]
+		}
 	}
 }
