@@ -67,7 +67,8 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 		s.dropSubmission(ctx, sub, errQueueFull)
 	case isEarly:
 		s.workers.Go(func() {
-			s.waitForPhase(ctx, sub.Round, entrystate.PhaseOpen, network.CloseTime(sub.Round).Sub(now))
+			// The wait ends with the connection, or one member could fill bufferSlots by reconnecting.
+			s.waitForPhase(conn.linkContext, sub.Round, entrystate.PhaseOpen, network.CloseTime(sub.Round).Sub(now))
 			sub.received = time.Now()
 			s.queue <- sub
 		})

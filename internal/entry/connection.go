@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -21,6 +22,9 @@ type frameWriter interface {
 // only while there is something to write, and a member who falls too far behind is disconnected.
 type connection struct {
 	link frameWriter
+	// linkContext ends when link closes.
+	linkContext       context.Context
+	cancelLinkContext context.CancelFunc
 	// member is set once, by Hello.
 	member       entrystate.MemberKey
 	subscription indexSubscription
@@ -42,6 +46,7 @@ type connection struct {
 
 func newConnection(link frameWriter) *connection {
 	c := &connection{link: link}
+	c.linkContext, c.cancelLinkContext = context.WithCancel(context.Background())
 	c.drained.L = &c.mutex
 	return c
 }
@@ -92,6 +97,7 @@ func (c *connection) writeQueue() {
 func (c *connection) abortLocked() {
 	c.isClosed, c.queue = true, nil
 	c.link.Close()
+	c.cancelLinkContext()
 }
 
 // waitUntilDrained blocks until the queued frames are written, and reports whether the connection is open.

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 )
 
@@ -75,5 +76,16 @@ func TestMovedMemberGetsPendingRepliesFirst(t *testing.T) {
 				t.Errorf("frame is %v, expected %v", actual, frame)
 			}
 		}
+	})
+}
+
+func TestReplacedConnectionClosesAlthoughItsPeerDoesNotRead(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
+		table, oldest := memberTable{byKey: map[entrystate.MemberKey][]*connection{}}, newChannelLink(0)
+		table.addConnection(newConnection(oldest))
+		for range maxConnectionsPerMember {
+			table.addConnection(newConnection(newChannelLink(0)))
+		}
+		<-oldest.closed
 	})
 }

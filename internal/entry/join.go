@@ -4,7 +4,7 @@ import (
 	"context"
 	"hash/maphash"
 	"net"
-	"net/netip"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/semaphore"
@@ -40,7 +40,7 @@ func newJoinForwarder(env *role.Environment) *joinForwarder {
 func (f *joinForwarder) forwardJoin(ctx context.Context, source net.Addr, sealedRequest []byte) (*hushpb.Signed, error) {
 	queueContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	limiter := f.findLimiter(source)
+	limiter := f.limiters[maphash.Comparable(f.seed, findSource(source))%joinSourceCount]
 	if limiter.Tokens() < 1 || f.callSlots.Acquire(queueContext, 1) != nil {
 		return nil, errJoinRate
 	}
@@ -59,10 +59,11 @@ func (f *joinForwarder) forwardJoin(ctx context.Context, source net.Addr, sealed
 	}
 }
 
-// findLimiter returns the limiter of an IPv4 address or an IPv6 /64.
-func (f *joinForwarder) findLimiter(source net.Addr) *rate.Limiter {
-	endpoint, _ := netip.ParseAddrPort(source.String()) // Sources without an IP address share a limiter.
-	address := endpoint.Addr().Unmap()
-	prefix := netip.PrefixFrom(address, min(address.BitLen(), 64)).Masked()
-	return f.limiters[maphash.Comparable(f.seed, prefix)%joinSourceCount]
+// summarizePastEpochs names the directories that a join in round does not need. A member gets them
+// after Hello. Sent earlier, they would fill a write buffer for each peer that does not read.
+func summarizePastEpochs(store *directory.Store, round uint64) *hushpb.SyncRequest {
+	return &hushpb.SyncRequest{DirectorySerials: slices.DeleteFunc(store.Summarize().DirectorySerials, func(serial uint64) bool {
+		keys := store.FindDirectory(serial)
+		return keys != nil && keys.Epoch >= store.Network.EpochOf(round)
+	})}
 }

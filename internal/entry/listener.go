@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"hushmarket.example/hush/internal/hushpb"
@@ -23,26 +21,28 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 		<-ctx.Done()
 		listener.Close()
 	})
-	anonymousSlots := semaphore.NewWeighted(maxAnonymousCount)
-	for anonymousSlots.Acquire(ctx, 1) == nil {
-		releaseSlot := sync.OnceFunc(func() { anonymousSlots.Release(1) })
+	anonymous := newAnonymousTable()
+	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
-			releaseSlot()
 			if notify.Sleep(ctx, retryInterval) == nil {
 				s.env.Logger.Warn("cannot accept a member connection", "error", err)
 			}
 			continue
 		}
+		if !anonymous.addConnection(raw) {
+			raw.Close()
+			continue
+		}
 		s.workers.Go(func() {
-			defer releaseSlot()
+			defer anonymous.removeConnection(raw)
 			defer context.AfterFunc(ctx, func() { raw.Close() })()
-			s.serveConnection(ctx, raw, releaseSlot)
+			s.serveConnection(ctx, raw, func() { anonymous.removeConnection(raw) })
 		})
 	}
 }
 
-func (s *Shard) serveConnection(ctx context.Context, raw net.Conn, onAuthenticated func()) {
+func (s *Shard) serveConnection(ctx context.Context, raw net.Conn, onRegistered func()) {
 	_ = raw.SetDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
 	link, err := memberlink.NewServer(ctx, raw, s.env.Certificate)
 	if err != nil {
@@ -51,8 +51,8 @@ func (s *Shard) serveConnection(ctx context.Context, raw net.Conn, onAuthenticat
 	conn := newConnection(link)
 	hello, err := s.authenticateMember(ctx, link, conn, raw.RemoteAddr())
 	if err == nil {
-		onAuthenticated()
 		if err = s.registerMember(conn, hello); err == nil {
+			onRegistered()
 			err = s.readRequests(ctx, link, conn)
 			s.unregisterMember(conn)
 		}
@@ -84,7 +84,7 @@ func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, c
 		case join == nil:
 			return nil, errInvalidFrame
 		case len(join.SealedRequest) == 0:
-			s.sendWelcome(conn, s.env.Network.Genesis, nil)
+			s.sendWelcome(conn, s.env.Network.Genesis, summarizePastEpochs(s.env.Store, s.env.CurrentRound()))
 		default:
 			certificate, err := s.joins.forwardJoin(ctx, source, join.SealedRequest)
 			if err != nil {

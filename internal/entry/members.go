@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
@@ -23,6 +24,7 @@ func (t *memberTable) addConnection(conn *connection) {
 	connections := append(t.byKey[conn.member], conn)
 	if len(connections) > maxConnectionsPerMember {
 		connections[0].closeWithRefusal(errReplaced)
+		time.AfterFunc(closeDelay, connections[0].closeImmediately) // Its peer may not be reading.
 		connections = slices.Delete(connections, 0, 1)
 	}
 	t.byKey[conn.member] = connections

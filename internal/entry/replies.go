@@ -135,6 +135,7 @@ func (s *Shard) fetchReplies(ctx context.Context, round *liveRound, lane uint32)
 	if round.hasReplyPassEnded() {
 		return nil, errors.New("the resubmission arrived after the reply pass")
 	}
+	order := computeSealedOrder(view.Lanes[lane])
 	partition, _ := dataflow.FindEntryPartition(round.plan, s.number, lane)
 	task := dataflow.Task{Operator: directory.Entry, Stage: dataflow.Wrap, Partition: partition}
 	part, err := s.env.Dataflow.Fetch(ctx, round.plan, task, &hushpb.Selector{})
@@ -144,5 +145,9 @@ func (s *Shard) fetchReplies(ctx context.Context, round *liveRound, lane uint32)
 	if len(part.Elements) != len(view.Lanes[lane]) {
 		return nil, fmt.Errorf("received %d replies, expected %d", len(part.Elements), len(view.Lanes[lane]))
 	}
-	return part.Elements, nil
+	replies := make([][]byte, len(order))
+	for index, laneIndex := range order {
+		replies[laneIndex] = part.Elements[index]
+	}
+	return replies, nil
 }

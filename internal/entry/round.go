@@ -2,6 +2,9 @@ package entry
 
 import (
 	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -11,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/memberlink"
 	"hushmarket.example/hush/internal/notify"
 )
 
@@ -142,5 +146,25 @@ func (s *Shard) computeSealed(ctx context.Context, plan *hushpb.RoundPlan, parti
 	if !proto.Equal(plan, view.Plan) {
 		return nil, status.Errorf(codes.FailedPrecondition, "round %d was opened under another plan", plan.Round)
 	}
-	return dataflow.Parts{{Elements: view.Lanes[lane]}}, nil
+	elements := make([][]byte, len(view.Lanes[lane]))
+	for index, laneIndex := range computeSealedOrder(view.Lanes[lane]) {
+		elements[index] = view.Lanes[lane][laneIndex]
+	}
+	return dataflow.Parts{{Elements: elements}}, nil
+}
+
+// computeSealedOrder returns the indexes of a lane's elements, sorted by the start of the outer enc,
+// which is random and which only the member and the entry see. In log order a member's slots are
+// adjacent, so recipients could link them by the tree and leaf index of the entry's commitment.
+func computeSealedOrder(lane [][]byte) []uint64 {
+	const encOffset = ed25519.PublicKeySize + memberlink.SlotHeaderSize
+	order := make([]uint64, len(lane))
+	for index, element := range lane {
+		order[index] = uint64(binary.BigEndian.Uint32(element[encOffset:]))<<32 | uint64(index)
+	}
+	slices.Sort(order)
+	for index, key := range order {
+		order[index] = uint64(uint32(key))
+	}
+	return order
 }
