@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"hushmarket.example/hush/internal/hushpb"
@@ -50,8 +51,10 @@ type console struct {
 type caller struct {
 	moderator *hushpb.Moderator
 	token     []byte
-	// nonce is random, and is the same in each retry of the call.
-	nonce []byte
+	// nonce is the same in each retry of the call. The caller chooses it, and could repeat it in another
+	// call to avoid that call's audit entry. So a call is identified by nonce and requestDigest together.
+	nonce         []byte
+	requestDigest [32]byte
 }
 
 type callerKey struct{}
@@ -60,7 +63,7 @@ func getCaller(ctx context.Context) caller { return ctx.Value(callerKey{}).(call
 
 // deriveValue returns a secret value that every replica computes identically for this call.
 func (c caller) deriveValue(purpose string) [32]byte {
-	return symmetric.ComputeMAC(c.token, []byte("hush/v1/console/"+purpose+"\x00"), c.nonce)
+	return symmetric.ComputeMAC(c.token, []byte("hush/v1/console/"+purpose+"\x00"), c.nonce, c.requestDigest[:])
 }
 
 func (m *Moderation) serveConsole(ctx context.Context) error {
@@ -81,11 +84,12 @@ func (m *Moderation) serveConsole(ctx context.Context) error {
 }
 
 // authenticate follows a read barrier, so that a revocation takes effect at once on every replica.
-func (m *Moderation) authenticate(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (m *Moderation) authenticate(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	readHeader := func(name string) []byte {
 		return []byte(strings.Join(metadata.ValueFromIncomingContext(ctx, name), ""))
 	}
-	origin := caller{administrator, readHeader(modclient.TokenHeader), readHeader(modclient.NonceHeader)}
+	requestDigest := sha256.Sum256(append([]byte(info.FullMethod+"\x00"), hushpb.Marshal(request.(proto.Message))...))
+	origin := caller{administrator, readHeader(modclient.TokenHeader), readHeader(modclient.NonceHeader), requestDigest}
 	if len(origin.token) != modclient.TokenSize || len(origin.nonce) != modclient.NonceSize {
 		return nil, status.Error(codes.PermissionDenied, "the call has no moderator credential")
 	}

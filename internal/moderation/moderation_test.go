@@ -126,6 +126,7 @@ func TestServices(t *testing.T) {
 		t.Run(name, func(t *testing.T) { n.t = t; test(t, n) })
 	}
 	runSubtest("ModeratorCredentials", testModeratorCredentials) // First, because it expects an empty audit log.
+	runSubtest("RepeatedNonceCannotAvoidTheAuditLog", testRepeatedNonce)
 	runSubtest("ConcurrentJoinsRespectTheUseLimit", testConcurrentJoins)
 	runSubtest("PublishKeysRestrictions", testPublishKeysRestrictions)
 }
@@ -223,5 +224,26 @@ func testModeratorCredentials(t *testing.T, n *fakeNetwork) {
 	expected := []string{"admin revoke_moderator", "ana create_invite", "admin add_moderator"}
 	if !slices.EqualFunc(audit.Entries, expected, func(entry *hushpb.AuditEntry, text string) bool { return entry.Moderator+" "+entry.Action == text }) {
 		t.Errorf("audit log is %v, expected %q", audit.Entries, expected)
+	}
+}
+
+func testRepeatedNonce(t *testing.T, n *fakeNetwork) {
+	added, err := n.admin.AddModerator(n.ctx, &hushpb.Moderator{Name: "eve"})
+	n.requireNoError(err)
+	credential, err := modclient.ParseCredential(added.Credential)
+	n.requireNoError(err)
+	connection, err := grpc.NewClient(credential.Addresses[0], grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))))
+	n.requireNoError(err)
+	defer connection.Close()
+	repeated := metadata.AppendToOutgoingContext(n.ctx, modclient.TokenHeader, string(credential.Token[:]), modclient.NonceHeader, strings.Repeat("n", modclient.NonceSize))
+	for index := range 2 {
+		sender, memberKey := frankingtest.NewMember()
+		_, err := hushpb.NewModerationConsoleClient(connection).VerifyReport(repeated, &hushpb.VerifyReportRequest{Report: moderationtest.BuildReport(n.chain, sender, 1, "text")})
+		n.requireNoError(err)
+		audit, err := n.admin.ListAudit(n.ctx, nil)
+		if n.requireNoError(err); audit.Entries[0].Member != franking.FormatFingerprint(memberKey) {
+			t.Errorf("verification %d has no audit entry", index)
+		}
 	}
 }

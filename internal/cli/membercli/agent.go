@@ -49,18 +49,7 @@ type forwardedCall struct {
 // RunAgent keeps member online, and runs the commands that the user's other processes forward for
 // the profile at home, until ctx ends. Its socket is in a directory that only this user can enter.
 func RunAgent(ctx context.Context, home string, member *client.Client) error {
-	path, err := getSocketPath(home)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	// member holds the profile's lock, so an existing socket is stale.
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	listener, err := net.Listen("unix", path)
+	listener, err := listenOnSocket(home)
 	if err != nil {
 		return err
 	}
@@ -87,6 +76,22 @@ func RunAgent(ctx context.Context, home string, member *client.Client) error {
 	}
 	cancel()
 	return errors.Join(err, listener.Close(), handlers.Wait())
+}
+
+func listenOnSocket(home string) (net.Listener, error) {
+	path, err := getSocketPath(home)
+	if err != nil {
+		return nil, err
+	}
+	// The directory's mode is the only access control, and a copied profile may have a wider one.
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.Chmod(filepath.Dir(path), 0o700)); err != nil {
+		return nil, err
+	}
+	// The caller holds the profile's lock, so an existing socket is stale.
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return net.Listen("unix", path)
 }
 
 func answerCommand(ctx context.Context, connection net.Conn, member *client.Client) {
