@@ -49,3 +49,4 @@ links outgrow the block cache. Real reads favor recent records; that case is not
 `TestSimulation` passed on its first run, so I planted seven bugs. Six failed within two seeds: later rounds visible, no
 deduplication, staging before the import ends, imported reports behind the intake cursor, early erasure, and staging
 after the decision. The seventh, answers dropped on abort, stops progress and shows as a test timeout.
+That test is now part of the [round simulation](round-simulation.md).

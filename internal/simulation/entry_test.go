@@ -66,6 +66,15 @@ func (n *network) addEntryTier() {
 			}
 			return description
 		}
+		phases := map[uint64]entrystate.Phase{}
+		shard.checkCommit = func() {
+			for _, view := range listRoundViews(shard.current) {
+				if previous := phases[view.Plan.Round]; previous > entrystate.PhaseOpen && previous != view.Phase {
+					n.Fatalf("a closed round changed its phase: %s, round %d, from %d to %d", shard.name, view.Plan.Round, previous, view.Phase)
+				}
+				phases[view.Plan.Round] = view.Phase
+			}
+		}
 		n.entryShards = append(n.entryShards, shard)
 	}
 }

@@ -154,6 +154,10 @@ func (n *network) fetchOperations(plan *hushpb.RoundPlan) ([]mailboxtest.Operati
 	if round.exitOutput != nil && !slices.Equal(round.exitOutput, output) {
 		n.Fatalf("the exit's output changed: round %d had %v, and then %v", plan.Round, round.exitOutput, output)
 	}
+	// The real hops and the mailbox tier would drop a copy, but it would have used up quota.
+	if len(slices.Compact(slices.Sorted(slices.Values(output)))) != len(output) {
+		n.Fatalf("an onion was admitted twice: round %d has %v", plan.Round, output)
+	}
 	round.exitOutput = output
 	return n.listOperations(round), nil
 }
