@@ -47,12 +47,18 @@ func (t *timing) getMaxFillAllowance() time.Duration { return t.roundInterval * 
 // delayEstimate follows the recent maximum of a delay.
 type delayEstimate time.Duration
 
+// Above maxSlowDecayEstimate, slots are filled before the previous round's index arrives, which adds a
+// round to every read. So such an estimate, which an overload or an outage leaves behind, decays quickly.
+const maxSlowDecayEstimate = 400 * time.Millisecond
+
 // addSample decays slowly toward a smaller sample. A larger one at most doubles the estimate (plus a
 // constant), so that one leader election does not make the following rounds early.
 func (e *delayEstimate) addSample(sample time.Duration) {
 	estimate := time.Duration(*e)
 	if sample > estimate {
 		*e = delayEstimate(min(sample, 2*(estimate+minSendAllowance)))
+	} else if estimate > maxSlowDecayEstimate {
+		*e = delayEstimate(estimate - (estimate-sample)/2)
 	} else {
 		*e = delayEstimate(estimate - (estimate-sample)/8)
 	}

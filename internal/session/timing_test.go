@@ -1,0 +1,16 @@
+package session
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSendLeadRecoversWithinFiveRoundsOfAnOverload(t *testing.T) {
+	timing := timing{roundInterval: time.Second, answerDelay: delayEstimate(4 * time.Second)}
+	for range 5 {
+		timing.answerDelay.addSample(20 * time.Millisecond)
+	}
+	if lead := timing.computeSendLead(0); lead > timing.roundInterval/2 {
+		t.Errorf("the send lead is %v, expected at most half a round", lead)
+	}
+}
