@@ -65,6 +65,10 @@ type Output interface {
 // every call. A failure is not memoized. ctx ends with the round, not with one caller.
 type Handler func(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (Output, error)
 
+// ArrivalOrderPart is the part of a Sealed task that holds its lane in order of arrival, for measuring
+// what the entry observes. Part 0, which is mixed, holds the same elements in random order.
+const ArrivalOrderPart = 1
+
 // HashPlan returns the digest by which tasks and bindings identify a plan.
 func HashPlan(plan *hushpb.RoundPlan) [32]byte {
 	return sha256.Sum256(hushpb.Marshal(plan))

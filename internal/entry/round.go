@@ -150,7 +150,7 @@ func (s *Shard) computeSealed(ctx context.Context, plan *hushpb.RoundPlan, parti
 	for index, laneIndex := range computeSealedOrder(view.Lanes[lane]) {
 		elements[index] = view.Lanes[lane][laneIndex]
 	}
-	return dataflow.Parts{{Elements: elements}}, nil
+	return dataflow.Parts{{Elements: elements}, dataflow.ArrivalOrderPart: {Elements: view.Lanes[lane]}}, nil
 }
 
 // computeSealedOrder returns the indexes of a lane's elements, sorted by the start of the outer enc,

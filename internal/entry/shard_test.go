@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hushmarket.example/hush/internal/clock"
+	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
@@ -170,6 +171,12 @@ func TestSlotsOfOneMemberShareATreeOnlyByChance(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	arrivals, _ := output.SelectPart(&hushpb.Selector{Index: dataflow.ArrivalOrderPart})
+	for index := range 2 * memberCount {
+		if entrystate.MemberKey(arrivals.Elements[index]) != submissions[index/2].Member {
+			t.Fatalf("element %d of ArrivalOrderPart is out of order", index)
+		}
+	}
 	part, _ := output.SelectPart(&hushpb.Selector{})
 	treeIndexes, sharedCount := map[entrystate.MemberKey]int{}, 0
 	for index, element := range part.Elements {
@@ -182,4 +189,27 @@ func TestSlotsOfOneMemberShareATreeOnlyByChance(t *testing.T) {
 	if t.Logf("members with both slots in one tree: %d", sharedCount); len(treeIndexes) != memberCount || sharedCount > 20 {
 		t.Errorf("%d of %d members have both slots in one tree, expected at most 20 of %d", sharedCount, len(treeIndexes), memberCount)
 	}
+}
+
+// A refused connection is not in the memberTable, so only the anonymousTable bounds it.
+func TestRefusedMemberStaysAnonymous(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newUnstartedShard(t)
+		network, publicKey := s.env.Network, s.env.Network.IdentityKey(directory.Entry)
+		client, server := net.Pipe()
+		s.workers.Go(func() {
+			s.serveConnection(t.Context(), server, func() { t.Error("a refused connection left the anonymousTable") })
+		})
+		link, err := memberlink.NewClient(t.Context(), client, publicKey)
+		if err != nil {
+			t.Fatal(err)
+		}
+		signature, err := link.SignHello(network, s.env.IdentityKey)
+		hello := &hushpb.Hello{Certificate: network.Sign(s.env.IdentityKey, &hushpb.MemberCertificate{MemberKey: publicKey}), Signature: signature}
+		var answer hushpb.ServerFrame
+		err = errors.Join(err, link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}), link.ReadFrame(&answer))
+		if err != nil || answer.Refusal.GetReason() != hushpb.Refusal_REASON_WRONG_SHARD {
+			t.Errorf("the answer is %v with error %v, expected WRONG_SHARD", &answer, err)
+		}
+	})
 }

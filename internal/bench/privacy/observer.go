@@ -134,6 +134,7 @@ func (o *observer) fetchInput(ctx context.Context, plan *hushpb.RoundPlan, opera
 	switch operator {
 	case directory.Entry:
 		tasks = dataflow.ListTasks(directory.Entry, dataflow.Sealed, dataflow.CountInputPartitions(plan, directory.Entry))
+		selector.Index = dataflow.ArrivalOrderPart
 	case directory.Mailbox:
 		tasks = dataflow.ListTasks(directory.Exit, dataflow.Peel, plan.PartitionCount)
 		selector.AddressPartitions = bytes.Repeat([]byte{0xff}, len(dataflow.AddressPartitions{}))
