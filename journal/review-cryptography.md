@@ -1,25 +1,43 @@
 # Review of the cryptographic code
 
-A language model that wrote none of the code read it against the format pages and the invariants. **This is not an audit.**
+Two language models that wrote none of the code read it in turn, against the format pages and the invariants. **This is not an audit.**
 
-It read `onion`, `franking`, `client`, the kernels and their generator, and the mix, task graph, transport, directory, report,
+The first read `onion`, `franking`, `client`, the kernels and their generator, and the mix, task graph, transport, directory, report,
 invite, member link, session, moderation and mailbox shard code. It did not read the generated assembly or the entry's admission
 code, and read libsignal only where hostile input could cause a panic. Constant time was judged from the source, not measured.
 
+The second read the first one's fixes, the entry's listener, join and admission code, the console's authorization, the pages' local
+APIs (not their JavaScript) and the command agent. Nobody else has reviewed its own fixes, 9 to 19.
+
 ## Fixed findings
 
-Each test failed before its fix. No finding was in a primitive: all were in how correct parts were combined.
+Each test fails without its fix. No finding was in a primitive: all were in how correct parts were combined.
 
 | # | Severity | Finding | Fix | Test |
 | --- | --- | --- | --- | --- |
 | 1 | High | The exit built its trees from writes only, to save CPU. A sender can read its own leaf index. So an entry that mixes one member's onions with its own writes counts that member's writes exactly, in one round, whatever the dummy hints | The exit commits to every input | `TestExitCommitmentIsIndependentOfOtherOperations` |
 | 2 | High | An admin who approved a request franked the group's name, which another admin could have chosen. A report of that text was `verified` against the approver | A client franks only text that its member typed. The name's author repeats it for new members | `TestAdminDoesNotFrankAnotherAdminsGroupName` |
 | 3 | Medium | Each Shuffle manifest counted its own duplicates. The previous hop could copy an onion, and the next hop read off its output partition: an anonymity set P times smaller | The counts have masks that sum to zero | `TestManifestsDoNotLocateDuplicates` |
-| 4 | Medium | A reporter could first write another record to the report's address. Every fragment was then acknowledged and none streamed: a false proof of being ignored | The mailbox signs only the first `count` records | The mailbox's `TestSimulation` |
+| 4 | Medium | A reporter could first write another record to the report's address. Every fragment was then acknowledged and none streamed: a false proof of being ignored | The mailbox signs only the first `count` records | `TestRoundsAcrossOperators` |
 | 5 | Medium | Moderation could sign any due round, so an ignored case never became `overdue` | The due round follows from the report's round, which cannot be in the future | `TestModerationCannotPostponeTheDueDate` |
 | 6 | Medium | A hop that kept replacing its keys caused unlimited directories. Every party retains them, and each forged report is checked under all | At most 32 in an epoch | `TestHopCannotCauseUnlimitedDirectories` |
 | 7 | Low | A proof could pair timely acknowledgements with the `expired` answer to a late resend, or hold fragments that were never stored at the same time | Both are refused | `TestReporterCannotProveAFalseAccusation` |
 | 8 | Low | A low-order moderation key stopped exactly the clients that had a report to send | The report waits for the next directory | `TestInvalidModerationKeyDoesNotStopAReporter` |
+| 9 | High | The entry could withhold an epoch's second directory. The recipient discarded that directory's messages, and their senders saw `delivered` | A signed index holds its directory's hash. The session refuses it without that directory, and a record waits for its round's index | `TestRecordWaitsForAWithheldDirectory`, `TestIndexesAreContiguous` |
+| 10 | Medium | Moderation alone chose the bucket width, and could make members reveal 16 bits of their bucket values | Each hop signs a maximum with its keys, and the least applies | `TestOneHopBoundsBucketBits` |
+| 11 | High | The entry and moderation could give each member a directory with its own moderation key, and so identify every reporter without disturbing service | Each onion layer binds the directory's hash. An incomplete report is sealed again when the directory changes | `TestOnionUnderAnEquivocatedDirectoryIsDropped`, `TestReportIsSealedUnderTheDirectoryOfItsRounds` |
+| 12 | Medium | A member's slots were adjacent in the entry's trees, so equal roots in two trailers suggested one sender | A sealed lane is sorted by the onions' random first bytes. Of 1,024 members with two slots, 6 have both in one tree; before, all did | `TestSlotsOfOneMemberShareATreeOnlyByChance` |
+| 13 | High | One host without an invite could hold all 8,192 connections before `Hello`, and exclude every member | A full table replaces connections of sources that have more | `TestOneSourceCannotExcludeOthers` |
+| 14 | Medium | An empty `JoinRequest` returned 64 days of directories, 320 KB: by calculation, 2.6 GB of write buffers for 8,192 peers that do not read | It returns no past epoch | `TestJoinGetsNoPastDirectory` |
+| 15 | Medium | A replaced connection stayed open for 30 s, outside the member's limit, if its peer did not read | It closes after 500 ms | `TestReplacedConnectionClosesAlthoughItsPeerDoesNotRead` |
+| 16 | Medium | A refused connection, such as a suspended member's, counted against neither the anonymous limit nor the member's | It stays anonymous until it closes | `TestRefusedMemberStaysAnonymous` |
+| 17 | Low | Early submissions outlived their connection, so one member could fill the admission buffer by reconnecting | Their wait ends with the connection | `TestClosedConnectionHoldsNoEarlySubmission` |
+| 18 | Medium | A console call was identified by a nonce that the caller chose. By repeating one, a moderator learned a report's sender, and the administrator exported keys, with no audit entry | The identifier also covers the method and the request | `TestServices/RepeatedNonceCannotAvoidTheAuditLog` |
+| 19 | Low | The agent kept the mode of an existing socket directory, its only access control | It sets mode 0700 at each start | `TestExistingSocketDirectoryBecomesPrivate` |
+
+The second review found no defect in fixes 1 to 8, by reading. With fix 6, a hop that uses up an epoch's directories also blocks
+another hop's new keys until the next epoch; any hop can deny service anyway. The wait that the first review added to `main_job.txtar`
+is as strict as the check that it replaced: without a passphrase, only the running client can answer, and nothing ordered its start.
 
 The documents also differed from the code. Hops keep directories for 64 days and keep no decisions. "What each party keeps" omitted
 the reporter, the suspension list, sealed reports and cases. The exit does not drop duplicates. Removing a node from a topology
@@ -34,18 +52,29 @@ does not stop one that is compromised. `protocol.md` linked to only one other fo
   author has left, new members see no name until an admin renames the group.
 - Finding 3: omitting duplicates from the manifests would end the accounting of every onion. A total for the hop would need a second exchange.
 - Finding 4: signing the record's index would also work, but changes the acknowledgement and the reply.
+- Finding 9: a serial in each record would enlarge every reply and stored record, and moderation can issue one serial twice. Retaining
+  every record that fails verification would let any sender block a channel. The hash costs 34 bytes for each index. In the background,
+  a group's record can now wait up to 32 rounds for its index.
+- Finding 10: a bound in the genesis cannot grow with the network. With the minimum, one hop that understates the count enlarges every index.
+- Finding 11: the first review left this unfixed, because isolation identifies a reporter too. But isolation refuses service to many
+  members for each report, and equivocation cost nothing. Binding the onions alone is not enough: the client kept fragments sealed
+  under the private directory, and sent them once it had the public one.
+- Finding 12: the first review took this for the cost of `commitment_batch`. The cause was the order: hops 2 to 5 already receive a
+  random one. A keyed permutation would need a secret on each shard replica, and the onions' bytes are as hidden from recipients.
+  The first version also hid the order of arrival from `hush-bench privacy`, whose timing analysis then could not have failed. It now reads `ArrivalOrderPart`.
+- Finding 13: a fixed limit for each source would refuse a NAT after a failover, even on an idle replica. Finding the largest source
+  needs a heap. One random sample finds it almost always when it holds most of the table.
 
 ## Findings that remain
 
-These were found by reasoning, have no test, and are stated in `docs/threat-model.md`.
+These follow from reasoning and have no test. `docs/threat-model.md` states the first two, and `docs/reports.md` the others.
 
-| Finding | Why it is not fixed |
-| --- | --- |
-| The entry and moderation together can identify a reporter, by a directory with a moderation key for one member | Binding the directory into each onion would stop that, but they can also isolate the member's onions and see whether a report arrives. That needs noise from the middle hops |
-| The entry and a holder of a link or group key can test whether an isolated member wrote there | The same cause |
-| Moderation can overstate the member count, so that buckets are too small | Nobody else can count members |
-| An entry can withhold an epoch's second directory, and the recipient silently discards that directory's messages | A hop can deny service anyway, but this way is silent. The fix is a directory serial in each record of a reply |
-| Two reports from one round show whether their messages shared a commitment tree | It is the cost of `commitment_batch` above 1 |
+| Finding | What it needs and reveals | State |
+| --- | --- | --- |
+| The entry and moderation identify a reporter by isolation or intersection | Moderation knows the round that completed a report, and the entry knows and chooses who submitted in it. Withholding the verdict causes resends, and each can halve the candidates: 14 for 16,000 members | Inherent. Resends are linkable by their content, and without them a lost report stays lost |
+| The entry and a link's holder test whether a member wrote to the link | The holder reads each request's round, so one isolated round decides. A group's member needs no test: the roster has the member keys | Inherent. The first review expected noise from the middle hops to stop both, but noise holds no genuine report and writes to no secret address |
+| A moderator can infer the number and time of cases about themselves | Totals, the intake chart and audit sequence numbers count hidden cases | Open, low. It needs a chart and audit numbering for each viewer |
+| One host can hold all of the console's connections | Network access to that port | Open, low. Operators must restrict the port |
 
 ## Checks without a finding
 
