@@ -63,6 +63,9 @@ func (c *Clock) Now() time.Time {
 // Check it before an irreversible step, such as opening a round or erasing a key.
 func (c *Clock) IsAgreed() bool { return c.agreed.Load() != 0 }
 
+// WaitUntilAgreed blocks until IsAgreed.
+func (c *Clock) WaitUntilAgreed(ctx context.Context) error { return c.WaitUntil(ctx, time.Time{}) }
+
 // WaitUntil blocks until IsAgreed and Now has reached deadline.
 func (c *Clock) WaitUntil(ctx context.Context, deadline time.Time) error {
 	for {

@@ -3,6 +3,7 @@ package directory
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -55,6 +56,15 @@ func (s *Store) FindDirectory(serial uint64) *Directory {
 		return directories[index]
 	}
 	return nil
+}
+
+// WaitForDirectory returns the directory with the given serial once the store holds it, or ctx's error.
+func (s *Store) WaitForDirectory(ctx context.Context, serial uint64) (found *Directory, err error) {
+	err = s.WaitUntil(ctx, func() bool {
+		found = s.FindDirectory(serial)
+		return found != nil
+	})
+	return found, err
 }
 
 // HasDirectory reports whether the store holds the directory with the given Digest.

@@ -16,6 +16,8 @@ const (
 	callTimeout = 4 * time.Second
 	// retryInterval is how often a loop checks a condition for which there is no signal.
 	retryInterval = 100 * time.Millisecond
+	// resubscribeDelay follows another group's refusal of a stream.
+	resubscribeDelay = time.Second
 	// streamIdleMargin is how much longer than a round interval a per-round stream may be silent.
 	streamIdleMargin = 500 * time.Millisecond
 	// suspensionIdleTimeout is twice the heartbeat interval of moderation's stream.

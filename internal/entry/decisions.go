@@ -12,7 +12,6 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/transport"
 )
 
 // decision is a verified decision of the mailbox tier. The zero value means none.
@@ -47,17 +46,16 @@ func newDecisionFeed(env *role.Environment) *decisionFeed {
 
 // followDecisions runs until ctx ends. publishIndexes, if not nil, receives each decided round's indexes.
 func (f *decisionFeed) followDecisions(ctx context.Context, publishIndexes func(context.Context, decision, *hushpb.WatchDecisionsResponse)) {
-	followStream(ctx, f.env, transport.Subscription[hushpb.WatchDecisionsResponse]{
-		ListNodes:   func() []string { return f.env.Store.Topology(directory.Mailbox).Control },
+	f.env.FollowDecisions(ctx, role.DecisionSubscription{
 		IdleTimeout: f.env.Network.RoundInterval + streamIdleMargin,
-		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchDecisionsResponse], error) {
-			request := &hushpb.WatchDecisionsRequest{AfterRound: f.getNewest().GetRound(), WithIndexes: publishIndexes != nil}
-			return hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, request)
+		RetryDelay:  resubscribeDelay,
+		BuildRequest: func() *hushpb.WatchDecisionsRequest {
+			return &hushpb.WatchDecisionsRequest{AfterRound: f.getNewest().GetRound(), WithIndexes: publishIndexes != nil}
 		},
-		Handle: func(response *hushpb.WatchDecisionsResponse) error {
-			next, err := f.verifyDecision(response.Decision)
-			if err != nil || next.Round <= f.getNewest().GetRound() {
-				return err
+		Handle: func(verified *hushpb.Decision, response *hushpb.WatchDecisionsResponse) error {
+			next := decision{verified, response.Decision}
+			if next.Round <= f.getNewest().GetRound() {
+				return nil
 			}
 			f.mutex.Lock()
 			f.recent = append(f.recent[max(len(f.recent)+1-recentDecisionCount, 0):], next)
@@ -69,11 +67,6 @@ func (f *decisionFeed) followDecisions(ctx context.Context, publishIndexes func(
 			return nil
 		},
 	})
-}
-
-func (f *decisionFeed) verifyDecision(signed *hushpb.Signed) (decision, error) {
-	verified := decision{new(hushpb.Decision), signed}
-	return verified, f.env.Network.Verify(directory.Mailbox, signed, verified.Decision)
 }
 
 // listRecent returns the retained decisions, which are never modified.
@@ -120,14 +113,7 @@ func (f *decisionFeed) findDecision(ctx context.Context, round uint64) (decision
 	}
 	defer f.lookupSlots.Release(1)
 	return callControl(ctx, f.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (decision, error) {
-		stream, err := hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: round - 1})
-		if err != nil {
-			return decision{}, err
-		}
-		response, err := stream.Recv()
-		if err != nil {
-			return decision{}, err
-		}
-		return f.verifyDecision(response.Decision)
+		verified, signed, err := f.env.FetchDecision(ctx, connection, round-1, func(*hushpb.Decision) bool { return true })
+		return decision{verified, signed}, err
 	})
 }

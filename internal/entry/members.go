@@ -142,28 +142,6 @@ func (s *Shard) publishPublicState(ctx context.Context) {
 	})
 }
 
-// enforceSuspensions passes on warnings, and ends the connections of suspended members.
-func (s *Shard) enforceSuspensions(ctx context.Context) {
-	enforced := new(entrystate.SuspensionList)
-	for s.state.WaitUntil(ctx, func() bool { return s.state.GetSuspensions() != enforced }) == nil {
-		previous := enforced
-		enforced = s.state.GetSuspensions()
-		for _, conn := range s.members.listConnections() {
-			standing := enforced.FindStanding(conn.member)
-			sendWarning(conn, previous.FindStanding(conn.member), standing)
-			if standing.GetSuspended() {
-				conn.closeWithRefusal(errSuspended)
-			}
-		}
-	}
-}
-
-func sendWarning(conn *connection, previous, current *hushpb.MemberStanding) {
-	if current.GetWarnedUnixMs() > previous.GetWarnedUnixMs() {
-		conn.sendFrames(&hushpb.ServerFrame{WarnedUnixMs: current.WarnedUnixMs})
-	}
-}
-
 func (s *Shard) publishSlotDivisor(divisor uint32) {
 	if s.slotDivisor.Swap(divisor) != divisor {
 		frame := &hushpb.ServerFrame{SlotDivisor: divisor}

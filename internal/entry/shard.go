@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
@@ -21,7 +20,7 @@ import (
 )
 
 // Shard is one replica of an entry shard. A submission passes through listener.go, admission.go,
-// round.go and replies.go. Indexes, directories and evictions reach members from index.go and members.go.
+// round.go and replies.go. Members also receive frames from index.go, members.go and suspensions.go.
 type Shard struct {
 	env      *role.Environment
 	number   uint32
@@ -119,7 +118,7 @@ func (s *Shard) proposeHeader(ctx context.Context, command *hushpb.EntryShardCom
 // followPlans copies this shard's plans into its log. Every replica does so, and any one suffices.
 func (s *Shard) followPlans(ctx context.Context) {
 	var afterRound uint64
-	followStream(ctx, s.env, transport.Subscription[hushpb.WatchPlansResponse]{
+	role.FollowStream(ctx, s.env, "plans", resubscribeDelay, transport.Subscription[hushpb.WatchPlansResponse]{
 		ListNodes:   func() []string { return s.env.Topology().Control },
 		IdleTimeout: s.env.Network.RoundInterval + streamIdleMargin,
 		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchPlansResponse], error) {
@@ -138,28 +137,6 @@ func (s *Shard) followPlans(ctx context.Context) {
 			}
 			afterRound = plan.Round
 			return nil
-		},
-	})
-}
-
-// followSuspensions copies moderation's suspension list into the log, where it outlives restarts.
-func (s *Shard) followSuspensions(ctx context.Context) {
-	followStream(ctx, s.env, transport.Subscription[hushpb.WatchSuspensionsResponse]{
-		ListNodes:   func() []string { return s.env.Store.Topology(directory.Moderation).Control },
-		IdleTimeout: suspensionIdleTimeout,
-		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchSuspensionsResponse], error) {
-			request := &hushpb.WatchSuspensionsRequest{HeldList: s.state.GetSuspensions().Signed}
-			return hushpb.NewModerationMembersClient(connection).WatchSuspensions(ctx, request)
-		},
-		Handle: func(response *hushpb.WatchSuspensionsResponse) error {
-			if response.List == nil {
-				return nil
-			}
-			var list hushpb.SuspensionList
-			if err := s.env.Network.Verify(directory.Moderation, response.List, &list); err != nil || list.Version <= s.state.GetSuspensions().Version {
-				return err
-			}
-			return s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: response.List}})
 		},
 	})
 }

@@ -77,10 +77,10 @@ func (c *Control) followPlans(ctx context.Context) error {
 	if _, err := c.group.waitForHead(ctx, func(head *controlstate.Head) bool { return head.LostDecision == nil }); err != nil {
 		return err
 	}
-	if err := c.env.Clock.WaitUntil(ctx, time.Time{}); err != nil {
+	if err := c.env.Clock.WaitUntilAgreed(ctx); err != nil {
 		return err
 	}
-	return followStream(ctx, c.env, directory.Entry,
+	return followControlStream(ctx, c.env, directory.Entry,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchPlansResponse], error) {
 			return hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: controlstate.GetLastOpenedRound(c.group.head.Load())})
 		},
@@ -117,13 +117,10 @@ func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan) error {
 }
 
 // waitForDirectory returns the plan's directory, or nil if gossip has not brought it by the round's deadline.
-func (c *Control) waitForDirectory(ctx context.Context, plan *hushpb.RoundPlan) (found *directory.Directory) {
+func (c *Control) waitForDirectory(ctx context.Context, plan *hushpb.RoundPlan) *directory.Directory {
 	ctx, cancel := context.WithTimeout(ctx, c.getDeadline(plan.Round).Sub(c.env.Clock.Now()))
 	defer cancel()
-	_ = c.env.Store.WaitUntil(ctx, func() bool {
-		found = c.env.Store.FindDirectory(plan.DirectorySerial)
-		return found != nil
-	})
+	found, _ := c.env.Store.WaitForDirectory(ctx, plan.DirectorySerial)
 	return found
 }
 

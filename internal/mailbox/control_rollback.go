@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/mailbox/kv"
 	"hushmarket.example/hush/internal/mailbox/partitionmap"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -23,7 +24,7 @@ func (c *Control) checkPeers(ctx context.Context) error {
 	if err := c.group.WaitReady(ctx); err != nil {
 		return err
 	}
-	response, err := transport.Call(ctx, c.env.Pool, c.env.Store.Topology(directory.Entry).Control,
+	response, err := role.CallControl(ctx, c.env, directory.Entry,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WatchPlansResponse, error) {
 			stream, err := hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{})
 			if err != nil {

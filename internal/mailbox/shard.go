@@ -84,7 +84,7 @@ func (s *Shard) followControl(ctx context.Context) error {
 	defer stagers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return followStream(ctx, s.env, directory.Mailbox,
+	return followControlStream(ctx, s.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchShardRoundsResponse], error) {
 			request := &hushpb.WatchShardRoundsRequest{Shard: s.config.Shard, LastDecision: s.group.head.Load().LastDecision}
 			return hushpb.NewMailboxControlClient(connection).WatchShardRounds(ctx, request)

@@ -6,9 +6,11 @@ import (
 
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/partitionmap"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -59,7 +61,7 @@ func (s *Shard) requestHandover(ctx context.Context, migrationID uint64) error {
 	if _, err := s.group.waitForHead(ctx, s.config.HasCaughtUp); err != nil {
 		return err
 	}
-	_, err := transport.Call(ctx, s.env.Pool, s.listControlNodes(), func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
+	_, err := role.CallPreferredControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
 		return hushpb.NewMailboxControlClient(connection).ReportImported(ctx, &hushpb.ImportedReport{Shard: s.config.Shard, MigrationId: migrationID})
 	})
 	return err

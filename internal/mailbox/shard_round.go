@@ -17,6 +17,7 @@ import (
 	"hushmarket.example/hush/internal/mailbox/controlstate"
 	"hushmarket.example/hush/internal/mailbox/kv"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -38,16 +39,12 @@ func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignme
 			if err != nil {
 				return err
 			}
-			_, err = transport.Call(ctx, s.env.Pool, s.listControlNodes(), func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
+			_, err = role.CallPreferredControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
 				return hushpb.NewMailboxControlClient(connection).ReportStaged(ctx, report)
 			})
 			return err
 		})
 	})
-}
-
-func (s *Shard) listControlNodes() []string {
-	return transport.PreferNode(s.env.Topology().Control, s.env.NodeName)
 }
 
 func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssignment) (*hushpb.StagedReport, error) {

@@ -30,8 +30,8 @@ func repeatStep(ctx context.Context, logger *slog.Logger, description string, st
 	}
 }
 
-// followStream follows a stream of an operator's control replicas until ctx ends or handle fails.
-func followStream[T any](
+// followControlStream follows a stream of an operator's control replicas until ctx ends or handle fails.
+func followControlStream[T any](
 	ctx context.Context, env *role.Environment, operator directory.Operator,
 	open func(context.Context, grpc.ClientConnInterface) (grpc.ServerStreamingClient[T], error), handle func(*T) error,
 ) error {

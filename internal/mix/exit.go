@@ -12,7 +12,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/onion"
 )
 
@@ -113,16 +113,9 @@ func (t *peelTask) sealResults(partition uint32, results [][]byte) (dataflow.Par
 // listResultTasks waits for the round's decision, which names the shards that hold its results.
 func (w *Worker) listResultTasks(ctx context.Context, round uint64) ([]dataflow.Task, error) {
 	defer dataflow.StartInputWait(ctx)()
-	decision, err := transport.Call(ctx, w.env.Pool, transport.PreferNode(w.env.Store.Topology(directory.Mailbox).Control, w.env.NodeName),
+	decision, err := role.CallPreferredControl(ctx, w.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.Decision, error) {
-			stream, err := hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: round - 1})
-			decision := new(hushpb.Decision)
-			for err == nil && decision.Round < round {
-				var response *hushpb.WatchDecisionsResponse
-				if response, err = stream.Recv(); err == nil {
-					err = w.env.Network.Verify(directory.Mailbox, response.Decision, decision)
-				}
-			}
+			decision, _, err := w.env.FetchDecision(ctx, connection, round-1, func(d *hushpb.Decision) bool { return d.Round >= round })
 			return decision, err
 		})
 	if err != nil {

@@ -67,14 +67,11 @@ func (c *keyCache) getKeys(ctx context.Context, plan *hushpb.RoundPlan) (*hopKey
 	if keys, found := c.entries.Load(period); found {
 		return keys.(*hopKeys), nil
 	}
-	var published *directory.Directory
-	if err := c.env.Store.WaitUntil(ctx, func() bool {
-		published = c.env.Store.FindDirectory(plan.DirectorySerial)
-		return published != nil
-	}); err != nil {
+	published, err := c.env.Store.WaitForDirectory(ctx, plan.DirectorySerial)
+	if err != nil {
 		return nil, fmt.Errorf("wait for directory %d: %w", plan.DirectorySerial, err)
 	}
-	secrets, err := callControl(ctx, c.env, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.RoundKeys, error) {
+	secrets, err := role.CallPreferredControl(ctx, c.env, c.env.Operator, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.RoundKeys, error) {
 		return hushpb.NewHopControlClient(connection).GetRoundKeys(ctx, &hushpb.GetRoundKeysRequest{Round: plan.Round})
 	})
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/onion"
 )
 
@@ -24,7 +24,7 @@ const (
 // publishKeys keeps the hop's keys in the directories of the current and coming epochs. The same
 // steps restore a hop that lost its keys: it holds none, or none that match, so it publishes again.
 func (c *Control) publishKeys(ctx context.Context) {
-	for err := c.env.Clock.WaitUntil(ctx, time.Time{}); err == nil; err = notify.Sleep(ctx, publishInterval) {
+	for err := c.env.Clock.WaitUntilAgreed(ctx); err == nil; err = notify.Sleep(ctx, publishInterval) {
 		for ahead := range uint64(directory.PublishedEpochs) {
 			epoch := c.env.Network.EpochOf(c.env.CurrentRound()) + ahead
 			if err := c.publishEpoch(ctx, epoch); err != nil {
@@ -58,7 +58,7 @@ func (c *Control) publishEpoch(ctx context.Context, epoch uint64) error {
 		return nil
 	}
 	request := &hushpb.PublishKeysRequest{Keys: c.env.Network.Sign(c.env.IdentityKey, keys)}
-	response, err := transport.Call(ctx, c.env.Pool, c.env.Store.Topology(directory.Moderation).Control,
+	response, err := role.CallControl(ctx, c.env, directory.Moderation,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.PublishKeysResponse, error) {
 			return hushpb.NewModerationDirectoryClient(connection).PublishKeys(ctx, request)
 		})
@@ -86,29 +86,20 @@ func (c *Control) raiseFloor(ctx context.Context) {
 	network := c.env.Network
 	liveRoundCount := network.CountRounds(2*network.RoundTimeout) + directory.MaxUndecidedRounds
 	var floor uint64
-	for ctx.Err() == nil {
-		_ = transport.Follow(ctx, c.env.Pool, transport.Subscription[hushpb.WatchDecisionsResponse]{
-			ListNodes: func() []string { return c.env.Store.Topology(directory.Mailbox).Control },
-			Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchDecisionsResponse], error) {
-				return hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{})
-			},
-			Handle: func(response *hushpb.WatchDecisionsResponse) error {
-				var decision hushpb.Decision
-				if err := network.Verify(directory.Mailbox, response.Decision, &decision); err != nil {
-					return err
-				}
-				reached := min(decision.Round, c.env.CurrentRound())
-				if !c.env.Clock.IsAgreed() || reached < floor+floorStep+liveRoundCount {
-					return nil
-				}
-				floor = reached - liveRoundCount
-				_, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: &hushpb.HopCommand_RaiseFloor{RaiseFloor: floor}})
-				return err
-			},
-			IdleTimeout: network.RoundTimeout,
-		})
-		_ = notify.Sleep(ctx, publishInterval) // The mailbox tier refuses to answer; it may recover.
-	}
+	c.env.FollowDecisions(ctx, role.DecisionSubscription{
+		BuildRequest: func() *hushpb.WatchDecisionsRequest { return new(hushpb.WatchDecisionsRequest) },
+		Handle: func(decision *hushpb.Decision, _ *hushpb.WatchDecisionsResponse) error {
+			reached := min(decision.Round, c.env.CurrentRound())
+			if !c.env.Clock.IsAgreed() || reached < floor+floorStep+liveRoundCount {
+				return nil
+			}
+			floor = reached - liveRoundCount
+			_, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: &hushpb.HopCommand_RaiseFloor{RaiseFloor: floor}})
+			return err
+		},
+		IdleTimeout: network.RoundTimeout,
+		RetryDelay:  publishInterval,
+	})
 }
 
 // eraseHistory removes erased keys from this replica's log and snapshots. It also runs once at

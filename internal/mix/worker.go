@@ -25,7 +25,6 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/transport"
 )
 
 // Worker runs one hop's stages on one node.
@@ -71,7 +70,7 @@ func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyP
 func requestBinding(ctx context.Context, env *role.Environment, binding *hushpb.Binding) error {
 	var mutex sync.Mutex
 	lateReplicas := map[grpc.ClientConnInterface]bool{}
-	_, err := callControl(ctx, env, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.BindResponse, error) {
+	_, err := role.CallPreferredControl(ctx, env, env.Operator, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.BindResponse, error) {
 		response, err := hushpb.NewHopControlClient(connection).Bind(ctx, binding)
 		if status.Code(err) == codeStartedAfterRound {
 			mutex.Lock()
@@ -83,8 +82,4 @@ func requestBinding(ctx context.Context, env *role.Environment, binding *hushpb.
 		return response, err
 	})
 	return err
-}
-
-func callControl[T any](ctx context.Context, env *role.Environment, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
-	return transport.Call(ctx, env.Pool, transport.PreferNode(env.Topology().Control, env.NodeName), call)
 }

@@ -12,7 +12,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/state"
 	"hushmarket.example/hush/internal/reportwire"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/role"
 )
 
 const deliveryInterval = 250 * time.Millisecond
@@ -45,7 +45,7 @@ func (m *Moderation) writeAnswers(ctx context.Context, answers []*hushpb.AnswerR
 		return nil
 	}
 	slices.SortFunc(answers, func(a, b *hushpb.AnswerRecord) int { return bytes.Compare(a.Address, b.Address) })
-	_, err := transport.Call(ctx, m.env.Pool, m.env.Store.Topology(directory.Mailbox).Control,
+	_, err := role.CallControl(ctx, m.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WriteAnswersResponse, error) {
 			return hushpb.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: answers})
 		})

@@ -11,7 +11,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/state"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/role"
 )
 
 const expiryInterval = time.Second
@@ -64,23 +64,10 @@ func (m *Moderation) findDrainedRound(view *state.View) uint64 {
 
 // fetchCommittedRound waits for a committed decision, starting from the newest decision.
 func (m *Moderation) fetchCommittedRound(ctx context.Context) (uint64, error) {
-	return transport.Call(ctx, m.env.Pool, m.env.Store.Topology(directory.Mailbox).Control,
+	return role.CallControl(ctx, m.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (uint64, error) {
-			stream, err := hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{})
-			if err != nil {
-				return 0, err
-			}
-			var decision hushpb.Decision
-			for !decision.Committed {
-				response, err := stream.Recv()
-				if err != nil {
-					return 0, err
-				}
-				if err := m.env.Network.Verify(directory.Mailbox, response.Decision, &decision); err != nil {
-					return 0, err
-				}
-			}
-			return decision.Round, nil
+			decision, _, err := m.env.FetchDecision(ctx, connection, 0, (*hushpb.Decision).GetCommitted)
+			return decision.GetRound(), err
 		})
 }
 

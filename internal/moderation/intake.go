@@ -7,6 +7,7 @@ package moderation
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -20,8 +21,8 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/state"
-	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -79,13 +80,7 @@ func (f *shardFollower) run(ctx context.Context) {
 		Handle:      func(response *hushpb.WatchReportsResponse) error { return f.handleResponse(ctx, response) },
 		IdleTimeout: max(intakeIdleRounds*f.env.Network.RoundInterval, 2*cursorInterval),
 	}
-	for {
-		err := transport.Follow(ctx, f.env.Pool, subscription)
-		if notify.Sleep(ctx, retryDelay) != nil {
-			return
-		}
-		f.env.Logger.Warn("report intake was refused and will be retried", "shard", f.shard, "error", err)
-	}
+	role.FollowStream(ctx, f.env, fmt.Sprint("reports of shard ", f.shard), retryDelay, subscription)
 }
 
 func (f *shardFollower) openStream(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchReportsResponse], error) {

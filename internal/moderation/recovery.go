@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -18,7 +17,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/keyring"
 	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/role"
 )
 
 const seedFileName = "opening-key-seed"
@@ -41,7 +40,7 @@ func (m *Moderation) recoverState(ctx context.Context) error {
 	if err := m.importSeed(ctx); err != nil {
 		return err
 	}
-	return m.env.Clock.WaitUntil(ctx, time.Time{})
+	return m.env.Clock.WaitUntilAgreed(ctx)
 }
 
 // fetchDirectories merges the directories of a majority of the hops. A starting replica cannot know
@@ -75,7 +74,7 @@ func (m *Moderation) fetchDirectories(ctx context.Context) error {
 func (m *Moderation) fetchFromHop(ctx context.Context, hop directory.Operator) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	response, err := transport.Call(ctx, m.env.Pool, m.env.Store.Topology(hop).Control,
+	response, err := role.CallControl(ctx, m.env, hop,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
 			return hushpb.NewGossipClient(connection).Sync(ctx, m.env.Store.Summarize())
 		})

@@ -6,13 +6,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/grpc"
 
-	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/transport"
 )
 
 // roundObserver follows the signed decisions, so that each operator can see from its own control
@@ -36,27 +32,18 @@ func (o *roundObserver) newRole(env *role.Environment) role.Role {
 
 // Run implements role.Role.
 func (o observerRole) Run(ctx context.Context) error {
-	for {
-		// A refusal must not restart the node's other roles.
-		_ = transport.Follow(ctx, o.env.Pool, transport.Subscription[hushpb.WatchDecisionsResponse]{
-			ListNodes: func() []string { return o.env.Store.Topology(directory.Mailbox).Control },
-			Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchDecisionsResponse], error) {
-				return hushpb.NewMailboxDecisionsClient(connection).WatchDecisions(ctx, &hushpb.WatchDecisionsRequest{AfterRound: o.decidedRound.Load()})
-			},
-			Handle:      o.recordDecision,
-			IdleTimeout: o.env.Network.RoundTimeout + o.env.Network.RoundInterval,
-		})
-		if notify.Sleep(ctx, o.env.Network.RoundInterval) != nil {
-			return nil
-		}
-	}
+	o.env.FollowDecisions(ctx, role.DecisionSubscription{
+		BuildRequest: func() *hushpb.WatchDecisionsRequest {
+			return &hushpb.WatchDecisionsRequest{AfterRound: o.decidedRound.Load()}
+		},
+		Handle:      o.recordDecision,
+		IdleTimeout: o.env.Network.RoundTimeout + o.env.Network.RoundInterval,
+		RetryDelay:  o.env.Network.RoundInterval,
+	})
+	return nil
 }
 
-func (o observerRole) recordDecision(response *hushpb.WatchDecisionsResponse) error {
-	var decision hushpb.Decision
-	if err := o.env.Network.Verify(directory.Mailbox, response.Decision, &decision); err != nil {
-		return err
-	}
+func (o observerRole) recordDecision(decision *hushpb.Decision, _ *hushpb.WatchDecisionsResponse) error {
 	if decision.Committed {
 		o.committedRound.Store(decision.Round)
 		o.committed.Inc()

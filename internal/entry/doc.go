@@ -1,0 +1,15 @@
+// Package entry implements the two roles that face members at hop 1.
+//
+// [Control] opens rounds: each number at most once, with at most three undecided, for the shards
+// that can seal, and with a quota that follows how fast rounds are decided.
+//
+// [Shard] serves members. It promises that:
+//   - a receipt is sent only after a quorum has synced the submission, and its round then either
+//     includes the submission or aborts;
+//   - a refusal, other than UNAVAILABLE, means that the submission is not in the round;
+//   - a member has at most directory.MaxSlotsPerRound onions in the shard's part of a round;
+//   - a slow member delays no other.
+//
+// The replicated state machines (package entrystate) and the overload controller
+// (governor.go) use no clock and do no I/O. docs/entry.md describes the protocol.
+package entry
