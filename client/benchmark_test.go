@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -36,16 +37,16 @@ func BenchmarkIdleRound(b *testing.B) {
 			s := newSimulation(b)
 			m := s.addMember("Member")
 			for _, contact := range s.addOfflineClients(contactCount) {
-				requireValue(Introduce(m.Client, contact))
+				testutil.RequireValue(Introduce(m.Client, contact))
 			}
 			handler, rounds := sessionHandler{m.Client}, []session.RoundHints{{Hints: generateHints(125)}}
 			for b.Loop() {
 				// The round repeats, or false positives would accumulate with nobody to answer their reads.
 				m.progress.IndexRound, rounds[0].Round = s.round, s.round+1
-				requireValue(handler.FillSlots(s.round+1, s.keys, 2))
-				requireNoError(handler.HandleReceipt(session.Receipt{Round: s.round + 1}))
+				testutil.RequireValue(handler.FillSlots(s.round+1, s.keys, 2))
+				testutil.PanicOnError(handler.HandleReceipt(session.Receipt{Round: s.round + 1}))
 				for _, isBroadcast := range []bool{false, true} {
-					requireNoError(handler.HandleIndex(session.Index{IsBroadcast: isBroadcast, FirstRound: s.round + 1, LastRound: s.round + 1, Rounds: rounds}))
+					testutil.PanicOnError(handler.HandleIndex(session.Index{IsBroadcast: isBroadcast, FirstRound: s.round + 1, LastRound: s.round + 1, Rounds: rounds}))
 				}
 			}
 		})
@@ -59,8 +60,8 @@ func BenchmarkMemory(b *testing.B) {
 		clients := s.addOfflineClients(200)
 		for i, c := range clients {
 			c.trace = Trace{}
-			requireValue(Introduce(c, clients[(i+1)%len(clients)]))
-			requireValue(Introduce(c, clients[(i+2)%len(clients)]))
+			testutil.RequireValue(Introduce(c, clients[(i+1)%len(clients)]))
+			testutil.RequireValue(Introduce(c, clients[(i+2)%len(clients)]))
 		}
 		b.ReportMetric((getHeapBytes()-initialBytes)/float64(len(clients)), "bytes/client")
 		runtime.KeepAlive(clients)
@@ -72,7 +73,7 @@ func BenchmarkDayOfHints(b *testing.B) {
 	s := newSimulation(b)
 	m := s.addMember("Member")
 	for _, contact := range s.addOfflineClients(100) {
-		requireValue(Introduce(m.Client, contact))
+		testutil.RequireValue(Introduce(m.Client, contact))
 	}
 	index := session.Index{FirstRound: s.round + 1, LastRound: s.round + s.network.CountRounds(24*time.Hour)}
 	for round := index.FirstRound; round <= index.LastRound; round++ {
@@ -80,7 +81,7 @@ func BenchmarkDayOfHints(b *testing.B) {
 	}
 	for b.Loop() {
 		m.progress.IndexRound = s.round
-		requireNoError(sessionHandler{m.Client}.HandleIndex(index))
+		testutil.PanicOnError(sessionHandler{m.Client}.HandleIndex(index))
 	}
 }
 
@@ -89,12 +90,12 @@ func BenchmarkFullGroup(b *testing.B) {
 	for b.Loop() {
 		s := newSimulation(b)
 		admin, observer, joiner := s.addMember("Admin"), s.addMember("Observer"), s.addMember("Joiner")
-		id := requireValue(IntroduceGroup("Full", admin.Client, append(s.addOfflineClients(MaxGroupSize-3), observer.Client)))
+		id := testutil.RequireValue(IntroduceGroup("Full", admin.Client, append(s.addOfflineClients(MaxGroupSize-3), observer.Client)))
 		firstRound := s.round
 		s.joinGroup(id, admin, joiner)
 		expectEqual(b, "member count", joiner.findConversation(id).MemberCount, MaxGroupSize)
 		b.ReportMetric(float64(s.round-firstRound), "join-rounds")
-		requireNoError(admin.RemoveGroupMember(id, joiner.GetProfile().Member))
+		testutil.PanicOnError(admin.RemoveGroupMember(id, joiner.GetProfile().Member))
 		b.ReportMetric(float64(s.runUntilIdle()), "removal-rounds")
 	}
 }
@@ -102,9 +103,9 @@ func BenchmarkFullGroup(b *testing.B) {
 // BenchmarkLargeHistory uses an encrypted profile with 100,000 incoming messages and their evidence.
 func BenchmarkLargeHistory(b *testing.B) {
 	s, options := newSimulation(b), Options{Directory: b.TempDir(), Passphrase: "passphrase"}
-	m, contact := s.addMemberWithStore("Member", requireValue(store.Open(options.Directory, options.Passphrase, true))), s.addMember("Contact")
+	m, contact := s.addMemberWithStore("Member", testutil.RequireValue(store.Open(options.Directory, options.Passphrase, true))), s.addMember("Contact")
 	id := s.connectContacts(m, contact)
-	requireNoError(m.updateConversation(id, func(conversation *conversationRecord) error {
+	testutil.PanicOnError(m.updateConversation(id, func(conversation *conversationRecord) error {
 		for i := range uint64(100_000) {
 			m.insertText(conversation, &messageRecord{
 				ID: generateIdentifier(), Sequence: i, Author: contact.profile.MemberKey, State: MessageDelivered, Tag: make([]byte, 32),
@@ -113,19 +114,23 @@ func BenchmarkLargeHistory(b *testing.B) {
 		}
 		return nil
 	}))
-	requireNoError(m.Close())
+	testutil.PanicOnError(m.Close())
 	m.events = nil
 	for name, use := range map[string]func(*Client) (count, expected int){
-		"OpenAndListPage": func(c *Client) (int, int) { return len(requireValue(c.ListMessages(id, Page{Limit: 100}))), 100 },
-		"OpenAndListAll":  func(c *Client) (int, int) { return len(requireValue(c.ListMessages(id, Page{}))), 100_000 },
-		"OpenAndSearch":   func(c *Client) (int, int) { return len(requireValue(c.SearchMessages("", "word 9999", 0))), 11 },
+		"OpenAndListPage": func(c *Client) (int, int) {
+			return len(testutil.RequireValue(c.ListMessages(id, Page{Limit: 100}))), 100
+		},
+		"OpenAndListAll": func(c *Client) (int, int) { return len(testutil.RequireValue(c.ListMessages(id, Page{}))), 100_000 },
+		"OpenAndSearch": func(c *Client) (int, int) {
+			return len(testutil.RequireValue(c.SearchMessages("", "word 9999", 0))), 11
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				c := requireValue(Open(options))
+				c := testutil.RequireValue(Open(options))
 				count, expected := use(c)
 				expectEqual(b, "message count", count, expected)
-				requireNoError(c.Close())
+				testutil.PanicOnError(c.Close())
 			}
 		})
 	}

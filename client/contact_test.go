@@ -7,14 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
 func TestRequestDeliversEarlyMessagesOnAccept(t *testing.T) {
 	s := newSimulation(t)
 	alice, bob := s.addMember("Alice"), s.addMember("Bob")
-	code := requireValue(alice.CreateLink(LinkOptions{})).Code
-	conversation := requireValue(bob.AddContact("  "+strings.ToUpper(code[:70])+"\r\n"+code[70:]+"\n", " Ali ", "from 4B"))
+	code := testutil.RequireValue(alice.CreateLink(LinkOptions{})).Code
+	conversation := testutil.RequireValue(bob.AddContact("  "+strings.ToUpper(code[:70])+"\r\n"+code[70:]+"\n", " Ali ", "from 4B"))
 	expectEqual(t, "state", conversation.State, ConversationPending)
 	first := bob.sendText(conversation.ID, "first")
 	s.runUntilIdle()
@@ -23,12 +24,12 @@ func TestRequestDeliversEarlyMessagesOnAccept(t *testing.T) {
 	bob.sendText(conversation.ID, "two days later")
 	s.runUntilIdle()
 
-	expectEqual(t, "conversation count", len(requireValue(alice.ListConversations())), 0)
+	expectEqual(t, "conversation count", len(testutil.RequireValue(alice.ListConversations())), 0)
 	s.expectTexts(alice, conversation.ID)
-	request := requireValue(alice.ListRequests())[0]
+	request := testutil.RequireValue(alice.ListRequests())[0]
 	expectEqual(t, "request", [3]string{request.Name, request.Note, request.Member}, [3]string{"Bob", "from 4B", bob.GetProfile().Member})
 	expectError(t, getError(alice.Send(conversation.ID, "too early")), ErrNotAllowed)
-	requireValue(alice.AcceptRequest(request.ID, "Roberto"))
+	testutil.RequireValue(alice.AcceptRequest(request.ID, "Roberto"))
 	s.runUntilIdle()
 
 	s.expectTexts(alice, alice.findConversation("ROBERTO ").ID, "first", "two days later")
@@ -48,32 +49,32 @@ func TestLinkUseLimits(t *testing.T) {
 	}{{false, false, 20}, {true, false, 1}, {false, true, 0}} {
 		s := newSimulation(t)
 		owner := s.addMember("Owner")
-		link := requireValue(owner.CreateLink(LinkOptions{IsSingleUse: test.isSingleUse}))
+		link := testutil.RequireValue(owner.CreateLink(LinkOptions{IsSingleUse: test.isSingleUse}))
 		if test.isRevoked {
-			requireNoError(owner.RevokeLink(link.ID))
+			testutil.PanicOnError(owner.RevokeLink(link.ID))
 		}
 		for i := range 20 {
-			requireValue(s.addMember(fmt.Sprint("Requester ", i)).AddContact(link.Code, "", strings.Repeat("n", 60*i)))
+			testutil.RequireValue(s.addMember(fmt.Sprint("Requester ", i)).AddContact(link.Code, "", strings.Repeat("n", 60*i)))
 		}
 		s.runUntilIdle()
 		s.restartMember(owner)
-		expectEqual(t, fmt.Sprintf("request count of %+v", test), len(requireValue(owner.ListRequests())), test.expectedCount)
-		expectEqual(t, "link exists", len(requireValue(owner.ListLinks())) == 1, !test.isSingleUse && !test.isRevoked)
+		expectEqual(t, fmt.Sprintf("request count of %+v", test), len(testutil.RequireValue(owner.ListRequests())), test.expectedCount)
+		expectEqual(t, "link exists", len(testutil.RequireValue(owner.ListLinks())) == 1, !test.isSingleUse && !test.isRevoked)
 	}
 }
 
 func TestMutualAddConverges(t *testing.T) {
 	s := newSimulation(t)
 	alice, bob := s.addMember("Alice"), s.addMember("Bob")
-	id := requireValue(alice.AddContact(requireValue(bob.CreateLink(LinkOptions{})).Code, "", "")).ID
-	requireValue(bob.AddContact(requireValue(alice.CreateLink(LinkOptions{})).Code, "", ""))
+	id := testutil.RequireValue(alice.AddContact(testutil.RequireValue(bob.CreateLink(LinkOptions{})).Code, "", "")).ID
+	testutil.RequireValue(bob.AddContact(testutil.RequireValue(alice.CreateLink(LinkOptions{})).Code, "", ""))
 	for i, m := range []*member{alice, bob, alice} {
 		m.sendText(id, fmt.Sprint(i))
 		s.runUntilIdle()
 	}
 	for _, m := range s.members {
 		s.expectTexts(m, id, "0", "1", "2")
-		expectEqual(t, "request count", len(requireValue(m.ListRequests())), 0)
+		expectEqual(t, "request count", len(testutil.RequireValue(m.ListRequests())), 0)
 	}
 	getBaseKey := func(m *member) [32]byte { return m.conversations[parseIdentifier(id)].Contact.Sessions[0].BaseKey }
 	expectEqual(t, "sending session", getBaseKey(alice), getBaseKey(bob))
@@ -83,7 +84,7 @@ func TestDeletedContactCanBeAddedAgain(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	bob.sendText(id, "before")
 	s.runUntilIdle()
-	requireNoError(bob.DeleteConversation(id))
+	testutil.PanicOnError(bob.DeleteConversation(id))
 	s.restartMember(bob)
 	expectError(t, getError(bob.FindConversation(id)), ErrNotFound)
 	s.connectContacts(alice, bob)
@@ -93,7 +94,7 @@ func TestDeletedContactCanBeAddedAgain(t *testing.T) {
 	s.runUntilIdle()
 	s.expectTexts(alice, id, "before", "after", "answer")
 	s.expectTexts(bob, id, "after", "answer")
-	expectEqual(t, "notice count", len(requireValue(bob.ListNotices())), 0)
+	expectEqual(t, "notice count", len(testutil.RequireValue(bob.ListNotices())), 0)
 }
 
 func TestReadsEqualWrites(t *testing.T) {
@@ -120,7 +121,7 @@ func TestBlocking(t *testing.T) {
 	groupID := s.createGroup(alice, bob)
 	bob.sendText(id, "threat")
 	s.runUntilIdle()
-	requireNoError(alice.SetBlocked(strings.ToUpper(bob.GetProfile().Member), true))
+	testutil.PanicOnError(alice.SetBlocked(strings.ToUpper(bob.GetProfile().Member), true))
 	s.restartMember(alice)
 	clear(alice.operationCount)
 	bob.sendText(id, "ignored")
@@ -131,12 +132,12 @@ func TestBlocking(t *testing.T) {
 	s.expectTexts(alice, id, "threat")
 	s.expectTexts(alice, groupID)
 
-	requireNoError(alice.DeleteConversation(id))
-	requireNoError(bob.DeleteConversation(id))
+	testutil.PanicOnError(alice.DeleteConversation(id))
+	testutil.PanicOnError(bob.DeleteConversation(id))
 	s.connectContacts(alice, bob)
 	expectError(t, getError(alice.FindConversation(id)), ErrNotFound)
 
-	requireNoError(alice.SetBlocked(bob.GetProfile().Member, false))
+	testutil.PanicOnError(alice.SetBlocked(bob.GetProfile().Member, false))
 	bob.sendText(groupID, "visible")
 	s.runUntilIdle()
 	s.expectTexts(alice, groupID, "visible")
@@ -144,19 +145,19 @@ func TestBlocking(t *testing.T) {
 
 func TestSafetyNumbers(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
-	number := requireValue(alice.GetSafetyNumber(id))
-	expectEqual(t, "Bob's number", requireValue(bob.GetSafetyNumber(id)), number)
+	number := testutil.RequireValue(alice.GetSafetyNumber(id))
+	expectEqual(t, "Bob's number", testutil.RequireValue(bob.GetSafetyNumber(id)), number)
 	expectEqual(t, "length", len(number), 60+11)
-	expectEqual(t, "equal for another contact", requireValue(alice.GetSafetyNumber(s.connectContacts(alice, s.addMember("Bob")))) == number, false)
+	expectEqual(t, "equal for another contact", testutil.RequireValue(alice.GetSafetyNumber(s.connectContacts(alice, s.addMember("Bob")))) == number, false)
 }
 
 func TestReplacedNameStaysReportable(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
-	requireNoError(bob.SetDisplayName("An insult"))
-	requireNoError(bob.SetDisplayName("Innocent"))
+	testutil.PanicOnError(bob.SetDisplayName("An insult"))
+	testutil.PanicOnError(bob.SetDisplayName("Innocent"))
 	s.runUntilIdle()
 	expectEqual(t, "display name", alice.findConversation(id).DisplayName, "Innocent")
-	expectEqual(t, "earlier name", requireValue(alice.ListNames(id))[1].Text, "An insult")
+	expectEqual(t, "earlier name", testutil.RequireValue(alice.ListNames(id))[1].Text, "An insult")
 	s.expectTexts(alice, id)
 }
 
@@ -173,12 +174,12 @@ func TestAbsencePastRetention(t *testing.T) {
 	bob.isOffline = false
 	s.runUntilIdle()
 	s.expectTexts(bob, id, "29 days old")
-	expectEqual(t, "Alice's notice count", len(requireValue(alice.ListNotices())), 0)
+	expectEqual(t, "Alice's notice count", len(testutil.RequireValue(alice.ListNotices())), 0)
 	expectEqual(t, "Alice's deduplication entries", len(alice.listKeys(tableReceived.buildKey())), 0)
-	notice := requireValue(bob.ListNotices())[0]
+	notice := testutil.RequireValue(bob.ListNotices())[0]
 	expectEqual(t, "notice", notice.Kind, NoticeMissedMessages)
-	requireNoError(bob.DismissNotice(notice.ID))
-	expectEqual(t, "notice count", len(requireValue(bob.ListNotices())), 0)
+	testutil.PanicOnError(bob.DismissNotice(notice.ID))
+	expectEqual(t, "notice count", len(testutil.RequireValue(bob.ListNotices())), 0)
 
 	expectEqual(t, "MayBeStale", bob.findConversation(groupID).MayBeStale, true)
 	s.joinGroup(groupID, alice, bob)
@@ -196,13 +197,13 @@ func TestRestoreRepairsSessions(t *testing.T) {
 	alice.sendText(id, "evidence")
 	s.runUntilIdle()
 	var backup bytes.Buffer
-	requireNoError(bob.WriteBackup(&backup, "contrase\u00f1a"))
+	testutil.PanicOnError(bob.WriteBackup(&backup, "contrase\u00f1a"))
 	expectEqual(t, "backup holds plaintext", bytes.Contains(backup.Bytes(), []byte("evidence")), false)
 	for _, m := range []*member{bob, alice, bob, alice} {
 		m.sendText(id, "after the backup")
 		s.runUntilIdle()
 	}
-	requireNoError(alice.RemoveGroupMember(groupID, carol.GetProfile().Member))
+	testutil.PanicOnError(alice.RemoveGroupMember(groupID, carol.GetProfile().Member))
 	alice.sendText(groupID, "under the new key")
 	s.runUntilIdle()
 
@@ -212,10 +213,10 @@ func TestRestoreRepairsSessions(t *testing.T) {
 	if getError(Restore(options, bytes.NewReader(backup.Bytes()[:backup.Len()-1]), "contrase\u00f1a")) == nil {
 		t.Fatal("Restore accepted a truncated backup")
 	}
-	bob.Client = requireValue(Restore(options, &backup, "contrasen\u0303a"))
+	bob.Client = testutil.RequireValue(Restore(options, &backup, "contrasen\u0303a"))
 	defer bob.Close()
 	s.runUntilIdle()
-	expectEqual(t, "notice", requireValue(bob.ListNotices())[0].Kind, NoticeUndecryptable)
+	expectEqual(t, "notice", testutil.RequireValue(bob.ListNotices())[0].Kind, NoticeUndecryptable)
 	alice.sendText(id, "to the restored profile")
 	s.runUntilIdle()
 	bob.sendText(id, "from the restored profile")

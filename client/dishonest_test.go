@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -37,8 +38,8 @@ func TestUnreportableContentIsNeverShown(t *testing.T) {
 			s, victim, sender, id := newContactPair(t)
 			accomplice, stranger := s.addMember("Accomplice"), s.addMember("Stranger")
 			groupID := s.createGroup(sender, victim, accomplice)
-			ownGroupID, abusiveGroupID := requireValue(victim.CreateGroup("Own")).ID, requireValue(sender.CreateGroup("abuse")).ID
-			requireValue(victim.JoinGroup(requireValue(sender.CreateLink(LinkOptions{GroupID: abusiveGroupID})).Code, "", ""))
+			ownGroupID, abusiveGroupID := testutil.RequireValue(victim.CreateGroup("Own")).ID, testutil.RequireValue(sender.CreateGroup("abuse")).ID
+			testutil.RequireValue(victim.JoinGroup(testutil.RequireValue(sender.CreateLink(LinkOptions{GroupID: abusiveGroupID})).Code, "", ""))
 			s.runUntilIdle()
 
 			for _, m := range []*member{sender, stranger} {
@@ -47,11 +48,11 @@ func TestUnreportableContentIsNeverShown(t *testing.T) {
 			}
 			sender.sendText(id, "abuse")
 			sender.sendText(groupID, "abuse")
-			requireNoError(sender.SetDisplayName("abuse"))
-			requireNoError(sender.RenameGroup(groupID, "abuse"))
-			requireValue(sender.AcceptRequest(requireValue(sender.ListRequests())[0].ID, ""))
-			requireValue(stranger.AddContact(requireValue(victim.CreateLink(LinkOptions{})).Code, "", "abuse"))
-			requireValue(stranger.JoinGroup(requireValue(victim.CreateLink(LinkOptions{GroupID: ownGroupID})).Code, "", "abuse"))
+			testutil.PanicOnError(sender.SetDisplayName("abuse"))
+			testutil.PanicOnError(sender.RenameGroup(groupID, "abuse"))
+			testutil.RequireValue(sender.AcceptRequest(testutil.RequireValue(sender.ListRequests())[0].ID, ""))
+			testutil.RequireValue(stranger.AddContact(testutil.RequireValue(victim.CreateLink(LinkOptions{})).Code, "", "abuse"))
+			testutil.RequireValue(stranger.JoinGroup(testutil.RequireValue(victim.CreateLink(LinkOptions{GroupID: ownGroupID})).Code, "", "abuse"))
 			s.runRounds(6)
 			sender.isOffline, stranger.isOffline = true, true
 			s.runUntilIdle()
@@ -100,12 +101,12 @@ func TestGarbageAndDuplicateRecordsAreSkipped(t *testing.T) {
 		s.runUntilIdle()
 	}
 	s.expectTexts(bob, id, "one", "two")
-	expectEqual(t, "notice count", len(requireValue(bob.ListNotices())), 0)
+	expectEqual(t, "notice count", len(testutil.RequireValue(bob.ListNotices())), 0)
 }
 
 // enqueuePost queues envelope on the channel with key, bypassing every check of the API.
 func (m *member) enqueuePost(groupID string, key channel.Key, envelope []byte, payload *hushpb.Payload) (entry *outboxEntry) {
-	requireNoError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
+	testutil.PanicOnError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
 		entry = m.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, envelope, payload)
 		return nil
 	}))
@@ -147,7 +148,7 @@ func TestAdminCannotPostAsAnotherMember(t *testing.T) {
 	s := newSimulation(t)
 	admin, reader, framed := s.addMember("Admin"), s.addMember("Reader"), s.addMember("Framed")
 	groupID := s.createGroup(admin, reader)
-	requireNoError(admin.updateConversation(groupID, func(conversation *conversationRecord) error {
+	testutil.PanicOnError(admin.updateConversation(groupID, func(conversation *conversationRecord) error {
 		authorKey := franking.DerivePublicKey(conversation.Group.AuthorSeed)
 		return admin.approveGroupRequest(conversation, framed.profile.MemberKey, requestRecord{AuthorKey: authorKey})
 	}))
@@ -165,7 +166,7 @@ func TestRecipientsEnforceAdminRules(t *testing.T) {
 	s := newSimulation(t)
 	admin, intruder := s.addMember("Admin"), s.addMember("Intruder")
 	groupID := s.createGroup(admin, intruder)
-	requireNoError(admin.SetAnnouncementOnly(groupID, true))
+	testutil.PanicOnError(admin.SetAnnouncementOnly(groupID, true))
 	s.runUntilIdle()
 	expectError(t, getError(intruder.Send(groupID, "text")), ErrNotAllowed)
 	expectError(t, intruder.RenameGroup(groupID, "Mine"), ErrNotAllowed)
@@ -173,7 +174,7 @@ func TestRecipientsEnforceAdminRules(t *testing.T) {
 	for _, payload := range []*hushpb.Payload{
 		newContentPayload(franking.Content{Kind: franking.KindText, Text: "text"}),
 		newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: "Mine"}),
-		{Control: &hushpb.Payload_GroupChange{GroupChange: requireValue(state.BuildChange(nil, nil, false))}},
+		{Control: &hushpb.Payload_GroupChange{GroupChange: testutil.RequireValue(state.BuildChange(nil, nil, false))}},
 	} {
 		intruder.enqueuePost(groupID, state.Key, intruder.signPost(groupID, intruder, hushpb.Marshal(payload)), payload)
 	}
@@ -188,12 +189,12 @@ func TestRecipientsEnforceAdminRules(t *testing.T) {
 func TestCopiedFragmentCannotHideAChange(t *testing.T) {
 	s := newSimulation(t)
 	admin, reader, removed := s.addMember("Admin"), s.addMember("Reader"), s.addMember("Removed")
-	groupID := requireValue(IntroduceGroup("Large", admin.Client, append(s.addOfflineClients(150), reader.Client, removed.Client)))
+	groupID := testutil.RequireValue(IntroduceGroup("Large", admin.Client, append(s.addOfflineClients(150), reader.Client, removed.Client)))
 	previousKey := admin.getGroup(groupID).state.Key
 	reader.isOffline, removed.isOffline = true, true
-	requireNoError(admin.SetAnnouncementOnly(groupID, true))
+	testutil.PanicOnError(admin.SetAnnouncementOnly(groupID, true))
 	s.runUntilIdle()
-	requireNoError(admin.RemoveGroupMember(groupID, removed.GetProfile().Member))
+	testutil.PanicOnError(admin.RemoveGroupMember(groupID, removed.GetProfile().Member))
 	fragments := admin.outbox[0].Fragments
 	admin.sendText(groupID, "after the removal")
 	s.runUntilIdle()
@@ -223,17 +224,17 @@ func TestAdminDoesNotFrankAnotherAdminsGroupName(t *testing.T) {
 	s := newSimulation(t)
 	approver, author, joiner := s.addMember("Approver"), s.addMember("Author"), s.addMember("Joiner")
 	groupID := s.createGroup(approver, author)
-	requireNoError(approver.SetGroupAdmin(groupID, author.GetProfile().Member, true))
+	testutil.PanicOnError(approver.SetGroupAdmin(groupID, author.GetProfile().Member, true))
 	s.runUntilIdle()
-	requireNoError(author.RenameGroup(groupID, "abuse"))
+	testutil.PanicOnError(author.RenameGroup(groupID, "abuse"))
 	s.joinGroup(groupID, approver, joiner)
-	preview := requireValue(joiner.PreviewReport(joiner.findConversation(groupID).DisplayNameID))
+	preview := testutil.RequireValue(joiner.PreviewReport(joiner.findConversation(groupID).DisplayNameID))
 	expectEqual(t, "name and sender", [2]string{preview.Text, preview.Sender}, [2]string{"abuse", author.GetProfile().Member})
 
 	// An author that returns and repeats its name for a new member does not undo a later renaming.
 	author.isOffline = true
 	s.joinGroup(groupID, approver, s.addMember("Second joiner"))
-	requireNoError(approver.RenameGroup(groupID, "Restored"))
+	testutil.PanicOnError(approver.RenameGroup(groupID, "Restored"))
 	s.runUntilIdle()
 	author.isOffline = false
 	s.runUntilIdle()

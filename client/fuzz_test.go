@@ -6,15 +6,16 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/textcode"
 )
 
 func FuzzLink(f *testing.F) {
 	s := newSimulation(f)
 	owner, m := s.addMember("Owner"), s.addMember("Member")
-	for _, groupID := range []string{"", requireValue(owner.CreateGroup("Group")).ID} {
-		code := requireValue(owner.CreateLink(LinkOptions{GroupID: groupID})).Code
-		f.Add(requireValue(textcode.Decode(textcode.DetectKind(code), linkVersion, code)))
+	for _, groupID := range []string{"", testutil.RequireValue(owner.CreateGroup("Group")).ID} {
+		code := testutil.RequireValue(owner.CreateLink(LinkOptions{GroupID: groupID})).Code
+		f.Add(testutil.RequireValue(textcode.Decode(textcode.DetectKind(code), linkVersion, code)))
 	}
 	f.Add(slices.Concat(s.network.ID[:4], make([]byte, 132)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -22,7 +23,7 @@ func FuzzLink(f *testing.F) {
 		copy(payload, s.network.ID[:4])
 		for kind, useLink := range map[textcode.Kind]func(link, localName, note string) (Conversation, error){textcode.ContactLink: m.AddContact, textcode.GroupLink: m.JoinGroup} {
 			if conversation, err := useLink(textcode.Encode(kind, linkVersion, payload), "", ""); err == nil {
-				requireNoError(m.DeleteConversation(conversation.ID))
+				testutil.PanicOnError(m.DeleteConversation(conversation.ID))
 			} else {
 				expectError(t, err, ErrInvalidArgument)
 			}
@@ -52,25 +53,25 @@ func FuzzPayload(f *testing.F) {
 		s := newSimulation(t)
 		victim, sender := s.addMember("Victim"), s.addMember("Sender")
 		victim.slotCount, sender.slotCount, encoded = 16, 16, encoded[:min(len(encoded), 2*MaxTextSize)]
-		id := requireValue(Introduce(victim.Client, sender.Client))
-		groupID := requireValue(IntroduceGroup("Group", sender.Client, []*Client{victim.Client}))
-		pendingID := requireValue(sender.CreateGroup("Pending")).ID
-		requireValue(victim.JoinGroup(requireValue(sender.CreateLink(LinkOptions{GroupID: pendingID})).Code, "", ""))
+		id := testutil.RequireValue(Introduce(victim.Client, sender.Client))
+		groupID := testutil.RequireValue(IntroduceGroup("Group", sender.Client, []*Client{victim.Client}))
+		pendingID := testutil.RequireValue(sender.CreateGroup("Pending")).ID
+		testutil.RequireValue(victim.JoinGroup(testutil.RequireValue(sender.CreateLink(LinkOptions{GroupID: pendingID})).Code, "", ""))
 		var body contactLinkBody
-		contactLink := requireValue(sender.parseLink(textcode.ContactLink, requireValue(victim.CreateLink(LinkOptions{})).Code, &body))
-		ownLink := requireValue(victim.CreateLink(LinkOptions{GroupID: requireValue(victim.CreateGroup("Own")).ID}))
-		groupLink := requireValue(sender.parseLink(textcode.GroupLink, ownLink.Code, new(identifier)))
+		contactLink := testutil.RequireValue(sender.parseLink(textcode.ContactLink, testutil.RequireValue(victim.CreateLink(LinkOptions{})).Code, &body))
+		ownLink := testutil.RequireValue(victim.CreateLink(LinkOptions{GroupID: testutil.RequireValue(victim.CreateGroup("Own")).ID}))
+		groupLink := testutil.RequireValue(sender.parseLink(textcode.GroupLink, ownLink.Code, new(identifier)))
 
 		payload, _ := hushpb.Unmarshal[hushpb.Payload](encoded)
-		requireNoError(sender.updateContact(id, func(conversation *conversationRecord) error {
+		testutil.PanicOnError(sender.updateContact(id, func(conversation *conversationRecord) error {
 			contact := conversation.Contact
-			_, initial, err := requireValue(contact.Sessions.Initiate(sender.getParties(contact), body.PreKey)).Encrypt(encoded)
+			_, initial, err := testutil.RequireValue(contact.Sessions.Initiate(sender.getParties(contact), body.PreKey)).Encrypt(encoded)
 			for destination, envelope := range map[route][]byte{
 				{Kind: routeContact, Key: contact.SendingKey}:                            sender.encryptForContact(contact, encoded),
 				{Kind: routeSnapshot, Key: sender.getGroup(groupID).state.Key}:           sender.signPost(groupID, sender, encoded),
 				{Kind: routeWelcome, Key: victim.getGroup(pendingID).Joining.WelcomeKey}: encoded,
-				groupLink.getRoute():   requireValue(groupLink.sealRequest(encoded)),
-				contactLink.getRoute(): requireValue(contactLink.sealRequest(slices.Concat(sender.profile.Identity.Public[:], initial))),
+				groupLink.getRoute():   testutil.RequireValue(groupLink.sealRequest(encoded)),
+				contactLink.getRoute(): testutil.RequireValue(contactLink.sealRequest(slices.Concat(sender.profile.Identity.Public[:], initial))),
 			} {
 				sender.enqueueEnvelope(conversation, destination, envelope, payload)
 			}

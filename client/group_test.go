@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func (m *member) describeRoster(groupID string) string {
 	var names []string
-	for _, entry := range requireValue(m.ListGroupMembers(groupID)) {
+	for _, entry := range testutil.RequireValue(m.ListGroupMembers(groupID)) {
 		if entry.IsAdmin {
 			entry.DisplayName += "*"
 		}
@@ -50,10 +51,10 @@ func TestGroupLifecycle(t *testing.T) {
 	alice, bob, carol := s.addMember("Alice"), s.addMember("Bob"), s.addMember("Carol")
 	id := s.createGroup(alice, bob)
 	bob.sendText(id, "before Carol")
-	requireNoError(alice.RenameGroup(id, "Building 7"))
+	testutil.PanicOnError(alice.RenameGroup(id, "Building 7"))
 	expectError(t, alice.LeaveGroup(id), ErrNotAllowed)
 	expectError(t, getError(bob.CreateLink(LinkOptions{GroupID: id})), ErrNotAllowed)
-	requireNoError(alice.SetGroupAdmin(id, bob.GetProfile().Member, true))
+	testutil.PanicOnError(alice.SetGroupAdmin(id, bob.GetProfile().Member, true))
 	s.runUntilIdle()
 	s.joinGroup(id, bob, carol)
 	carol.sendText(id, "hello")
@@ -65,11 +66,11 @@ func TestGroupLifecycle(t *testing.T) {
 	}
 	s.expectTexts(carol, id, "hello")
 	expectEqual(t, "Carol's key opens earlier posts", s.canDecrypt(carol.getGroup(id).state.Key, "before Carol"), false)
-	expectEqual(t, "author of the group name", requireValue(carol.PreviewReport(carol.findConversation(id).DisplayNameID)).Sender, alice.GetProfile().Member)
+	expectEqual(t, "author of the group name", testutil.RequireValue(carol.PreviewReport(carol.findConversation(id).DisplayNameID)).Sender, alice.GetProfile().Member)
 
 	departedKey := alice.getGroup(id).state.Key
 	alice.sendText(id, "goodbye")
-	requireNoError(alice.LeaveGroup(id))
+	testutil.PanicOnError(alice.LeaveGroup(id))
 	s.runUntilIdle()
 	carol.sendText(id, "after Alice")
 	s.runUntilIdle()
@@ -78,7 +79,7 @@ func TestGroupLifecycle(t *testing.T) {
 	s.expectTexts(alice, id, "before Carol", "hello", "goodbye")
 	expectEqual(t, "the departed key opens", [2]bool{s.canDecrypt(departedKey, "hello"), s.canDecrypt(departedKey, "after Alice")}, [2]bool{true, false})
 	expectEqual(t, "Alice's readers and links", len(alice.readers)+len(alice.links), 0)
-	requireNoError(alice.DeleteConversation(id))
+	testutil.PanicOnError(alice.DeleteConversation(id))
 	s.runRounds(maxGroupLagRounds)
 	expectEqual(t, "Carol's reader count", len(carol.readers), 1)
 }
@@ -89,7 +90,7 @@ func TestRemovedMemberReadsNoLaterPost(t *testing.T) {
 	id := s.createGroup(admin, absent, removed)
 	removedKey := removed.getGroup(id).state.Key
 	absent.isOffline, removed.isOffline = true, true
-	requireNoError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
 	admin.sendText(id, "secret from the admin")
 	s.runUntilIdle()
 	s.skipTime(72 * time.Hour)
@@ -111,7 +112,7 @@ func TestQueuedPostFailsInAnnouncementOnlyGroup(t *testing.T) {
 	id := s.createGroup(admin, absent)
 	absent.isOffline = true
 	post := absent.sendText(id, "queued offline")
-	requireNoError(admin.SetAnnouncementOnly(id, true))
+	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
 	s.runRounds(2 * maxGroupLagRounds)
 	absent.isOffline = false
 	s.runUntilIdle()
@@ -125,11 +126,11 @@ func TestConcurrentAdminsConverge(t *testing.T) {
 		m[i] = s.addMember(fmt.Sprint("M", i))
 	}
 	id := s.createGroup(m[0], m[1:]...)
-	requireNoError(m[0].SetGroupAdmin(id, m[1].GetProfile().Member, true))
+	testutil.PanicOnError(m[0].SetGroupAdmin(id, m[1].GetProfile().Member, true))
 	s.runUntilIdle()
-	requireNoError(m[0].RemoveGroupMember(id, m[2].GetProfile().Member))
-	requireNoError(m[1].SetGroupAdmin(id, m[2].GetProfile().Member, true))
-	requireNoError(m[1].RemoveGroupMember(id, m[3].GetProfile().Member))
+	testutil.PanicOnError(m[0].RemoveGroupMember(id, m[2].GetProfile().Member))
+	testutil.PanicOnError(m[1].SetGroupAdmin(id, m[2].GetProfile().Member, true))
+	testutil.PanicOnError(m[1].RemoveGroupMember(id, m[3].GetProfile().Member))
 	longText := strings.Repeat("spans several versions ", 350)
 	m[4].sendText(id, longText)
 	s.runUntilIdle()
@@ -138,7 +139,7 @@ func TestConcurrentAdminsConverge(t *testing.T) {
 		s.expectTexts(remaining, id, longText)
 	}
 	for _, admin := range m[:2] {
-		requireNoError(admin.SetGroupAdmin(id, admin.GetProfile().Member, false))
+		testutil.PanicOnError(admin.SetGroupAdmin(id, admin.GetProfile().Member, false))
 	}
 	s.runUntilIdle()
 	expectEqual(t, "admin count", strings.Count(m[4].describeRoster(id), "*"), 1)
@@ -147,13 +148,13 @@ func TestConcurrentAdminsConverge(t *testing.T) {
 func TestLargeGroupAnnouncesNamesWithPosts(t *testing.T) {
 	s := newSimulation(t)
 	admin, author, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Joiner")
-	id := requireValue(IntroduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client)))
+	id := testutil.RequireValue(IntroduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client)))
 	author.sendText(id, "early")
 	s.joinGroup(id, admin, joiner)
 	expectEqual(t, "name is known", strings.Contains(joiner.describeRoster(id), "Author"), false)
 	post := author.sendText(id, "post")
 	s.runUntilIdle()
-	expectEqual(t, "sender name", requireValue(joiner.GetMessage(post.ID)).SenderName, "Author")
+	expectEqual(t, "sender name", testutil.RequireValue(joiner.GetMessage(post.ID)).SenderName, "Author")
 	s.expectTexts(joiner, id, "post")
 }
 

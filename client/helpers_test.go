@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func (s *simulation) runRounds(roundCount int) {
@@ -40,47 +41,47 @@ func (s *simulation) skipTime(duration time.Duration) { s.round += s.network.Cou
 
 // connectContacts runs the handshake, and returns the conversation's ID.
 func (s *simulation) connectContacts(owner, requester *member) string {
-	conversation := requireValue(requester.AddContact(requireValue(owner.CreateLink(LinkOptions{IsSingleUse: true})).Code, "", ""))
+	conversation := testutil.RequireValue(requester.AddContact(testutil.RequireValue(owner.CreateLink(LinkOptions{IsSingleUse: true})).Code, "", ""))
 	s.acceptRequests(owner)
 	return conversation.ID
 }
 
 func (s *simulation) acceptRequests(m *member) {
 	s.runUntilIdle()
-	for _, request := range requireValue(m.ListRequests()) {
-		requireValue(m.AcceptRequest(request.ID, ""))
+	for _, request := range testutil.RequireValue(m.ListRequests()) {
+		testutil.RequireValue(m.AcceptRequest(request.ID, ""))
 	}
 	s.runUntilIdle()
 }
 
 func (s *simulation) joinGroup(groupID string, admin *member, joiners ...*member) {
-	link := requireValue(admin.CreateLink(LinkOptions{GroupID: groupID}))
+	link := testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: groupID}))
 	for _, m := range joiners {
-		requireValue(m.JoinGroup(link.Code, "", ""))
+		testutil.RequireValue(m.JoinGroup(link.Code, "", ""))
 	}
 	s.acceptRequests(admin)
 }
 
 func (s *simulation) createGroup(admin *member, joiners ...*member) string {
-	groupID := requireValue(admin.CreateGroup("Tenants")).ID
+	groupID := testutil.RequireValue(admin.CreateGroup("Tenants")).ID
 	s.joinGroup(groupID, admin, joiners...)
 	return groupID
 }
 
 func (m *member) sendText(conversationID, text string) Message {
-	return requireValue(m.Send(conversationID, text))
+	return testutil.RequireValue(m.Send(conversationID, text))
 }
 
 func (m *member) getState(message Message) MessageState {
-	return requireValue(m.GetMessage(message.ID)).State
+	return testutil.RequireValue(m.GetMessage(message.ID)).State
 }
 
 func (m *member) findConversation(id string) Conversation {
-	return requireValue(m.FindConversation(id))
+	return testutil.RequireValue(m.FindConversation(id))
 }
 
 func (m *member) listTexts(conversationID string) (texts []string) {
-	for _, message := range requireValue(m.ListMessages(conversationID, Page{})) {
+	for _, message := range testutil.RequireValue(m.ListMessages(conversationID, Page{})) {
 		texts = append(texts, message.Text)
 	}
 	return texts
@@ -97,11 +98,11 @@ func (s *simulation) expectTexts(m *member, conversationID string, expected ...s
 
 func (s *simulation) expectReportable(m *member, conversationID string) {
 	s.t.Helper()
-	for _, message := range append(requireValue(m.ListMessages(conversationID, Page{})), requireValue(m.ListNames(conversationID))...) {
+	for _, message := range append(testutil.RequireValue(m.ListMessages(conversationID, Page{})), testutil.RequireValue(m.ListNames(conversationID))...) {
 		if message.Direction == Outgoing {
 			continue
 		}
-		outcome := s.chain.NewVerifier().VerifyReport(requireValue(franking.ParseReport(requireValue(m.ExportReport(message.ID)))), s.chain.EnvelopeKey)
+		outcome := s.chain.NewVerifier().VerifyReport(testutil.RequireValue(franking.ParseReport(testutil.RequireValue(m.ExportReport(message.ID)))), s.chain.EnvelopeKey)
 		if outcome.Verdict != franking.VerdictVerified || franking.FormatFingerprint(outcome.Sender) != message.Sender || outcome.Content.Text != message.Text {
 			s.t.Fatalf("the report of %+v has the outcome %+v", message, outcome)
 		}

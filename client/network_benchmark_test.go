@@ -12,6 +12,7 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // These benchmarks run the real servers with the production parameters. Use -benchtime=1x.
@@ -37,14 +38,14 @@ func joinClients(b *testing.B, inviteCode string, count int) (clients []*client.
 			return err
 		})
 	}
-	requireNoError(joins.Wait())
+	testutil.PanicOnError(joins.Wait())
 	return clients, arrivals
 }
 
 func runClients(b *testing.B, clients ...*client.Client) {
 	for _, c := range clients {
 		go func() { _ = c.Run(context.Background()) }()
-		b.Cleanup(func() { requireNoError(c.Close()) })
+		b.Cleanup(func() { testutil.PanicOnError(c.Close()) })
 	}
 }
 
@@ -54,7 +55,7 @@ func measureLatency(b *testing.B, name string, sender *client.Client, conversati
 	for range 20 {
 		time.Sleep(rand.N(time.Second))
 		start := time.Now()
-		requireValue(sender.Send(conversationID, "We meet at six."))
+		testutil.RequireValue(sender.Send(conversationID, "We meet at six."))
 		for _, arrival := range recipients {
 			latencies = append(latencies, (<-arrival).Sub(start))
 		}
@@ -68,7 +69,7 @@ func BenchmarkNetworkGroup(b *testing.B) {
 	_, _, inviteCode := startNetwork(b, directory.NewDefaultParameters())
 	clients, arrivals := joinClients(b, inviteCode, client.MaxGroupSize)
 	admin := clients[0]
-	fullID, halfID := requireValue(client.IntroduceGroup("Full", admin, clients[1:])), requireValue(client.IntroduceGroup("Half", admin, clients[1:500]))
+	fullID, halfID := testutil.RequireValue(client.IntroduceGroup("Full", admin, clients[1:])), testutil.RequireValue(client.IntroduceGroup("Half", admin, clients[1:500]))
 	// Simultaneous catch-up bursts would overload a machine that also runs every server.
 	for batch := range slices.Chunk(clients, 25) {
 		runClients(b, batch...)
@@ -79,8 +80,8 @@ func BenchmarkNetworkGroup(b *testing.B) {
 
 	// The removal is complete when every remaining member has read a post under the new key.
 	start := time.Now()
-	requireNoError(admin.RemoveGroupMember(halfID, clients[1].GetProfile().Member))
-	requireValue(admin.Send(halfID, "Under the new key."))
+	testutil.PanicOnError(admin.RemoveGroupMember(halfID, clients[1].GetProfile().Member))
+	testutil.RequireValue(admin.Send(halfID, "Under the new key."))
 	for _, arrival := range arrivals[2:500] {
 		<-arrival
 	}
@@ -95,17 +96,17 @@ func BenchmarkNetworkCatchUp(b *testing.B) {
 	member, contacts := clients[0], clients[1:]
 	var ids []string
 	for _, contact := range contacts {
-		ids = append(ids, requireValue(client.Introduce(member, contact)))
+		ids = append(ids, testutil.RequireValue(client.Introduce(member, contact)))
 	}
 	for members := range slices.Chunk(contacts, 5) {
-		requireValue(client.IntroduceGroup("Group", member, members))
+		testutil.RequireValue(client.IntroduceGroup("Group", member, members))
 	}
 	for i := range 150 {
-		requireValue(contacts[i%100].Send(ids[i%100], "While you were away."))
+		testutil.RequireValue(contacts[i%100].Send(ids[i%100], "While you were away."))
 	}
 	runClients(b, contacts...)
 	for _, contact := range contacts {
-		requireNoError(contact.Flush(b.Context()))
+		testutil.PanicOnError(contact.Flush(b.Context()))
 	}
 	cluster.SetClockOffset(24 * time.Hour)
 	time.Sleep(burstDuration)
@@ -116,7 +117,7 @@ func BenchmarkNetworkCatchUp(b *testing.B) {
 		<-arrivals[0]
 	}
 	b.ReportMetric(time.Since(start).Seconds(), "catch-up-s")
-	requireNoError(member.Sync(b.Context()))
+	testutil.PanicOnError(member.Sync(b.Context()))
 	measureLatency(b, "100-contacts", contacts[0], ids[0], arrivals[0])
 	measureLatency(b, "1-contact", member, ids[0], arrivals[1])
 }

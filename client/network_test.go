@@ -17,15 +17,16 @@ import (
 	"hushmarket.example/hush/internal/modclient"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/server"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // startNetwork runs the real servers. parameters may be nil.
 func startNetwork(t testing.TB, parameters *hushpb.Parameters) (cluster *nodetest.Cluster, moderator *modclient.Client, inviteCode string) {
 	cluster = nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: parameters})
 	cluster.WaitReady()
-	moderator = requireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
+	moderator = testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
 	t.Cleanup(func() { moderator.Close() })
-	return cluster, moderator, requireValue(moderator.CreateInvite(context.Background(), &hushpb.CreateInviteRequest{UseLimit: 2000})).Code
+	return cluster, moderator, testutil.RequireValue(moderator.CreateInvite(context.Background(), &hushpb.CreateInviteRequest{UseLimit: 2000})).Code
 }
 
 // exampleTester has the methods of testing.TB that nodetest calls. An example has no testing.T.
@@ -43,8 +44,8 @@ func (*exampleTester) Fatalf(format string, arguments ...any) {
 func (t *exampleTester) Cleanup(cleanup func()) { t.cleanups = append(t.cleanups, cleanup) }
 
 func (t *exampleTester) TempDir() string {
-	path := requireValue(os.MkdirTemp("", "hush-example"))
-	t.Cleanup(func() { requireNoError(os.RemoveAll(path)) })
+	path := testutil.RequireValue(os.MkdirTemp("", "hush-example"))
+	t.Cleanup(func() { testutil.PanicOnError(os.RemoveAll(path)) })
 	return path
 }
 
@@ -72,52 +73,52 @@ func TestOneShotCommands(t *testing.T) {
 		if _, err := client.Open(options); !errors.Is(err, client.ErrNoProfile) {
 			t.Fatalf("Open before joining returned %v", err)
 		}
-		requireNoError(requireValue(client.Join(ctx, options, inviteCode, "Name")).Close())
+		testutil.PanicOnError(testutil.RequireValue(client.Join(ctx, options, inviteCode, "Name")).Close())
 	}
 	if _, err := client.Join(ctx, alice, inviteCode, "Name"); !errors.Is(err, client.ErrExists) {
 		t.Fatalf("a second Join returned %v", err)
 	}
 	runCommand := func(options client.Options, command func(*client.Client)) {
-		c := requireValue(client.Open(options))
+		c := testutil.RequireValue(client.Open(options))
 		go func() { _ = c.Run(ctx) }()
 		command(c)
-		requireNoError(c.Close())
+		testutil.PanicOnError(c.Close())
 	}
 
 	var link client.Link
 	var sent client.Message
-	runCommand(alice, func(c *client.Client) { link = requireValue(c.CreateLink(client.LinkOptions{})) })
+	runCommand(alice, func(c *client.Client) { link = testutil.RequireValue(c.CreateLink(client.LinkOptions{})) })
 	runCommand(bob, func(c *client.Client) {
-		sent = requireValue(c.Send(requireValue(c.AddContact(link.Code, "alice", "")).ID, strings.Repeat("\xfe\r\n ", client.MaxTextSize/4)))
-		sent = requireValue(c.WaitMessage(ctx, sent.ID))
-		requireNoError(c.Flush(ctx))
+		sent = testutil.RequireValue(c.Send(testutil.RequireValue(c.AddContact(link.Code, "alice", "")).ID, strings.Repeat("\xfe\r\n ", client.MaxTextSize/4)))
+		sent = testutil.RequireValue(c.WaitMessage(ctx, sent.ID))
+		testutil.PanicOnError(c.Flush(ctx))
 	})
 	cluster.SetClockOffset(25 * time.Hour)
 	runCommand(alice, func(c *client.Client) {
-		requireNoError(c.Sync(ctx))
-		requireValue(c.AcceptRequest(requireValue(c.ListRequests())[0].ID, "bob"))
+		testutil.PanicOnError(c.Sync(ctx))
+		testutil.RequireValue(c.AcceptRequest(testutil.RequireValue(c.ListRequests())[0].ID, "bob"))
 	})
 	runCommand(alice, func(c *client.Client) {
-		requireNoError(c.Sync(ctx))
-		if received := requireValue(c.GetMessage(sent.ID)); received.Text != sent.Text || received.Round != sent.Round {
+		testutil.PanicOnError(c.Sync(ctx))
+		if received := testutil.RequireValue(c.GetMessage(sent.ID)); received.Text != sent.Text || received.Round != sent.Round {
 			t.Fatalf("received %d bytes in round %d, expected %d in round %d", len(received.Text), received.Round, len(sent.Text), sent.Round)
 		}
-		if report := requireValue(c.WaitVerdict(ctx, requireValue(c.SubmitReport(sent.ID, "")).ID)); report.State != client.ReportVerified {
+		if report := testutil.RequireValue(c.WaitVerdict(ctx, testutil.RequireValue(c.SubmitReport(sent.ID, "")).ID)); report.State != client.ReportVerified {
 			t.Fatalf("the report is %s", report.State)
 		}
-		if report := requireValue(c.WaitVerdict(ctx, requireValue(c.SubmitEncodedReport([]byte("forged"), "")).ID)); report.State != client.ReportRejected {
+		if report := testutil.RequireValue(c.WaitVerdict(ctx, testutil.RequireValue(c.SubmitEncodedReport([]byte("forged"), "")).ID)); report.State != client.ReportRejected {
 			t.Fatalf("the forged report is %s", report.State)
 		}
-		reported := requireValue(moderator.ListCases(ctx, &hushpb.ListCasesRequest{})).Cases[0]
-		requireValue(moderator.TakeAction(ctx, &hushpb.TakeActionRequest{CaseIds: []string{reported.Id}, Action: hushpb.Action_ACTION_WARN}))
+		reported := testutil.RequireValue(moderator.ListCases(ctx, &hushpb.ListCasesRequest{})).Cases[0]
+		testutil.RequireValue(moderator.TakeAction(ctx, &hushpb.TakeActionRequest{CaseIds: []string{reported.Id}, Action: hushpb.Action_ACTION_WARN}))
 		nodetest.WaitUntil(t, "the report is resolved", func() bool {
-			requireNoError(c.RefreshReports(ctx))
-			return requireValue(c.GetReport(sent.ID)).Resolution == "warned"
+			testutil.PanicOnError(c.RefreshReports(ctx))
+			return testutil.RequireValue(c.GetReport(sent.ID)).Resolution == "warned"
 		})
 	})
 	runCommand(bob, func(c *client.Client) {
 		nodetest.WaitUntil(t, "the sender is warned", func() bool {
-			notices := requireValue(c.ListNotices())
+			notices := testutil.RequireValue(c.ListNotices())
 			return len(notices) == 1 && notices[0].Kind == client.NoticeWarning
 		})
 	})

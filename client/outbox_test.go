@@ -12,6 +12,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func (s *simulation) injectFault(target *member, injected fault) {
@@ -44,7 +45,7 @@ func TestOnlyEvidenceFailsAMessage(t *testing.T) {
 		expectEqual(t, fmt.Sprint("state after fault ", test.injected), alice.getState(message), test.expectedAfter)
 		if test.expectedAfter == MessageFailed {
 			s.expectTexts(bob, id)
-			requireValue(alice.RetryMessage(message.ID))
+			testutil.RequireValue(alice.RetryMessage(message.ID))
 			s.runUntilIdle()
 		}
 		s.expectTexts(alice, id, "text")
@@ -76,13 +77,13 @@ func TestFirstRetryCostsOneRound(t *testing.T) {
 func TestRequestSurvivesCorruptTrailers(t *testing.T) {
 	s := newSimulation(t)
 	alice, bob := s.addMember("Alice"), s.addMember("Bob")
-	requireValue(bob.AddContact(requireValue(alice.CreateLink(LinkOptions{IsSingleUse: true})).Code, "", strings.Repeat("note", 300)))
+	testutil.RequireValue(bob.AddContact(testutil.RequireValue(alice.CreateLink(LinkOptions{IsSingleUse: true})).Code, "", strings.Repeat("note", 300)))
 	s.injectFault(bob, faultTrailersCorrupted)
 	s.runRounds(30)
-	expectEqual(t, "request count", len(requireValue(alice.ListRequests())), 0)
+	expectEqual(t, "request count", len(testutil.RequireValue(alice.ListRequests())), 0)
 	s.chooseFault = nil
 	s.runUntilIdle()
-	expectEqual(t, "request count", len(requireValue(alice.ListRequests())), 1)
+	expectEqual(t, "request count", len(testutil.RequireValue(alice.ListRequests())), 1)
 }
 
 func TestLateMessageDoesNotBlockAndIsOrdered(t *testing.T) {
@@ -133,7 +134,7 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 		s := newSimulation(t)
 		s.round = 86_400 - rapid.Uint64Range(1, 20).Draw(t, "roundsBeforeMidnight")
 		alice, bob := s.addMember("Alice"), s.addMember("Bob")
-		ids := []string{requireValue(Introduce(alice.Client, bob.Client)), requireValue(IntroduceGroup("Group", alice.Client, []*Client{bob.Client}))}
+		ids := []string{testutil.RequireValue(Introduce(alice.Client, bob.Client)), testutil.RequireValue(IntroduceGroup("Group", alice.Client, []*Client{bob.Client}))}
 		s.chooseFault = func(*member) fault { return fault(rapid.IntRange(0, int(faultTrailersCorrupted)).Draw(t, "fault")) }
 		storedCounts := map[string]int{}
 		for _, m := range s.members {
@@ -153,7 +154,7 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 				s.restartMember(m)
 				m.isOffline = !m.isOffline
 			case 5:
-				requireNoError(alice.SetGroupAdmin(ids[1], bob.GetProfile().Member, step%2 == 0))
+				testutil.PanicOnError(alice.SetGroupAdmin(ids[1], bob.GetProfile().Member, step%2 == 0))
 			}
 			s.runRound()
 		}
@@ -161,7 +162,7 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 		s.runUntilIdle()
 		for _, id := range ids {
 			listDelivered := func(m *member, direction Direction) (delivered []string) {
-				for _, message := range requireValue(m.ListMessages(id, Page{})) {
+				for _, message := range testutil.RequireValue(m.ListMessages(id, Page{})) {
 					if expectEqual(t, "state is final", message.State.IsFinal(), true); message.Direction == direction && message.State == MessageDelivered {
 						delivered = append(delivered, fmt.Sprintf("%s %d %x %q", message.ID, message.Round, message.Tag, message.Text))
 					}
@@ -200,7 +201,7 @@ func (s *crashingStore) Commit() error {
 		return s.Store.Commit()
 	}
 	if s.isDurable {
-		requireNoError(s.Store.Commit())
+		testutil.PanicOnError(s.Store.Commit())
 	}
 	return errInjectedCrash
 }
@@ -226,8 +227,8 @@ func runCrashScenario(t *testing.T, commitNumber int, isDurable bool) (hasCrashe
 	s, remainingCommits := newSimulation(t), 0
 	alice := s.addMemberWithStore("Alice", &crashingStore{Store: store.NewMemory(), remainingCommits: &remainingCommits, isDurable: isDurable})
 	bob := s.addMemberWithStore("Bob", &crashingStore{Store: store.NewMemory(), remainingCommits: &remainingCommits, isDurable: isDurable})
-	groupID := requireValue(alice.CreateGroup("Tenants")).ID
-	contactLink, groupLink := requireValue(alice.CreateLink(LinkOptions{IsSingleUse: true})), requireValue(alice.CreateLink(LinkOptions{GroupID: groupID}))
+	groupID := testutil.RequireValue(alice.CreateGroup("Tenants")).ID
+	contactLink, groupLink := testutil.RequireValue(alice.CreateLink(LinkOptions{IsSingleUse: true})), testutil.RequireValue(alice.CreateLink(LinkOptions{GroupID: groupID}))
 	remainingCommits = commitNumber
 	restartCrashed := func() {
 		for _, m := range s.members {
@@ -242,7 +243,7 @@ func runCrashScenario(t *testing.T, commitNumber int, isDurable bool) (hasCrashe
 	performAction := func(action func() error) {
 		if err := action(); err != nil {
 			if restartCrashed(); !isDurable {
-				requireNoError(action())
+				testutil.PanicOnError(action())
 			}
 		}
 	}
@@ -253,22 +254,22 @@ func runCrashScenario(t *testing.T, commitNumber int, isDurable bool) (hasCrashe
 	performAction(func() error { return getError(bob.Send(id, longText)) })
 	performAction(func() error { return getError(bob.JoinGroup(groupLink.Code, "", "")) })
 	s.runUntil(isIdle)
-	for _, request := range requireValue(alice.ListRequests()) {
+	for _, request := range testutil.RequireValue(alice.ListRequests()) {
 		performAction(func() error { return getError(alice.AcceptRequest(request.ID, "")) })
 	}
 	s.runUntil(isIdle)
 	performAction(func() error { return getError(alice.Send(id, "answer")) })
 	performAction(func() error { return getError(bob.Send(groupID, "post")) })
 	performAction(func() error {
-		return getError(alice.SubmitReport(requireValue(alice.ListMessages(id, Page{}))[0].ID, ""))
+		return getError(alice.SubmitReport(testutil.RequireValue(alice.ListMessages(id, Page{}))[0].ID, ""))
 	})
 	s.runUntil(isIdle)
 
 	for _, m := range s.members {
 		description := fmt.Sprintf("%s's state after a crash at commit %d", m.profile.Name, commitNumber)
-		expectEqual(t, description, fmt.Sprint(m.listTexts(id), m.listTexts(groupID), m.findConversation(id).UnreadCount, len(requireValue(m.ListNotices()))),
+		expectEqual(t, description, fmt.Sprint(m.listTexts(id), m.listTexts(groupID), m.findConversation(id).UnreadCount, len(testutil.RequireValue(m.ListNotices()))),
 			fmt.Sprint([]string{longText, "answer"}, []string{"post"}, 1, 0))
-		for _, message := range requireValue(m.ListMessages(id, Page{})) {
+		for _, message := range testutil.RequireValue(m.ListMessages(id, Page{})) {
 			expectEqual(t, description, message.State, MessageDelivered)
 		}
 	}

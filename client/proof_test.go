@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // newFalseRejection returns the proof of a genuine report that moderation rejected.
@@ -17,16 +18,16 @@ func newFalseRejection(t tester) (ReportProof, [32]byte) {
 	s, alice, bob, id := newContactPair(t)
 	message := alice.sendText(id, "threat")
 	s.runUntilIdle()
-	requireValue(bob.SubmitReport(message.ID, CategoryThreat))
+	testutil.RequireValue(bob.SubmitReport(message.ID, CategoryThreat))
 	s.runUntilIdle()
 	s.answerReport(0, directory.Moderation, franking.VerdictRejected, reportwire.ResolutionNone)
-	s.runUntil(func() bool { return requireValue(bob.GetReport(message.ID)).State == ReportRejected })
-	return requireValue(bob.GetReportProof(message.ID)), s.network.ID
+	s.runUntil(func() bool { return testutil.RequireValue(bob.GetReport(message.ID)).State == ReportRejected })
+	return testutil.RequireValue(bob.GetReportProof(message.ID)), s.network.ID
 }
 
 func TestProofVerification(t *testing.T) {
 	proof, networkID := newFalseRejection(t)
-	summary := requireValue(proof.Verify(networkID))
+	summary := testutil.RequireValue(proof.Verify(networkID))
 	expectEqual(t, "summary", summary, ProofSummary{Category: CategoryThreat, SubmittedAt: summary.SubmittedAt, IsChainValid: true, Text: "threat", Verdict: "rejected"})
 	expectEqual(t, "another network refuses", getError(proof.Verify([32]byte{1})) != nil, true)
 
@@ -56,12 +57,12 @@ func TestProofVerification(t *testing.T) {
 
 func FuzzProof(f *testing.F) {
 	genuine, networkID := newFalseRejection(f)
-	f.Add(requireValue(json.Marshal(genuine)))
+	f.Add(testutil.RequireValue(json.Marshal(genuine)))
 	f.Add([]byte(`{"secret": "", "acknowledgements": [{}], "report": "AQ=="}`))
-	encoded := requireValue(json.Marshal(genuine))
+	encoded := testutil.RequireValue(json.Marshal(genuine))
 	f.Fuzz(func(t *testing.T, overrides []byte) {
 		var proof ReportProof
-		requireNoError(json.Unmarshal(encoded, &proof))
+		testutil.PanicOnError(json.Unmarshal(encoded, &proof))
 		if json.Unmarshal(overrides, &proof) != nil {
 			return
 		}
@@ -83,14 +84,14 @@ func TestReporterCannotProveAFalseAccusation(t *testing.T) {
 			}))
 		},
 		"fragment stored after the others expired": func(p *ReportProof) {
-			write := requireValue(reportwire.Filing{Secret: reportwire.Secret(p.Secret), Category: report.Category, Report: p.Report}.Seal(s.network, s.keys))[0]
+			write := testutil.RequireValue(reportwire.Filing{Secret: reportwire.Secret(p.Secret), Category: report.Category, Report: p.Report}.Seal(s.network, s.keys))[0]
 			round := report.round + s.network.CountRounds(directory.MessageLifetime) + 1000
 			signed := s.network.Sign(s.identityKeys[directory.Mailbox], reportwire.NewAcknowledgement(write.Address, write.Body, round))
 			p.Acknowledgements[0] = Acknowledgement{round, signed.Signature}
 		},
 	} {
-		proof := requireValue(reporter.GetReportProof(getReport().ID))
-		requireValue(proof.Verify(s.network.ID))
+		proof := testutil.RequireValue(reporter.GetReportProof(getReport().ID))
+		testutil.RequireValue(proof.Verify(s.network.ID))
 		if alter(&proof); getError(proof.Verify(s.network.ID)) == nil {
 			t.Errorf("%s: the proof verifies", name)
 		}

@@ -7,6 +7,7 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestRecordWaitsForAWithheldDirectory(t *testing.T) {
@@ -14,8 +15,8 @@ func TestRecordWaitsForAWithheldDirectory(t *testing.T) {
 	alice, bob := s.addMember("Alice"), s.addMember("Bob")
 	groupID := s.createGroup(alice, bob)
 
-	second := requireValue(hushpb.Unmarshal[hushpb.Directory](s.keys.Signed.Payload))
-	entryKeys := requireValue(s.network.ParseHopKeys(directory.Entry, second.HopKeys[0]))
+	second := testutil.RequireValue(hushpb.Unmarshal[hushpb.Directory](s.keys.Signed.Payload))
+	entryKeys := testutil.RequireValue(s.network.ParseHopKeys(directory.Entry, second.HopKeys[0]))
 	var frankingKey [32]byte
 	s.chain.PrivateKeys[0], frankingKey = franking.GenerateKey()
 	entryKeys.FrankingKey = frankingKey[:]
@@ -25,7 +26,7 @@ func TestRecordWaitsForAWithheldDirectory(t *testing.T) {
 	alice.sendText(groupID, "text")
 	s.runRounds(10)
 	expectEqual(t, "message count without the directory", len(bob.listTexts(groupID)), 0)
-	requireNoError(bob.session.Store().Merge(&hushpb.PublicState{Directories: []*hushpb.Signed{s.network.Sign(s.identityKeys[directory.Moderation], second)}}))
+	testutil.PanicOnError(bob.session.Store().Merge(&hushpb.PublicState{Directories: []*hushpb.Signed{s.network.Sign(s.identityKeys[directory.Moderation], second)}}))
 	bob.isIndexRefused = false
 	s.runUntilIdle()
 	if texts := bob.listTexts(groupID); !slices.Equal(texts, []string{"text"}) {

@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/reportwire"
 	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -34,17 +35,17 @@ func newSubmittedReport(t *testing.T) (s *simulation, reporter *member, getRepor
 	s.runUntilIdle()
 	expectError(t, getError(alice.SubmitReport(message.ID, "")), ErrNotAllowed)
 	expectError(t, getError(bob.SubmitReport(message.ID, "unknown")), ErrInvalidArgument)
-	expectEqual(t, "state", requireValue(bob.SubmitReport(message.ID, CategoryThreat)).State, ReportQueued)
+	expectEqual(t, "state", testutil.RequireValue(bob.SubmitReport(message.ID, CategoryThreat)).State, ReportQueued)
 	s.runUntilIdle()
-	expectEqual(t, "state of a repeated report", requireValue(bob.SubmitReport(message.ID, CategorySpam)).State, ReportSubmitted)
-	return s, bob, func() Report { return requireValue(bob.GetReport(message.ID)) }
+	expectEqual(t, "state of a repeated report", testutil.RequireValue(bob.SubmitReport(message.ID, CategorySpam)).State, ReportSubmitted)
+	return s, bob, func() Report { return testutil.RequireValue(bob.GetReport(message.ID)) }
 }
 
 func TestReportStates(t *testing.T) {
 	s, reporter, getReport := newSubmittedReport(t)
 	preview := getReport().Preview
 	expectEqual(t, "reportable period", preview.ReportableUntil.Sub(preview.Time), 30*24*time.Hour)
-	expectEqual(t, "intake is the export", bytes.Equal(s.intake[0].Report, requireValue(reporter.ExportReport(getReport().MessageID))), true)
+	expectEqual(t, "intake is the export", bytes.Equal(s.intake[0].Report, testutil.RequireValue(reporter.ExportReport(getReport().MessageID))), true)
 	s.answerReport(0, directory.Mailbox, franking.VerdictRejected, reportwire.ResolutionNone)
 	s.runRounds(10)
 	expectEqual(t, "state after a forged answer", getReport().State, ReportSubmitted)
@@ -61,16 +62,16 @@ func TestReportStates(t *testing.T) {
 	clear(reporter.operationCount)
 	s.runRounds(200)
 	expectEqual(t, "operation kinds after the resolution", len(reporter.operationCount), 0)
-	reports := requireValue(reporter.ListReports())
+	reports := testutil.RequireValue(reporter.ListReports())
 	expectEqual(t, "report count", len(reports), 1)
 	expectEqual(t, "report", [3]string{reports[0].Verdict, reports[0].Resolution, reports[0].Preview.Text}, [3]string{"verified", "warned", "threat"})
 
-	proof := requireValue(reporter.GetReportProof(reports[0].ID))
+	proof := testutil.RequireValue(reporter.GetReportProof(reports[0].ID))
 	filing := reportwire.Filing{Secret: reportwire.Secret(proof.Secret), Attempt: proof.Attempt, Category: reportwire.CategoryThreat, Report: proof.Report}
-	for i, write := range requireValue(filing.Seal(s.network, s.keys)) {
-		requireNoError(reportwire.VerifyAcknowledgement(s.network, write, proof.Acknowledgements[i].Round, proof.Acknowledgements[i].Signature))
+	for i, write := range testutil.RequireValue(filing.Seal(s.network, s.keys)) {
+		testutil.PanicOnError(reportwire.VerifyAcknowledgement(s.network, write, proof.Acknowledgements[i].Round, proof.Acknowledgements[i].Signature))
 	}
-	requireValue(reportwire.VerifyAnswer(s.network, proof.Report, requireValue(hushpb.Unmarshal[hushpb.Signed](proof.Answer))))
+	testutil.RequireValue(reportwire.VerifyAnswer(s.network, proof.Report, testutil.RequireValue(hushpb.Unmarshal[hushpb.Signed](proof.Answer))))
 }
 
 func TestReportIsResentUntilAVerdict(t *testing.T) {
@@ -110,7 +111,7 @@ func TestInvalidModerationKeyDoesNotStopAReporter(t *testing.T) {
 	s, _, reporter, id := newContactPair(t)
 	validKey := s.keys.ModerationKey
 	s.keys.ModerationKey = [32]byte{}
-	requireValue(reporter.SubmitEncodedReport([]byte("report"), ""))
+	testutil.RequireValue(reporter.SubmitEncodedReport([]byte("report"), ""))
 	s.runRounds(3)
 	expectError(t, getError(reporter.Send(id, "text")), nil)
 	s.keys.ModerationKey = validKey
@@ -124,7 +125,7 @@ func TestReportIsSealedUnderTheDirectoryOfItsRounds(t *testing.T) {
 	equivocated.Serial++
 	_, equivocated.ModerationKey = onion.GenerateKey()
 	s.keys, s.chooseFault = &equivocated, func(*member) fault { return faultRefused }
-	requireValue(reporter.SubmitEncodedReport([]byte("report"), ""))
+	testutil.RequireValue(reporter.SubmitEncodedReport([]byte("report"), ""))
 	var markedAddress [32]byte
 	s.alterSlot = func(_ *member, slot *session.Slot) { markedAddress = slot.Operation.Address }
 	s.runRounds(3)

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/reportwire"
 	"hushmarket.example/hush/internal/sealbox"
 	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -79,17 +80,6 @@ type member struct {
 	buildTrailer func(session.Slot) []byte
 }
 
-func requireValue[T any](value T, err error) T {
-	requireNoError(err)
-	return value
-}
-
-func requireNoError(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func newSimulation(t tester) *simulation {
 	s := &simulation{
 		t: t, identityKeys: map[directory.Operator]ed25519.PrivateKey{}, chain: frankingtest.NewChain(), shared: NewShared(),
@@ -102,7 +92,7 @@ func newSimulation(t tester) *simulation {
 	}
 	parameters := directory.NewDefaultParameters()
 	parameters.EpochRounds, parameters.OnionKeyRounds = 1<<24, 1<<24
-	s.network = requireValue(directory.NewNetwork(time.Unix(1_700_000_000, 0), publicKeys, parameters))
+	s.network = testutil.RequireValue(directory.NewNetwork(time.Unix(1_700_000_000, 0), publicKeys, parameters))
 	s.chain.Network, s.chain.Layout = s.network.ID, s.network.FrankingLayout
 	privateKey, publicKey := onion.GenerateKey()
 	s.moderationKey = sealbox.NewKeyPair(privateKey)
@@ -111,7 +101,7 @@ func newSimulation(t tester) *simulation {
 		frankingKey := franking.DerivePublicKey(s.chain.PrivateKeys[i])
 		keys.HopKeys = append(keys.HopKeys, s.network.Sign(s.identityKeys[hop], &hushpb.HopKeys{FrankingKey: frankingKey[:], OnionKeys: [][]byte{publicKey[:]}}))
 	}
-	s.keys = requireValue(s.network.ParseDirectory(s.network.Sign(s.identityKeys[directory.Moderation], keys)))
+	s.keys = testutil.RequireValue(s.network.ParseDirectory(s.network.Sign(s.identityKeys[directory.Moderation], keys)))
 	return s
 }
 
@@ -128,9 +118,9 @@ func (s *simulation) addMember(name string) *member {
 
 func (s *simulation) addMemberWithStore(name string, backend store.Store) *member {
 	m := &member{backend: backend, slotCount: 2, operationCount: map[onion.OperationKind]int{}}
-	m.Client = requireValue(newClient(s.buildOptions(m), backend, func(c *Client, shared *session.Shared) error {
+	m.Client = testutil.RequireValue(newClient(s.buildOptions(m), backend, func(c *Client, shared *session.Shared) error {
 		return c.update(func() error {
-			requireNoError(c.createProfile(name))
+			testutil.PanicOnError(c.createProfile(name))
 			certificate := s.network.Sign(s.identityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: c.profile.MemberKey[:]})
 			return c.completeProfile(session.Membership{
 				Genesis: s.network.Genesis, Certificate: hushpb.Marshal(certificate), JoinRound: s.round + 1,
@@ -144,8 +134,8 @@ func (s *simulation) addMemberWithStore(name string, backend store.Store) *membe
 
 // restartMember discards the member's memory and its uncommitted writes, as a crash does.
 func (s *simulation) restartMember(m *member) {
-	requireNoError(m.backend.Close())
-	m.Client, m.delayedOutcome = requireValue(newClient(s.buildOptions(m), m.backend, loadClient)), nil
+	testutil.PanicOnError(m.backend.Close())
+	m.Client, m.delayedOutcome = testutil.RequireValue(newClient(s.buildOptions(m), m.backend, loadClient)), nil
 }
 
 // runRound ignores the handlers' errors: a stopped client returns its error from the next call too.
@@ -223,7 +213,7 @@ func (s *simulation) appendRecord(write onion.Operation, trailer []byte) {
 		for _, stored := range records {
 			bodies = append(bodies, stored.Body)
 		}
-		opened := requireValue(reportwire.Open(s.network, []sealbox.KeyPair{s.moderationKey}, write.Address[:], requireValue(reportwire.Reassemble(bodies))))
+		opened := testutil.RequireValue(reportwire.Open(s.network, []sealbox.KeyPair{s.moderationKey}, write.Address[:], testutil.RequireValue(reportwire.Reassemble(bodies))))
 		s.intake = append(s.intake, receivedReport{opened, s.round})
 	}
 }

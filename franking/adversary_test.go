@@ -8,6 +8,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // requireInvalidChain checks that the recipient does not display the message
@@ -56,7 +57,7 @@ func TestSenderUsingAnotherAccount(t *testing.T) {
 	// report then names the key that signed.
 	bindingOffset := len(trailer) - franking.SenderBindingSize
 	copy(trailer[bindingOffset:], f.trailer[bindingOffset:])
-	requireNoError(t, f.receiveTrailer(trailer))
+	testutil.RequireNoError(t, f.receiveTrailer(trailer))
 	if outcome := f.reportTrailer(trailer); outcome.Sender != accompliceKey {
 		t.Errorf("outcome = %+v, expected the accomplice as sender", outcome)
 	}
@@ -95,7 +96,7 @@ func TestDishonestHopIsDetected(t *testing.T) {
 func TestDishonestReporterIsRejected(t *testing.T) {
 	f := newFixture(t, 16)
 	content, err := franking.ParseContent(f.content)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for name, alter := range map[string]func(*franking.Verifier, *franking.Report){
 		"text": func(_ *franking.Verifier, r *franking.Report) { r.Content = encodeText(t, "a threat") },
 		"kind": func(_ *franking.Verifier, r *franking.Report) {
@@ -111,7 +112,7 @@ func TestDishonestReporterIsRejected(t *testing.T) {
 		},
 	} {
 		verifier, report := f.verifier, f.assembleReport(f.trailer)
-		requireNoError(t, verifier.VerifyChain(report))
+		testutil.RequireNoError(t, verifier.VerifyChain(report))
 		alter(&verifier, &report)
 		verdict, err := verifier.VerifyReport(report, f.chain.EnvelopeKey).Verdict, verifier.VerifyChain(report)
 		if verdict != franking.VerdictRejected || err == nil {
@@ -153,13 +154,13 @@ func TestAllOperatorsCannotFrameMember(t *testing.T) {
 func TestReportOmitsSenderIdentity(t *testing.T) {
 	f := newFixture(t, 16)
 	report, err := f.verifier.VerifyMessage(testRound, f.seed, f.content, f.trailer, f.senderKey)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if bytes.Contains(encodeReport(t, report), f.trailer[len(f.trailer)-franking.SenderBindingSize:]) {
 		t.Error("the report contains the sender binding")
 	}
 	// A holder of the report can remove the masks, so check the initial trailer.
 	initial := make([]byte, franking.InitialTrailerSize)
-	requireNoError(t, franking.BuildInitialTrailers(f.chain.Network, f.chain.EnvelopeKey,
+	testutil.RequireNoError(t, franking.BuildInitialTrailers(f.chain.Network, f.chain.EnvelopeKey,
 		[]franking.SignedTag{f.signedTag}, f.maskSeeds[:1], initial, len(initial)))
 	if bytes.Contains(initial, f.senderKey[:]) || bytes.Contains(initial, f.signedTag.Signature[:]) {
 		t.Error("the unmasked trailer contains the sender's key or signature")

@@ -8,6 +8,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestBatchRoundTrip(t *testing.T) {
@@ -29,12 +30,12 @@ func TestBatchRoundTrip(t *testing.T) {
 
 			stride := franking.InitialTrailerSize + gapSize
 			trailers := make([]byte, messageCount*stride)
-			requireNoError(t, franking.BuildInitialTrailers(f.chain.Network, f.chain.EnvelopeKey, tags, maskSeeds[0], trailers, stride))
+			testutil.RequireNoError(t, franking.BuildInitialTrailers(f.chain.Network, f.chain.EnvelopeKey, tags, maskSeeds[0], trailers, stride))
 			for position := 1; position <= franking.HopCount; position++ {
 				outputStride := f.chain.Layout.TrailerSizeAfter(position) + gapSize
 				output := bytes.Repeat([]byte{gapByte}, messageCount*outputStride)
 				committer := f.chain.NewCommitter(position, testRound)
-				requireNoError(t, committer.CommitAndMask(maskSeeds[position-1], trailers, stride, output, outputStride))
+				testutil.RequireNoError(t, committer.CommitAndMask(maskSeeds[position-1], trailers, stride, output, outputStride))
 				trailers, stride = output, outputStride
 			}
 
@@ -44,7 +45,7 @@ func TestBatchRoundTrip(t *testing.T) {
 					t.Fatalf("the bytes after trailer %d were overwritten", i)
 				}
 				report, err := f.verifier.VerifyMessage(testRound, seeds[i], f.content, element[:stride-gapSize], tag.MemberKey)
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				if outcome := f.verifier.VerifyReport(report, f.chain.EnvelopeKey); outcome.Sender != tag.MemberKey {
 					t.Fatalf("message %d: outcome = %+v, expected its sender", i, outcome)
 				}
@@ -63,7 +64,7 @@ func TestCommitAndMaskIsDeterministic(t *testing.T) {
 		output := make([]byte, (end-start)*outputSize)
 		rand.Read(output) // The previous contents of output must not matter.
 		maskSeeds := make([]franking.MaskSeed, end-start)
-		requireNoError(t, chain.NewCommitter(3, testRound).CommitAndMask(maskSeeds, input[start*inputSize:], inputSize, output, outputSize))
+		testutil.RequireNoError(t, chain.NewCommitter(3, testRound).CommitAndMask(maskSeeds, input[start*inputSize:], inputSize, output, outputSize))
 		return output
 	}
 
@@ -107,7 +108,7 @@ func BenchmarkCommitAndMask(b *testing.B) {
 			input, output := make([]byte, trailerCount*inputSize), make([]byte, trailerCount*outputSize)
 			committer, maskSeeds := chain.NewCommitter(position, testRound), make([]franking.MaskSeed, trailerCount)
 			for b.Loop() {
-				requireNoError(b, committer.CommitAndMask(maskSeeds, input, inputSize, output, outputSize))
+				testutil.RequireNoError(b, committer.CommitAndMask(maskSeeds, input, inputSize, output, outputSize))
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*trailerCount), "ns/trailer")
 			b.ReportMetric(float64(chain.Layout.TrailerSize()), "bytes/trailer")

@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const testRound = 1000
@@ -66,20 +67,13 @@ func encodeText(t testing.TB, text string) []byte {
 func encodeContent(t testing.TB, content franking.Content) []byte {
 	t.Helper()
 	encoded, err := content.Encode()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return encoded
 }
 
 func encodeReport(t testing.TB, report franking.Report) []byte {
 	t.Helper()
 	encoded, err := report.Encode()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return encoded
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestReportRoundTrip(t *testing.T) {
@@ -23,7 +23,7 @@ func TestReportRoundTrip(t *testing.T) {
 		largestSize = max(largestSize, len(encoded))
 		original := bytes.Clone(encoded)
 		report, err := franking.ParseReport(encoded)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		outcome := f.verifier.VerifyReport(report, f.chain.EnvelopeKey)
 		if outcome.Verdict != franking.VerdictVerified || outcome.Sender != f.senderKey || outcome.Content != content {
 			t.Errorf("kind %s: outcome = %+v, expected the sender and the exact content", content.Kind, outcome)
@@ -80,8 +80,8 @@ func TestLeafIndexIsAuthenticatedForDuplicateInputs(t *testing.T) {
 	})
 	size := f.chain.Layout.TrailerSize()
 	output, maskSeeds := make([]byte, 2*size), slices.Repeat(f.maskSeeds[franking.HopCount-1:], 2)
-	requireNoError(t, f.chain.NewCommitter(franking.HopCount, testRound).CommitAndMask(maskSeeds, bytes.Repeat(input, 2), len(input), output, size))
-	requireNoError(t, f.receiveTrailer(output[:size]))
+	testutil.RequireNoError(t, f.chain.NewCommitter(franking.HopCount, testRound).CommitAndMask(maskSeeds, bytes.Repeat(input, 2), len(input), output, size))
+	testutil.RequireNoError(t, f.receiveTrailer(output[:size]))
 	output[len(input)-franking.SenderBindingSize+franking.SignatureSize] ^= 1
 	requireInvalidChain(t, f, "flipped leaf index", output[:size])
 }
@@ -116,9 +116,7 @@ func mutateReport(random *rand.Rand, corpus [][]byte) []byte {
 }
 
 func chooseMutationCount() int64 {
-	info, ok := debug.ReadBuildInfo()
-	raceEnabled := ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	if testing.Short() || raceEnabled || runtime.GOMAXPROCS(0) < 8 {
+	if testing.Short() || testutil.IsRaceEnabled() || runtime.GOMAXPROCS(0) < 8 {
 		return 10_000
 	}
 	return 1_000_000

@@ -15,6 +15,7 @@ import (
 	"github.com/hdevalence/ed25519consensus"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // listSmallOrderEncodings returns all 14 encodings of small-order points.
@@ -29,7 +30,7 @@ func listSmallOrderEncodings(t *testing.T) (encodings [][32]byte) {
 		"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
 	} {
 		encoding, err := hex.DecodeString(text)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		encodings = append(encodings, [32]byte(encoding))
 		encoding[31] |= 0x80
 		encodings = append(encodings, [32]byte(encoding))
@@ -41,7 +42,7 @@ func generateScalar(t *testing.T) *edwards25519.Scalar {
 	var random [64]byte
 	rand.Read(random[:])
 	scalar, err := edwards25519.NewScalar().SetUniformBytes(random[:])
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return scalar
 }
 
@@ -51,7 +52,7 @@ func signWithScalars(t *testing.T, f *fixture, secret, nonce *edwards25519.Scala
 	tag := f.signedTag
 	digest := sha512.Sum512(slices.Concat(noncePoint, publicKey, franking.EncodeTagStatement(f.chain.Network, tag.Round, tag.Tag)))
 	challenge, err := edwards25519.NewScalar().SetUniformBytes(digest[:])
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	tag.MemberKey = [32]byte(publicKey)
 	tag.Signature = [64]byte(slices.Concat(noncePoint, challenge.MultiplyAdd(challenge, secret, nonce).Bytes()))
 	return tag
@@ -88,7 +89,7 @@ func TestEntryAndModerationAgreeOnEdgeCaseSignatures(t *testing.T) {
 	cofactorlessRejectionCount := 0
 	for _, encoding := range listSmallOrderEncodings(t) {
 		torsion, err := new(edwards25519.Point).SetBytes(encoding[:])
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		mixedKey, mixedNonce := new(edwards25519.Point).Add(publicPoint, torsion), new(edwards25519.Point).Add(noncePoint, torsion)
 
 		tag := signWithScalars(t, f, secret, nonce, publicPoint.Bytes(), mixedNonce.Bytes())
@@ -125,7 +126,7 @@ func TestValidatePublicKey(t *testing.T) {
 	}
 	for range 100 {
 		_, key := franking.GenerateKey()
-		requireNoError(t, franking.ValidatePublicKey(key))
+		testutil.RequireNoError(t, franking.ValidatePublicKey(key))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func repeatByte(value byte) [32]byte { return [32]byte(bytes.Repeat([]byte{value}, 32)) }
@@ -17,9 +18,9 @@ func repeatByte(value byte) [32]byte { return [32]byte(bytes.Repeat([]byte{value
 // The expected values come from a separate implementation of docs/protocol.md.
 func TestVectors(t *testing.T) {
 	file, err := os.ReadFile("testdata/vectors.json")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var expected map[string]string
-	requireNoError(t, json.Unmarshal(file, &expected))
+	testutil.RequireNoError(t, json.Unmarshal(file, &expected))
 
 	const round = 0x0102030405060708
 	chain := &frankingtest.Chain{
@@ -35,7 +36,7 @@ func TestVectors(t *testing.T) {
 	tag := seed.ComputeTag(round, content)
 	trailer := chain.BuildTrailer(ed25519.NewKeyFromSeed(memberPrivateKey[:]), round, seed, content)
 	report, err := chain.NewVerifier().VerifyMessage(round, seed, content, trailer, memberKey)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	outcome := chain.NewVerifier().VerifyReport(report, chain.EnvelopeKey)
 
 	for name, actual := range map[string]string{

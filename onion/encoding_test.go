@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -16,8 +17,8 @@ func TestConcatenatedResultsParseIntoOneValue(t *testing.T) {
 	var actual onion.Result
 	for _, expected := range testResults {
 		first, next, err := smallLayout.SplitResult(remainder)
-		requireNoError(t, err)
-		requireNoError(t, smallLayout.ParseResult(first, &actual))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, smallLayout.ParseResult(first, &actual))
 		if !bytes.Equal(encodeResult(t, actual), encodeResult(t, expected)) ||
 			len(actual.Records) != len(expected.Records) || len(actual.Trailer) != len(expected.Trailer) {
 			t.Errorf("result = %+v, expected %+v", actual, expected)

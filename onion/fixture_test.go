@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -65,7 +66,7 @@ func newRequests(operations ...onion.Operation) []onion.Request {
 
 func buildOnions(t testing.TB, layout onion.Layout, requests []onion.Request) ([]byte, []onion.ReplyKeys) {
 	onions, replyKeys := generateBytes(len(requests)*layout.OnionSize(1)), make([]onion.ReplyKeys, len(requests))
-	requireNoError(t, layout.BuildOnions(testNetwork, requests, onions, replyKeys))
+	testutil.RequireNoError(t, layout.BuildOnions(testNetwork, requests, onions, replyKeys))
 	return onions, replyKeys
 }
 
@@ -76,39 +77,32 @@ func newPeelerConfig(layout onion.Layout, position int) onion.PeelerConfig {
 // peelOnions peels consecutive onions and returns consecutive inner onions.
 func peelOnions(t testing.TB, config onion.PeelerConfig, onions []byte) (onion.Layers, []byte) {
 	peeler, err := onion.NewPeeler(config)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	inputSize, outputSize := config.Layout.OnionSize(config.Position), config.Layout.OnionSize(config.Position+1)
 	count := len(onions) / inputSize
 	layers, output := onion.NewLayers(count), generateBytes(count*outputSize)
-	requireNoError(t, peeler.PeelOnions(layers, onions, inputSize, output, outputSize))
+	testutil.RequireNoError(t, peeler.PeelOnions(layers, onions, inputSize, output, outputSize))
 	return layers, output
 }
 
 // buildReply runs the reply pass of all five hops for one compact result.
 func buildReply(t testing.TB, keys onion.ReplyKeys, result []byte) []byte {
 	reply := generateBytes(smallLayout.ReplySize())
-	requireNoError(t, smallLayout.SealReplies(keys[onion.HopCount-1:], [][]byte{result}, reply))
+	testutil.RequireNoError(t, smallLayout.SealReplies(keys[onion.HopCount-1:], [][]byte{result}, reply))
 	for position := onion.HopCount - 1; position >= 1; position-- {
-		requireNoError(t, smallLayout.WrapReplies(keys[position-1:position], reply))
+		testutil.RequireNoError(t, smallLayout.WrapReplies(keys[position-1:position], reply))
 	}
 	return reply
 }
 
 func encodeOperation(t testing.TB, operation onion.Operation) []byte {
 	encoded := generateBytes(smallLayout.OperationSize())
-	requireNoError(t, smallLayout.EncodeOperation(encoded, &operation))
+	testutil.RequireNoError(t, smallLayout.EncodeOperation(encoded, &operation))
 	return encoded
 }
 
 func encodeResult(t testing.TB, result onion.Result) []byte {
 	encoded, err := smallLayout.AppendResult(nil, &result)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return encoded
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"filippo.io/edwards25519/field"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -75,7 +76,7 @@ func peelWithStandardLibrary(t *testing.T, packet []byte) peeledOnion {
 	invalid := peeledOnion{inner: string(make([]byte, len(packet)-onion.LayerOverhead))}
 	keyBytes := getPrivateKey(1)
 	privateKey, err := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(keyBytes[:])
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	info := binary.BigEndian.AppendUint64(slices.Concat([]byte("hush/v1/onion-layer\x00"), testNetwork[:], testDirectoryDigest[:], []byte{1}), testRound)
 	recipient, err := hpke.NewRecipient(packet[:32], privateKey, hpke.HKDFSHA256(), hpke.AES128GCM(), info)
 	if err != nil {
@@ -86,7 +87,7 @@ func peelWithStandardLibrary(t *testing.T, packet []byte) peeledOnion {
 		return invalid
 	}
 	replyKey, err := recipient.Export("hush/v1/reply-key\x00", 32)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return peeledOnion{true, [32]byte(packet), franking.MaskSeed(plaintext), onion.ReplyKey(replyKey), string(plaintext[16:])}
 }
 
@@ -102,8 +103,8 @@ func compareWithStandardLibrary(t *testing.T, packets [][]byte) (validCount int)
 		layers.Valid[i], layers.Encs[i][0], layers.MaskSeeds[i][0], layers.ReplyKeys[i][0] = true, 1, 1, 1
 	}
 	peeler, err := onion.NewPeeler(newPeelerConfig(smallLayout, 1))
-	requireNoError(t, err)
-	requireNoError(t, peeler.PeelOnions(layers, input, inputSize+len(gap), output, outputStride))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, peeler.PeelOnions(layers, input, inputSize+len(gap), output, outputStride))
 	if !bytes.Equal(input, bytes.Join(packets, gap)) {
 		t.Fatal("PeelOnions modified its input")
 	}
@@ -145,11 +146,11 @@ func TestEquivalentEncIsInvalid(t *testing.T) {
 	computeSharedSecret := func(enc []byte) []byte {
 		keyBytes := getPrivateKey(1)
 		privateKey, err := ecdh.X25519().NewPrivateKey(keyBytes[:])
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		publicKey, err := ecdh.X25519().NewPublicKey(enc)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		secret, err := privateKey.ECDH(publicKey)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return secret
 	}
 
@@ -157,7 +158,7 @@ func TestEquivalentEncIsInvalid(t *testing.T) {
 	highBitSet[31] |= 0x80
 	// Adding the point of order 2 inverts the u coordinate.
 	coordinate, err := new(field.Element).SetBytes(enc)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for name, equivalent := range map[string][]byte{"high bit": highBitSet, "torsion": coordinate.Invert(coordinate).Bytes()} {
 		if !bytes.Equal(computeSharedSecret(equivalent), computeSharedSecret(enc)) {
 			t.Fatalf("%s: test precondition: the X25519 outputs must be equal", name)
@@ -172,7 +173,7 @@ func TestInvalidArgumentsAreErrors(t *testing.T) {
 	buffer, replyKeys := make([]byte, 4096), make([]onion.ReplyKeys, 1)
 	requests, zeroKeyRequests := newRequests(onion.Operation{}), []onion.Request{{}}
 	peeler, err := onion.NewPeeler(newPeelerConfig(smallLayout, 1))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, positionError := onion.NewPeeler(newPeelerConfig(smallLayout, 6))
 	_, layoutError := onion.NewPeeler(newPeelerConfig(onion.Layout{}, 1))
 	for name, err := range map[string]error{
@@ -211,7 +212,7 @@ func BenchmarkBuildOnions(b *testing.B) {
 	requests := newRequests(make([]onion.Operation, benchmarkOnionCount)...)
 	onions, replyKeys := buildOnions(b, defaultLayout, requests)
 	for b.Loop() {
-		requireNoError(b, defaultLayout.BuildOnions(testNetwork, requests, onions, replyKeys))
+		testutil.RequireNoError(b, defaultLayout.BuildOnions(testNetwork, requests, onions, replyKeys))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*benchmarkOnionCount), "ns/onion")
 }
@@ -221,9 +222,9 @@ func BenchmarkPeelOnions(b *testing.B) {
 	config := newPeelerConfig(defaultLayout, 1)
 	layers, output := peelOnions(b, config, onions)
 	peeler, err := onion.NewPeeler(config)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	for b.Loop() {
-		requireNoError(b, peeler.PeelOnions(layers, onions, defaultLayout.OnionSize(1), output, defaultLayout.OnionSize(2)))
+		testutil.RequireNoError(b, peeler.PeelOnions(layers, onions, defaultLayout.OnionSize(1), output, defaultLayout.OnionSize(2)))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*benchmarkOnionCount), "ns/onion")
 }

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -66,7 +67,7 @@ func BenchmarkReply(b *testing.B) {
 	runBenchmark := func(name string, processBatch func() error) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				requireNoError(b, processBatch())
+				testutil.RequireNoError(b, processBatch())
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*benchmarkOnionCount), "ns/reply")
 		})

@@ -7,15 +7,16 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
 // The expected values come from a separate implementation of docs/protocol.md.
 func TestVectors(t *testing.T) {
 	file, err := os.ReadFile("testdata/vectors.json")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var vectors map[string]string
-	requireNoError(t, json.Unmarshal(file, &vectors))
+	testutil.RequireNoError(t, json.Unmarshal(file, &vectors))
 	checkVector := func(name string, actual []byte) {
 		t.Helper()
 		if hex.EncodeToString(actual) != vectors[name] {
@@ -24,7 +25,7 @@ func TestVectors(t *testing.T) {
 	}
 
 	packet, err := hex.DecodeString(vectors["onion"])
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var replyKeys onion.ReplyKeys
 	for hop, maskSeed := range franking.Seed(repeatByte(5)).DeriveMaskSeeds(testRound) {
 		layers, inner := peelOnions(t, newPeelerConfig(smallLayout, hop+1), packet)

@@ -15,50 +15,44 @@ import (
 	"hushmarket.example/hush/internal/modclient"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/server"
+	"hushmarket.example/hush/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestTwoSlicesShareAnInvite(t *testing.T) {
 	text, err := os.ReadFile("../../workloads/smoke.toml")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	load, err := workload.Parse(string(text), "fault = []", "phase = [{duration = '4s', rate = 20}]")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles})
 	cluster.WaitReady()
 	console, err := modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation])))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer console.Close()
 	invitation, err := console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{UseLimit: 100})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	var running errgroup.Group
 	var paths []string
 	expectedReadCount := 0
 	for index := range 2 {
 		plan, err := load.BuildPlan(workload.Slice{Index: index, Count: 2})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, send := range plan.Sends {
 			expectedReadCount += len(plan.ListRecipients(send))
 		}
 		file, err := os.Create(filepath.Join(t.TempDir(), fmt.Sprint(index)))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		defer file.Close()
 		paths = append(paths, file.Name())
 		running.Go(func() error {
 			return Run(t.Context(), Options{Plan: plan, InviteCode: invitation.Code, History: file, Progress: t.Output()})
 		})
 	}
-	requireNoError(t, running.Wait())
+	testutil.RequireNoError(t, running.Wait())
 
 	result, err := summary.SummarizeFiles(paths...)
-	requireNoError(t, err)
-	requireNoError(t, result.WriteText(t.Output()))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, result.WriteText(t.Output()))
 	if result.ViolationCount != 0 || result.Messages["read"] != expectedReadCount {
 		t.Errorf("%d violations and %d reads, expected 0 and %d", result.ViolationCount, result.Messages["read"], expectedReadCount)
 	}

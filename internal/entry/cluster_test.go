@@ -18,6 +18,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/server"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -26,8 +27,13 @@ var (
 	secondShard = []string{"hop1-4", "hop1-5", "hop1-6"}
 )
 
-// markParallel is replaced under the race detector.
-var markParallel = (*testing.T).Parallel
+// markParallel does nothing under the race detector. With several clusters in one process, that slows
+// nodes so much that they never become ready.
+func markParallel(t *testing.T) {
+	if !testutil.IsRaceEnabled() {
+		t.Parallel()
+	}
+}
 
 func startCluster(t testing.TB, shardCount int, roundInterval time.Duration) *nodetest.Cluster {
 	parameters := directory.NewDefaultParameters()
@@ -177,7 +183,7 @@ func checkIndexes(t *testing.T, member *testMember) {
 		for nextRound := uint64(1); nextRound <= writes[1].Round; {
 			for _, signed := range link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Indexes != nil }).Indexes {
 				var index hushpb.Index
-				requireNoError(t, member.cluster.Network.Verify(directory.Mailbox, signed, &index))
+				testutil.RequireNoError(t, member.cluster.Network.Verify(directory.Mailbox, signed, &index))
 				if index.Bucket == onion.BucketBroadcast && link == foreground {
 					continue
 				}
@@ -266,7 +272,7 @@ func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
 	member.connectNode("hop1-1").deliverWrite()
 	runOnNodes(firstShard, cluster.StopNode)
 	for _, name := range firstShard {
-		requireNoError(t, os.CopyFS(backup+"/"+name, os.DirFS(cluster.GetDataDirectory(name))))
+		testutil.RequireNoError(t, os.CopyFS(backup+"/"+name, os.DirFS(cluster.GetDataDirectory(name))))
 	}
 	runOnNodes(firstShard, cluster.StartNode)
 
@@ -277,8 +283,8 @@ func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
 		t.Skip("stopping the nodes took longer than a round")
 	}
 	for _, name := range firstShard {
-		requireNoError(t, os.RemoveAll(cluster.GetDataDirectory(name)))
-		requireNoError(t, os.Rename(backup+"/"+name, cluster.GetDataDirectory(name)))
+		testutil.RequireNoError(t, os.RemoveAll(cluster.GetDataDirectory(name)))
+		testutil.RequireNoError(t, os.Rename(backup+"/"+name, cluster.GetDataDirectory(name)))
 	}
 	runOnNodes(firstShard, cluster.StartNode)
 	if link = member.connectNode("hop1-2"); link.resubmitForDecision(lost) {

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -22,18 +23,11 @@ type testMember struct {
 	key     ed25519.PrivateKey
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // newMember returns a member whom the current topology assigns to shard.
 func newMember(t testing.TB, cluster *nodetest.Cluster, shard uint32) *testMember {
 	for {
 		publicKey, key, err := ed25519.GenerateKey(nil)
-		if requireNoError(t, err); cluster.Store.Topology(directory.Entry).AssignShard(publicKey).Number == shard {
+		if testutil.RequireNoError(t, err); cluster.Store.Topology(directory.Entry).AssignShard(publicKey).Number == shard {
 			return &testMember{t, cluster, key}
 		}
 	}
@@ -68,7 +62,7 @@ func (m *testMember) sendHello(nodeName string) (link *testLink, answer *hushpb.
 	nodetest.WaitUntil(m.t, nodeName+" serves members", func() bool {
 		link = m.dialNode(nodeName)
 		signature, err := link.conn.SignHello(network, m.key)
-		requireNoError(m.t, err)
+		testutil.RequireNoError(m.t, err)
 		link.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{Certificate: certificate, Signature: signature}}})
 		answer = link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Welcome != nil || frame.Refusal != nil })
 		return answer.Refusal.GetReason() != hushpb.Refusal_REASON_UNAVAILABLE
@@ -86,13 +80,13 @@ func (m *testMember) connectNode(nodeName string) *testLink {
 }
 
 func (l *testLink) sendFrame(frame *hushpb.ClientFrame) {
-	requireNoError(l.t, l.conn.WriteFrame(frame))
+	testutil.RequireNoError(l.t, l.conn.WriteFrame(frame))
 }
 
 // takeFrame returns the first frame that matches, and keeps the others.
 func (l *testLink) takeFrame(matches func(*hushpb.ServerFrame) bool) *hushpb.ServerFrame {
 	l.t.Helper()
-	requireNoError(l.t, l.conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	testutil.RequireNoError(l.t, l.conn.SetReadDeadline(time.Now().Add(time.Minute)))
 	for {
 		if index := slices.IndexFunc(l.unread, matches); index >= 0 {
 			frame := l.unread[index]
@@ -100,8 +94,8 @@ func (l *testLink) takeFrame(matches func(*hushpb.ServerFrame) bool) *hushpb.Ser
 			return frame
 		}
 		frame := new(hushpb.ServerFrame)
-		requireNoError(l.t, l.conn.ReadFrame(frame))
-		requireNoError(l.t, l.store.Merge(frame.PublicState))
+		testutil.RequireNoError(l.t, l.conn.ReadFrame(frame))
+		testutil.RequireNoError(l.t, l.store.Merge(frame.PublicState))
 		l.unread = append(l.unread, frame)
 	}
 }
@@ -155,7 +149,7 @@ func (l *testLink) buildSubmission(round uint64, slotCount int) *testSubmission 
 			Round: round, DirectoryDigest: keys.Digest, HopKeys: *keys.OnionKeys(round), MaskSeeds: seed.DeriveMaskSeeds(round), Operation: write,
 		}
 		packet := make([]byte, network.OnionLayout.OnionSize(1))
-		requireNoError(l.t, network.OnionLayout.BuildOnions(network.ID, []onion.Request{request}, packet, built.replyKeys[slot:slot+1]))
+		testutil.RequireNoError(l.t, network.OnionLayout.BuildOnions(network.ID, []onion.Request{request}, packet, built.replyKeys[slot:slot+1]))
 		built.Slots = slices.Concat(built.Slots, tags[0].Tag[:], tags[0].Signature[:], packet)
 	}
 	return built
@@ -174,7 +168,7 @@ func (l *testLink) trySave(submission *testSubmission) bool {
 	if receipt == nil {
 		return false
 	}
-	requireNoError(l.t, memberlink.VerifyReceipt(l.cluster.Network, receipt, memberlink.HashSubmission(l.getPublicKey(), submission.Submission)))
+	testutil.RequireNoError(l.t, memberlink.VerifyReceipt(l.cluster.Network, receipt, memberlink.HashSubmission(l.getPublicKey(), submission.Submission)))
 	if submission.receipt != nil && !slices.Equal(hushpb.Marshal(receipt), hushpb.Marshal(submission.receipt)) {
 		l.t.Fatalf("receipt changed from %v to %v", submission.receipt, receipt)
 	}

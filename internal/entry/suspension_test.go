@@ -9,20 +9,21 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/modclient"
 	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestSuspensionReachesEveryShardWithinThreeRounds(t *testing.T) {
 	cluster := startCluster(t, 2, time.Second)
 	admin, err := modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation])))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer admin.Close()
 	invite, err := admin.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{UseLimit: 2})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	for _, shard := range cluster.Store.Topology(directory.Entry).Shards {
 		member := newMember(t, cluster, shard.Number)
 		_, err := session.Join(t.Context(), session.NewShared(), invite.Code, member.key)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		var links []*testLink
 		for _, nodeName := range shard.Replicas {
 			links = append(links, member.connectNode(nodeName))
@@ -31,7 +32,7 @@ func TestSuspensionReachesEveryShardWithinThreeRounds(t *testing.T) {
 
 		start := time.Now()
 		_, err = admin.TakeAction(t.Context(), &hushpb.TakeActionRequest{Action: hushpb.Action_ACTION_SUSPEND, Member: franking.FormatFingerprint(member.getPublicKey())})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, link := range links {
 			link.expectRefusal(0, hushpb.Refusal_REASON_SUSPENDED)
 		}

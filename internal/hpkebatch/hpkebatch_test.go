@@ -7,21 +7,16 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const exporterContext = "exporter context"
 
 var batchSizes = []int{0, 1, 4, 5, 17, chunkSize, 2*chunkSize + 3}
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newReferenceKey(scalar [32]byte) hpke.PrivateKey {
-	return requireValue(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(scalar[:]))
+	return testutil.RequireValue(hpke.DHKEM(ecdh.X25519()).NewPrivateKey(scalar[:]))
 }
 
 func TestStandardLibraryOpensSealedMessages(t *testing.T) {
@@ -42,11 +37,11 @@ func TestStandardLibraryOpensSealedMessages(t *testing.T) {
 		for i, context := range contexts {
 			plaintext, sealed := bytes.Repeat([]byte{byte(i)}, i), make([]byte, i+TagSize)
 			context.Seal(sealed, plaintext)
-			reference := requireValue(hpke.NewRecipient(context.Enc[:], newReferenceKey(scalars[i%3]), hpke.HKDFSHA256(), hpke.AES128GCM(), make([]byte, i)))
+			reference := testutil.RequireValue(hpke.NewRecipient(context.Enc[:], newReferenceKey(scalars[i%3]), hpke.HKDFSHA256(), hpke.AES128GCM(), make([]byte, i)))
 			if opened, err := reference.Open(nil, sealed); err != nil || !bytes.Equal(opened, plaintext) {
 				t.Fatalf("size %d, index %d: crypto/hpke opened %x, error %v, expected %x", size, i, opened, err, plaintext)
 			}
-			if context.ExportedSecret != [32]byte(requireValue(reference.Export(exporterContext, 32))) {
+			if context.ExportedSecret != [32]byte(testutil.RequireValue(reference.Export(exporterContext, 32))) {
 				t.Fatalf("size %d, index %d: exported secret differs from crypto/hpke", size, i)
 			}
 			if seenEncs[context.Enc] {
@@ -66,8 +61,8 @@ func TestOpenAcceptsOnlyAuthenticMessages(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			contexts[i].Enc, sealed[i] = [32]byte(enc), requireValue(sender.Seal(nil, plaintext))
-			exported[i] = [32]byte(requireValue(sender.Export(exporterContext, 32)))
+			contexts[i].Enc, sealed[i] = [32]byte(enc), testutil.RequireValue(sender.Seal(nil, plaintext))
+			exported[i] = [32]byte(testutil.RequireValue(sender.Export(exporterContext, 32)))
 			switch i % 5 {
 			case 2:
 				contexts[i].Enc[31] ^= 0x80 // another encoding of the same point

@@ -24,6 +24,7 @@ import (
 	"hushmarket.example/hush/internal/localcluster"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestMain(m *testing.M) {
@@ -47,18 +48,11 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createCluster(t *testing.T) *localcluster.Cluster {
 	t.Parallel()
 	cluster, err := localcluster.Create(t.TempDir(), provision.TestNetwork{}, localcluster.Options{Attached: true})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, cluster.Stop()) })
 	return cluster
 }
 
@@ -68,7 +62,7 @@ func expectState(t *testing.T, cluster *localcluster.Cluster, nodeName string, e
 	nodetest.WaitUntil(t, fmt.Sprintf("%s is %s", nodeName, expected), func() bool {
 		var err error
 		status, err = cluster.GetNodeStatus(t.Context(), nodeName)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return status.State == expected && (status.PID == 0) == (expected == localcluster.StateDown)
 	})
 	return status
@@ -79,10 +73,10 @@ func TestLifecycleFromMovedDirectory(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	original, moved := filepath.Join(t.TempDir(), "original"), filepath.Join(t.TempDir(), "moved")
-	requireNoError(t, provision.Deployment(original).CreateTestNetwork(provision.TestNetwork{}))
-	requireNoError(t, os.Rename(original, moved))
+	testutil.RequireNoError(t, provision.Deployment(original).CreateTestNetwork(provision.TestNetwork{}))
+	testutil.RequireNoError(t, os.Rename(original, moved))
 	listFiles := func() (paths []string) {
-		requireNoError(t, filepath.WalkDir(moved, func(path string, _ fs.DirEntry, err error) error {
+		testutil.RequireNoError(t, filepath.WalkDir(moved, func(path string, _ fs.DirEntry, err error) error {
 			paths = append(paths, path)
 			return err
 		}))
@@ -90,14 +84,14 @@ func TestLifecycleFromMovedDirectory(t *testing.T) {
 	}
 	provisionedFiles := listFiles()
 	cluster, err := localcluster.Open(moved, localcluster.Options{Attached: true, StateDirectory: t.TempDir()})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
-	requireNoError(t, errors.Join(cluster.Bootstrap(), cluster.Start(), cluster.WaitReady(ctx)))
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, cluster.Stop()) })
+	testutil.RequireNoError(t, errors.Join(cluster.Bootstrap(), cluster.Start(), cluster.WaitReady(ctx)))
 
 	pid := expectState(t, cluster, "hop2-1", localcluster.StateReady).PID
-	requireNoError(t, errors.Join(cluster.PauseNode("hop2-1"), cluster.KillNode("hop3-1")))
+	testutil.RequireNoError(t, errors.Join(cluster.PauseNode("hop2-1"), cluster.KillNode("hop3-1")))
 	expectState(t, cluster, "hop3-1", localcluster.StateDown)
-	requireNoError(t, errors.Join(os.RemoveAll(cluster.GetDataDirectory("hop3-1")), cluster.Start()))
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(cluster.GetDataDirectory("hop3-1")), cluster.Start()))
 	if paused := expectState(t, cluster, "hop2-1", localcluster.StateRecovering); paused.PID != pid {
 		t.Fatalf("Start replaced the paused process %d by %d", pid, paused.PID)
 	}
@@ -107,14 +101,14 @@ func TestLifecycleFromMovedDirectory(t *testing.T) {
 	hasOffset := func() bool {
 		return expectState(t, cluster, "hop1-1", localcluster.StateReady).Detail.CommittedRound > cluster.Network.CountRounds(offset)
 	}
-	requireNoError(t, cluster.SetClockOffset(offset))
+	testutil.RequireNoError(t, cluster.SetClockOffset(offset))
 	nodetest.WaitUntil(t, "a round commits 15 days later", hasOffset)
-	requireNoError(t, cluster.Stop())
+	testutil.RequireNoError(t, cluster.Stop())
 	expectState(t, cluster, "hop2-1", localcluster.StateDown)
 	if err := cluster.Bootstrap(); !errors.Is(err, fs.ErrExist) {
 		t.Fatalf("a second Bootstrap returned %v, expected fs.ErrExist", err)
 	}
-	requireNoError(t, errors.Join(cluster.Start(), cluster.WaitReady(ctx)))
+	testutil.RequireNoError(t, errors.Join(cluster.Start(), cluster.WaitReady(ctx)))
 	if !hasOffset() {
 		t.Fatal("the clock offset did not survive the restart")
 	}
@@ -128,9 +122,9 @@ func TestNoAttachedNodeOutlivesKilledParent(t *testing.T) {
 	parent := exec.Command(os.Args[0], "parent", string(cluster.Deployment))
 	_, inputError := parent.StdinPipe()
 	output, outputError := parent.StdoutPipe()
-	requireNoError(t, errors.Join(inputError, outputError, parent.Start()))
+	testutil.RequireNoError(t, errors.Join(inputError, outputError, parent.Start()))
 	line, _ := bufio.NewReader(output).ReadString('\n')
-	requireNoError(t, parent.Process.Kill())
+	testutil.RequireNoError(t, parent.Process.Kill())
 	if _ = parent.Wait(); line != "<nil>\n" {
 		t.Fatalf("the parent failed: %s", line)
 	}
@@ -140,15 +134,15 @@ func TestNoAttachedNodeOutlivesKilledParent(t *testing.T) {
 
 func TestReusedProcessIDIsNotSignaled(t *testing.T) {
 	cluster := createCluster(t)
-	requireNoError(t, errors.Join(cluster.StartNode("hop2-1"), cluster.KillNode("hop2-1")))
-	requireNoError(t, os.WriteFile(filepath.Join(string(cluster.Deployment), "run", "hop2-1.pid"), fmt.Append(nil, os.Getpid()), 0o600))
+	testutil.RequireNoError(t, errors.Join(cluster.StartNode("hop2-1"), cluster.KillNode("hop2-1")))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(string(cluster.Deployment), "run", "hop2-1.pid"), fmt.Append(nil, os.Getpid()), 0o600))
 	expectState(t, cluster, "hop2-1", localcluster.StateDown)
-	requireNoError(t, cluster.KillNode("hop2-1"))
+	testutil.RequireNoError(t, cluster.KillNode("hop2-1"))
 }
 
 func TestStartReportsInvalidConfig(t *testing.T) {
 	cluster := createCluster(t)
-	requireNoError(t, os.WriteFile(cluster.Deployment.GetNodeConfigPath("hop2-1"), []byte("format = 1\ntitle = 'hop2-1'\n"), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(cluster.Deployment.GetNodeConfigPath("hop2-1"), []byte("format = 1\ntitle = 'hop2-1'\n"), 0o600))
 	if err := cluster.StartNode("hop2-1"); err == nil || !strings.Contains(err.Error(), `line 2: unknown key "title"`) {
 		t.Fatalf("StartNode returned %v, expected the unknown key", err)
 	}
@@ -157,10 +151,10 @@ func TestStartReportsInvalidConfig(t *testing.T) {
 func TestHostSelectsItsNodes(t *testing.T) {
 	root := t.TempDir()
 	hosts := strings.Fields("a b c d e f g h i j")
-	requireNoError(t, provision.Deployment(root).CreateTestNetwork(provision.TestNetwork{Allocate: provision.NewHostAllocator(hosts, 7400)}))
+	testutil.RequireNoError(t, provision.Deployment(root).CreateTestNetwork(provision.TestNetwork{Allocate: provision.NewHostAllocator(hosts, 7400)}))
 	for host, expected := range map[string][]string{"A": {"hop1-1", "hop4-2", "moderation-3"}, "": nil} {
 		cluster, err := localcluster.Open(root, localcluster.Options{Host: host})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if names := cluster.ListNodes(); !slices.Equal(names, expected) {
 			t.Errorf("host %q has nodes %v, expected %v", host, names, expected)
 		}

@@ -21,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
 	"hushmarket.example/hush/internal/replica/pebblestate"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -84,22 +85,22 @@ func BenchmarkStorage(b *testing.B) {
 				options.FS = fileSystem
 			}}
 			state, err := pebblestate.Open(stateDirectory, stateConfig)
-			requireNoError(b, err)
+			testutil.RequireNoError(b, err)
 			var writeTime time.Duration
 			for round := range roundCount {
 				writeTime += storeRound(b, state, config, uint64(round+1), generateLoad(generator, random, round*roundSize, roundSize, 0))
 			}
-			requireNoError(b, state.Close())
+			testutil.RequireNoError(b, state.Close())
 			openStart := time.Now()
 			state, err = pebblestate.Open(stateDirectory, stateConfig)
-			requireNoError(b, err)
+			testutil.RequireNoError(b, err)
 			defer state.Close()
 			openTime := time.Since(openStart)
 			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 			for b.Loop() {
 				input, err := config.ParseInput(generateLoad(generator, random, roundCount*roundSize, 0, roundSize))
-				requireNoError(b, err)
-				requireNoError(b, state.View(func(source pebble.Reader) error {
+				testutil.RequireNoError(b, err)
+				testutil.RequireNoError(b, state.View(func(source pebble.Reader) error {
 					return kv.Read(source, func(reader *kv.Reader) {
 						if result := config.ComputeResults(reader, uint64(roundCount), input, nil)[0].Elements[0]; len(result) < trailerSize {
 							b.Fatalf("a result of %d bytes holds no record", len(result))
@@ -127,7 +128,7 @@ func BenchmarkStorage(b *testing.B) {
 // storeRound stages and commits a round, and returns the time spent in Apply.
 func storeRound(b *testing.B, state *pebblestate.State, config shardstate.Config, round uint64, parts dataflow.Parts) time.Duration {
 	input, err := config.ParseInput(parts)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	_, builders := config.SplitStageCommands(&hushpb.RoundAssignment{Plan: &hushpb.RoundPlan{Round: round}, AddressPartitions: allPartitions}, input)
 	var commands [][]byte
 	for _, buildCommand := range builders {
@@ -137,7 +138,7 @@ func storeRound(b *testing.B, state *pebblestate.State, config shardstate.Config
 	start := time.Now()
 	for _, command := range append(commands, hushpb.Marshal(&shardstate.Command{Command: &hushpb.MailboxShardCommand_Decide_{Decide: decide}})) {
 		_, err := state.Apply(round, command)
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 	}
 	return time.Since(start)
 }

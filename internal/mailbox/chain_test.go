@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/mailbox"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // fakeChain stands in for the entry's plans and the exit's output.
@@ -110,10 +111,10 @@ func (h *harness) publishDirectory(now time.Time) {
 		document.HopKeys = append(document.HopKeys, h.Network.Sign(h.IdentityKeys[hop], keys))
 	}
 	documents := &hushpb.PublicState{Directories: []*hushpb.Signed{h.Network.Sign(h.IdentityKeys[directory.Moderation], document)}}
-	requireNoError(h.tb, h.Store.Merge(documents))
+	testutil.RequireNoError(h.tb, h.Store.Merge(documents))
 	for _, operator := range directory.Operators {
 		for _, name := range h.Store.Topology(operator).Control {
-			requireNoError(h.tb, h.GetNodeStore(name).Merge(documents))
+			testutil.RequireNoError(h.tb, h.GetNodeStore(name).Merge(documents))
 		}
 	}
 }

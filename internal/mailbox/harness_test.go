@@ -17,6 +17,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -54,7 +55,7 @@ func startHarness(t testing.TB, shardCount int) *harness {
 func callMailbox[T any](h *harness, caller directory.Operator, group role.Group, call func(context.Context, grpc.ClientConnInterface) (T, error)) T {
 	h.tb.Helper()
 	value, err := transport.Call(h.ctx, h.chain.getEnvironment(caller).Pool, h.listMembers(group), call)
-	requireNoError(h.tb, err)
+	testutil.RequireNoError(h.tb, err)
 	return value
 }
 
@@ -96,7 +97,7 @@ func (h *harness) waitForDecision(plan *hushpb.RoundPlan, isCommitted bool) (*hu
 		return stream.Recv()
 	})
 	decision := new(hushpb.Decision)
-	requireNoError(h.tb, h.Network.Verify(directory.Mailbox, response.Decision, decision))
+	testutil.RequireNoError(h.tb, h.Network.Verify(directory.Mailbox, response.Decision, decision))
 	if decision.Round != plan.Round || decision.PreviousRound != plan.PreviousRound || decision.Committed != isCommitted {
 		h.tb.Fatalf("decision is %v for plan %v, expected committed to be %t", decision, plan, isCommitted)
 	}
@@ -129,7 +130,7 @@ func (h *harness) requireCommit(plan *hushpb.RoundPlan, operations []mailboxtest
 	for err != nil && !transport.IsFinal(err) && notify.Sleep(h.ctx, 50*time.Millisecond) == nil {
 		elements, err = h.fetchResults(plan, decision.MailboxShards...)
 	}
-	requireNoError(h.tb, err)
+	testutil.RequireNoError(h.tb, err)
 	if len(elements) != len(operations) || len(indexes) != 5 {
 		h.tb.Fatalf("round has %d results and %d indexes, expected %d and 5", len(elements), len(indexes), len(operations))
 	}
@@ -143,7 +144,7 @@ func (h *harness) requireCommit(plan *hushpb.RoundPlan, operations []mailboxtest
 func (h *harness) checkSignedIndexes(indexes []*hushpb.Signed, nextRound, lastRound uint64) {
 	for _, signed := range indexes {
 		index := new(hushpb.Index)
-		requireNoError(h.tb, h.Network.Verify(directory.Mailbox, signed, index))
+		testutil.RequireNoError(h.tb, h.Network.Verify(directory.Mailbox, signed, index))
 		if index.FirstRound != nextRound {
 			h.tb.Fatalf("index starts at round %d, expected %d", index.FirstRound, nextRound)
 		}
@@ -188,11 +189,4 @@ func (h *harness) checkIntake(shards ...uint32) {
 		h.tb.Fatalf("the test generated no complete report")
 	}
 	h.CheckReportsReceived(0)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
 }

@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -83,7 +84,7 @@ func (h *harness) abortRound(plan *hushpb.RoundPlan) {
 func (h *harness) advanceClocks(offset time.Duration) {
 	h.SetClockOffset(offset)
 	h.publishDirectory(time.Now().Add(offset))
-	requireNoError(h.tb, h.chain.getEnvironment(directory.Entry).Clock.WaitUntil(h.ctx, time.Now().Add(offset)))
+	testutil.RequireNoError(h.tb, h.chain.getEnvironment(directory.Entry).Clock.WaitUntil(h.ctx, time.Now().Add(offset)))
 }
 
 func TestFutureRoundIsRefused(t *testing.T) {
@@ -106,7 +107,7 @@ func TestPartitionsMoveUnderLoad(t *testing.T) {
 	})
 	h.runRounds(3) // A new shard that has not started holds up no round.
 	for _, name := range h.listMembers(role.ShardGroup(3)) {
-		requireNoError(t, role.ShardGroup(3).Bootstrap(h.Store.Topology(directory.Mailbox), name, h.GetDataDirectory(name), 1))
+		testutil.RequireNoError(t, role.ShardGroup(3).Bootstrap(h.Store.Topology(directory.Mailbox), name, h.GetDataDirectory(name), 1))
 		h.StartNode(name)
 	}
 	nodetest.WaitUntil(t, "shard 3 owns partitions", func() bool { return slices.Equal(h.runRounds(1).MailboxShards, []uint32{1, 2, 3}) })

@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 	"hushmarket.example/hush/onion"
 )
@@ -38,7 +39,7 @@ func (h *harness) restartGroup(group role.Group, whileStopped func()) {
 func (h *harness) editDisks(group role.Group, edit func(nodeName, groupDirectory string) error) {
 	h.restartGroup(group, func() {
 		for _, name := range h.listMembers(group) {
-			requireNoError(h.tb, edit(name, filepath.Join(h.GetDataDirectory(name), group.Name)))
+			testutil.RequireNoError(h.tb, edit(name, filepath.Join(h.GetDataDirectory(name), group.Name)))
 		}
 	})
 }
@@ -56,7 +57,7 @@ func (h *harness) waitForMetric(group role.Group, metricName string) {
 	nodetest.WaitUntil(h.tb, metricName+" is positive", func() bool {
 		return slices.ContainsFunc(h.listMembers(group), func(name string) bool {
 			families, err := h.GetNode(name).Gather()
-			requireNoError(h.tb, err)
+			testutil.RequireNoError(h.tb, err)
 			for _, family := range families {
 				if family.GetName() == metricName {
 					return family.Metric[0].GetGauge().GetValue()+family.Metric[0].GetCounter().GetValue() > 0
@@ -69,14 +70,14 @@ func (h *harness) waitForMetric(group role.Group, metricName string) {
 
 func (h *harness) waitForShardHead(shard uint32, description string, condition func(*hushpb.MailboxShardHead) bool) {
 	certificate, err := transport.IssueCertificate(h.IdentityKeys[directory.Mailbox], h.ListNodes(directory.Mailbox)[0])
-	requireNoError(h.tb, err)
+	testutil.RequireNoError(h.tb, err)
 	pool := transport.NewPool(h.Store, certificate)
 	defer pool.Close()
 	nodetest.WaitUntil(h.tb, description, func() bool {
 		head, err := transport.Call(h.ctx, pool, h.listMembers(role.ShardGroup(shard)), func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.MailboxShardHead, error) {
 			return hushpb.NewMailboxShardClient(connection).GetShardHead(ctx, &hushpb.GetShardHeadRequest{Shard: shard})
 		})
-		requireNoError(h.tb, err)
+		testutil.RequireNoError(h.tb, err)
 		return condition(head)
 	})
 }
@@ -112,9 +113,9 @@ func TestIndexesOfLostRecordsAreNotReused(t *testing.T) {
 		plan := h.openRound(h.newPeelHandler([]mailboxtest.Operation{{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}}, write}))
 		decision, _ := h.waitForDecision(plan, true)
 		elements, err := h.fetchResults(plan, decision.MailboxShards...)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		var result onion.Result
-		requireNoError(t, h.Layout.ParseResult(elements[0][4:], &result))
+		testutil.RequireNoError(t, h.Layout.ParseResult(elements[0][4:], &result))
 		if len(result.Records) != 1 || result.Records[0].WriteID != write.WriteID || result.RecordCount != result.Records[0].Index+1 {
 			t.Fatalf("the read at index %d returned %s, expected the new record", startIndex, mailboxtest.FormatResult(result))
 		}

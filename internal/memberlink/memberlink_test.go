@@ -17,15 +17,9 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func deriveKey[T ~int | ~int32](number T) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(number)}, ed25519.SeedSize))
@@ -37,7 +31,7 @@ func newTestNetwork(t testing.TB) *directory.Network {
 		publicKeys = append(publicKeys, deriveKey(operator).Public().(ed25519.PublicKey))
 	}
 	network, err := directory.NewNetwork(time.Unix(0, 0), publicKeys, directory.NewDefaultParameters())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return network
 }
 
@@ -54,14 +48,14 @@ func (c *countingConn) Write(data []byte) (int, error) {
 // serveOnce runs connect against a listener whose certificate issuer signed, and returns the server's end.
 func serveOnce(t *testing.T, issuer directory.Operator, connect func(address string) error) (server *Conn, err error) {
 	certificate, err := transport.IssueCertificate(deriveKey(issuer), "hop1-a")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	var group errgroup.Group
 	group.Go(func() error { return connect(listener.Addr().String()) })
 	raw, err := listener.Accept()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { raw.Close() })
 	server, err = NewServer(t.Context(), &countingConn{Conn: raw}, certificate)
 	return server, errors.Join(err, group.Wait())
@@ -72,7 +66,7 @@ func connectPair(t *testing.T, network *directory.Network) (client, server *Conn
 		client, err = Dial(t.Context(), address, network.IdentityKey(directory.Entry))
 		return err
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client, server
 }
@@ -82,10 +76,10 @@ func TestFramesShareOneWrite(t *testing.T) {
 	writeCount := &server.stream.NetConn().(*countingConn).writeCount
 	writeCount.Store(0)
 	frames := []proto.Message{&hushpb.ServerFrame{}, &hushpb.ServerFrame{Replies: &hushpb.Replies{Data: bytes.Repeat([]byte{7}, 15_000)}}}
-	requireNoError(t, server.WriteFrame(frames...))
+	testutil.RequireNoError(t, server.WriteFrame(frames...))
 	for index, expected := range frames {
 		var actual hushpb.ServerFrame
-		if requireNoError(t, client.ReadFrame(&actual)); !proto.Equal(&actual, expected) {
+		if testutil.RequireNoError(t, client.ReadFrame(&actual)); !proto.Equal(&actual, expected) {
 			t.Errorf("frame %d changed", index)
 		}
 	}
@@ -97,7 +91,7 @@ func TestFramesShareOneWrite(t *testing.T) {
 func TestOversizedFrameIsRefusedFromItsHeader(t *testing.T) {
 	client, server := connectPair(t, newTestNetwork(t))
 	_, err := client.stream.Write(binary.BigEndian.AppendUint32(nil, MaxClientFrameSize+1))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if err := server.ReadFrame(new(hushpb.ClientFrame)); !errors.Is(err, ErrMalformedFrame) {
 		t.Errorf("error is %v, expected ErrMalformedFrame", err)
 	}
@@ -125,7 +119,7 @@ func TestHelloIsBoundToConnectionAndCertificate(t *testing.T) {
 	_, otherServer := connectPair(t, network)
 	buildHello := func(issuer directory.Operator, certifiedKey []byte, signingKey ed25519.PrivateKey) *hushpb.Hello {
 		signature, err := client.SignHello(network, signingKey)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return &hushpb.Hello{Certificate: network.Sign(deriveKey(issuer), &hushpb.MemberCertificate{MemberKey: certifiedKey}), Signature: signature}
 	}
 	publicKey := memberKey[ed25519.SeedSize:]
@@ -158,7 +152,7 @@ func TestReceiptProvesOneSubmission(t *testing.T) {
 		receipts := SignReceipts(network, deriveKey(directory.Entry), 9, digests)
 		for _, index := range []int{0, count / 2, count - 1} {
 			receipt := receipts[index]
-			requireNoError(t, VerifyReceipt(network, receipt, digests[index]))
+			testutil.RequireNoError(t, VerifyReceipt(network, receipt, digests[index]))
 			otherRound, otherLeaf := proto.CloneOf(receipt), proto.CloneOf(receipt)
 			otherRound.Round++
 			otherLeaf.LeafIndex++

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -27,14 +28,14 @@ const (
 // mixForward is one hop's forward work without its network: hash, peel, commit, mask and shuffle.
 func mixForward(t testing.TB, network *directory.Network, position int, keys *hopKeys, elements [][]byte) [][]byte {
 	task, err := newPeelTask(network, position, benchmarkRound, keys)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	input := &boundInput{processor: task}
 	input.ConsumeManifest(&hushpb.Manifest{ElementCount: uint32(len(elements))})
 	for first := 0; first < len(elements); first += dataflow.ChunkSize {
-		requireNoError(t, input.ConsumeChunk(first, elements[first:min(first+dataflow.ChunkSize, len(elements))]))
+		testutil.RequireNoError(t, input.ConsumeChunk(first, elements[first:min(first+dataflow.ChunkSize, len(elements))]))
 	}
 	_, err = input.finish()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	task.routeOutputs(1)
 	shuffled, _ := shuffleParts(task.Output.(dataflow.Parts))
 	if len(shuffled.origins) != len(elements) {
@@ -45,7 +46,7 @@ func mixForward(t testing.TB, network *directory.Network, position int, keys *ho
 
 func measureMixForward(b *testing.B, parameters *hushpb.Parameters) {
 	network, err := directory.NewNetwork(time.Now(), slices.Repeat([]ed25519.PublicKey{make([]byte, 32)}, len(directory.Operators)), parameters)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	var keys [onion.HopCount]hopKeys
 	var publicKeys [onion.HopCount][32]byte
 	for index := range keys {
@@ -82,7 +83,7 @@ func BenchmarkCommitmentBatch(b *testing.B) {
 // BenchmarkX25519Reference measures X, the unit of the CPU targets.
 func BenchmarkX25519Reference(b *testing.B) {
 	privateKey, err := ecdh.X25519().GenerateKey(rand.Reader)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	publicKey := privateKey.PublicKey()
 	for b.Loop() {
 		if _, err := privateKey.ECDH(publicKey); err != nil {

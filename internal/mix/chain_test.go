@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 	"hushmarket.example/hush/onion"
 )
@@ -201,7 +202,7 @@ func buildMessages(t testing.TB, network *directory.Network, round uint64, direc
 	franking.SignTags(network.ID, privateKeys, tags)
 	onionSize := network.OnionLayout.OnionSize(1)
 	onions, replyKeys := make([]byte, count*onionSize), make([]onion.ReplyKeys, count)
-	requireNoError(t, network.OnionLayout.BuildOnions(network.ID, requests, onions, replyKeys))
+	testutil.RequireNoError(t, network.OnionLayout.BuildOnions(network.ID, requests, onions, replyKeys))
 	for index, tag := range tags {
 		messages[index].memberKey, messages[index].replyKeys = tag.MemberKey, replyKeys[index]
 		messages[index].element = slices.Concat(tag.MemberKey[:], tag.Tag[:], tag.Signature[:], onions[index*onionSize:][:onionSize])
@@ -213,11 +214,4 @@ func buildMessages(t testing.TB, network *directory.Network, round uint64, direc
 func (c *testChain) buildMessages(plan *hushpb.RoundPlan, count int) ([]testMessage, [][]byte) {
 	keys := c.GetNodeStore("hop1-1").FindDirectory(plan.DirectorySerial)
 	return buildMessages(c.t, c.Network, plan.Round, keys.Digest, *keys.OnionKeys(plan.Round), count)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

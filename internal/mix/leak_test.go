@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/moderationtest"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -26,9 +27,9 @@ func TestExitCommitmentIsIndependentOfOtherOperations(t *testing.T) {
 	}
 	extractSecondWrite := func() []byte {
 		task, err := newPeelTask(network, onion.HopCount, benchmarkRound, &keys[onion.HopCount-1])
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		task.allocate(len(elements))
-		requireNoError(t, task.processChunk(0, elements, slices.Concat(elements...)))
+		testutil.RequireNoError(t, task.processChunk(0, elements, slices.Concat(elements...)))
 		return task.outputs[1]
 	}
 	afterWrite := extractSecondWrite()
@@ -46,7 +47,7 @@ func TestManifestsDoNotLocateDuplicates(t *testing.T) {
 	_, elements := chain.buildMessages(plan, 40)
 	chain.setInput(append(elements, slices.Repeat(elements[:1], copyCount)...), 1)
 	parts, err := chain.getEnvironment("hop2-1").Dataflow.FetchAll(t.Context(), plan, dataflow.ListTasks(directory.Entry, dataflow.Shuffle, partitionCount), nil)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var totalCount uint32
 	for partition, part := range parts {
 		if totalCount += part.Manifest.DroppedCount; part.Manifest.DroppedCount <= copyCount {
@@ -64,10 +65,10 @@ func TestOnionUnderAnEquivocatedDirectoryIsDropped(t *testing.T) {
 	chain := startChain(t, newLongTimeoutParameters())
 	plan := chain.planRound(1)
 	document, err := hushpb.Unmarshal[hushpb.Directory](chain.GetNodeStore("hop1-1").FindDirectory(plan.DirectorySerial).Signed.Payload)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	document.ModerationKey[0] ^= 1
 	equivocated, err := chain.Network.ParseDirectory(chain.Network.Sign(chain.IdentityKeys[directory.Moderation], document))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, marked := buildMessages(t, chain.Network, plan.Round, equivocated.Digest, *equivocated.OnionKeys(plan.Round), 1)
 	_, others := chain.buildMessages(plan, 3)
 	chain.setInput(append(others, marked...), 1)

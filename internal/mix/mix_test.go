@@ -20,6 +20,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -44,7 +45,7 @@ func (c *testChain) runRound(partitionCount uint32, messageCount int) {
 	replyCount := 0
 	for lane := range uint32(dataflow.LaneCount) {
 		replies, err := c.fetchAs("hop1-1", plan, dataflow.Task{Operator: directory.Entry, Stage: dataflow.Wrap, Partition: lane})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		replyCount += len(replies)
 		for laneIndex, reply := range replies {
 			index := laneIndex*dataflow.LaneCount + int(lane)
@@ -56,9 +57,9 @@ func (c *testChain) runRound(partitionCount uint32, messageCount int) {
 				}
 				continue
 			}
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			report, err := verifier.VerifyMessage(plan.Round, message.seed, message.content, result.Trailer, message.memberKey)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if outcome := verifier.VerifyReport(report, testEnvelopeKey); outcome.Sender != message.memberKey {
 				t.Fatalf("message %d: verdict %v, expected verified against its sender", index, outcome.Verdict)
 			}
@@ -84,9 +85,9 @@ func TestReplayIsIdenticalAndOtherInputsAreRefused(t *testing.T) {
 	reply := dataflow.Task{Operator: directory.Exit, Stage: dataflow.Wrap}
 	fetchBoth := func() [][]byte {
 		output, err := chain.fetchAs("hop3-1", plan, forward)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		replies, err := chain.fetchAs("hop4-1", plan, reply)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return slices.Concat(output, replies)
 	}
 	chain.setInput(elements, 1)
@@ -133,7 +134,7 @@ func TestRolledBackHopDoesNotBindARoundAgain(t *testing.T) {
 	backupDirectory := t.TempDir()
 	for _, name := range chain.ListNodes(hop2) {
 		chain.StopNode(name)
-		requireNoError(t, os.CopyFS(filepath.Join(backupDirectory, name), os.DirFS(chain.GetDataDirectory(name))))
+		testutil.RequireNoError(t, os.CopyFS(filepath.Join(backupDirectory, name), os.DirFS(chain.GetDataDirectory(name))))
 	}
 	chain.restartNodes(hop2)
 	bindRound := func(round uint64, digest string, timeout time.Duration) error {
@@ -142,14 +143,14 @@ func TestRolledBackHopDoesNotBindARoundAgain(t *testing.T) {
 		return requestBinding(ctx, chain.getEnvironment("hop2-1"), &hushpb.Binding{Round: round, InputDigest: []byte(digest)})
 	}
 	round := chain.planRound(1).Round
-	requireNoError(t, bindRound(round, "first", time.Minute))
+	testutil.RequireNoError(t, bindRound(round, "first", time.Minute))
 	if err := bindRound(round+10_000, "future", time.Second); err == nil {
 		t.Fatal("the hop bound a round in the future")
 	}
 	for _, name := range chain.ListNodes(hop2) {
 		chain.StopNode(name)
-		requireNoError(t, os.RemoveAll(chain.GetDataDirectory(name)))
-		requireNoError(t, os.CopyFS(chain.GetDataDirectory(name), os.DirFS(filepath.Join(backupDirectory, name))))
+		testutil.RequireNoError(t, os.RemoveAll(chain.GetDataDirectory(name)))
+		testutil.RequireNoError(t, os.CopyFS(chain.GetDataDirectory(name), os.DirFS(filepath.Join(backupDirectory, name))))
 	}
 	chain.restartNodes(hop2)
 	if err := bindRound(round, "second", 30*time.Second); status.Code(err) != codes.Aborted {
@@ -163,8 +164,8 @@ func TestWipedHopPublishesNewKeys(t *testing.T) {
 	store := chain.GetNodeStore("hop1-1")
 	for _, name := range chain.ListNodes(hop2) {
 		chain.StopNode(name)
-		requireNoError(t, os.RemoveAll(chain.GetDataDirectory(name)))
-		requireNoError(t, role.ControlGroup.Bootstrap(store.Topology(hop2), name, chain.GetDataDirectory(name), 2))
+		testutil.RequireNoError(t, os.RemoveAll(chain.GetDataDirectory(name)))
+		testutil.RequireNoError(t, role.ControlGroup.Bootstrap(store.Topology(hop2), name, chain.GetDataDirectory(name), 2))
 	}
 	chain.restartNodes(hop2)
 	nodetest.WaitUntil(t, "the epoch has its old directory and a new one", func() bool { return len(store.ListDirectories(0)) == 2 })

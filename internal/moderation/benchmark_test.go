@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/franking/frankingtest"
 	"hushmarket.example/hush/internal/invite"
 	"hushmarket.example/hush/internal/moderation/moderationtest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // BenchmarkIntake drains a backlog through three replicas in this process, from the mailbox's stream
@@ -53,7 +54,7 @@ func BenchmarkIntake(b *testing.B) {
 func BenchmarkCertify(b *testing.B) {
 	n := startFakeNetwork(b)
 	code, err := invite.ParseCode(n.createInvite(b.N))
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	recipient := n.waitDirectory()
 	var joins errgroup.Group
 	joins.SetLimit(512)
@@ -65,6 +66,6 @@ func BenchmarkCertify(b *testing.B) {
 			return err
 		})
 	}
-	n.requireNoError(joins.Wait())
+	testutil.RequireNoError(n.t, joins.Wait())
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "members/s")
 }

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/modclient"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const (
@@ -35,16 +36,9 @@ func startCluster(t testing.TB, options nodetest.Options) *testCluster {
 	return c
 }
 
-func (c *testCluster) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
-}
-
 func (c *testCluster) connect(credential modclient.Credential) *modclient.Client {
 	client, err := modclient.New(credential)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { client.Close() })
 	return client
 }
@@ -52,21 +46,21 @@ func (c *testCluster) connect(credential modclient.Credential) *modclient.Client
 func (c *testCluster) listCases() []*hushpb.Case {
 	c.t.Helper()
 	response, err := c.admin.ListCases(c.ctx, &hushpb.ListCasesRequest{Page: &hushpb.Page{Size: 1000}})
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	return response.Cases
 }
 
 func (c *testCluster) createInvite(useLimit int) string {
 	c.t.Helper()
 	response, err := c.admin.CreateInvite(c.ctx, &hushpb.CreateInviteRequest{UseLimit: uint64(useLimit)})
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	return response.Code
 }
 
 func (c *testCluster) takeAction(action hushpb.Action, caseID string) {
 	c.t.Helper()
 	_, err := c.admin.TakeAction(c.ctx, &hushpb.TakeActionRequest{Action: action, CaseIds: []string{caseID}})
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 }
 
 func (c *testCluster) expectVerdict(report []byte, expected franking.Verdict) {
@@ -93,7 +87,7 @@ func (c *testCluster) startOperator(operator directory.Operator) {
 func (c *testCluster) saveDisks() string {
 	copies := c.t.TempDir()
 	for _, name := range c.ListNodes(directory.Moderation) {
-		c.requireNoError(os.CopyFS(filepath.Join(copies, name), os.DirFS(c.GetDataDirectory(name))))
+		testutil.RequireNoError(c.t, os.CopyFS(filepath.Join(copies, name), os.DirFS(c.GetDataDirectory(name))))
 	}
 	return copies
 }
@@ -102,8 +96,8 @@ func (c *testCluster) saveDisks() string {
 func (c *testCluster) rollBack(copies string) {
 	c.stopOperator(directory.Moderation)
 	for _, name := range c.ListNodes(directory.Moderation) {
-		c.requireNoError(os.RemoveAll(c.GetDataDirectory(name)))
-		c.requireNoError(os.CopyFS(c.GetDataDirectory(name), os.DirFS(filepath.Join(copies, name))))
+		testutil.RequireNoError(c.t, os.RemoveAll(c.GetDataDirectory(name)))
+		testutil.RequireNoError(c.t, os.CopyFS(c.GetDataDirectory(name), os.DirFS(filepath.Join(copies, name))))
 	}
 	c.startOperator(directory.Moderation)
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"hushmarket.example/hush/internal/modclient"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -19,7 +20,7 @@ func TestConsoleClosesIdleConnection(t *testing.T) {
 	credential := modclient.NewCredential(n.Store, [modclient.TokenSize]byte{})
 	connection, err := grpc.NewClient("passthrough:///"+credential.Addresses[0], grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))))
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -23,6 +23,7 @@ import (
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/reportwire"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -88,7 +89,7 @@ func (n *fakeNetwork) publishKeys(hop directory.Operator) (envelopeKey []byte) {
 	response, err := callModeration(n, hop, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.PublishKeysResponse, error) {
 		return hushpb.NewModerationDirectoryClient(connection).PublishKeys(ctx, n.buildPublishRequest(hop, 0))
 	})
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	return response.EnvelopeKey
 }
 
@@ -97,7 +98,7 @@ func (n *fakeNetwork) waitDirectory() (newest *directory.Directory) {
 	expectedKeys := n.chain.NewVerifier().HopKeys
 	for _, name := range n.ListNodes(directory.Hops...) {
 		store := n.GetNodeStore(name)
-		n.requireNoError(store.WaitUntil(n.ctx, func() bool {
+		testutil.RequireNoError(n.t, store.WaitUntil(n.ctx, func() bool {
 			newest = store.FindNewestDirectory(0)
 			return newest != nil && newest.FrankingKeys == expectedKeys
 		}))
@@ -126,7 +127,7 @@ func (n *fakeNetwork) sealReports(reports ...[]byte) (sealed []sealedReport) {
 	for _, report := range reports {
 		filing := reportwire.Filing{Secret: reportwire.NewSecret(), Category: reportwire.CategoryThreat, Report: report}
 		writes, err := filing.Seal(n.Network, recipient)
-		n.requireNoError(err)
+		testutil.RequireNoError(n.t, err)
 		record := &hushpb.ReportRecord{Address: writes[0].Address[:]}
 		for _, write := range writes {
 			record.Bodies = append(record.Bodies, write.Body)
@@ -139,9 +140,9 @@ func (n *fakeNetwork) sealReports(reports ...[]byte) (sealed []sealedReport) {
 // waitAnswer returns the answer at index of a report's answer address.
 func (n *fakeNetwork) waitAnswer(report sealedReport, index int) reportwire.Answer {
 	n.t.Helper()
-	n.requireNoError(n.mailbox.changed.WaitUntil(n.ctx, func() bool { return len(n.mailbox.listAnswers(report)) > index }))
+	testutil.RequireNoError(n.t, n.mailbox.changed.WaitUntil(n.ctx, func() bool { return len(n.mailbox.listAnswers(report)) > index }))
 	answer, err := reportwire.OpenAnswer(n.Network, report.Secret.DeriveAnswerSecret(), report.Report, n.mailbox.listAnswers(report)[index].Body)
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	return answer
 }
 

@@ -27,6 +27,7 @@ import (
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/reportwire"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -81,7 +82,7 @@ func TestIntakeAnswersEachReportOnceAcrossRestarts(t *testing.T) {
 	nodetest.WaitUntil(t, "the chart counts each report once", func() bool {
 		n.mailbox.commitRound()
 		chart, err := n.admin.GetIntakeChart(n.ctx, &hushpb.GetIntakeChartRequest{})
-		n.requireNoError(err)
+		testutil.RequireNoError(n.t, err)
 		return slices.ContainsFunc(chart.Intervals, func(interval *hushpb.IntakeInterval) bool {
 			return slices.Equal(interval.Counts, []uint64{3, 3, 6, 0, 0, 3})
 		})
@@ -91,7 +92,7 @@ func TestIntakeAnswersEachReportOnceAcrossRestarts(t *testing.T) {
 func TestRecoveryFromLossOfEveryDisk(t *testing.T) {
 	n := startFakeNetwork(t)
 	backup, err := n.admin.ExportKeys(n.ctx, nil)
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	sender, _ := frankingtest.NewMember()
 	reports := [][]byte{moderationtest.BuildReport(n.chain, sender, 1, "first directory")}
 	n.chain.PrivateKeys[2][0] ^= 1
@@ -106,8 +107,8 @@ func TestRecoveryFromLossOfEveryDisk(t *testing.T) {
 
 	n.stopOperator(directory.Moderation)
 	for _, name := range n.ListNodes(directory.Moderation) {
-		n.requireNoError(os.RemoveAll(n.GetDataDirectory(name)))
-		n.requireNoError(role.ControlGroup.Bootstrap(n.Store.Topology(directory.Moderation), name, n.GetDataDirectory(name), 2))
+		testutil.RequireNoError(n.t, os.RemoveAll(n.GetDataDirectory(name)))
+		testutil.RequireNoError(n.t, role.ControlGroup.Bootstrap(n.Store.Topology(directory.Moderation), name, n.GetDataDirectory(name), 2))
 	}
 	n.startOperator(directory.Moderation)
 	n.expectVerdict(reports[1], franking.VerdictUnavailable)
@@ -115,7 +116,7 @@ func TestRecoveryFromLossOfEveryDisk(t *testing.T) {
 		t.Errorf("importing another network's backup gave %v", err)
 	}
 	_, err = n.admin.ImportKeys(n.ctx, backup)
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	n.expectVerdict(reports[1], franking.VerdictVerified)
 	waitCases()
 }
@@ -137,7 +138,7 @@ func testPublishKeysRestrictions(t *testing.T, n *fakeNetwork) {
 	}
 	n.SetClockOffset(day)
 	for _, name := range n.ListNodes(directory.Moderation) {
-		n.requireNoError(n.GetNode(name).Clock.WaitUntil(n.ctx, n.Network.OpenTime(0).Add(day)))
+		testutil.RequireNoError(n.t, n.GetNode(name).Clock.WaitUntil(n.ctx, n.Network.OpenTime(0).Add(day)))
 	}
 	for request, expected := range map[*hushpb.PublishKeysRequest]codes.Code{
 		n.buildPublishRequest(directory.Exit, 4):      codes.InvalidArgument,
@@ -157,7 +158,7 @@ func testPublishKeysRestrictions(t *testing.T, n *fakeNetwork) {
 func testConcurrentJoins(t *testing.T, n *fakeNetwork) {
 	const useLimit = 20
 	code, err := invite.ParseCode(n.createInvite(useLimit))
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	recipient := n.waitDirectory()
 	var certifiedCount atomic.Int32
 	var joins sync.WaitGroup
@@ -182,9 +183,9 @@ func testConcurrentJoins(t *testing.T, n *fakeNetwork) {
 
 func testModeratorCredentials(t *testing.T, n *fakeNetwork) {
 	added, err := n.admin.AddModerator(n.ctx, &hushpb.Moderator{Name: " Ana "})
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	credential, err := modclient.ParseCredential(added.Credential)
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 
 	// One call, retried on every replica.
 	retried := metadata.AppendToOutgoingContext(n.ctx, modclient.TokenHeader, string(credential.Token[:]), modclient.NonceHeader, strings.Repeat("n", modclient.NonceSize))
@@ -198,11 +199,11 @@ func testModeratorCredentials(t *testing.T, n *fakeNetwork) {
 	for _, address := range credential.Addresses {
 		connection, err := grpc.NewClient(address, grpc.WithNoProxy(),
 			grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))))
-		n.requireNoError(err)
+		testutil.RequireNoError(n.t, err)
 		defer connection.Close()
 		expectDenied(hushpb.NewModerationConsoleClient(connection).GetSummary(n.ctx, nil))
 		created, err := hushpb.NewModerationConsoleClient(connection).CreateInvite(retried, nil)
-		n.requireNoError(err)
+		testutil.RequireNoError(n.t, err)
 		inviteCodes[created.Code] = true
 	}
 	if invites, err := n.admin.ListInvites(n.ctx, nil); err != nil || len(invites.Invites) != 1 || len(inviteCodes) != 1 {
@@ -216,11 +217,11 @@ func testModeratorCredentials(t *testing.T, n *fakeNetwork) {
 	expectDenied(moderator.ExportKeys(n.ctx, nil))
 	expectDenied(moderator.ImportKeys(n.ctx, nil))
 	_, err = n.admin.RevokeModerator(n.ctx, &hushpb.RevokeModeratorRequest{Name: "ANA"})
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	expectDenied(moderator.GetSummary(n.ctx, nil))
 
 	audit, err := n.admin.ListAudit(n.ctx, nil)
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	expected := []string{"admin revoke_moderator", "ana create_invite", "admin add_moderator"}
 	if !slices.EqualFunc(audit.Entries, expected, func(entry *hushpb.AuditEntry, text string) bool { return entry.Moderator+" "+entry.Action == text }) {
 		t.Errorf("audit log is %v, expected %q", audit.Entries, expected)
@@ -229,20 +230,20 @@ func testModeratorCredentials(t *testing.T, n *fakeNetwork) {
 
 func testRepeatedNonce(t *testing.T, n *fakeNetwork) {
 	added, err := n.admin.AddModerator(n.ctx, &hushpb.Moderator{Name: "eve"})
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	credential, err := modclient.ParseCredential(added.Credential)
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	connection, err := grpc.NewClient(credential.Addresses[0], grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))))
-	n.requireNoError(err)
+	testutil.RequireNoError(n.t, err)
 	defer connection.Close()
 	repeated := metadata.AppendToOutgoingContext(n.ctx, modclient.TokenHeader, string(credential.Token[:]), modclient.NonceHeader, strings.Repeat("n", modclient.NonceSize))
 	for index := range 2 {
 		sender, memberKey := frankingtest.NewMember()
 		_, err := hushpb.NewModerationConsoleClient(connection).VerifyReport(repeated, &hushpb.VerifyReportRequest{Report: moderationtest.BuildReport(n.chain, sender, 1, "text")})
-		n.requireNoError(err)
+		testutil.RequireNoError(n.t, err)
 		audit, err := n.admin.ListAudit(n.ctx, nil)
-		if n.requireNoError(err); audit.Entries[0].Member != franking.FormatFingerprint(memberKey) {
+		if testutil.RequireNoError(n.t, err); audit.Entries[0].Member != franking.FormatFingerprint(memberKey) {
 			t.Errorf("verification %d has no audit entry", index)
 		}
 	}

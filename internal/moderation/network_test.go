@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/moderation/keyring"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/server"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // conversation is a network on which sender has sent one message to recipient.
@@ -35,9 +36,9 @@ func startConversation(t *testing.T) *conversation {
 	c.WaitReady()
 	c.sender, c.recipient = c.joinMember(), c.joinMember()
 	id, err := client.Introduce(c.sender, c.recipient)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	sent, err := c.sender.Send(id, "a threat")
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	nodetest.WaitUntil(t, "the message arrives", func() bool {
 		c.report, err = c.recipient.ExportReport(sent.ID)
 		return err == nil
@@ -47,7 +48,7 @@ func startConversation(t *testing.T) *conversation {
 
 func (c *conversation) joinMember() *client.Client {
 	member, err := client.Join(c.ctx, client.Options{}, c.createInvite(1), "name")
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	running.Go(func() { _ = member.Run(ctx) })
@@ -58,7 +59,7 @@ func (c *conversation) joinMember() *client.Client {
 // submitReport returns once the mailbox has acknowledged the report.
 func (c *conversation) submitReport() (reportID string) {
 	report, err := c.recipient.SubmitEncodedReport(c.report, client.CategoryThreat)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	nodetest.WaitUntil(c.t, "the report is acknowledged", func() bool {
 		current, err := c.recipient.GetReport(report.ID)
 		return err == nil && current.State != report.State
@@ -77,7 +78,7 @@ func (c *conversation) waitVerdict(reportID string, expected franking.Verdict) {
 func (c *conversation) advanceClock(offset time.Duration) {
 	c.SetClockOffset(offset)
 	for _, name := range c.ListNodes(directory.Entry) {
-		c.requireNoError(c.GetNode(name).Clock.WaitUntil(c.ctx, time.Now().Add(offset)))
+		testutil.RequireNoError(c.t, c.GetNode(name).Clock.WaitUntil(c.ctx, time.Now().Add(offset)))
 	}
 }
 
@@ -100,9 +101,9 @@ func (c *conversation) isOnModerationDisks(secret []byte) (isFound bool) {
 func TestReportWindowAndKeyErasure(t *testing.T) {
 	c := startConversation(t)
 	backup, err := c.admin.ExportKeys(c.ctx, nil)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	ratchets, err := keyring.ParseBackup(backup.Code)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	for _, offset := range []time.Duration{0, 15 * day, 30 * day} {
 		c.advanceClock(offset)
 		c.waitVerdict(c.submitReport(), franking.VerdictVerified)

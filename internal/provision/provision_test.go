@@ -13,14 +13,8 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func expectError(t *testing.T, err error, expected string) {
 	t.Helper()
@@ -31,15 +25,15 @@ func expectError(t *testing.T, err error, expected string) {
 
 func createNetwork(t testing.TB, shape Shape) (Deployment, *directory.Store) {
 	d := Deployment(t.TempDir())
-	requireNoError(t, d.CreateTestNetwork(TestNetwork{Shape: shape, Allocate: NewHostAllocator([]string{"a", "b", "c", "d", "e"}, 7400)}))
+	testutil.RequireNoError(t, d.CreateTestNetwork(TestNetwork{Shape: shape, Allocate: NewHostAllocator([]string{"a", "b", "c", "d", "e"}, 7400)}))
 	store, err := d.LoadStore()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return d, store
 }
 
 func readText(t testing.TB, path string) string {
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return string(content)
 }
 
@@ -54,9 +48,9 @@ func TestDedicatedShape(t *testing.T) {
 	}
 	for name, expectsKey := range map[string]bool{"hop1-1": true, "hop1-6": true, "hop1-12": false} {
 		config, err := LoadNodeConfig(d.GetNodeConfigPath(name))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		files, err := config.LoadFiles()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if hasKey := files.IdentityKey != nil; hasKey != expectsKey || !strings.HasPrefix(config.AdminAddress, "127.0.0.1:") {
 			t.Errorf("%s has configuration %+v", name, config)
 		}
@@ -71,14 +65,14 @@ func TestNodeConfigErrors(t *testing.T) {
 	path := d.GetNodeConfigPath("hop2-1")
 	original := readText(t, path)
 	loadConfig := func(text string) error {
-		requireNoError(t, writeFile(path, []byte(text)))
+		testutil.RequireNoError(t, writeFile(path, []byte(text)))
 		config, err := LoadNodeConfig(path)
 		if err == nil {
 			_, err = config.LoadFiles()
 		}
 		return err
 	}
-	requireNoError(t, loadConfig("\ufeff"+strings.ReplaceAll(original, "\n", "\r\n")))
+	testutil.RequireNoError(t, loadConfig("\ufeff"+strings.ReplaceAll(original, "\n", "\r\n")))
 	for _, test := range []struct{ old, replacement, expected string }{
 		{"\nname =", "\ntitle =", `node.toml: line 3: unknown key "title"`},
 		{"format = 1", "format = 'one'", "node.toml: line 1"},
@@ -101,7 +95,7 @@ func TestSignTopology(t *testing.T) {
 	signEdit := func(edit func(*hushpb.Topology), occupiedShards ...uint32) error {
 		edited := proto.CloneOf(current)
 		edit(edited)
-		requireNoError(t, d.WriteTopology(edited))
+		testutil.RequireNoError(t, d.WriteTopology(edited))
 		signed, err := d.SignTopology(store.Network, directory.Mailbox, occupiedShards)
 		if err == nil {
 			current = signed.Topology
@@ -121,11 +115,11 @@ func TestSignTopology(t *testing.T) {
 	} {
 		expectError(t, signEdit(edit), expected)
 	}
-	requireNoError(t, signEdit(func(*hushpb.Topology) {}))
-	requireNoError(t, signEdit(func(t *hushpb.Topology) { t.Shards[1].Draining = true }))
+	testutil.RequireNoError(t, signEdit(func(*hushpb.Topology) {}))
+	testutil.RequireNoError(t, signEdit(func(t *hushpb.Topology) { t.Shards[1].Draining = true }))
 	expectError(t, signEdit(removeShard), "cannot confirm")
 	expectError(t, signEdit(removeShard, 1, 2), ErrNotDrained.Error())
-	requireNoError(t, signEdit(removeShard, 1))
+	testutil.RequireNoError(t, signEdit(removeShard, 1))
 	if current.Version != 3 {
 		t.Errorf("version after two changes is %d, expected 3", current.Version)
 	}
@@ -134,9 +128,9 @@ func TestSignTopology(t *testing.T) {
 func TestFirstSignatureChecksGenesis(t *testing.T) {
 	d, store := createNetwork(t, Shape{})
 	other, _ := createNetwork(t, Shape{})
-	requireNoError(t, os.Remove(d.GetSignedTopologyPath(directory.Entry)))
+	testutil.RequireNoError(t, os.Remove(d.GetSignedTopologyPath(directory.Entry)))
 	for source, expected := range map[directory.Operator]string{directory.Exit: "do not use this genesis", directory.Mailbox: "HOP5 PUBLIC KEY"} {
-		requireNoError(t, os.Rename(other.GetDescriptorPath(source), d.GetDescriptorPath(directory.Exit)))
+		testutil.RequireNoError(t, os.Rename(other.GetDescriptorPath(source), d.GetDescriptorPath(directory.Exit)))
 		_, err := d.SignTopology(store.Network, directory.Entry, nil)
 		expectError(t, err, expected)
 	}
@@ -145,10 +139,10 @@ func TestFirstSignatureChecksGenesis(t *testing.T) {
 func TestBackupRefusals(t *testing.T) {
 	d, _ := createNetwork(t, Shape{})
 	exported, err := d.ExportIdentity(directory.Entry)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	expectError(t, d.RestoreIdentity(directory.Exit, exported), "not the identity key of hop5")
 	path := filepath.Join(t.TempDir(), "backup.age")
-	requireNoError(t, WriteBackup(path, exported, "right"))
+	testutil.RequireNoError(t, WriteBackup(path, exported, "right"))
 	_, err = ReadBackup(path, "wrong")
 	expectError(t, err, "passphrase is wrong")
 }
@@ -159,9 +153,9 @@ func TestTopologyFileCoversEveryField(t *testing.T) {
 	merged := proto.CloneOf(store.Topology(directory.Mailbox).Topology)
 	merged.AcceptedLossRound = 9
 	encoded, err := encodeTopology(merged)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	merged, err = parseTopology(encoded)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	proto.Merge(merged, store.Topology(directory.Entry).Topology)
 	proto.Merge(merged, store.Topology(directory.Moderation).Topology)
 	fields := merged.ProtoReflect().Descriptor().Fields()
@@ -194,7 +188,7 @@ func FuzzParsers(f *testing.F) {
 		_, _ = decodePrivateKey(data)
 		if topology, err := parseTopology(data); err == nil {
 			encoded, err := encodeTopology(topology)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if reparsed, err := parseTopology(encoded); err != nil || !proto.Equal(reparsed, topology) {
 				t.Fatalf("topology %v became %v (%v)", topology, reparsed, err)
 			}

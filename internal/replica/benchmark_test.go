@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/replica/replicatest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func reportLatencies(b *testing.B, latencies []time.Duration) {
@@ -56,11 +57,11 @@ func BenchmarkFailover(b *testing.B) {
 				leader := cluster.WaitLeader()
 				startTime := time.Now()
 				if fault == "close" {
-					requireNoError(b, cluster.Get(leader).host.Close())
+					testutil.RequireNoError(b, cluster.Get(leader).host.Close())
 				}
 				cluster.Stop(leader)
 				_, err := cluster.Get((leader+1)%replicatest.NodeCount).group.Propose(b.Context(), nil)
-				requireNoError(b, err)
+				testutil.RequireNoError(b, err)
 				latencies = append(latencies, time.Since(startTime))
 				cluster.Restart(leader)
 				cluster.WaitReady()

@@ -11,6 +11,7 @@ import (
 
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/replica/replicatest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const testTimeout = time.Minute
@@ -79,13 +80,13 @@ func (s *store) readValue(ctx context.Context, key string) (string, error) {
 func (s *store) setValue(t *testing.T, key, value string) {
 	t.Helper()
 	_, err := s.group.Propose(newContext(t), []byte("- "+key+" "+value))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 func (s *store) requireValue(t *testing.T, key, expected string) {
 	t.Helper()
 	value, err := s.readValue(newContext(t), key)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if value != expected {
 		t.Fatalf("value of %q = %.40q, expected %.40q", key, value, expected)
 	}
@@ -97,28 +98,9 @@ func newContext(t testing.TB) context.Context {
 	return ctx
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
+	if !testutil.PollUntil(testTimeout, 5*time.Millisecond, condition) {
+		t.Fatalf("timeout waiting until %s", description)
 	}
-}
-
-func receiveValue[T any](t *testing.T, channel <-chan T) (value T) {
-	t.Helper()
-	select {
-	case value = <-channel:
-	case <-time.After(testTimeout):
-		t.Fatal("timeout waiting for a channel")
-	}
-	return value
 }

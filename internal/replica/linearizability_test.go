@@ -14,6 +14,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"hushmarket.example/hush/internal/replica/replicatest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // registerModel is one register. The input "" reads it; any other input swaps it.
@@ -64,12 +65,12 @@ func TestLinearizableAcrossFaults(t *testing.T) {
 		case "empty disk":
 			cluster.Wipe(leader)
 		case "old disk":
-			requireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
+			testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
 			cluster.Restart(leader)
 			cluster.WaitReady()
 			waitForOperations()
 			cluster.Wipe(leader)
-			requireNoError(t, os.Rename(backup, directory))
+			testutil.RequireNoError(t, os.Rename(backup, directory))
 		case "power loss":
 			cluster.Stop((leader + 1) % replicatest.NodeCount)
 			cluster.Restart((leader + 2) % replicatest.NodeCount)
@@ -81,7 +82,7 @@ func TestLinearizableAcrossFaults(t *testing.T) {
 	}
 	isFinished.Store(true)
 	clients.Wait()
-	requireNoError(t, ctx.Err())
+	testutil.RequireNoError(t, ctx.Err())
 	history := slices.Concat(histories...)
 	t.Logf("%d operations", len(history))
 	if result := porcupine.CheckOperationsTimeout(registerModel, history, testTimeout); result != porcupine.Ok {

@@ -17,28 +17,29 @@ import (
 
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/replica/replicatest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func listFiles(t *testing.T, directory, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, pattern))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return paths
 }
 
 func flipByte(t *testing.T, path string, offset int) {
 	data, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	data[offset] ^= 0xff
-	requireNoError(t, os.WriteFile(path, data, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
 }
 
 func TestDamagedReplicaCatchesUp(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(t *testing.T, directory, backup string){
 		"intact": func(*testing.T, string, string) {},
-		"empty":  func(t *testing.T, directory, _ string) { requireNoError(t, os.RemoveAll(directory)) },
+		"empty":  func(t *testing.T, directory, _ string) { testutil.RequireNoError(t, os.RemoveAll(directory)) },
 		"old": func(t *testing.T, directory, backup string) {
-			requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)))
+			testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)))
 		},
 		"corrupt log":      func(t *testing.T, directory, _ string) { flipByte(t, listFiles(t, directory, "log/*.wal")[0], 40) },
 		"corrupt snapshot": func(t *testing.T, directory, _ string) { flipByte(t, listFiles(t, directory, "snapshots/*")[0], 999) },
@@ -49,13 +50,13 @@ func TestDamagedReplicaCatchesUp(t *testing.T) {
 				cluster, backup := replicatest.Start(t, startStore), filepath.Join(t.TempDir(), "backup")
 				target := (cluster.WaitLeader() + 1) % replicatest.NodeCount
 				cluster.Stop(target)
-				requireNoError(t, os.CopyFS(backup, os.DirFS(cluster.GetDirectory(target))))
+				testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(cluster.GetDirectory(target))))
 				cluster.Restart(target)
 				largeValue := strings.Repeat("x", 1<<20) // several snapshot chunks
 				cluster.Get(target).setValue(t, "in-snapshot", largeValue)
 				for index := range replicatest.NodeCount {
 					cluster.Get(index).requireValue(t, "in-snapshot", largeValue)
-					requireNoError(t, cluster.Get(index).group.EraseHistory(newContext(t)))
+					testutil.RequireNoError(t, cluster.Get(index).group.EraseHistory(newContext(t)))
 				}
 				cluster.Get(target).setValue(t, "in-log", "value")
 
@@ -87,19 +88,19 @@ func TestEraseHistoryDeletesOverwrittenValue(t *testing.T) {
 	countCopies := func() (count int) {
 		for _, path := range listFiles(t, cluster.GetDirectory(0), "*/*") {
 			data, err := os.ReadFile(path)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			count += bytes.Count(data, []byte("expired-secret"))
 		}
 		return count
 	}
 	s.setValue(t, "key", "expired-secret")
-	requireNoError(t, s.group.EraseHistory(newContext(t)))
+	testutil.RequireNoError(t, s.group.EraseHistory(newContext(t)))
 	s.setValue(t, "key", "expired-secret")
 	s.setValue(t, "key", "current-secret")
 	if count := countCopies(); count < 2 {
 		t.Fatalf("%d copies before erasure, expected one in the snapshot and one in the log", count)
 	}
-	requireNoError(t, s.group.EraseHistory(newContext(t)))
+	testutil.RequireNoError(t, s.group.EraseHistory(newContext(t)))
 	if count := countCopies(); count != 0 {
 		t.Errorf("%d copies after erasure, expected 0", count)
 	}
@@ -114,11 +115,11 @@ func TestFatalErrorStopsReplica(t *testing.T) {
 			t.Parallel()
 			cluster := replicatest.Start(t, startStore)
 			s, logDirectory := cluster.Get(0), filepath.Join(cluster.GetDirectory(0), "log")
-			requireNoError(t, os.WriteFile(filepath.Join(cluster.GetDirectory(0), "state", "file"), nil, 0o600))
+			testutil.RequireNoError(t, os.WriteFile(filepath.Join(cluster.GetDirectory(0), "state", "file"), nil, 0o600))
 			isLogError := errors.Is(expected, fs.ErrNotExist)
 			if isLogError {
 				s.setValue(t, "key", "value")
-				requireNoError(t, os.Rename(logDirectory, logDirectory+".unavailable"))
+				testutil.RequireNoError(t, os.Rename(logDirectory, logDirectory+".unavailable"))
 				_ = s.group.EraseHistory(newContext(t))
 			} else {
 				s.mutex.Lock()
@@ -126,7 +127,7 @@ func TestFatalErrorStopsReplica(t *testing.T) {
 				s.mutex.Unlock()
 				cluster.Get(1).setValue(t, "key", "value")
 			}
-			if err := receiveValue(t, s.host.Failed()); !errors.Is(err, expected) {
+			if err := testutil.ReceiveValue(t, s.host.Failed()); !errors.Is(err, expected) {
 				t.Fatalf("Failed delivered %v, expected %v", err, expected)
 			}
 			if _, err := s.group.Propose(newContext(t), nil); !errors.Is(err, replica.ErrStopped) || s.group.Status().Ready {
@@ -134,7 +135,7 @@ func TestFatalErrorStopsReplica(t *testing.T) {
 			}
 			cluster.Stop(0)
 			if isLogError {
-				requireNoError(t, os.Rename(logDirectory+".unavailable", logDirectory))
+				testutil.RequireNoError(t, os.Rename(logDirectory+".unavailable", logDirectory))
 			}
 			cluster.Restart(0)
 			cluster.Get(0).requireValue(t, "key", "value")
@@ -167,7 +168,7 @@ func TestRunAsLeaderFollowsLeadership(t *testing.T) {
 		return leader
 	}
 	first := waitForCallback()
-	requireNoError(t, cluster.Get(first).host.Close())
+	testutil.RequireNoError(t, cluster.Get(first).host.Close())
 	second := waitForCallback()
 	cluster.Stop(3 - first - second)
 	waitUntil(t, "Close and the loss of quorum cancel the callbacks", func() bool { return !isRunning[first].Load() && !isRunning[second].Load() })
@@ -232,7 +233,7 @@ func TestLogIsKeptAfterPastSnapshotIndex(t *testing.T) {
 	cluster := replicatest.Start(t, startWindow)
 	for _, size := range []int{replica.MaxCommandSize, 1, 1, 1, 1} {
 		_, err := cluster.Get(0).group.Propose(newContext(t), make([]byte, size))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	for index := range replicatest.NodeCount {
 		waitUntil(t, "a checkpoint is written", func() bool { return len(listFiles(t, cluster.GetDirectory(index), "snapshots/*.snapshot")) > 0 })
@@ -266,7 +267,7 @@ func TestProposeRefusesInputPastLimits(t *testing.T) {
 			results <- err
 		}()
 	}
-	if err := receiveValue(t, results); !errors.Is(err, replica.ErrOverloaded) {
+	if err := testutil.ReceiveValue(t, results); !errors.Is(err, replica.ErrOverloaded) {
 		t.Errorf("error = %v, expected ErrOverloaded", err)
 	}
 }
@@ -274,18 +275,18 @@ func TestProposeRefusesInputPastLimits(t *testing.T) {
 func TestSingleReplicaReopensWithSameRegistry(t *testing.T) {
 	t.Parallel()
 	directory, registry, members := t.TempDir(), prometheus.NewPedanticRegistry(), []string{"only"}
-	requireNoError(t, replica.Bootstrap(directory, "only", members, 0))
+	testutil.RequireNoError(t, replica.Bootstrap(directory, "only", members, 0))
 	if err := replica.Bootstrap(directory, "only", members, 1); !errors.Is(err, fs.ErrExist) {
 		t.Fatalf("second Bootstrap error = %v, expected fs.ErrExist", err)
 	}
 	for _, expected := range []string{"", "value"} {
 		host := replica.NewHost(replica.HostConfig{NodeName: "only", Metrics: registry})
 		s, err := startStore(&replicatest.Node{Host: host, Directory: directory, Members: func() []string { return members }})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		s.requireValue(t, "key", expected)
 		s.setValue(t, "key", "value")
 		families, err := registry.Gather()
-		requireNoError(t, errors.Join(err, host.Close()))
+		testutil.RequireNoError(t, errors.Join(err, host.Close()))
 		gauges := map[string]float64{}
 		for _, family := range families {
 			gauges[family.GetName()] = family.Metric[0].GetGauge().GetValue()

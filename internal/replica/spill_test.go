@@ -12,6 +12,7 @@ import (
 
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/replica/replicatest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // A checksumMachine holds the checksum of its commands. Its snapshots are large, and end when transferEnd is closed.
@@ -75,7 +76,7 @@ func TestFollowerCatchesUpPastTheMemoryLimit(t *testing.T) {
 		for range count {
 			rand.Read(command)
 			_, err := survivor.group.Propose(newContext(t), command)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
 	}
 	hasSpillFiles := func() bool { return len(listFiles(t, filepath.Dir(cluster.GetDirectory(0)), "*/spill/*")) > 0 }
@@ -91,7 +92,7 @@ func TestFollowerCatchesUpPastTheMemoryLimit(t *testing.T) {
 	cluster.WaitReady()
 
 	follower := cluster.Get(0)
-	requireNoError(t, survivor.group.ReadBarrier(newContext(t)))
+	testutil.RequireNoError(t, survivor.group.ReadBarrier(newContext(t)))
 	if checksum, expected := follower.checksum.Load(), survivor.checksum.Load(); checksum != expected {
 		t.Errorf("the follower's checksum is %x, expected %x", checksum, expected)
 	}
@@ -100,7 +101,7 @@ func TestFollowerCatchesUpPastTheMemoryLimit(t *testing.T) {
 		t.Errorf("the follower restored %d snapshots, expected 1", count)
 	}
 	for index := range replicatest.NodeCount {
-		requireNoError(t, cluster.Get(index).group.EraseHistory(newContext(t)))
+		testutil.RequireNoError(t, cluster.Get(index).group.EraseHistory(newContext(t)))
 	}
 	if hasSpillFiles() {
 		t.Error("spilled entries remain after EraseHistory")

@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/modclient"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/server"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -24,15 +25,15 @@ func TestWriteAndReadOnCluster(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	console, err := modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation])))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer console.Close()
 	invitation, err := console.CreateInvite(ctx, &hushpb.CreateInviteRequest{UseLimit: 1})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	shared := NewShared()
 	publicKey, memberKey, _ := ed25519.GenerateKey(nil)
 	membership, err := Join(ctx, shared, invitation.Code, memberKey)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, otherKey, _ := ed25519.GenerateKey(nil)
 	if _, err := Join(ctx, shared, invitation.Code, otherKey); !errors.Is(err, ErrJoinRefused) {
 		t.Fatalf("a second use of the invite returned %v, expected ErrJoinRefused", err)
@@ -47,9 +48,9 @@ func TestWriteAndReadOnCluster(t *testing.T) {
 	})
 	performSlot := func(slot Slot) onion.Result {
 		for {
-			requireNoError(t, ctx.Err())
+			testutil.RequireNoError(t, ctx.Err())
 			nextSlot.Store(&slot)
-			if outcome := receiveValue(t, handler.Outcomes); outcome.Kind == OutcomeReplied && outcome.Results[0].Kind != onion.ResultNone {
+			if outcome := testutil.ReceiveValue(t, handler.Outcomes); outcome.Kind == OutcomeReplied && outcome.Results[0].Kind != onion.ResultNone {
 				return outcome.Results[0]
 			}
 		}
@@ -64,10 +65,10 @@ func TestWriteAndReadOnCluster(t *testing.T) {
 	stored := performSlot(write)
 	verifier := franking.Verifier{Network: cluster.Network.ID, HopKeys: session.Store().FindNewestDirectory(stored.Round).FrankingKeys}
 	_, err = verifier.VerifyMessage(stored.Round, write.Seed, write.Content, stored.Trailer, [32]byte(publicKey))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for hasHint := false; !hasHint; {
-		requireNoError(t, ctx.Err())
-		for _, hints := range receiveValue(t, handler.Indexes).Rounds {
+		testutil.RequireNoError(t, ctx.Err())
+		for _, hints := range testutil.ReceiveValue(t, handler.Indexes).Rounds {
 			hasHint = hasHint || (hints.Round == stored.Round && bytes.Contains(hints.Hints, write.Operation.Hint[:]))
 		}
 	}

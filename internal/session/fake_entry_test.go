@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 	"hushmarket.example/hush/onion"
 )
@@ -49,23 +50,6 @@ type received[M any] struct {
 	message M
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func receiveValue[T any](t testing.TB, values <-chan T) (value T) {
-	t.Helper()
-	select {
-	case value = <-values:
-	case <-time.After(testTimeout):
-		t.Fatalf("no %T arrived within %v", value, testTimeout)
-	}
-	return value
-}
-
 // startFakeEntry starts a network that is 40 days old, so that early rounds are out of retention.
 func startFakeEntry(t testing.TB) *fakeEntry {
 	entry := &fakeEntry{
@@ -83,7 +67,7 @@ func startFakeEntry(t testing.TB) *fakeEntry {
 	parameters.RoundIntervalMs, parameters.EpochRounds, parameters.OnionKeyRounds = 200, 1<<32, 1<<32
 	var err error
 	entry.network, err = directory.NewNetwork(time.Now().Add(-40*24*time.Hour), publicKeys, parameters)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	keys := &hushpb.Directory{Serial: 1, ModerationKey: make([]byte, 32)}
 	for index, hop := range directory.Hops {
@@ -114,9 +98,9 @@ func (e *fakeEntry) readClock() time.Time { return time.Now().Add(time.Duration(
 
 func (e *fakeEntry) startReplica(name string) (address string) {
 	certificate, err := transport.IssueCertificate(e.identityKeys[directory.Entry], name)
-	requireNoError(e.t, err)
+	testutil.RequireNoError(e.t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(e.t, err)
+	testutil.RequireNoError(e.t, err)
 	e.t.Cleanup(func() { listener.Close() })
 	go func() {
 		for {
@@ -179,7 +163,7 @@ func (e *fakeEntry) signReceipt(memberKey [32]byte, message *hushpb.Submission) 
 func (e *fakeEntry) mixSubmission(message *hushpb.Submission, result onion.Result) (operations []onion.Operation, replies *hushpb.Replies) {
 	layout, slotSize := e.network.OnionLayout, memberlink.GetSlotSize(e.network)
 	encodedResult, err := layout.AppendResult(nil, &result)
-	requireNoError(e.t, err)
+	testutil.RequireNoError(e.t, err)
 	replies = &hushpb.Replies{Round: message.Round}
 	for index := range e.countSlots(message) {
 		input, layers := message.Slots[index*slotSize:][memberlink.SlotHeaderSize:slotSize], onion.NewLayers(onion.HopCount)
@@ -187,19 +171,19 @@ func (e *fakeEntry) mixSubmission(message *hushpb.Submission, result onion.Resul
 			peeler, err := onion.NewPeeler(onion.PeelerConfig{
 				Layout: layout, Network: e.network.ID, DirectoryDigest: e.directoryDigest, Position: hop + 1, Round: message.Round, PrivateKey: key,
 			})
-			requireNoError(e.t, err)
+			testutil.RequireNoError(e.t, err)
 			output := make([]byte, layout.OnionSize(hop+2))
-			requireNoError(e.t, peeler.PeelOnions(layers.Slice(hop, hop+1), input, len(input), output, len(output)))
+			testutil.RequireNoError(e.t, peeler.PeelOnions(layers.Slice(hop, hop+1), input, len(input), output, len(output)))
 			if input = output; !layers.Valid[hop] {
 				e.t.Fatalf("layer %d of slot %d is invalid", hop+1, index)
 			}
 		}
 		operation, err := layout.ParseOperation(input)
-		requireNoError(e.t, err)
+		testutil.RequireNoError(e.t, err)
 		reply := make([]byte, layout.ReplySize())
-		requireNoError(e.t, layout.SealReplies(layers.ReplyKeys[onion.HopCount-1:], [][]byte{encodedResult}, reply))
+		testutil.RequireNoError(e.t, layout.SealReplies(layers.ReplyKeys[onion.HopCount-1:], [][]byte{encodedResult}, reply))
 		for hop := onion.HopCount - 2; hop >= 0; hop-- {
-			requireNoError(e.t, layout.WrapReplies(layers.ReplyKeys[hop:hop+1], reply))
+			testutil.RequireNoError(e.t, layout.WrapReplies(layers.ReplyKeys[hop:hop+1], reply))
 		}
 		operations, replies.Data = append(operations, operation), append(replies.Data, reply...)
 	}
@@ -221,7 +205,7 @@ func runRecordedSession(t testing.TB, config Config, fill func(round uint64) []S
 	handler := &recordingHandler{fill, make(chan Receipt, capacity), make(chan Outcome, capacity), make(chan Index, capacity), make(chan Status, capacity)}
 	config.Handler = handler
 	session, err := New(config)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := session.Run(t.Context()); t.Context().Err() == nil {

@@ -8,6 +8,7 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // If the slots were counted at fillAt, an entry could locate that instant by timing changes of the
@@ -15,7 +16,7 @@ import (
 func TestSlotsAreCountedIndependentlyOfTheFill(t *testing.T) {
 	entry := startFakeEntry(t)
 	store := directory.NewStore(entry.network)
-	requireNoError(t, store.Merge(entry.documents))
+	testutil.RequireNoError(t, store.Merge(entry.documents))
 	session := &Session{
 		store: store, network: entry.network, status: Status{State: StateOnline},
 		schedule: newSchedule(2, false), timing: newTiming(entry.network.RoundInterval),

@@ -8,6 +8,7 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -55,7 +56,7 @@ func TestCacheRejectsAlteredPayload(t *testing.T) {
 	var cache documentCache[*hushpb.Decision]
 	genuine := entry.signDocument(directory.Mailbox, &hushpb.Decision{Round: 5, Committed: true})
 	_, err := cache.verifyDocument(entry.network, genuine, parseDecision)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	altered := &hushpb.Signed{Payload: hushpb.Marshal(&hushpb.Decision{Round: 5}), Signature: genuine.Signature}
 	for _, signed := range []*hushpb.Signed{altered, nil} {
 		if _, err := cache.verifyDocument(entry.network, signed, parseDecision); err == nil {

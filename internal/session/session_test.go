@@ -11,6 +11,7 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -24,7 +25,7 @@ func fillRead(round uint64) []Slot {
 // receiveRealSubmission skips the rounds that a loaded machine made the Handler miss.
 func receiveRealSubmission(t *testing.T, entry *fakeEntry) received[*hushpb.Submission] {
 	for {
-		next := receiveValue(t, entry.submissions)
+		next := testutil.ReceiveValue(t, entry.submissions)
 		if operations, _ := entry.mixSubmission(next.message, onion.Result{}); operations[0].StartIndex == next.message.Round {
 			return next
 		}
@@ -33,7 +34,7 @@ func receiveRealSubmission(t *testing.T, entry *fakeEntry) received[*hushpb.Subm
 
 func receiveResubmission(t *testing.T, entry *fakeEntry, first received[*hushpb.Submission]) received[*hushpb.Submission] {
 	for {
-		if next := receiveValue(t, entry.submissions); next.link != first.link && next.message.Round == first.message.Round {
+		if next := testutil.ReceiveValue(t, entry.submissions); next.link != first.link && next.message.Round == first.message.Round {
 			return next
 		}
 	}
@@ -41,14 +42,14 @@ func receiveResubmission(t *testing.T, entry *fakeEntry, first received[*hushpb.
 
 func receiveOutcome(t *testing.T, handler *recordingHandler, round uint64) Outcome {
 	for {
-		if outcome := receiveValue(t, handler.Outcomes); outcome.Round == round {
+		if outcome := testutil.ReceiveValue(t, handler.Outcomes); outcome.Round == round {
 			return outcome
 		}
 	}
 }
 
 func waitForState(t *testing.T, handler *recordingHandler, expected State) {
-	for receiveValue(t, handler.Statuses).State != expected {
+	for testutil.ReceiveValue(t, handler.Statuses).State != expected {
 	}
 }
 
@@ -133,7 +134,7 @@ func TestFailoverResubmitsTheSameBytes(t *testing.T) {
 			_, replies := entry.mixSubmission(second.message, onion.Result{Kind: onion.ResultRecords, RecordCount: 3})
 			proof := entry.signReceipt(second.link.memberKey, second.message)
 			second.link.sendFrame(&hushpb.ServerFrame{Receipt: proof, Replies: replies})
-			if receipt := receiveValue(t, handler.Receipts); !proto.Equal(receipt.Proof, proof) {
+			if receipt := testutil.ReceiveValue(t, handler.Receipts); !proto.Equal(receipt.Proof, proof) {
 				t.Errorf("receipt is %v, expected %v", receipt.Proof, proof)
 			}
 			if outcome := receiveOutcome(t, handler, replies.Round); outcome.Kind != OutcomeReplied || outcome.Results[0].RecordCount != 3 {
@@ -160,7 +161,7 @@ func TestUnavailableResubmissionKeepsTheConnection(t *testing.T) {
 		t.Errorf("outcome is %v, expected unknown", outcome.Kind)
 	}
 	for range 3 {
-		if receiveValue(t, entry.submissions).link != second.link {
+		if testutil.ReceiveValue(t, entry.submissions).link != second.link {
 			t.Fatal("the session failed over again")
 		}
 	}
@@ -180,7 +181,7 @@ func TestScheduleIgnoresBlockedHandlerAndFailover(t *testing.T) {
 	expected := append(slices.Repeat([]int{16}, 12), 2, 2, 2, 2, 2, 2)
 	var slotCounts []int
 	for lastRound := uint64(0); len(slotCounts) < len(expected); {
-		if next := receiveValue(t, entry.submissions); next.message.Round > lastRound {
+		if next := testutil.ReceiveValue(t, entry.submissions); next.message.Round > lastRound {
 			lastRound, slotCounts = next.message.Round, append(slotCounts, entry.countSlots(next.message))
 			if len(slotCounts) == 14 {
 				next.link.Close()
@@ -191,7 +192,7 @@ func TestScheduleIgnoresBlockedHandlerAndFailover(t *testing.T) {
 		t.Errorf("slot counts are %v, expected %v", slotCounts, expected)
 	}
 	unblockHandler()
-	if outcome := receiveOutcome(t, handler, receiveValue(t, blockedRounds)); outcome.Kind != OutcomeRefused {
+	if outcome := receiveOutcome(t, handler, testutil.ReceiveValue(t, blockedRounds)); outcome.Kind != OutcomeRefused {
 		t.Errorf("outcome of the late slots is %v, expected refused", outcome.Kind)
 	}
 }
@@ -203,7 +204,7 @@ func TestRoundsFollowTheEntryClock(t *testing.T) {
 	for _, offset := range []time.Duration{31 * 24 * time.Hour, -time.Hour, 0} {
 		entry.clockOffset.Store(int64(offset))
 		for {
-			next := receiveValue(t, entry.submissions)
+			next := testutil.ReceiveValue(t, entry.submissions)
 			next.link.sendFrame(&hushpb.ServerFrame{Refusal: &hushpb.Refusal{Round: next.message.Round, Reason: hushpb.Refusal_REASON_ROUND_CLOSED}})
 			if entry.readClock().Sub(entry.network.CloseTime(next.message.Round)).Abs() > time.Minute {
 				continue
@@ -225,7 +226,7 @@ func TestIndexesAreContiguous(t *testing.T) {
 	expectSubscription := func(firstRound uint64, isForeground bool) {
 		t.Helper()
 		expected := &hushpb.IndexRequest{BucketPrefix: 0xa0000000, FirstRound: firstRound, Foreground: isForeground}
-		if subscription = receiveValue(t, entry.subscriptions); !proto.Equal(subscription.message, expected) {
+		if subscription = testutil.ReceiveValue(t, entry.subscriptions); !proto.Equal(subscription.message, expected) {
 			t.Fatalf("subscription is %v, expected %v", subscription.message, expected)
 		}
 	}
@@ -237,7 +238,7 @@ func TestIndexesAreContiguous(t *testing.T) {
 	}
 	expectIndex := func(expected Index) {
 		t.Helper()
-		if index := receiveValue(t, handler.Indexes); !reflect.DeepEqual(index, expected) {
+		if index := testutil.ReceiveValue(t, handler.Indexes); !reflect.DeepEqual(index, expected) {
 			t.Fatalf("index is %+v, expected %+v", index, expected)
 		}
 	}

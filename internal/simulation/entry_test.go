@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/mailboxtest"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -105,7 +106,7 @@ func (n *network) listEntrySteps() []func() {
 func (n *network) openRound() {
 	decision := &hushpb.Signed{Payload: hushpb.Marshal(n.mailboxControl.drawReplica().Head.LastDecision)}
 	state, err := entrystate.ApplyDecision(n.entryControl.drawReplica().GetState(), decision)
-	n.requireNoError(err)
+	testutil.RequireNoError(n, err)
 	plan := &hushpb.RoundPlan{
 		Round: n.currentRound, PreviousRound: state.LastRound, PartitionCount: mailboxtest.ExitPartitionCount, ShardQuota: 4 + n.random.Uint32N(20),
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // replicaCount is the number of replicas of each group that are simulated. Both act as its leader.
@@ -86,7 +87,7 @@ func (g *group[S]) proposeCommand(command []byte) (result []byte, isConfirmed bo
 
 func (g *group[S]) commitCommand(command []byte) []byte {
 	result, err := g.current.Apply(2*uint64(len(g.log)+1), command)
-	g.requireNoError(err)
+	testutil.RequireNoError(g, err)
 	g.log = append(g.log, logEntry{command, result})
 	if g.checkCommit != nil {
 		g.checkCommit()
@@ -119,7 +120,7 @@ func (g *group[S]) applyNextEntry() {
 	entry := g.log[g.appliedCount]
 	g.appliedCount++
 	result, err := g.lagging.Apply(2*uint64(g.appliedCount), entry.command)
-	if g.requireNoError(err); !bytes.Equal(result, entry.result) {
+	if testutil.RequireNoError(g, err); !bytes.Equal(result, entry.result) {
 		g.Fatalf("replicas disagree: entry %d of %s has results %q and %q", g.appliedCount, g.name, entry.result, result)
 	}
 }
@@ -152,17 +153,17 @@ func (g *group[S]) endFaults() {
 
 func (g *group[S]) takeSnapshot(state S) snapshot {
 	taken, err := state.Snapshot()
-	g.requireNoError(err)
+	testutil.RequireNoError(g, err)
 	defer taken.Close()
 	var content bytes.Buffer
 	_, err = taken.WriteTo(&content)
-	g.requireNoError(err)
+	testutil.RequireNoError(g, err)
 	return snapshot{taken.Index(), content.Bytes()}
 }
 
 func (g *group[S]) restoreSnapshot() {
 	g.counts["restores"]++
-	g.requireNoError(g.lagging.Restore(g.saved.index, bytes.NewReader(g.saved.content)))
+	testutil.RequireNoError(g, g.lagging.Restore(g.saved.index, bytes.NewReader(g.saved.content)))
 	if g.appliedCount = int(g.saved.index / 2); g.bug == bugReplaySkipsAnEntry {
 		g.appliedCount = min(g.appliedCount+1, len(g.log))
 	}

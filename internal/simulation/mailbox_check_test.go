@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/mailbox/kv"
 	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -81,7 +82,7 @@ func (n *network) probeSubmissions(shard *mailboxShard, committed *shardstate.Ro
 	}
 	for _, element := range n.computeResults(shard, shard.current, committed, reads) {
 		var result onion.Result
-		n.requireNoError(layout.ParseResult(element[4:], &result))
+		testutil.RequireNoError(n, layout.ParseResult(element[4:], &result))
 		sub := submissions[binary.BigEndian.Uint32(element)]
 		sub.isProbed, sub.recordCount = true, sub.recordCount+result.RecordCount
 	}

@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/mailbox/partitionmap"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -210,7 +211,7 @@ func (n *network) stageRound(shard *mailboxShard, assignment *hushpb.RoundAssign
 
 func (n *network) selectInput(shard *mailboxShard, operations []mailboxtest.Operation, partitions []byte) *shardstate.Input {
 	input, err := shard.config.ParseInput(n.model.SelectParts(operations, partitions))
-	n.requireNoError(err)
+	testutil.RequireNoError(n, err)
 	return input
 }
 

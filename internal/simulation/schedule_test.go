@@ -66,12 +66,6 @@ func (s *schedule) Fatalf(format string, arguments ...any) {
 	panic(violation(fmt.Sprintf(format, arguments...)))
 }
 
-func (s *schedule) requireNoError(err error) {
-	if err != nil {
-		s.Fatalf("unexpected error: %v", err)
-	}
-}
-
 // drawFault is always false once faults have ended.
 func (s *schedule) drawFault(percent int) bool { return s.hasFaults && s.random.IntN(100) < percent }
 

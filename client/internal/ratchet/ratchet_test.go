@@ -8,6 +8,8 @@ import (
 	"go.mau.fi/libsignal/protocol"
 	"go.mau.fi/libsignal/state/record"
 	"pgregory.net/rapid"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
 type endpoint struct {
@@ -15,25 +17,18 @@ type endpoint struct {
 	sessions Sessions
 }
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newEndpoints() (initiator, responder *endpoint) {
 	first, second := GenerateKeyPair(), GenerateKeyPair()
 	initiator, responder = &endpoint{parties: Parties{first, second.Public}}, &endpoint{parties: Parties{second, first.Public}}
-	initiator.sessions = requireValue(Sessions{}.Initiate(initiator.parties, second.Public))
-	requireValue(responder.decryptText(initiator.encryptText("first")))
+	initiator.sessions = testutil.RequireValue(Sessions{}.Initiate(initiator.parties, second.Public))
+	testutil.RequireValue(responder.decryptText(initiator.encryptText("first")))
 	return initiator, responder
 }
 
 func (e *endpoint) encryptText(text string) (ciphertext []byte) {
 	var err error
 	e.sessions, ciphertext, err = e.sessions.Encrypt([]byte(text))
-	return requireValue(ciphertext, err)
+	return testutil.RequireValue(ciphertext, err)
 }
 
 func (e *endpoint) decryptText(ciphertext []byte) (string, error) {
@@ -77,13 +72,13 @@ func TestMessageOvertakenByManyRoundTrips(t *testing.T) {
 	alice, bob := newEndpoints()
 	late := alice.encryptText("late")
 	for range 100 {
-		requireValue(alice.decryptText(bob.encryptText("ping")))
-		requireValue(bob.decryptText(alice.encryptText("pong")))
+		testutil.RequireValue(alice.decryptText(bob.encryptText("ping")))
+		testutil.RequireValue(bob.decryptText(alice.encryptText("pong")))
 	}
 	if text, err := bob.decryptText(late); text != "late" {
 		t.Fatalf("decrypted %q with error %v", text, err)
 	}
-	if chains := requireValue(stateSerializer{}.Deserialize(bob.sessions[0].State)).ReceiverChains; len(chains) != 1 {
+	if chains := testutil.RequireValue(stateSerializer{}.Deserialize(bob.sessions[0].State)).ReceiverChains; len(chains) != 1 {
 		t.Fatalf("the state keeps %d receiving chains, expected 1", len(chains))
 	}
 }
@@ -103,9 +98,9 @@ func TestAlteredCiphertextIsRejected(t *testing.T) {
 
 func TestPartialBlockUnderValidMACIsRejected(t *testing.T) {
 	alice, bob := newEndpoints()
-	state := requireValue(record.NewStateFromBytes(alice.sessions[0].State, stateSerializer{}))
+	state := testutil.RequireValue(record.NewStateFromBytes(alice.sessions[0].State, stateSerializer{}))
 	key := state.SenderChainKey()
-	message := requireValue(protocol.NewSignalMessage(protocol.CurrentVersion, key.Index(), 0, key.MessageKeys().MacKey(),
+	message := testutil.RequireValue(protocol.NewSignalMessage(protocol.CurrentVersion, key.Index(), 0, key.MessageKeys().MacKey(),
 		state.SenderRatchetKey(), make([]byte, 17), state.LocalIdentityKey(), state.RemoteIdentityKey(), messageSerializer{}))
 	if _, err := bob.decryptText(append([]byte{typeNormal}, message.Serialize()...)); err == nil {
 		t.Fatal("a ciphertext of 17 bytes decrypted")
@@ -130,7 +125,7 @@ func BenchmarkMessage(b *testing.B) {
 		b.Run(fmt.Sprint("isAlternating=", isAlternating), func(b *testing.B) {
 			sender, recipient := newEndpoints()
 			for b.Loop() {
-				if requireValue(recipient.decryptText(sender.encryptText(string(make([]byte, 150))))); isAlternating {
+				if testutil.RequireValue(recipient.decryptText(sender.encryptText(string(make([]byte, 150))))); isAlternating {
 					sender, recipient = recipient, sender
 				}
 			}
@@ -142,11 +137,11 @@ func BenchmarkMessage(b *testing.B) {
 func TestPeerCannotInflateState(t *testing.T) {
 	alice, bob := newEndpoints()
 	for range 8 {
-		requireValue(alice.decryptText(bob.encryptText("ping")))
-		state := requireValue(stateSerializer{}.Deserialize(alice.sessions[0].State))
+		testutil.RequireValue(alice.decryptText(bob.encryptText("ping")))
+		state := testutil.RequireValue(stateSerializer{}.Deserialize(alice.sessions[0].State))
 		state.PreviousCounter = 1 << 30
 		alice.sessions[0].State = stateSerializer{}.Serialize(state)
-		requireValue(bob.decryptText(alice.encryptText("pong")))
+		testutil.RequireValue(bob.decryptText(alice.encryptText("pong")))
 	}
 	if size := len(bob.sessions[0].State); size > 1<<20 {
 		t.Fatalf("the state has %d bytes, expected at most 1 MiB", size)

@@ -13,21 +13,12 @@ import (
 
 	"lukechampine.com/adiantum"
 	"pgregory.net/rapid"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
-func requireValue[T any](value T, err error) T {
-	requireNoError(err)
-	return value
-}
-
-func requireNoError(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func TestBackendsMatchAMap(t *testing.T) {
-	disk := requireValue(Open(t.TempDir(), "passphrase", true))
+	disk := testutil.RequireValue(Open(t.TempDir(), "passphrase", true))
 	defer disk.Close()
 	backends, model := []Store{NewMemory(), disk}, map[string]string{}
 	keyGenerator := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 1, 3)
@@ -53,7 +44,7 @@ func TestBackendsMatchAMap(t *testing.T) {
 						t.Fatalf("%T has %q at %q, expected %q", backend, value, key, model[string(key)])
 					}
 				}
-				if requireNoError(backend.Commit()); !slices.Equal(keys, expected) {
+				if testutil.PanicOnError(backend.Commit()); !slices.Equal(keys, expected) {
 					t.Fatalf("%T scanned %q, expected %q", backend, keys, expected)
 				}
 			}
@@ -70,37 +61,37 @@ func TestOpenErrorsAndDurability(t *testing.T) {
 		}
 	}
 	expectOpenError("\u00f1", ErrNotFound)
-	disk, memory := requireValue(Open(directory, "\u00f1", true)), NewMemory()
+	disk, memory := testutil.RequireValue(Open(directory, "\u00f1", true)), NewMemory()
 	expectOpenError("\u00f1", ErrLocked)
 	for _, backend := range []Store{disk, memory} {
 		backend.Put([]byte("key"), []byte("committed"))
-		requireNoError(backend.Commit())
+		testutil.PanicOnError(backend.Commit())
 		backend.Delete([]byte("key"))
 		backend.Put([]byte("other"), []byte("uncommitted"))
-		requireNoError(backend.Close())
+		testutil.PanicOnError(backend.Close())
 	}
 	expectOpenError("n", ErrWrongPassphrase)
-	for _, backend := range []Store{requireValue(Open(directory, "n\u0303", false)), memory} {
+	for _, backend := range []Store{testutil.RequireValue(Open(directory, "n\u0303", false)), memory} {
 		if values := fmt.Sprintf("%s,%s", backend.Get([]byte("key")), backend.Get([]byte("other"))); values != "committed," {
 			t.Errorf("%T has %q after reopening", backend, values)
 		}
-		requireNoError(backend.Close())
+		testutil.PanicOnError(backend.Close())
 	}
 }
 
 func TestFilesAreEncryptedErasedAndChecked(t *testing.T) {
 	directory := t.TempDir()
-	disk := requireValue(Open(directory, "passphrase", true))
+	disk := testutil.RequireValue(Open(directory, "passphrase", true))
 	disk.Put([]byte("secret key"), bytes.Repeat([]byte("kept secret "), 1000))
 	disk.Put([]byte("other"), bytes.Repeat([]byte("deleted secret "), 1000))
-	requireNoError(disk.Commit())
+	testutil.PanicOnError(disk.Commit())
 	disk.Delete([]byte("other"))
-	requireNoError(errors.Join(disk.Commit(), disk.Close()))
+	testutil.PanicOnError(errors.Join(disk.Commit(), disk.Close()))
 
-	key := requireValue(readKeyFile(filepath.Join(directory, keyFileName), "passphrase"))
+	key := testutil.RequireValue(readKeyFile(filepath.Join(directory, keyFileName), "passphrase"))
 	var plaintext []byte
-	for _, file := range requireValue(os.ReadDir(directory)) {
-		contents := requireValue(os.ReadFile(filepath.Join(directory, file.Name())))
+	for _, file := range testutil.RequireValue(os.ReadDir(directory)) {
+		contents := testutil.RequireValue(os.ReadFile(filepath.Join(directory, file.Name())))
 		if bytes.Contains(contents, []byte("secret")) || bytes.Contains(contents, []byte("SQLite")) {
 			t.Errorf("%s holds plaintext", file.Name())
 		}
@@ -113,10 +104,10 @@ func TestFilesAreEncryptedErasedAndChecked(t *testing.T) {
 	}
 
 	path := filepath.Join(directory, databaseFileName)
-	contents := requireValue(os.ReadFile(path))
+	contents := testutil.RequireValue(os.ReadFile(path))
 	contents[bytes.LastIndex(plaintext, []byte("kept"))] ^= 1
-	requireNoError(os.WriteFile(path, contents, 0o600))
-	disk = requireValue(Open(directory, "passphrase", false))
+	testutil.PanicOnError(os.WriteFile(path, contents, 0o600))
+	disk = testutil.RequireValue(Open(directory, "passphrase", false))
 	defer disk.Close()
 	if value := disk.Get([]byte("secret key")); value != nil || disk.Commit() == nil {
 		t.Errorf("a corrupt page gave %d bytes and the error %v", len(value), disk.Commit())

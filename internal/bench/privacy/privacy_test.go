@@ -7,6 +7,7 @@ import (
 
 	"hushmarket.example/hush/internal/bench"
 	"hushmarket.example/hush/internal/cli/operatorcli"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // TestMain lets the local cluster run this binary as its nodes.
@@ -20,22 +21,15 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestNoSingleOperatorFindsThePairs(t *testing.T) {
 	options := Options{MemberCount: 128, PairCount: 32, BucketCount: 16, RoundCount: 64, SessionRounds: 20, ReportCount: 60, RoundInterval: 250 * time.Millisecond, Seed: 1}
-	requireNoError(t, options.Validate())
+	testutil.RequireNoError(t, options.Validate())
 	cluster, err := bench.StartCluster(t.Context(), t.TempDir(), options.DescribeCluster())
-	requireNoError(t, err)
-	defer func() { requireNoError(t, cluster.Stop()) }()
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, cluster.Stop()) }()
 	result, err := Run(t.Context(), cluster, options, t.Output())
-	requireNoError(t, err)
-	requireNoError(t, result.WriteText(t.Output()))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, result.WriteText(t.Output()))
 	for _, violation := range result.ListViolations() {
 		t.Error(violation)
 	}

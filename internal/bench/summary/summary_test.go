@@ -13,26 +13,20 @@ import (
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const testWorkload = "version = 1\nwarmup = '0s'\nmembers.count = 3\n[[phase]]\nduration = '10s'\n"
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // writeHistory writes one of sliceCount slices. Members 1 and 2 are online, and 3 is offline.
 func writeHistory(t *testing.T, sliceIndex, sliceCount int, events ...history.Event) string {
 	network, err := directory.NewNetwork(time.Unix(0, 0), slices.Repeat([]ed25519.PublicKey{make([]byte, 32)}, 7), directory.NewDefaultParameters())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	file, err := os.Create(filepath.Join(t.TempDir(), "history"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer file.Close()
 	writer, err := history.NewWriter(file, history.Header{Workload: testWorkload, Genesis: network.Genesis, Slice: workload.Slice{Index: sliceIndex, Count: sliceCount}})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	start := time.Now().Add(time.Hour)
 	for _, event := range append([]history.Event{
 		{Type: history.TypeMember, Member: 1, Presence: workload.PresenceForeground, Fingerprint: "sender"},
@@ -42,7 +36,7 @@ func writeHistory(t *testing.T, sliceIndex, sliceCount int, events ...history.Ev
 	}, events...) {
 		writer.RecordEventAt(start.Add(event.Time), event)
 	}
-	requireNoError(t, writer.Close())
+	testutil.RequireNoError(t, writer.Close())
 	return file.Name()
 }
 
@@ -74,7 +68,7 @@ func TestFiguresOfMergedSlices(t *testing.T) {
 		overSlotRate = append(overSlotRate, buildDelivery(number+10, 2, 0, 7*time.Second)...)
 	}
 	summary, err := SummarizeFiles(first, writeHistory(t, 1, 2, overSlotRate...))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for name, expected := range map[string]string{
 		SendToRead:             `{"count":3,"p50_ms":2000.0,"p99_ms":"inf","max_ms":"inf"}`,
 		SendToReadOverSlotRate: `{"count":21,"p50_ms":7000.0,"p99_ms":7000.0,"max_ms":7000.0}`,

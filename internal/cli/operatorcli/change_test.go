@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestReplaceShardsUnderLoad(t *testing.T) {
@@ -16,11 +17,11 @@ func TestReplaceShardsUnderLoad(t *testing.T) {
 	cluster, _ := f.startCluster()
 	f.runUnderLoad(f.createInvite(cluster), func() {
 		for _, operator := range []directory.Operator{directory.Entry, directory.Mailbox} {
-			requireNoError(cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) {
+			testutil.PanicOnError(cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) {
 				topology.Shards = append(topology.Shards, &hushpb.Shard{Number: 2, Replicas: provision.AddNodes(topology, 3)})
 			}))
-			requireNoError(cluster.WaitReady(f.ctx))
-			requireNoError(cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) { topology.Shards[0].Draining = true }))
+			testutil.PanicOnError(cluster.WaitReady(f.ctx))
+			testutil.PanicOnError(cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) { topology.Shards[0].Draining = true }))
 		}
 		removeShard := func(operator directory.Operator) error {
 			return cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) { topology.Shards = topology.Shards[1:] })
@@ -29,9 +30,9 @@ func TestReplaceShardsUnderLoad(t *testing.T) {
 			t.Fatalf("removing a mailbox shard that holds addresses returned %v", err)
 		}
 		nodetest.WaitUntil(t, "mailbox shard 1 has drained", func() bool { return removeShard(directory.Mailbox) == nil })
-		requireNoError(cluster.WaitReady(f.ctx))
-		requireNoError(removeShard(directory.Entry))
-		requireNoError(cluster.WaitReady(f.ctx))
+		testutil.PanicOnError(cluster.WaitReady(f.ctx))
+		testutil.PanicOnError(removeShard(directory.Entry))
+		testutil.PanicOnError(cluster.WaitReady(f.ctx))
 	})
 }
 
@@ -39,19 +40,19 @@ func TestReplaceWorkersAndReplicasUnderLoad(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
 	f.runUnderLoad(f.createInvite(cluster), func() {
-		requireNoError(cluster.ChangeTopology(f.ctx, directory.Exit, func(topology *hushpb.Topology) { topology.Workers = provision.AddNodes(topology, 2) }))
-		requireNoError(cluster.ChangeTopology(f.ctx, directory.Entry, func(topology *hushpb.Topology) { topology.PartitionCount = 2 }))
-		requireNoError(cluster.WaitReady(f.ctx))
-		requireNoError(cluster.ChangeTopology(f.ctx, directory.Exit, func(topology *hushpb.Topology) {
+		testutil.PanicOnError(cluster.ChangeTopology(f.ctx, directory.Exit, func(topology *hushpb.Topology) { topology.Workers = provision.AddNodes(topology, 2) }))
+		testutil.PanicOnError(cluster.ChangeTopology(f.ctx, directory.Entry, func(topology *hushpb.Topology) { topology.PartitionCount = 2 }))
+		testutil.PanicOnError(cluster.WaitReady(f.ctx))
+		testutil.PanicOnError(cluster.ChangeTopology(f.ctx, directory.Exit, func(topology *hushpb.Topology) {
 			topology.Workers, topology.Nodes = topology.Workers[:1], topology.Nodes[:4]
 		}))
-		if pid := requireValue(cluster.FindProcess("hop5-5")); pid != 0 {
+		if pid := testutil.RequireValue(cluster.FindProcess("hop5-5")); pid != 0 {
 			t.Fatalf("the removed worker still runs as process %d", pid)
 		}
 
 		for _, operator := range []directory.Operator{directory.Entry, directory.Mailbox} {
-			requireNoError(cluster.KillNode(cluster.Store.Topology(operator).Control[0]))
-			requireNoError(cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) {
+			testutil.PanicOnError(cluster.KillNode(cluster.Store.Topology(operator).Control[0]))
+			testutil.PanicOnError(cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) {
 				name := provision.AddNodes(topology, 1)[0]
 				topology.Control[0], topology.Shards[0].Replicas[0], topology.Nodes = name, name, topology.Nodes[1:]
 				if operator == directory.Entry {
@@ -59,10 +60,10 @@ func TestReplaceWorkersAndReplicasUnderLoad(t *testing.T) {
 				}
 			}))
 		}
-		requireNoError(cluster.WaitReady(f.ctx))
+		testutil.PanicOnError(cluster.WaitReady(f.ctx))
 		for _, group := range []string{"hop1", "mailbox"} {
 			nodetest.WaitUntil(t, "the replacement has succeeded the dead voter", func() bool {
-				for _, replica := range requireValue(cluster.GetNodeStatus(f.ctx, group+"-4")).Detail.Replicas {
+				for _, replica := range testutil.RequireValue(cluster.GetNodeStatus(f.ctx, group+"-4")).Detail.Replicas {
 					if !slices.Equal(replica.Voters, []string{group + "-2", group + "-3", group + "-4"}) {
 						return false
 					}
@@ -71,9 +72,9 @@ func TestReplaceWorkersAndReplicasUnderLoad(t *testing.T) {
 			})
 		}
 
-		previousPID := requireValue(cluster.FindProcess("hop1-2"))
-		requireNoError(cluster.RestartNodes(f.ctx, []string{"hop1-2", "hop1-3", "mailbox-2"}, func(string) {}))
-		if pid := requireValue(cluster.FindProcess("hop1-2")); pid == 0 || pid == previousPID {
+		previousPID := testutil.RequireValue(cluster.FindProcess("hop1-2"))
+		testutil.PanicOnError(cluster.RestartNodes(f.ctx, []string{"hop1-2", "hop1-3", "mailbox-2"}, func(string) {}))
+		if pid := testutil.RequireValue(cluster.FindProcess("hop1-2")); pid == 0 || pid == previousPID {
 			t.Fatalf("after the restart, hop1-2 has process ID %d; before, %d", pid, previousPID)
 		}
 	})

@@ -20,6 +20,7 @@ import (
 	"hushmarket.example/hush/internal/localcluster"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const testTimeout = 5 * time.Minute
@@ -37,18 +38,6 @@ func TestMain(m *testing.M) {
 	os.Setenv("HUSH_BACKUP_PASSPHRASE", "test passphrase")
 	os.Setenv("GOMAXPROCS", "2") // For the nodes, of which a hundred share the machine.
 	m.Run()
-}
-
-// requireValue panics, which runs the test's cleanups, so that it can wrap a call with two results.
-func requireValue[T any](value T, err error) T {
-	requireNoError(err)
-	return value
-}
-
-func requireNoError(err error) {
-	if err != nil {
-		panic(err)
-	}
 }
 
 type fixture struct {
@@ -93,10 +82,10 @@ func (f fixture) expectFailure(expected string, arguments ...string) {
 func (f fixture) startCluster() (cluster *localcluster.Cluster, directoryFlag string) {
 	network := provision.TestNetwork{Parameters: directory.NewDefaultParameters()}
 	network.Parameters.RoundIntervalMs = 250
-	cluster = requireValue(localcluster.Create(f.TempDir(), network, localcluster.Options{Attached: true}))
-	f.Cleanup(func() { requireNoError(cluster.Stop()) })
-	requireNoError(cluster.Start())
-	requireNoError(cluster.WaitReady(f.ctx))
+	cluster = testutil.RequireValue(localcluster.Create(f.TempDir(), network, localcluster.Options{Attached: true}))
+	f.Cleanup(func() { testutil.PanicOnError(cluster.Stop()) })
+	testutil.PanicOnError(cluster.Start())
+	testutil.PanicOnError(cluster.WaitReady(f.ctx))
 	return cluster, "--dir=" + string(cluster.Deployment)
 }
 
@@ -110,13 +99,13 @@ type conversation struct {
 
 func (f fixture) startConversation(inviteCode string) *conversation {
 	joinMember := func() *client.Client {
-		member := requireValue(client.Join(f.ctx, client.Options{}, inviteCode, "Member"))
+		member := testutil.RequireValue(client.Join(f.ctx, client.Options{}, inviteCode, "Member"))
 		f.Cleanup(func() { member.Close() })
 		go func() { _ = member.Run(f.ctx) }()
 		return member
 	}
 	c := &conversation{fixture: f, sender: joinMember(), recipient: joinMember()}
-	c.id = requireValue(client.Introduce(c.sender, c.recipient))
+	c.id = testutil.RequireValue(client.Introduce(c.sender, c.recipient))
 	return c
 }
 
@@ -124,7 +113,7 @@ func (f fixture) startConversation(inviteCode string) *conversation {
 func (c *conversation) deliverMessage() (messageID string) {
 	text := fmt.Sprint("message ", len(c.sentTexts))
 	c.sentTexts = append(c.sentTexts, text)
-	message, err := c.sender.WaitMessage(c.ctx, requireValue(c.sender.Send(c.id, text)).ID)
+	message, err := c.sender.WaitMessage(c.ctx, testutil.RequireValue(c.sender.Send(c.id, text)).ID)
 	if message.State != "delivered" {
 		c.Errorf("%s is %q, expected delivered: %v", text, message.State, err)
 	}
@@ -136,7 +125,7 @@ func (c *conversation) checkReceived() {
 	var texts []string
 	nodetest.WaitUntil(c, "the recipient has every message", func() bool {
 		texts = nil
-		for _, message := range requireValue(c.recipient.ListMessages(c.id, client.Page{})) {
+		for _, message := range testutil.RequireValue(c.recipient.ListMessages(c.id, client.Page{})) {
 			texts = append(texts, message.Text)
 		}
 		return len(texts) >= len(c.sentTexts)
@@ -148,8 +137,8 @@ func (c *conversation) checkReceived() {
 
 func (c *conversation) checkReportVerifies(messageID string) {
 	c.Helper()
-	report := requireValue(c.recipient.SubmitReport(messageID, client.CategoryThreat))
-	if report = requireValue(c.recipient.WaitVerdict(c.ctx, report.ID)); report.State != client.ReportVerified {
+	report := testutil.RequireValue(c.recipient.SubmitReport(messageID, client.CategoryThreat))
+	if report = testutil.RequireValue(c.recipient.WaitVerdict(c.ctx, report.ID)); report.State != client.ReportVerified {
 		c.Fatalf("the report is %s, expected verified", report.State)
 	}
 }
@@ -180,5 +169,5 @@ func (f fixture) runUnderLoad(inviteCode string, change func()) {
 }
 
 func (f fixture) createInvite(cluster *localcluster.Cluster) string {
-	return requireValue(cluster.CreateInvite(f.ctx, 100))
+	return testutil.RequireValue(cluster.CreateInvite(f.ctx, 100))
 }

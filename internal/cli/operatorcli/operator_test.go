@@ -17,6 +17,7 @@ import (
 	"hushmarket.example/hush/internal/node/daemon"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // separateOperators takes the steps of docs/operations.md, in one directory for each of six operators.
@@ -41,43 +42,43 @@ func (s *separateOperators) runAs(group string, arguments ...string) string {
 }
 
 func (s *separateOperators) sharePublicFile(owner, fileName string) {
-	content := requireValue(os.ReadFile(filepath.Join(s.getDirectory(owner), "public", fileName)))
+	content := testutil.RequireValue(os.ReadFile(filepath.Join(s.getDirectory(owner), "public", fileName)))
 	for _, group := range s.groups {
 		publicDirectory := filepath.Join(s.getDirectory(group), "public")
-		requireNoError(os.MkdirAll(publicDirectory, 0o700))
-		requireNoError(os.WriteFile(filepath.Join(publicDirectory, fileName), content, 0o600))
+		testutil.PanicOnError(os.MkdirAll(publicDirectory, 0o700))
+		testutil.PanicOnError(os.WriteFile(filepath.Join(publicDirectory, fileName), content, 0o600))
 	}
 }
 
 func (s *separateOperators) startNode(group, nodeName string) {
-	s.adminAddresses[nodeName] = requireValue(provision.AllocateLoopback(nodeName))
+	s.adminAddresses[nodeName] = testutil.RequireValue(provision.AllocateLoopback(nodeName))
 	s.runAs(group, "bundle", nodeName, "--output", filepath.Join(s.root, nodeName), "--data-dir=data", "--admin-address", s.adminAddresses[nodeName])
 	s.runCommand("node", "check", s.getConfigFlag(nodeName))
 	s.runCommand("node", "bootstrap", s.getConfigFlag(nodeName))
-	process := exec.Command(requireValue(os.Executable()), "node", "run", "--exit-with-stdin", s.getConfigFlag(nodeName))
-	input := requireValue(process.StdinPipe())
-	requireNoError(process.Start())
+	process := exec.Command(testutil.RequireValue(os.Executable()), "node", "run", "--exit-with-stdin", s.getConfigFlag(nodeName))
+	input := testutil.RequireValue(process.StdinPipe())
+	testutil.PanicOnError(process.Start())
 	s.Cleanup(func() {
 		input.Close()
-		requireNoError(process.Wait())
+		testutil.PanicOnError(process.Wait())
 	})
 }
 
 func (s *separateOperators) waitForNode(nodeName string) (status daemon.Status) {
-	requireNoError(json.Unmarshal([]byte(s.runCommand("node", "status", s.getConfigFlag(nodeName), "--wait=2m", "--json")), &status))
+	testutil.PanicOnError(json.Unmarshal([]byte(s.runCommand("node", "status", s.getConfigFlag(nodeName), "--wait=2m", "--json")), &status))
 	return status
 }
 
 func (s *separateOperators) editTopology(group string, edit func(string) string) {
 	path := filepath.Join(s.getDirectory(group), group, "topology.toml")
-	requireNoError(os.WriteFile(path, []byte(edit(string(requireValue(os.ReadFile(path))))), 0o600))
+	testutil.PanicOnError(os.WriteFile(path, []byte(edit(string(testutil.RequireValue(os.ReadFile(path))))), 0o600))
 }
 
 func (s *separateOperators) startNetwork() {
 	for _, group := range s.groups {
 		s.runAs(group, "init", group, "a.invalid", "b.invalid", "c.invalid")
 		s.editTopology(group, func(text string) string {
-			return regexp.MustCompile(`.\.invalid:\d+`).ReplaceAllStringFunc(text, func(string) string { return requireValue(provision.AllocateLoopback("")) })
+			return regexp.MustCompile(`.\.invalid:\d+`).ReplaceAllStringFunc(text, func(string) string { return testutil.RequireValue(provision.AllocateLoopback("")) })
 		})
 		s.sharePublicFile(group, group+".identity")
 	}
@@ -98,9 +99,9 @@ func (s *separateOperators) startNetwork() {
 }
 
 func (s *separateOperators) fetchAdminPage(nodeName, path string) (statusCode int, body string) {
-	response := requireValue(http.Get("http://" + s.adminAddresses[nodeName] + path)) //nolint:bodyclose // The linter does not see through requireValue.
+	response := testutil.RequireValue(http.Get("http://" + s.adminAddresses[nodeName] + path)) //nolint:bodyclose // The linter does not see through testutil.RequireValue.
 	defer response.Body.Close()
-	return response.StatusCode, string(requireValue(io.ReadAll(response.Body)))
+	return response.StatusCode, string(testutil.RequireValue(io.ReadAll(response.Body)))
 }
 
 // checkAlertRules checks that some node exports each metric of the alert rules, with the label that the rule selects.
@@ -110,7 +111,7 @@ func (s *separateOperators) checkAlertRules() {
 		_, body := s.fetchAdminPage(nodeName, "/metrics")
 		exported.WriteString(body)
 	}
-	selectors := regexp.MustCompile(`(hush_\w+)(?:\{(.*?)\})?`).FindAllStringSubmatch(string(requireValue(os.ReadFile("../../../deploy/alerts.yml"))), -1)
+	selectors := regexp.MustCompile(`(hush_\w+)(?:\{(.*?)\})?`).FindAllStringSubmatch(string(testutil.RequireValue(os.ReadFile("../../../deploy/alerts.yml"))), -1)
 	if len(selectors) == 0 {
 		s.Error("the alert rules name no metric")
 	}
@@ -127,20 +128,20 @@ func TestSeparateOperators(t *testing.T) {
 		s.groups = append(s.groups, directory.FormatOperator(operator))
 	}
 	s.startNetwork()
-	c := s.startConversation(s.createInvite(requireValue(localcluster.Open(s.getDirectory("moderation"), localcluster.Options{}))))
+	c := s.startConversation(s.createInvite(testutil.RequireValue(localcluster.Open(s.getDirectory("moderation"), localcluster.Options{}))))
 	messageID := c.deliverMessage()
 
 	// Hop 2's operator loses its directory, restores it, and moves all mixing to a new worker.
 	backupPath := filepath.Join(s.root, "hop2.age")
 	s.runAs("hop2", "backup", "hop2", backupPath)
-	requireNoError(os.RemoveAll(s.getDirectory("hop2")))
-	requireNoError(os.CopyFS(filepath.Join(s.getDirectory("hop2"), "public"), os.DirFS(filepath.Join(s.root, "hop2-1", "public"))))
+	testutil.PanicOnError(os.RemoveAll(s.getDirectory("hop2")))
+	testutil.PanicOnError(os.CopyFS(filepath.Join(s.getDirectory("hop2"), "public"), os.DirFS(filepath.Join(s.root, "hop2-1", "public"))))
 	s.runAs("hop2", "restore", "hop2", backupPath)
 	staleDirectory := filepath.Join(s.root, "stale")
-	requireNoError(os.CopyFS(staleDirectory, os.DirFS(s.getDirectory("hop2"))))
+	testutil.PanicOnError(os.CopyFS(staleDirectory, os.DirFS(s.getDirectory("hop2"))))
 	s.editTopology("hop2", func(text string) string {
 		text = regexp.MustCompile(`workers = .*`).ReplaceAllString(text, `workers = ["hop2-new"]`)
-		return text + fmt.Sprintf("[[node]]\nname = 'hop2-new'\naddress = %q\n", requireValue(provision.AllocateLoopback("")))
+		return text + fmt.Sprintf("[[node]]\nname = 'hop2-new'\naddress = %q\n", testutil.RequireValue(provision.AllocateLoopback("")))
 	})
 	s.runAs("hop2", "publish", "hop2", "--admin-address", s.adminAddresses["hop2-1"])
 	s.startNode("hop2", "hop2-new")
@@ -149,7 +150,7 @@ func TestSeparateOperators(t *testing.T) {
 	}
 	nodetest.WaitUntil(t, "hop4 has hop2's new topology", func() bool { return s.waitForNode("hop4-1").TopologyVersions["hop2"] == 2 })
 	s.runAs("hop4", "sync", "--admin-address", s.adminAddresses["hop4-1"])
-	if version := requireValue(provision.Deployment(s.getDirectory("hop4")).LoadStore()).Topology(directory.Hops[1]).Version; version != 2 {
+	if version := testutil.RequireValue(provision.Deployment(s.getDirectory("hop4")).LoadStore()).Topology(directory.Hops[1]).Version; version != 2 {
 		t.Errorf("after sync, hop4's operator has version %d of hop2's topology, expected 2", version)
 	}
 	c.deliverMessage()

@@ -10,15 +10,16 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/localcluster"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // wipeDisks restarts all of an operator's nodes with empty data directories.
 func wipeDisks(cluster *localcluster.Cluster, operator directory.Operator) {
 	for _, node := range cluster.Store.Topology(operator).Nodes {
-		requireNoError(cluster.KillNode(node.Name))
-		requireNoError(os.RemoveAll(cluster.GetDataDirectory(node.Name)))
+		testutil.PanicOnError(cluster.KillNode(node.Name))
+		testutil.PanicOnError(os.RemoveAll(cluster.GetDataDirectory(node.Name)))
 	}
-	requireNoError(cluster.Start())
+	testutil.PanicOnError(cluster.Start())
 }
 
 func TestRebootstrapHops(t *testing.T) {
@@ -33,8 +34,8 @@ func TestRebootstrapHops(t *testing.T) {
 			t.Fatalf("the status does not name %s:\n%s", group, status)
 		}
 		f.expectFailure("--discard-state", "cluster", "rebootstrap", directoryFlag, group)
-		requireNoError(cluster.Rebootstrap(operator, "", 2))
-		requireNoError(cluster.WaitReady(f.ctx))
+		testutil.PanicOnError(cluster.Rebootstrap(operator, "", 2))
+		testutil.PanicOnError(cluster.WaitReady(f.ctx))
 	}
 	laterID := c.deliverMessage()
 	c.checkReceived()
@@ -50,7 +51,7 @@ func TestRebootstrapModerationWithKeyBackup(t *testing.T) {
 	c := f.startConversation(f.createInvite(cluster))
 	messageID := c.deliverMessage()
 	wipeDisks(cluster, directory.Moderation)
-	requireNoError(cluster.Rebootstrap(directory.Moderation, "", 2))
+	testutil.PanicOnError(cluster.Rebootstrap(directory.Moderation, "", 2))
 	f.runCommand("operator", "import-keys", directoryFlag, backupPath)
 	c.checkReceived()
 	c.checkReportVerifies(messageID)
@@ -66,11 +67,11 @@ func TestMailboxResumesAfterAcceptedLoss(t *testing.T) {
 	copyDisks := func(source, destination string) {
 		names := cluster.Store.Topology(directory.Mailbox).Control
 		for _, name := range names {
-			requireNoError(cluster.KillNode(name))
-			requireNoError(os.RemoveAll(filepath.Join(destination, name)))
-			requireNoError(os.CopyFS(filepath.Join(destination, name), os.DirFS(filepath.Join(source, name))))
+			testutil.PanicOnError(cluster.KillNode(name))
+			testutil.PanicOnError(os.RemoveAll(filepath.Join(destination, name)))
+			testutil.PanicOnError(os.CopyFS(filepath.Join(destination, name), os.DirFS(filepath.Join(source, name))))
 		}
-		requireNoError(cluster.Start(names...))
+		testutil.PanicOnError(cluster.Start(names...))
 	}
 	copyDisks(dataRoot, oldDisks)
 	c.deliverMessage()
@@ -78,19 +79,19 @@ func TestMailboxResumesAfterAcceptedLoss(t *testing.T) {
 	// After each loss, the recipient has read more records than the mailbox holds.
 	for _, loseData := range []func(){
 		func() { copyDisks(oldDisks, dataRoot) },
-		func() { requireNoError(cluster.Rebootstrap(directory.Mailbox, "shard-1", 2)) },
-		func() { requireNoError(cluster.Rebootstrap(directory.Mailbox, "", 3)) },
+		func() { testutil.PanicOnError(cluster.Rebootstrap(directory.Mailbox, "shard-1", 2)) },
+		func() { testutil.PanicOnError(cluster.Rebootstrap(directory.Mailbox, "", 3)) },
 	} {
 		loseData()
 		var currentRound uint64
 		nodetest.WaitUntil(t, "the mailbox tier halts", func() bool {
-			if detail := requireValue(cluster.GetNodeStatus(f.ctx, "mailbox-1")).Detail; detail != nil && detail.LostRound > 0 {
+			if detail := testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "mailbox-1")).Detail; detail != nil && detail.LostRound > 0 {
 				currentRound = detail.Round
 			}
 			return currentRound > 0
 		})
-		requireNoError(cluster.ChangeTopology(f.ctx, directory.Mailbox, func(topology *hushpb.Topology) { topology.AcceptedLossRound = currentRound }))
-		requireNoError(cluster.WaitReady(f.ctx))
+		testutil.PanicOnError(cluster.ChangeTopology(f.ctx, directory.Mailbox, func(topology *hushpb.Topology) { topology.AcceptedLossRound = currentRound }))
+		testutil.PanicOnError(cluster.WaitReady(f.ctx))
 		c.deliverMessage()
 		c.checkReceived()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // Stale leaders and repeated commands must not reopen a round, fork the chain or exceed the window.
@@ -33,7 +34,7 @@ func TestControlStateOpensOneChainOfRounds(t *testing.T) {
 			applyCommand(t, state, position, encodeRecord(command, 0))
 
 			decided, err := hushpb.Unmarshal[hushpb.Decision](command.LastDecision.GetPayload())
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			lastRound = max(lastRound, decided.Round)
 			for len(undecided) > 0 && undecided[0].Round <= decided.Round {
 				undecided = undecided[1:]

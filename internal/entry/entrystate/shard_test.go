@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const (
@@ -77,26 +78,19 @@ func drawShardLog(t *rapid.T) (log shardLog) {
 	return log
 }
 
-func requireNoError(t rapid.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func applyCommand(t rapid.TB, state replica.StateMachine, position int, command []byte) {
 	_, err := state.Apply(2*uint64(position+1), command)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 // copySnapshot restores a snapshot of source into target, and returns its index.
 func copySnapshot(t rapid.TB, source, target replica.StateMachine) uint64 {
 	snapshot, err := source.Snapshot()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var content bytes.Buffer
 	_, err = snapshot.WriteTo(&content)
-	requireNoError(t, err)
-	requireNoError(t, target.Restore(snapshot.Index(), &content))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, target.Restore(snapshot.Index(), &content))
 	return snapshot.Index()
 }
 

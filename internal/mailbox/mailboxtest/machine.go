@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/kv"
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // Machine is a replica.StateMachine on a memory file system, whose head has type H.
@@ -32,8 +33,8 @@ func (silentLogger) Infof(string, ...any) {}
 // NewMachine returns an empty state machine that is closed when the test ends.
 func NewMachine[H any](t T, apply func(*pebble.Batch, uint64, []byte) ([]byte, error), loadHead func(*kv.Reader) *H) *Machine[H] {
 	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, MemTableSize: 256 << 10, Logger: silentLogger{pebble.DefaultLogger}})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, database.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, database.Close()) })
 	return &Machine[H]{t: t, database: database, apply: apply, loadHead: loadHead, Head: new(H)}
 }
 
@@ -80,13 +81,13 @@ func (m *Machine[H]) visitKeys(visit func(key, value []byte) error) error {
 // ApplyCommand applies command at the next index.
 func (m *Machine[H]) ApplyCommand(command proto.Message) (isRefused bool) {
 	result, err := m.Apply(m.appliedIndex+1, hushpb.Marshal(command))
-	requireNoError(m.t, err)
+	testutil.RequireNoError(m.t, err)
 	return len(result) > 0
 }
 
 // ReadState returns the result of read on the current state.
 func ReadState[H, T any](m *Machine[H], read func(*kv.Reader) T) (value T) {
-	requireNoError(m.t, kv.Read(m.database, func(reader *kv.Reader) { value = read(reader) }))
+	testutil.RequireNoError(m.t, kv.Read(m.database, func(reader *kv.Reader) { value = read(reader) }))
 	return value
 }
 

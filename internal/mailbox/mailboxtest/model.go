@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
 	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -24,13 +25,6 @@ type T interface {
 	Helper()
 	Cleanup(func())
 	Fatalf(format string, arguments ...any)
-}
-
-func requireNoError(t T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
 }
 
 // Operation is an element of the exit's output.
@@ -122,7 +116,7 @@ func (m *Model) GenerateOperations(random *rand.Rand, round uint64) (operations 
 // EncodeOperation returns the encoded operation and its trailer.
 func (m *Model) EncodeOperation(source Operation) []byte {
 	encoded := make([]byte, m.Layout.OperationSize())
-	requireNoError(m.t, m.Layout.EncodeOperation(encoded, &source.Operation))
+	testutil.RequireNoError(m.t, m.Layout.EncodeOperation(encoded, &source.Operation))
 	return append(encoded, source.Trailer...)
 }
 
@@ -180,7 +174,7 @@ func (m *Model) CommitRound(round uint64, answers []*hushpb.AnswerRecord, operat
 func (m *Model) CheckResults(round uint64, operations []Operation, elements [][]byte) {
 	for _, element := range elements {
 		var actual onion.Result
-		requireNoError(m.t, m.Layout.ParseResult(element[4:], &actual))
+		testutil.RequireNoError(m.t, m.Layout.ParseResult(element[4:], &actual))
 		request := operations[binary.BigEndian.Uint32(element)]
 		visible := m.listVisible(request.Address, round)
 		if len(visible) > 0 && *visible[0].baseIndex < 0 {
@@ -188,7 +182,7 @@ func (m *Model) CheckResults(round uint64, operations []Operation, elements [][]
 		}
 		expected := m.computeResult(request, visible)
 		encoded, err := m.Layout.AppendResult(nil, &expected)
-		requireNoError(m.t, err)
+		testutil.RequireNoError(m.t, err)
 		if !bytes.Equal(element[4:], encoded) {
 			m.t.Fatalf("round %d, operation kind %d at %x: result is %s, expected %s", round, request.Kind, request.Address[:2], FormatResult(actual), FormatResult(expected))
 		}
@@ -237,7 +231,7 @@ func (m *Model) ReceiveReports(response *hushpb.WatchReportsResponse) {
 func (m *Model) CheckReportsReceived(firstRound uint64) {
 	for encoded, isReceived := range m.reports {
 		report, err := hushpb.Unmarshal[hushpb.ReportRecord]([]byte(encoded))
-		requireNoError(m.t, err)
+		testutil.RequireNoError(m.t, err)
 		if !isReceived && report.Round >= firstRound {
 			m.t.Fatalf("the intake lost a report of round %d", report.Round)
 		}

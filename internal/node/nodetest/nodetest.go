@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/internal/node"
 	"hushmarket.example/hush/internal/provision"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -71,12 +72,12 @@ func Start(t testing.TB, options Options) *Cluster {
 	var publicKeys []ed25519.PublicKey
 	for _, operator := range directory.Operators {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
-		c.requireNoError(err)
+		testutil.RequireNoError(c.t, err)
 		publicKeys, c.IdentityKeys[operator] = append(publicKeys, publicKey), privateKey
 	}
 	var err error
 	c.Network, err = directory.NewNetwork(time.Now(), publicKeys, options.Parameters)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	c.Store = directory.NewStore(c.Network)
 	shape := provision.Shape{EntryShardCount: options.ShardCount, MailboxShardCount: options.ShardCount, PartitionCount: options.PartitionCount}
 	for _, operator := range directory.Operators {
@@ -93,7 +94,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		topology := c.Store.Topology(operator)
 		for _, name := range c.ListNodes(operator) {
 			for _, group := range role.ListGroups(topology, name) {
-				c.requireNoError(group.Bootstrap(topology, name, c.GetDataDirectory(name), 1))
+				testutil.RequireNoError(c.t, group.Bootstrap(topology, name, c.GetDataDirectory(name), 1))
 			}
 			c.StartNode(name)
 		}
@@ -108,12 +109,12 @@ func (c *Cluster) AddNodes(topology *hushpb.Topology, count int) []string {
 
 // PublishTopology signs topology and gives it to its operator's running nodes.
 func (c *Cluster) PublishTopology(topology *hushpb.Topology) {
-	c.requireNoError(provision.AssignAddresses(topology, provision.AllocateLoopback))
+	testutil.RequireNoError(c.t, provision.AssignAddresses(topology, provision.AllocateLoopback))
 	documents := &hushpb.PublicState{Topologies: []*hushpb.Signed{c.Network.Sign(c.IdentityKeys[topology.Operator], topology)}}
-	c.requireNoError(c.Store.Merge(documents))
+	testutil.RequireNoError(c.t, c.Store.Merge(documents))
 	for _, name := range c.ListNodes(topology.Operator) {
 		if running := c.findRunning(name); running != nil {
-			c.requireNoError(running.store.Merge(documents))
+			testutil.RequireNoError(c.t, running.store.Merge(documents))
 		}
 	}
 }
@@ -150,11 +151,11 @@ func (c *Cluster) findRunning(nodeName string) *runningNode {
 // StartNode starts a stopped node from its data directory.
 func (c *Cluster) StartNode(nodeName string) {
 	operator, err := directory.ParseNodeOperator(nodeName)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	certificate, err := transport.IssueCertificate(c.IdentityKeys[operator], nodeName)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	store := directory.NewStore(c.Network)
-	c.requireNoError(store.Merge(c.Store.Export(nil)))
+	testutil.RequireNoError(c.t, store.Merge(c.Store.Export(nil)))
 	started, err := node.New(node.Config{
 		Name:          nodeName,
 		Store:         store,
@@ -164,7 +165,7 @@ func (c *Cluster) StartNode(nodeName string) {
 		BuildRoles:    c.options.BuildRoles,
 		Logger:        slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", nodeName),
 	})
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var done sync.WaitGroup
 	c.mutex.Lock()
@@ -208,16 +209,7 @@ func (c *Cluster) WaitReady() {
 // WaitUntil polls condition, and fails the test if it stays false.
 func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out after %v waiting until %s", waitTimeout, description)
-		}
-	}
-}
-
-func (c *Cluster) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
+	if !testutil.PollUntil(waitTimeout, 20*time.Millisecond, condition) {
+		t.Fatalf("timed out after %v waiting until %s", waitTimeout, description)
 	}
 }

@@ -8,12 +8,14 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
 var scheduleCount = flag.Uint64("schedules", getDefaultScheduleCount(), "number of seeded schedules in TestSimulation")
 
 func getDefaultScheduleCount() uint64 {
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if testutil.IsRaceEnabled() {
 		return 200
 	}
 	return 2000

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const (
@@ -68,18 +69,11 @@ func Start[T any](t testing.TB, start func(node *Node) (T, error)) *Cluster[T] {
 		}
 	})
 	for index, name := range c.names {
-		c.requireNoError(replica.Bootstrap(c.GetDirectory(index), name, c.names, 1))
+		testutil.RequireNoError(c.t, replica.Bootstrap(c.GetDirectory(index), name, c.names, 1))
 		c.Restart(index)
 	}
 	c.WaitReady()
 	return c
-}
-
-func (c *Cluster[T]) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
 }
 
 func (c *Cluster[T]) newConnection(index int) *grpc.ClientConn {
@@ -98,7 +92,7 @@ func (c *Cluster[T]) newConnection(index int) *grpc.ClientConn {
 			}
 			return new(net.Dialer).DialContext(ctx, "tcp", c.listeners[index].Addr().String())
 		}))
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { _ = connection.Close() })
 	return connection
 }
@@ -157,13 +151,11 @@ func getStatuses(node *Node) []replica.Status {
 
 func (c *Cluster[T]) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			for index, node := range c.nodes {
-				c.t.Logf("%s: %+v", c.names[index], getStatuses(node))
-			}
-			c.t.Fatalf("timeout after %v waiting until %s", waitTimeout, description)
+	if !testutil.PollUntil(waitTimeout, 2*time.Millisecond, condition) {
+		for index, node := range c.nodes {
+			c.t.Logf("%s: %+v", c.names[index], getStatuses(node))
 		}
+		c.t.Fatalf("timeout after %v waiting until %s", waitTimeout, description)
 	}
 }
 
@@ -215,9 +207,9 @@ func (c *Cluster[T]) Restart(index int) {
 	c.nodes[index] = node
 	node.Host.Register(node.Server)
 	value, err := c.start(node)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	c.mutex.Lock()
 	c.values[index], c.listeners[index] = value, listener
 	c.mutex.Unlock()
@@ -228,7 +220,7 @@ func (c *Cluster[T]) Restart(index int) {
 func (c *Cluster[T]) Wipe(index int) {
 	c.t.Helper()
 	c.Stop(index)
-	c.requireNoError(os.RemoveAll(c.GetDirectory(index)))
+	testutil.RequireNoError(c.t, os.RemoveAll(c.GetDirectory(index)))
 }
 
 // A nodeConnection cancels its streams once nodeCtx is done.

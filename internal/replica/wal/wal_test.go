@@ -12,21 +12,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // encodeSegment returns frameCount frames of two sectors each.
 func encodeSegment(t testing.TB, salt uint64, frameCount int) (data []byte) {
 	for sequence := range uint64(frameCount) {
 		entry := &hushpb.ReplicaEntry{Index: sequence + 1, Data: bytes.Repeat([]byte{1}, sectorSize)}
 		frame, err := encodeFrame(nil, salt, sequence, &hushpb.ReplicaRecord{Entries: []*hushpb.ReplicaEntry{entry}})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		data = append(data, frame...)
 	}
 	return data
@@ -36,7 +30,7 @@ func TestLogMatchesModel(t *testing.T) {
 	random, directory := rand.New(rand.NewPCG(1, 1)), t.TempDir()
 	expected := &hushpb.ReplicaRecord{IsReset: true, Checkpoint: &hushpb.ReplicaCheckpoint{}}
 	log, _, err := Open(directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	maxSpares := 0
 	for term := range uint64(600) {
 		log.segmentSize = 4 * sectorSize
@@ -54,22 +48,22 @@ func TestLogMatchesModel(t *testing.T) {
 			entry := &hushpb.ReplicaEntry{Term: term, Index: index, Data: bytes.Repeat([]byte{byte(term)}, random.IntN(700))}
 			record.Entries, expected.Entries = append(record.Entries, entry), append(expected.Entries, entry)
 		}
-		requireNoError(t, log.Append(record))
+		testutil.RequireNoError(t, log.Append(record))
 		maxSpares = max(maxSpares, len(log.sparePaths))
 		if random.IntN(40) == 0 {
-			requireNoError(t, log.Rewrite())
+			testutil.RequireNoError(t, log.Rewrite())
 		}
 		if random.IntN(10) == 0 {
-			requireNoError(t, log.Close())
+			testutil.RequireNoError(t, log.Close())
 			var stored *hushpb.ReplicaRecord
 			log, stored, err = Open(directory)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if !proto.Equal(stored, expected) {
 				t.Fatalf("term %d: stored record differs from the model", term)
 			}
 		}
 	}
-	requireNoError(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 	if paths, _ := filepath.Glob(filepath.Join(directory, "*"+segmentSuffix)); len(paths) > 15 || maxSpares == 0 {
 		t.Errorf("%d segments and at most %d spares, expected checkpoints to release segments", len(paths), maxSpares)
 	}
@@ -100,16 +94,16 @@ func TestRecycledFramesAreIgnored(t *testing.T) {
 func TestOnlyLastSegmentMayLoseItsTail(t *testing.T) {
 	directory := t.TempDir()
 	path := (&Log{directory: directory}).getPath(0, segmentSuffix)
-	requireNoError(t, os.WriteFile(path, encodeSegment(t, 7, 3)[:5*sectorSize], 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, encodeSegment(t, 7, 3)[:5*sectorSize], 0o600))
 	for index := uint64(3); index <= 4; index++ {
 		log, stored, err := Open(directory)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if uint64(len(stored.Entries)) != index-1 {
 			t.Fatalf("%d entries, expected %d", len(stored.Entries), index-1)
 		}
-		requireNoError(t, errors.Join(log.Append(&hushpb.ReplicaRecord{Entries: []*hushpb.ReplicaEntry{{Index: index}}}), log.Close()))
+		testutil.RequireNoError(t, errors.Join(log.Append(&hushpb.ReplicaRecord{Entries: []*hushpb.ReplicaEntry{{Index: index}}}), log.Close()))
 	}
-	requireNoError(t, os.Truncate(path, 3*sectorSize))
+	testutil.RequireNoError(t, os.Truncate(path, 3*sectorSize))
 	if _, _, err := Open(directory); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("error = %v, expected ErrCorrupt", err)
 	}

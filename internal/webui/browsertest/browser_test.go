@@ -22,6 +22,7 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/webui"
 )
 
@@ -65,7 +66,7 @@ func findBrowser(t *testing.T) string {
 
 // openTab serves a page until the test ends, and opens it.
 func openTab(t *testing.T, served webui.Page, api http.Handler) *tab {
-	server := requireValue(webui.Listen(0, served, api))
+	server := testutil.RequireValue(webui.Listen(0, served, api))
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser(t)), chromedp.StartTimeout(stepTimeout),
 		chromedp.DisableGPU, chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("accept-lang", "en-US"),
 		chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
@@ -80,10 +81,10 @@ func openTab(t *testing.T, served webui.Page, api http.Handler) *tab {
 		background.Wait()
 	})
 	t.Cleanup(b.closeBrowser)
-	background.Go(func() { requireNoError(server.Serve(ctx)) })
+	background.Go(func() { testutil.PanicOnError(server.Serve(ctx)) })
 
 	origin, _, _ := strings.Cut(server.URL(), "#")
-	requireNoError(chromedp.Listen(ctx, func(event any) {
+	testutil.PanicOnError(chromedp.Listen(ctx, func(event any) {
 		if sent, isRequest := event.(*network.EventRequestWillBeSent); isRequest {
 			path, isSameOrigin := strings.CutPrefix(sent.Request.URL, origin)
 			if b.requestedPaths.Store(path, true); !isSameOrigin {
@@ -134,10 +135,8 @@ func evaluateScript[T any](b *tab, script string) T {
 func (b *tab) waitUntil(format string, arguments ...any) {
 	b.t.Helper()
 	expression := fmt.Sprintf(format, arguments...)
-	for deadline := time.Now().Add(stepTimeout); !evaluateScript[bool](b, "Boolean(window.result = "+expression+")"); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
-			b.t.Fatalf("timed out waiting for %s; the page shows:\n%.3000s", expression, evaluateScript[string](b, "document.body.innerText"))
-		}
+	if !testutil.PollUntil(stepTimeout, pollInterval, func() bool { return evaluateScript[bool](b, "Boolean(window.result = "+expression+")") }) {
+		b.t.Fatalf("timed out waiting for %s; the page shows:\n%.3000s", expression, evaluateScript[string](b, "document.body.innerText"))
 	}
 }
 
@@ -186,7 +185,7 @@ func (b *tab) readCode() string {
 func (b *tab) waitDownload(pattern string) string {
 	b.t.Helper()
 	for deadline := time.Now().Add(stepTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
-		for _, path := range requireValue(filepath.Glob(filepath.Join(b.downloadDirectory, pattern))) {
+		for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(b.downloadDirectory, pattern))) {
 			if info, err := os.Stat(path); err == nil && info.Size() > 0 {
 				return path
 			}
@@ -216,13 +215,13 @@ func (b *tab) inspectTheme(name, theme string) {
 	b.t.Helper()
 	callCommand(b, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: theme}}})
 	if *screenshotDirectory != "" {
-		requireNoError(os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), requireValue(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o644))
+		testutil.PanicOnError(os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), testutil.RequireValue(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o644))
 	}
 	if *axePath == "" {
 		return
 	}
 	if evaluateScript[bool](b, "!window.axe") {
-		evaluateScript[chromedp.Void](b, string(requireValue(os.ReadFile(*axePath))))
+		evaluateScript[chromedp.Void](b, string(testutil.RequireValue(os.ReadFile(*axePath))))
 	}
 	const script = "axe.run({preload: false}).then((r) => r.violations.map((v) => `${v.id}: ${v.nodes[0].target}: ${v.nodes[0].failureSummary}`))"
 	for _, violation := range evaluateScript[[]string](b, script) {

@@ -11,6 +11,7 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/webui"
 	"hushmarket.example/hush/internal/webui/modapi"
 )
@@ -28,7 +29,7 @@ func TestUntrustedTextAndCaseQueue(t *testing.T) {
 	runMember(t, func() *client.Client { return sender })
 	sender.Boost(stepTimeout)
 	recipient.Boost(stepTimeout)
-	conversation := requireValue(sender.AddContact(requireValue(recipient.CreateLink(client.LinkOptions{})).Code, "", markup))
+	conversation := testutil.RequireValue(sender.AddContact(testutil.RequireValue(recipient.CreateLink(client.LinkOptions{})).Code, "", markup))
 	member, moderator := openMemberTab(t, t.TempDir(), recipient), openTab(t, webui.ModeratorPage, modapi.New(console))
 	member.clickControls("Requests")
 	member.waitText("h2", markup+"U+202E")
@@ -36,14 +37,14 @@ func TestUntrustedTextAndCaseQueue(t *testing.T) {
 	member.clickControls("Accept")
 	var spam []client.Message
 	for index := range spamCount {
-		spam = append(spam, requireValue(sender.Send(conversation.ID, fmt.Sprintf("Offer %d.", index))))
+		spam = append(spam, testutil.RequireValue(sender.Send(conversation.ID, fmt.Sprintf("Offer %d.", index))))
 	}
-	requireNoError(sender.Flush(t.Context()))
-	requireNoError(recipient.Sync(t.Context()))
+	testutil.PanicOnError(sender.Flush(t.Context()))
+	testutil.PanicOnError(recipient.Sync(t.Context()))
 	for _, message := range spam {
-		requireValue(recipient.SubmitReport(message.ID, client.CategorySpam))
+		testutil.RequireValue(recipient.SubmitReport(message.ID, client.CategorySpam))
 	}
-	threat := requireValue(sender.Send(conversation.ID, text))
+	threat := testutil.RequireValue(sender.Send(conversation.ID, text))
 	member.waitText(".message-text bdi", shownText)
 
 	// A message that disappears while the dialog is open is still reported.
@@ -52,8 +53,8 @@ func TestUntrustedTextAndCaseQueue(t *testing.T) {
 	member.clickControls("Report", "Threat", "Also block")
 	member.waitText("dialog .evidence bdi", exactText)
 	reportPath := filepath.Join(t.TempDir(), "report.bin")
-	requireNoError(os.WriteFile(reportPath, requireValue(recipient.ExportReport(threat.ID)), 0o600))
-	requireNoError(recipient.DeleteMessage(threat.ID))
+	testutil.PanicOnError(os.WriteFile(reportPath, testutil.RequireValue(recipient.ExportReport(threat.ID)), 0o600))
+	testutil.PanicOnError(recipient.DeleteMessage(threat.ID))
 	member.submitDialog("Send report")
 	member.waitText("main", "You blocked this contact")
 

@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/webui"
 	"hushmarket.example/hush/internal/webui/modapi"
 )
@@ -103,7 +104,7 @@ func TestFromInviteToResolution(t *testing.T) {
 	steward.checkScreen("reports")
 	steward.clickControls("Save proof")
 	var proof client.ReportProof
-	requireNoError(json.Unmarshal(requireValue(os.ReadFile(steward.waitDownload("*.json"))), &proof))
+	testutil.PanicOnError(json.Unmarshal(testutil.RequireValue(os.ReadFile(steward.waitDownload("*.json"))), &proof))
 	if summary, err := proof.Verify(cluster.Network.ID); err != nil || summary.Text != threat || summary.Resolution != "suspended" {
 		t.Errorf("the saved proof gives %+v and error %v", summary, err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/webui"
 	"hushmarket.example/hush/internal/webui/memberapi"
 )
@@ -19,10 +20,10 @@ func TestOfflineProfile(t *testing.T) {
 	const messageCount, maxRenderedCount = 600, 201
 	_, console := startNetwork(t)
 	steward := joinMember(t, console, "Steward")
-	conversationID := requireValue(client.Introduce(steward, joinMember(t, console, "Treasurer")))
-	requireNoError(steward.SetLocalName(conversationID, "Treasurer"))
+	conversationID := testutil.RequireValue(client.Introduce(steward, joinMember(t, console, "Treasurer")))
+	testutil.PanicOnError(steward.SetLocalName(conversationID, "Treasurer"))
 	for index := range messageCount {
-		requireValue(steward.Send(conversationID, fmt.Sprintf("Reunión %d.", index)))
+		testutil.RequireValue(steward.Send(conversationID, fmt.Sprintf("Reunión %d.", index)))
 	}
 	page := openTab(t, webui.MemberPage, memberapi.New(t.TempDir(), steward))
 	page.waitText(".banners", "You are offline")
@@ -57,7 +58,7 @@ func TestOfflineProfile(t *testing.T) {
 	page.clickControls("Restore")
 	page.waitText(".sidebar", "Agreed")
 	page.closeBrowser()
-	requireNoError(api.WaitMember(t.Context()).Close())
+	testutil.PanicOnError(api.WaitMember(t.Context()).Close())
 
 	page = openMemberTab(t, home, nil)
 	page.fillField("Passphrase", passphrase)
@@ -70,12 +71,12 @@ func TestGroupAdministrationAndUnreadMessages(t *testing.T) {
 	const groupName, postCount = "Building 4 tenants", 40
 	_, console := startNetwork(t)
 	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
-	groupID := requireValue(client.IntroduceGroup(groupName, steward, []*client.Client{tenant}))
+	groupID := testutil.RequireValue(client.IntroduceGroup(groupName, steward, []*client.Client{tenant}))
 	runMember(t, func() *client.Client { return tenant })
 	tenant.Boost(stepTimeout)
 	steward.Boost(stepTimeout)
 	for index := range postCount {
-		requireValue(tenant.Send(groupID, fmt.Sprint("Post ", index)))
+		testutil.RequireValue(tenant.Send(groupID, fmt.Sprint("Post ", index)))
 	}
 	page := openMemberTab(t, t.TempDir(), steward)
 	page.waitUntil("document.title === '(%d) Hush'", postCount)
@@ -83,7 +84,7 @@ func TestGroupAdministrationAndUnreadMessages(t *testing.T) {
 	// Only the messages on the screen count as read.
 	page.openChat(groupName)
 	page.waitUntil("isMessageInView('Post 0') && document.title !== '(%d) Hush'", postCount)
-	if unreadCount := requireValue(steward.FindConversation(groupID)).UnreadCount; unreadCount < postCount/2 {
+	if unreadCount := testutil.RequireValue(steward.FindConversation(groupID)).UnreadCount; unreadCount < postCount/2 {
 		t.Errorf("%d messages are unread, expected at least %d", unreadCount, postCount/2)
 	}
 	page.checkScreen("unread")
@@ -98,7 +99,7 @@ func TestGroupAdministrationAndUnreadMessages(t *testing.T) {
 
 	page.openDetails()
 	page.clickControls("Announcements only")
-	nodetest.WaitUntil(t, "the tenant cannot post", func() bool { return !requireValue(tenant.FindConversation(groupID)).CanSend })
+	nodetest.WaitUntil(t, "the tenant cannot post", func() bool { return !testutil.RequireValue(tenant.FindConversation(groupID)).CanSend })
 	page.clickControls("Tenant", "Block")
 	page.submitDialog("Block")
 	page.waitText(".member", "Blocked")
@@ -109,6 +110,6 @@ func TestGroupAdministrationAndUnreadMessages(t *testing.T) {
 	page.clickControls("Remove from group")
 	page.submitDialog("Remove from group")
 	nodetest.WaitUntil(t, "the tenant is removed", func() bool {
-		return requireValue(tenant.FindConversation(groupID)).State == client.ConversationRemoved
+		return testutil.RequireValue(tenant.FindConversation(groupID)).State == client.ConversationRemoved
 	})
 }

@@ -13,37 +13,27 @@ import (
 	"hushmarket.example/hush/internal/modclient"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/server"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/webui"
 	"hushmarket.example/hush/internal/webui/memberapi"
 )
 
 const passphrase = "test passphrase"
 
-func requireValue[T any](value T, err error) T {
-	requireNoError(err)
-	return value
-}
-
-func requireNoError(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func startNetwork(t *testing.T) (*nodetest.Cluster, *modclient.Client) {
 	findBrowser(t)
 	t.Parallel()
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles})
 	cluster.WaitReady()
-	console := requireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
+	console := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
 	t.Cleanup(func() { console.Close() })
 	return cluster, console
 }
 
 // joinMember returns an in-memory member that is not yet online.
 func joinMember(t *testing.T, console *modclient.Client, name string) *client.Client {
-	code := requireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code
-	return requireValue(client.Join(t.Context(), client.Options{}, code, name))
+	code := testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code
+	return testutil.RequireValue(client.Join(t.Context(), client.Options{}, code, name))
 }
 
 // runMember keeps the result of getMember, unless it is nil, online until the test ends.
@@ -57,7 +47,7 @@ func runMember(t *testing.T, getMember func() *client.Client) {
 	})
 	t.Cleanup(func() {
 		if running.Wait(); member != nil {
-			requireNoError(member.Close())
+			testutil.PanicOnError(member.Close())
 		}
 	})
 }
