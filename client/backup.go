@@ -27,7 +27,7 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
 	// The copy keeps a slow output from holding the mutex.
-	items, err := evaluate(c, func() (items []backupItem, _ error) {
+	items, err := evaluateTransaction(c, func() (items []backupItem, _ error) {
 		for key, value := range c.store.Scan(store.Span{Start: tableProfile.buildKey(), End: tableEnd.buildKey()}) {
 			items = append(items, backupItem{Key: key, Value: value})
 		}
@@ -66,7 +66,7 @@ func Restore(options Options, backup io.Reader, backupPassphrase string) (*Clien
 	}
 	// One transaction imports the items and resets the sessions, so no crash leaves old sending keys in use.
 	return openClient(options, true, func(c *Client, shared *session.Shared) error {
-		return c.update(func() error {
+		return c.runTransaction(func() error {
 			if c.loadValue(c.profile.getKey(), &c.profile) && c.profile.Membership != nil {
 				return errProfileExists
 			}

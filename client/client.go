@@ -102,14 +102,14 @@ func Join(ctx context.Context, options Options, inviteCode, name string) (*Clien
 		return nil, err
 	}
 	return openClient(options, true, func(c *Client, shared *session.Shared) error {
-		if err := c.update(func() error { return c.createProfile(name) }); err != nil {
+		if err := c.runTransaction(func() error { return c.createProfile(name) }); err != nil {
 			return err
 		}
 		membership, err := session.Join(ctx, shared, inviteCode, ed25519.NewKeyFromSeed(c.profile.MemberSeed[:]))
 		if err != nil {
 			return err
 		}
-		return c.update(func() error { return c.completeProfile(membership, shared) })
+		return c.runTransaction(func() error { return c.completeProfile(membership, shared) })
 	})
 }
 
@@ -144,7 +144,7 @@ func HasProfile(profileDirectory string) bool { return store.Exists(profileDirec
 func Open(options Options) (*Client, error) { return openClient(options, false, loadClient) }
 
 func loadClient(c *Client, shared *session.Shared) error {
-	return c.update(func() error { return c.loadProfile(shared) })
+	return c.runTransaction(func() error { return c.loadProfile(shared) })
 }
 
 // openClient opens the store, and calls initialize to create or load the profile.
@@ -230,7 +230,7 @@ func (c *Client) Run(ctx context.Context) error {
 	}
 	defer c.running.Done()
 	runErr := c.session.Run(ctx)
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		c.cancelRun, c.sessionStatus = nil, session.Status{State: session.StateOffline}
 		for round := range c.scheduler.tasks {
 			c.finishRound(round, nil)
@@ -255,7 +255,7 @@ func (c *Client) startRun(cancel context.CancelFunc) error {
 
 // Close ends Run, closes the subscriptions and releases the profile.
 func (c *Client) Close() error {
-	err := c.update(func() error { c.saveRecord(&c.progress); return nil })
+	err := c.runTransaction(func() error { c.saveRecord(&c.progress); return nil })
 	c.mutex.Lock()
 	wasClosed := errors.Is(c.err, ErrClosed)
 	c.stopClient(ErrClosed)

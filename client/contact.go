@@ -44,7 +44,7 @@ type contactRecord struct {
 // AddContact sends a request to the owner of a contact link, with this member's display name and an
 // optional note. localName is optional too. Messages can be sent at once: the contact sees them on accepting.
 func (c *Client) AddContact(link, localName, note string) (Conversation, error) {
-	return evaluate(c, func() (Conversation, error) {
+	return evaluateTransaction(c, func() (Conversation, error) {
 		var body contactLinkBody
 		header, err := c.parseLink(textcode.ContactLink, link, &body)
 		if err != nil {

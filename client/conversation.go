@@ -35,7 +35,7 @@ func (r *conversationRecord) getKey() []byte { return tableConversations.buildKe
 // ListConversations returns the contacts and groups: the pinned ones, and then by newest activity.
 // It leaves out unanswered requests, which [Client.ListRequests] returns.
 func (c *Client) ListConversations() ([]Conversation, error) {
-	return evaluate(c, func() ([]Conversation, error) {
+	return evaluateTransaction(c, func() ([]Conversation, error) {
 		conversations := []Conversation{}
 		for _, stored := range c.conversations {
 			if stored.State != ConversationRequested {
@@ -58,7 +58,7 @@ func (c *Client) ListConversations() ([]Conversation, error) {
 // FindConversation returns the conversation with the given ID or local name, or else the only one
 // with that display name. It ignores letter case and surrounding spaces.
 func (c *Client) FindConversation(nameOrID string) (Conversation, error) {
-	return evaluate(c, func() (Conversation, error) {
+	return evaluateTransaction(c, func() (Conversation, error) {
 		if stored := cmp.Or(c.conversations[parseIdentifier(nameOrID)], c.findByLocalName(nameOrID)); stored != nil {
 			return c.presentConversation(stored), nil
 		}
@@ -150,7 +150,7 @@ func (c *Client) getConversation(conversationID string) (*conversationRecord, er
 
 // updateConversation is update for a function of one conversation.
 func (c *Client) updateConversation(conversationID string, change func(*conversationRecord) error) error {
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		conversation, err := c.getConversation(conversationID)
 		if err != nil {
 			return err

@@ -68,7 +68,7 @@ func (g *groupRecord) listWatches() (watches []watch) {
 
 // CreateGroup creates a group whose only member and admin is this member. See [Client.CreateLink].
 func (c *Client) CreateGroup(name string) (Conversation, error) {
-	return evaluate(c, func() (Conversation, error) {
+	return evaluateTransaction(c, func() (Conversation, error) {
 		name, err := normalizeName(name)
 		if err != nil {
 			return Conversation{}, err
@@ -104,7 +104,7 @@ func (c *Client) loadGroupState(conversation *conversationRecord) (err error) {
 
 // ListGroupMembers returns a group's members, in the order in which they joined.
 func (c *Client) ListGroupMembers(groupID string) ([]GroupMember, error) {
-	return evaluate(c, func() (members []GroupMember, _ error) {
+	return evaluateTransaction(c, func() (members []GroupMember, _ error) {
 		conversation, err := c.getActiveGroup(groupID)
 		if err != nil {
 			return nil, err
@@ -130,7 +130,7 @@ func (g *groupRecord) listMembers() []group.Member {
 
 // LeaveGroup asks the admins to remove this member, and then erases the group's keys. The history stays.
 func (c *Client) LeaveGroup(groupID string) error {
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		conversation, err := c.getActiveGroup(groupID)
 		if err = cmp.Or(err, c.checkOutboxSpace()); err != nil {
 			return err

@@ -60,7 +60,7 @@ func (c *Client) SetGroupAdmin(groupID, member string, isAdmin bool) error {
 
 // SetAnnouncementOnly sets whether only admins can post in a group.
 func (c *Client) SetAnnouncementOnly(groupID string, isAnnouncementOnly bool) error {
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		conversation, err := c.getAdministeredGroup(groupID)
 		if err == nil {
 			c.addIntent(conversation, intent{Kind: intentSetAnnouncementOnly, IsAnnouncementOnly: isAnnouncementOnly})
@@ -71,7 +71,7 @@ func (c *Client) SetAnnouncementOnly(groupID string, isAnnouncementOnly bool) er
 
 // RenameGroup changes the name that all members see. They can report it against this admin.
 func (c *Client) RenameGroup(groupID, name string) error {
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		name, nameErr := normalizeName(name)
 		conversation, err := c.getAdministeredGroup(groupID)
 		if err := cmp.Or(err, nameErr, c.checkOutboxSpace()); err != nil {
@@ -120,7 +120,7 @@ func (c *Client) getAdministeredGroup(groupID string) (*conversationRecord, erro
 
 func (c *Client) updateGroupMember(groupID, member string, change func(*conversationRecord, group.Member) error) error {
 	member = normalizeFingerprint(member)
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		conversation, err := c.getAdministeredGroup(groupID)
 		if err != nil {
 			return err

@@ -34,7 +34,7 @@ func (j *joiningRecord) getWatch() watch {
 // JoinGroup sends a request to the admin who made a group link, with this member's display name and
 // an optional note. localName is optional too. The conversation is pending until that admin accepts.
 func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
-	return evaluate(c, func() (Conversation, error) {
+	return evaluateTransaction(c, func() (Conversation, error) {
 		var groupID identifier
 		header, linkErr := c.parseLink(textcode.GroupLink, link, &groupID)
 		localName, nameErr := c.normalizeLocalName(localName, groupID)

@@ -12,11 +12,11 @@ import (
 type sessionHandler struct{ *Client }
 
 func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotCount int) ([]session.Slot, error) {
-	return evaluate(h.Client, func() ([]session.Slot, error) { return h.fillSlots(round, keys, slotCount), nil })
+	return evaluateTransaction(h.Client, func() ([]session.Slot, error) { return h.fillSlots(round, keys, slotCount), nil })
 }
 
 func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
-	return h.update(func() error {
+	return h.runTransaction(func() error {
 		if h.trace.Receipt != nil {
 			h.trace.Receipt(receipt.Round, receipt.SlotCount, receipt.Latency)
 		}
@@ -31,7 +31,7 @@ func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
 }
 
 func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
-	return h.update(func() error {
+	return h.runTransaction(func() error {
 		if h.trace.Outcome != nil {
 			h.trace.Outcome(outcome.Round, outcome.Kind.String())
 		}
@@ -52,7 +52,7 @@ func (h sessionHandler) HandleDecision(decision *hushpb.Decision) error {
 }
 
 func (h sessionHandler) HandleIndex(index session.Index) error {
-	return h.update(func() error {
+	return h.runTransaction(func() error {
 		if h.trace.Index != nil {
 			h.trace.Index(index.LastRound)
 		}
@@ -66,7 +66,7 @@ func (h sessionHandler) HandleIndex(index session.Index) error {
 }
 
 func (h sessionHandler) HandleMembership(membership session.Membership) error {
-	return h.update(func() error {
+	return h.runTransaction(func() error {
 		h.profile.Membership = &membership
 		h.saveRecord(&h.profile)
 		return nil
@@ -74,7 +74,7 @@ func (h sessionHandler) HandleMembership(membership session.Membership) error {
 }
 
 func (h sessionHandler) HandleStatus(status session.Status) error {
-	return h.update(func() error {
+	return h.runTransaction(func() error {
 		if status.State != h.sessionStatus.State {
 			h.readCount = 0
 		}

@@ -26,7 +26,7 @@ func (c *Client) ListNames(conversationID string) ([]Message, error) {
 }
 
 func (c *Client) listPage(list table, conversationID string, page Page) ([]Message, error) {
-	return evaluate(c, func() ([]Message, error) {
+	return evaluateTransaction(c, func() ([]Message, error) {
 		conversation, err := c.getConversation(conversationID)
 		if err != nil {
 			return nil, err
@@ -61,7 +61,7 @@ func (c *Client) listPage(list table, conversationID string, page Page) ([]Messa
 
 // GetMessage returns a text, a name or a request.
 func (c *Client) GetMessage(messageID string) (Message, error) {
-	return evaluate(c, func() (Message, error) {
+	return evaluateTransaction(c, func() (Message, error) {
 		stored, err := c.getMessage(messageID)
 		if err != nil {
 			return Message{}, err
@@ -72,7 +72,7 @@ func (c *Client) GetMessage(messageID string) (Message, error) {
 
 // GetQuotedMessage returns the message that reply quotes, if that is in the same history.
 func (c *Client) GetQuotedMessage(reply Message) (Message, error) {
-	return evaluate(c, func() (Message, error) {
+	return evaluateTransaction(c, func() (Message, error) {
 		stored, err := c.getHistoryMessage(parseIdentifier(reply.ConversationID), reply.ReplyTo)
 		if err != nil {
 			return Message{}, err
@@ -89,7 +89,7 @@ func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Mess
 	}
 	prefix := tableHistory.buildKey()
 	if conversationID != "" {
-		conversation, err := evaluate(c, func() (*conversationRecord, error) { return c.getConversation(conversationID) })
+		conversation, err := evaluateTransaction(c, func() (*conversationRecord, error) { return c.getConversation(conversationID) })
 		if err != nil {
 			return nil, err
 		}
@@ -100,7 +100,7 @@ func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Mess
 	matches, span := []Message{}, store.SelectPrefix(prefix)
 	for scannedCount := batchSize; scannedCount == batchSize; {
 		scannedCount = 0
-		if err := c.update(func() error {
+		if err := c.runTransaction(func() error {
 			for stored := range scanValues[messageRecord](c, span) {
 				if strings.Contains(foldText(stored.Content.Text), query) {
 					matches = append(matches, c.presentMessage(stored))
@@ -132,7 +132,7 @@ func foldText(text string) string {
 
 // FindFirstUnread returns the oldest unread message of a conversation.
 func (c *Client) FindFirstUnread(conversationID string) (Message, error) {
-	return evaluate(c, func() (Message, error) {
+	return evaluateTransaction(c, func() (Message, error) {
 		id := parseIdentifier(conversationID)
 		if unread := c.listReferencedMessages(store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(id[:]))), 1); len(unread) > 0 {
 			return c.presentMessage(unread[0]), nil
@@ -158,7 +158,7 @@ func (c *Client) MarkRead(conversationID, lastMessageID string) error {
 	// Each batch is a transaction of its own: a missed round would show the entry that much was unread.
 	const batchSize = 500
 	for markedCount := batchSize; err == nil && markedCount == batchSize; {
-		err = c.update(func() error {
+		err = c.runTransaction(func() error {
 			messages := c.listReferencedMessages(span, batchSize)
 			for _, message := range messages {
 				c.clearUnread(message)
@@ -174,7 +174,7 @@ func (c *Client) MarkRead(conversationID, lastMessageID string) error {
 
 // DeleteMessage erases a text and its evidence from this profile only.
 func (c *Client) DeleteMessage(messageID string) error {
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		message, err := c.getMessage(messageID)
 		if err != nil {
 			return err

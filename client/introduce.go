@@ -19,7 +19,7 @@ func Introduce(first, second *Client) (conversationID string, err error) {
 	directions := [][2]*Client{{first, second}, {second, first}}
 	for _, direction := range directions {
 		c, peer := direction[0], &direction[1].profile // These fields of a profile never change.
-		if err := c.update(func() error {
+		if err := c.runTransaction(func() error {
 			conversation, err := c.newContactConversation(peer.MemberKey, peer.Identity.Public, peer.BucketValue)
 			if err != nil {
 				return err
@@ -71,7 +71,7 @@ func IntroduceGroup(name string, admin *Client, others []*Client) (conversationI
 	}
 	id, state := generateIdentifier(), group.NewState(roster...)
 	for _, c := range clients {
-		if err := c.update(func() error { c.addGroup(id, name, authorSeeds[c], state); return nil }); err != nil {
+		if err := c.runTransaction(func() error { c.addGroup(id, name, authorSeeds[c], state); return nil }); err != nil {
 			return "", err
 		}
 	}

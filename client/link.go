@@ -101,7 +101,7 @@ func (r *linkRecord) openRequest(sealed []byte) ([]byte, error) {
 // CreateLink returns a new contact link, or a new invitation to a group in which this member is an
 // admin. Requests arrive at this member, who must accept each.
 func (c *Client) CreateLink(options LinkOptions) (Link, error) {
-	return evaluate(c, func() (_ Link, err error) {
+	return evaluateTransaction(c, func() (_ Link, err error) {
 		if len(c.links) >= MaxLinkCount {
 			return Link{}, fmt.Errorf("%w: the profile has %d links; revoke one first", ErrLimitExceeded, len(c.links))
 		}
@@ -128,7 +128,7 @@ func (c *Client) CreateLink(options LinkOptions) (Link, error) {
 
 // ListLinks returns the unrevoked links, oldest first.
 func (c *Client) ListLinks() ([]Link, error) {
-	return evaluate(c, func() ([]Link, error) {
+	return evaluateTransaction(c, func() ([]Link, error) {
 		links := []Link{}
 		for _, link := range c.links {
 			links = append(links, c.presentLink(link))
@@ -140,7 +140,7 @@ func (c *Client) ListLinks() ([]Link, error) {
 
 // RevokeLink erases a link's private keys. Requests that were not yet read are lost. Existing contacts stay.
 func (c *Client) RevokeLink(linkID string) error {
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		link := c.links[parseIdentifier(linkID)]
 		if link == nil {
 			return fmt.Errorf("link %.16q %w", linkID, ErrNotFound)

@@ -26,7 +26,7 @@ func (c *Client) GetProfile() Profile {
 // SetDisplayName changes the name that others see. Contacts and small groups are told now, and a
 // large group with this member's next post.
 func (c *Client) SetDisplayName(name string) error {
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		name, err := normalizeName(name)
 		if err = cmp.Or(err, c.checkOutboxSpace()); err != nil || name == c.profile.Name {
 			return err
@@ -62,7 +62,7 @@ func normalizeName(name string) (string, error) {
 // ignores a blocked member's messages, requests and group posts. Earlier messages stay reportable.
 func (c *Client) SetBlocked(member string, isBlocked bool) error {
 	member = normalizeFingerprint(member)
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		ownFingerprint := franking.FormatFingerprint(c.profile.MemberKey)
 		if _, err := base32.StdEncoding.DecodeString(strings.ToUpper(member)); err != nil || len(member) != len(ownFingerprint) || member == ownFingerprint {
 			return fmt.Errorf("%w: %.40q is not the fingerprint of another member", ErrInvalidArgument, member)
@@ -84,7 +84,7 @@ func (c *Client) SetBlocked(member string, isBlocked bool) error {
 
 // ListBlocked returns the fingerprints of the blocked members.
 func (c *Client) ListBlocked() ([]string, error) {
-	return evaluate(c, func() ([]string, error) { return append([]string{}, c.profile.BlockedMembers...), nil })
+	return evaluateTransaction(c, func() ([]string, error) { return append([]string{}, c.profile.BlockedMembers...), nil })
 }
 
 func normalizeFingerprint(member string) string {
@@ -97,7 +97,7 @@ func (c *Client) isBlocked(memberKey [32]byte) bool {
 
 // ListNotices returns the notices that have not been dismissed, oldest first.
 func (c *Client) ListNotices() ([]Notice, error) {
-	return evaluate(c, func() ([]Notice, error) {
+	return evaluateTransaction(c, func() ([]Notice, error) {
 		notices := []Notice{}
 		for _, notice := range listValues[Notice](c, tableNotices.buildKey()) {
 			notices = append(notices, *notice)
@@ -109,7 +109,7 @@ func (c *Client) ListNotices() ([]Notice, error) {
 
 // DismissNotice deletes a notice.
 func (c *Client) DismissNotice(noticeID string) error {
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		id := parseIdentifier(noticeID)
 		if c.store.Get(tableNotices.buildKey(id[:])) == nil {
 			return fmt.Errorf("notice %.40q %w", noticeID, ErrNotFound)

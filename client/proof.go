@@ -33,7 +33,7 @@ type ProofSummary struct {
 // GetReportProof returns the signed evidence of a report's submission and of its answer. It is
 // available while the client retains the directory of the submission: for at least 30 days.
 func (c *Client) GetReportProof(reportID string) (ReportProof, error) {
-	return evaluate(c, func() (ReportProof, error) {
+	return evaluateTransaction(c, func() (ReportProof, error) {
 		report, err := c.getReport(reportID)
 		if err != nil {
 			return ReportProof{}, err

@@ -14,7 +14,7 @@ import (
 
 // PreviewReport returns exactly what a report of an incoming text, name or request shows a moderator.
 func (c *Client) PreviewReport(messageID string) (ReportPreview, error) {
-	return evaluate(c, func() (ReportPreview, error) {
+	return evaluateTransaction(c, func() (ReportPreview, error) {
 		preview, _, err := c.getEvidence(messageID)
 		return preview, err
 	})
@@ -22,7 +22,7 @@ func (c *Client) PreviewReport(messageID string) (ReportPreview, error) {
 
 // ExportReport returns the canonical encoding of the report of a message, and sends nothing.
 func (c *Client) ExportReport(messageID string) ([]byte, error) {
-	return evaluate(c, func() ([]byte, error) {
+	return evaluateTransaction(c, func() ([]byte, error) {
 		_, evidence, err := c.getEvidence(messageID)
 		return evidence, err
 	})
@@ -44,7 +44,7 @@ func (c *Client) getEvidence(messageID string) (ReportPreview, []byte, error) {
 // SubmitReport queues the report of a message. The client sends it, anonymously, until it holds a
 // verdict. If the message was already reported, SubmitReport returns that report.
 func (c *Client) SubmitReport(messageID string, category Category) (Report, error) {
-	return evaluate(c, func() (Report, error) {
+	return evaluateTransaction(c, func() (Report, error) {
 		id := parseIdentifier(messageID)
 		if existing := c.findReport(id); existing != nil {
 			return c.presentReport(existing), nil
@@ -59,7 +59,7 @@ func (c *Client) SubmitReport(messageID string, category Category) (Report, erro
 
 // SubmitEncodedReport queues an exported report, or any other bytes, without checking them.
 func (c *Client) SubmitEncodedReport(encoded []byte, category Category) (Report, error) {
-	return evaluate(c, func() (Report, error) {
+	return evaluateTransaction(c, func() (Report, error) {
 		return c.addReport(&reportRecord{ID: generateIdentifier()}, bytes.Clone(encoded), category)
 	})
 }
@@ -83,7 +83,7 @@ func (c *Client) addReport(report *reportRecord, encoded []byte, category Catego
 
 // GetReport returns the status of a report. The ID of a message's report is the message's ID.
 func (c *Client) GetReport(reportID string) (Report, error) {
-	return evaluate(c, func() (Report, error) {
+	return evaluateTransaction(c, func() (Report, error) {
 		report, err := c.getReport(reportID)
 		if err != nil {
 			return Report{}, err
@@ -94,7 +94,7 @@ func (c *Client) GetReport(reportID string) (Report, error) {
 
 // ListReports returns this member's reports, newest first.
 func (c *Client) ListReports() ([]Report, error) {
-	return evaluate(c, func() ([]Report, error) {
+	return evaluateTransaction(c, func() ([]Report, error) {
 		reports := []Report{}
 		for _, report := range append(listValues[reportRecord](c, tableFinalReports.buildKey()), c.openReports...) {
 			reports = append(reports, c.presentReport(report))
@@ -120,7 +120,7 @@ func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, erro
 func (c *Client) RefreshReports(ctx context.Context) error {
 	var reports []*reportRecord
 	var previousRound uint64
-	if err := c.update(func() error {
+	if err := c.runTransaction(func() error {
 		previousRound = c.progress.FilledRound
 		for _, report := range c.openReports {
 			if report.hasVerdict() {

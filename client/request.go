@@ -26,7 +26,7 @@ func buildRequestKey(message *messageRecord) []byte {
 
 // ListRequests returns the unanswered contact and group requests of unblocked members, oldest first.
 func (c *Client) ListRequests() ([]Request, error) {
-	return evaluate(c, func() ([]Request, error) {
+	return evaluateTransaction(c, func() ([]Request, error) {
 		requests := []Request{}
 		for _, request := range listValues[requestRecord](c, tableRequests.buildKey()) {
 			if stored := c.findMessage(request.MessageID); stored != nil && !c.isBlocked(stored.Author) {
@@ -41,7 +41,7 @@ func (c *Client) ListRequests() ([]Request, error) {
 
 // AcceptRequest makes the requester a contact with the optional localName, or adds the requester to the group.
 func (c *Client) AcceptRequest(requestID, localName string) (Conversation, error) {
-	return evaluate(c, func() (Conversation, error) {
+	return evaluateTransaction(c, func() (Conversation, error) {
 		message, request, err := c.getRequest(requestID)
 		if err = cmp.Or(err, c.checkOutboxSpace()); err != nil {
 			return Conversation{}, err
@@ -68,7 +68,7 @@ func (c *Client) AcceptRequest(requestID, localName string) (Conversation, error
 
 // DeclineRequest discards a request. The requester is not told. Report or block first, if at all.
 func (c *Client) DeclineRequest(requestID string) error {
-	return c.update(func() error {
+	return c.runTransaction(func() error {
 		message, _, err := c.getRequest(requestID)
 		if err != nil {
 			return err

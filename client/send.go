@@ -18,7 +18,7 @@ func (c *Client) Send(conversationID, text string) (Message, error) {
 
 // SendReply is Send with a reference to another message of the conversation. The quoted text is not sent.
 func (c *Client) SendReply(conversationID, text, replyToID string) (Message, error) {
-	return evaluate(c, func() (Message, error) {
+	return evaluateTransaction(c, func() (Message, error) {
 		conversation, err := c.getConversation(conversationID)
 		if err != nil {
 			return Message{}, err
@@ -34,7 +34,7 @@ func (c *Client) SendReply(conversationID, text, replyToID string) (Message, err
 
 // RetryMessage replaces a failed message with a new one that has the same text, and a new ID.
 func (c *Client) RetryMessage(messageID string) (Message, error) {
-	return evaluate(c, func() (Message, error) {
+	return evaluateTransaction(c, func() (Message, error) {
 		failed, err := c.getMessage(messageID)
 		if err != nil {
 			return Message{}, err

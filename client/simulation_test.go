@@ -119,7 +119,7 @@ func (s *simulation) addMember(name string) *member {
 func (s *simulation) addMemberWithStore(name string, backend store.Store) *member {
 	m := &member{backend: backend, slotCount: 2, operationCount: map[onion.OperationKind]int{}}
 	m.Client = testutil.RequireValue(newClient(s.buildOptions(m), backend, func(c *Client, shared *session.Shared) error {
-		return c.update(func() error {
+		return c.runTransaction(func() error {
 			testutil.PanicOnError(c.createProfile(name))
 			certificate := s.network.Sign(s.identityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: c.profile.MemberKey[:]})
 			return c.completeProfile(session.Membership{

@@ -21,7 +21,7 @@ func (c *Client) GetTraffic() Traffic { return Traffic(c.session.Traffic()) }
 // SetBackground selects the background schedule, with one slot in 64 rounds, or the foreground
 // schedule, which is the default. The entry sees which one a member uses.
 func (c *Client) SetBackground(isBackground bool) {
-	_ = c.update(func() error { // A stopped client has no schedule.
+	_ = c.runTransaction(func() error { // A stopped client has no schedule.
 		c.isBackground = isBackground
 		c.session.SetBackground(isBackground)
 		return nil

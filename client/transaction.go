@@ -7,9 +7,9 @@ import (
 	"hushmarket.example/hush/client/internal/store"
 )
 
-// update runs change as one transaction, and then publishes its events. There is no rollback, so
+// runTransaction runs change as one transaction, and then publishes its events. There is no rollback, so
 // change validates before it modifies. A failure of the store stops the client.
-func (c *Client) update(change func() error) error {
+func (c *Client) runTransaction(change func() error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.changed.Broadcast()
@@ -26,9 +26,9 @@ func (c *Client) update(change func() error) error {
 	return err
 }
 
-// evaluate is update for a function with a result.
-func evaluate[T any](c *Client, compute func() (T, error)) (result T, err error) {
-	if err = c.update(func() (err error) { result, err = compute(); return err }); err != nil {
+// evaluateTransaction is runTransaction for a function with a result.
+func evaluateTransaction[T any](c *Client, compute func() (T, error)) (result T, err error) {
+	if err = c.runTransaction(func() (err error) { result, err = compute(); return err }); err != nil {
 		return *new(T), err
 	}
 	return result, nil

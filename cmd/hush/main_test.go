@@ -27,7 +27,7 @@ func TestScripts(t *testing.T) {
 			})
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitOutput},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitForOutput},
 	})
 }
 
@@ -39,8 +39,8 @@ func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
 	}
 }
 
-// waitOutput implements "wait-output REGEXP COMMAND...", which repeats the command until its stdout matches.
-func waitOutput(script *testscript.TestScript, _ bool, arguments []string) {
+// waitForOutput implements "wait-output REGEXP COMMAND...", which repeats the command until its stdout matches.
+func waitForOutput(script *testscript.TestScript, _ bool, arguments []string) {
 	pattern := regexp.MustCompile(arguments[0])
 	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		if script.Exec(arguments[1], arguments[2:]...) == nil && pattern.MatchString(script.ReadFile("stdout")) {

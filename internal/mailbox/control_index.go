@@ -3,7 +3,6 @@ package mailbox
 import (
 	"context"
 	"crypto/ed25519"
-	"runtime"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -12,6 +11,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/controlstate"
 	"hushmarket.example/hush/internal/mailbox/kv"
+	"hushmarket.example/hush/internal/parallel"
 )
 
 // indexCache holds the signed indexes of the newest requested round, which all live streams share.
@@ -75,16 +75,8 @@ func (c *Control) signRoundIndexes(decision *hushpb.Decision) ([]*hushpb.Signed,
 	}); err != nil {
 		return nil, err
 	}
-	signed, workerCount := make([]*hushpb.Signed, len(indexes)), min(runtime.GOMAXPROCS(0), len(indexes))
-	var workers sync.WaitGroup
-	for worker := range workerCount {
-		workers.Go(func() {
-			for position := worker; position < len(indexes); position += workerCount {
-				signed[position] = c.env.Network.Sign(c.env.IdentityKey, indexes[position])
-			}
-		})
-	}
-	workers.Wait()
+	signed := make([]*hushpb.Signed, len(indexes))
+	parallel.RunTasks(len(indexes), func(position int) { signed[position] = c.env.Network.Sign(c.env.IdentityKey, indexes[position]) })
 	return signed, nil
 }
 

@@ -34,7 +34,7 @@ func mixForward(t testing.TB, network *directory.Network, position int, keys *ho
 	for first := 0; first < len(elements); first += dataflow.ChunkSize {
 		testutil.RequireNoError(t, input.ConsumeChunk(first, elements[first:min(first+dataflow.ChunkSize, len(elements))]))
 	}
-	_, err = input.finish()
+	_, err = input.waitForDigest()
 	testutil.RequireNoError(t, err)
 	task.routeOutputs(1)
 	shuffled, _ := shuffleParts(task.Output.(dataflow.Parts))

@@ -48,9 +48,9 @@ func NewControl(env *role.Environment) (*Control, error) {
 // Run implements role.Role.
 func (c *Control) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, duty := range []func(context.Context){c.publishKeys, c.raiseFloor} {
+	for _, leaderTask := range []func(context.Context){c.publishKeys, c.raiseFloor} {
 		group.Go(func() error {
-			c.group.RunAsLeader(ctx, duty)
+			c.group.RunAsLeader(ctx, leaderTask)
 			return nil
 		})
 	}
@@ -105,7 +105,7 @@ func (c *Control) GetRoundKeys(_ context.Context, request *hushpb.GetRoundKeysRe
 	return keys, nil
 }
 
-// checkRound refuses a round in the future, for now: the caller may ask again.
+// checkRound refuses a round in the future. The error is not final, so the caller may retry.
 func (c *Control) checkRound(round uint64) error {
 	if !c.env.Clock.IsAgreed() {
 		return status.Error(codes.Unavailable, "this replica does not have the agreed time yet")

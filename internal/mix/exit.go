@@ -78,8 +78,8 @@ func (o operationOutput) SelectPart(selector *hushpb.Selector) (dataflow.Part, e
 	return part, nil
 }
 
-// runSeal is the exit's Wrap stage: it seals the mailbox shards' results.
-func (w *Worker) runSeal(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+// runExitWrap is the exit's Wrap stage: it seals the mailbox shards' results.
+func (w *Worker) runExitWrap(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
 	forward, err := w.env.Dataflow.Compute(ctx, plan, dataflow.Peel, partition)
 	if err != nil {
 		return nil, err

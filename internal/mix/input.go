@@ -39,7 +39,7 @@ type boundInput struct {
 func (w *Worker) processInput(ctx context.Context, plan *hushpb.RoundPlan, source dataflow.Task, processor chunkProcessor) (*hushpb.Manifest, error) {
 	input := &boundInput{processor: processor}
 	streamError := w.env.Dataflow.Stream(ctx, plan, source, nil, input)
-	digest, err := input.finish()
+	digest, err := input.waitForDigest()
 	if streamError != nil {
 		return nil, streamError
 	}
@@ -90,8 +90,8 @@ func hashElements(elements [][]byte) (digest [sha256.Size]byte) {
 	return digest
 }
 
-// finish waits for the chunks, and returns the digest of the whole input.
-func (b *boundInput) finish() ([sha256.Size]byte, error) {
+// waitForDigest waits for the chunks, and returns the digest of the whole input.
+func (b *boundInput) waitForDigest() ([sha256.Size]byte, error) {
 	err := b.workers.Wait()
 	return sha256.Sum256(b.chunkDigests), err
 }

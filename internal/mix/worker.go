@@ -49,7 +49,7 @@ func NewWorker(env *role.Environment) *Worker {
 	}
 	env.Dataflow.RegisterStage(dataflow.Peel, w.runPeel)
 	if env.Operator == directory.Exit {
-		env.Dataflow.RegisterStage(dataflow.Wrap, w.runSeal)
+		env.Dataflow.RegisterStage(dataflow.Wrap, w.runExitWrap)
 		return w
 	}
 	env.Dataflow.RegisterStage(dataflow.Shuffle, w.runShuffle)

@@ -29,13 +29,13 @@ func (m *Moderation) deliverResolutions(ctx context.Context) (madeProgress bool,
 	for _, delivery := range command.Deliveries {
 		for _, reporter := range delivery.Reporters {
 			reporter.Answer.Resolution = delivery.Resolution
-			answers = append(answers, reportwire.SealAnswer(m.env.Network, reportwire.AnswerSecret(reporter.AnswerSecret), m.sign(reporter.Answer)))
+			answers = append(answers, reportwire.SealAnswer(m.env.Network, reportwire.AnswerSecret(reporter.AnswerSecret), m.signDocument(reporter.Answer)))
 		}
 	}
 	if err := m.writeAnswers(ctx, answers); err != nil {
 		return false, err
 	}
-	return true, m.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_ConfirmDeliveries{ConfirmDeliveries: command}})
+	return true, m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_ConfirmDeliveries{ConfirmDeliveries: command}})
 }
 
 // writeAnswers returns once the mailbox has stored answers durably. It sorts them by address, so

@@ -38,11 +38,11 @@ func BenchmarkIntake(b *testing.B) {
 			for round := range slices.Chunk(sealed, 2000) {
 				n.mailbox.commitRound(round...)
 			}
-			n.waitAnswer(sealed[b.N-1], 0)
+			n.waitForAnswer(sealed[b.N-1], 0)
 			b.StopTimer()
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "reports/s")
 			for _, report := range sealed {
-				if verdict := n.waitAnswer(report, 0).Verdict; verdict != expected {
+				if verdict := n.waitForAnswer(report, 0).Verdict; verdict != expected {
 					b.Fatalf("verdict is %v, expected %v", verdict, expected)
 				}
 			}
@@ -55,14 +55,14 @@ func BenchmarkCertify(b *testing.B) {
 	n := startFakeNetwork(b)
 	code, err := invite.ParseCode(n.createInvite(b.N))
 	testutil.RequireNoError(n.t, err)
-	recipient := n.waitDirectory()
+	recipient := n.waitForDirectory()
 	var joins errgroup.Group
 	joins.SetLimit(512)
 	b.ResetTimer()
 	for range b.N {
 		joins.Go(func() error {
 			privateKey, _ := frankingtest.NewMember()
-			_, err := n.certify(recipient, code.Secret, privateKey)
+			_, err := n.certifyMember(recipient, code.Secret, privateKey)
 			return err
 		})
 	}

@@ -32,11 +32,11 @@ func startCluster(t testing.TB, options nodetest.Options) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{Cluster: nodetest.Start(t, options), t: t, ctx: ctx}
-	c.admin = c.connect(modclient.NewCredential(c.Store, modclient.DeriveAdminToken(c.IdentityKeys[directory.Moderation])))
+	c.admin = c.connectModerator(modclient.NewCredential(c.Store, modclient.DeriveAdminToken(c.IdentityKeys[directory.Moderation])))
 	return c
 }
 
-func (c *testCluster) connect(credential modclient.Credential) *modclient.Client {
+func (c *testCluster) connectModerator(credential modclient.Credential) *modclient.Client {
 	client, err := modclient.New(credential)
 	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { client.Close() })

@@ -43,7 +43,7 @@ func (c *console) CreateInvite(ctx context.Context, request *hushpb.CreateInvite
 		CreatedUnixMs: nowUnixMs,
 		ExpiresUnixMs: nowUnixMs + 1000*uint64(cmp.Or(request.LifetimeSeconds, defaultInviteLifetimeSeconds)),
 	}
-	if _, err := c.execute(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_CreateInvite{CreateInvite: created}}); err != nil {
+	if _, err := c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_CreateInvite{CreateInvite: created}}); err != nil {
 		return nil, err
 	}
 	response := &hushpb.CreateInviteResponse{Code: code.Encode()}
@@ -51,7 +51,7 @@ func (c *console) CreateInvite(ctx context.Context, request *hushpb.CreateInvite
 }
 
 func (c *console) RevokeInvite(ctx context.Context, request *hushpb.RevokeInviteRequest) (*emptypb.Empty, error) {
-	return c.execute(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeInvite{RevokeInvite: normalizeIdentifier(request.Id)}})
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeInvite{RevokeInvite: normalizeIdentifier(request.Id)}})
 }
 
 func (c *console) ListInvites(_ context.Context, page *hushpb.Page) (*hushpb.ListInvitesResponse, error) {
@@ -80,7 +80,7 @@ func (c *console) AddModerator(ctx context.Context, moderator *hushpb.Moderator)
 	}
 	token := getCaller(ctx).deriveValue("moderator-token")
 	command := &hushpb.ModerationCommand_AddModerator{Moderator: moderator, TokenHash: hashToken(token[:])}
-	if _, err := c.execute(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddModerator_{AddModerator: command}}); err != nil {
+	if _, err := c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddModerator_{AddModerator: command}}); err != nil {
 		return nil, err
 	}
 	return &hushpb.AddModeratorResponse{Credential: modclient.NewCredential(c.env.Store, token).Encode()}, nil
@@ -90,7 +90,7 @@ func (c *console) RevokeModerator(ctx context.Context, request *hushpb.RevokeMod
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	return c.execute(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeModerator{RevokeModerator: normalizeIdentifier(request.Name)}})
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeModerator{RevokeModerator: normalizeIdentifier(request.Name)}})
 }
 
 func (c *console) ListModerators(ctx context.Context, _ *emptypb.Empty) (*hushpb.ListModeratorsResponse, error) {
@@ -124,5 +124,5 @@ func (c *console) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup) (*em
 	if len(command.Ratchets) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "this key backup matches no retained directory: check that it is from this network")
 	}
-	return c.execute(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
 }

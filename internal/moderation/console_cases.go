@@ -61,7 +61,7 @@ func (c *console) TakeAction(ctx context.Context, request *hushpb.TakeActionRequ
 	for index, id := range request.CaseIds {
 		request.CaseIds[index] = normalizeIdentifier(id)
 	}
-	return c.execute(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_TakeAction{TakeAction: request}})
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_TakeAction{TakeAction: request}})
 }
 
 func (c *console) ListAudit(ctx context.Context, page *hushpb.Page) (*hushpb.ListAuditResponse, error) {

@@ -72,7 +72,7 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	if err := s.waitCurrent(ctx); err != nil {
+	if err := s.waitUntilCurrent(ctx); err != nil {
 		return nil, err
 	}
 	// The entry must not regain an envelope key that it has erased, nor collect those of the far future.
@@ -131,7 +131,7 @@ func (s *directoryService) commitKeys(ctx context.Context, command *hushpb.Moder
 		return err
 	}
 	// The request ID stops a late copy of the command from restoring keys that the hop has since replaced.
-	return s.propose(ctx, &hushpb.ModerationCommand{
+	return s.proposeCommand(ctx, &hushpb.ModerationCommand{
 		RequestId: []byte(rand.Text()),
 		Command:   &hushpb.ModerationCommand_PublishKeys_{PublishKeys: command},
 	})

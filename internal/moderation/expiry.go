@@ -30,7 +30,7 @@ func (m *Moderation) expireState(ctx context.Context) (madeProgress bool, err er
 	if command == nil {
 		return false, err
 	}
-	return true, m.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Expire_{Expire: command}})
+	return true, m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Expire_{Expire: command}})
 }
 
 // planExpiry returns what can be erased given a committed round, or nil if nothing can.

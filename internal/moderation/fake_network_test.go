@@ -93,8 +93,8 @@ func (n *fakeNetwork) publishKeys(hop directory.Operator) (envelopeKey []byte) {
 	return response.EnvelopeKey
 }
 
-// waitDirectory returns the directory of n.chain, once every hop node holds it.
-func (n *fakeNetwork) waitDirectory() (newest *directory.Directory) {
+// waitForDirectory returns the directory of n.chain, once every hop node holds it.
+func (n *fakeNetwork) waitForDirectory() (newest *directory.Directory) {
 	expectedKeys := n.chain.NewVerifier().HopKeys
 	for _, name := range n.ListNodes(directory.Hops...) {
 		store := n.GetNodeStore(name)
@@ -106,7 +106,7 @@ func (n *fakeNetwork) waitDirectory() (newest *directory.Directory) {
 	return newest
 }
 
-func (n *fakeNetwork) certify(recipient *directory.Directory, secret invite.Secret, memberKey ed25519.PrivateKey) (*hushpb.CertifyResponse, error) {
+func (n *fakeNetwork) certifyMember(recipient *directory.Directory, secret invite.Secret, memberKey ed25519.PrivateKey) (*hushpb.CertifyResponse, error) {
 	sealed, err := invite.SealRequest(n.Network, recipient, secret, memberKey)
 	if err != nil {
 		return nil, err
@@ -123,7 +123,7 @@ type sealedReport struct {
 }
 
 func (n *fakeNetwork) sealReports(reports ...[]byte) (sealed []sealedReport) {
-	recipient := n.waitDirectory()
+	recipient := n.waitForDirectory()
 	for _, report := range reports {
 		filing := reportwire.Filing{Secret: reportwire.NewSecret(), Category: reportwire.CategoryThreat, Report: report}
 		writes, err := filing.Seal(n.Network, recipient)
@@ -137,8 +137,8 @@ func (n *fakeNetwork) sealReports(reports ...[]byte) (sealed []sealedReport) {
 	return sealed
 }
 
-// waitAnswer returns the answer at index of a report's answer address.
-func (n *fakeNetwork) waitAnswer(report sealedReport, index int) reportwire.Answer {
+// waitForAnswer returns the answer at index of a report's answer address.
+func (n *fakeNetwork) waitForAnswer(report sealedReport, index int) reportwire.Answer {
 	n.t.Helper()
 	testutil.RequireNoError(n.t, n.mailbox.changed.WaitUntil(n.ctx, func() bool { return len(n.mailbox.listAnswers(report)) > index }))
 	answer, err := reportwire.OpenAnswer(n.Network, report.Secret.DeriveAnswerSecret(), report.Report, n.mailbox.listAnswers(report)[index].Body)

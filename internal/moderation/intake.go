@@ -9,10 +9,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/state"
+	"hushmarket.example/hush/internal/parallel"
 	"hushmarket.example/hush/internal/reportwire"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
@@ -52,7 +51,7 @@ func (m *Moderation) followShards(ctx context.Context) {
 			if cancels[shard.Number] == nil {
 				shardContext, cancel := context.WithCancel(ctx)
 				cancels[shard.Number] = cancel
-				followers.Go(func() { (&shardFollower{Moderation: m, shard: shard.Number}).run(shardContext) })
+				followers.Go(func() { (&shardFollower{Moderation: m, shard: shard.Number}).followReports(shardContext) })
 			}
 		}
 		return false
@@ -71,7 +70,7 @@ type shardFollower struct {
 	answering *errgroup.Group
 }
 
-func (f *shardFollower) run(ctx context.Context) {
+func (f *shardFollower) followReports(ctx context.Context) {
 	f.answering = new(errgroup.Group)
 	defer func() { _ = f.answering.Wait() }()
 	subscription := transport.Subscription[hushpb.WatchReportsResponse]{
@@ -113,7 +112,7 @@ func (f *shardFollower) decideBatch(ctx context.Context, records []*hushpb.Repor
 		return err
 	}
 	reports := make([]decidedReport, len(records))
-	runParallel(len(records), func(index int) { reports[index] = f.decideRecord(verifier, records[index]) })
+	parallel.RunTasks(len(records), func(index int) { reports[index] = f.decideRecord(verifier, records[index]) })
 	if err := f.answering.Wait(); err != nil {
 		return err
 	}
@@ -163,7 +162,7 @@ func (m *Moderation) decideRecord(verifier verifier, record *hushpb.ReportRecord
 	found := verifier.decideReport(opened.Report, record.Round)
 	answer := &hushpb.ReportAnswer{ReportHash: reportwire.HashReport(opened.Report), ReportRound: record.Round, Verdict: uint32(found.Verdict)}
 	answer.DueRound = reportwire.ComputeDueRound(m.env.Network, found.Verdict, record.Round)
-	sealedAnswer := reportwire.SealAnswer(m.env.Network, opened.AnswerSecret, m.sign(answer))
+	sealedAnswer := reportwire.SealAnswer(m.env.Network, opened.AnswerSecret, m.signDocument(answer))
 	sealedAnswer.VisibleRound = record.Round + reportwire.AnswerDelayRounds
 	return decidedReport{found, opened, answer, sealedAnswer}
 }
@@ -182,7 +181,7 @@ func (m *Moderation) fileReports(ctx context.Context, reports []decidedReport) e
 	}); err != nil || len(command.Reports) == 0 {
 		return err
 	}
-	return m.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_FileReports_{FileReports: command}})
+	return m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_FileReports_{FileReports: command}})
 }
 
 func (r *decidedReport) buildFiledReport(network *directory.Network, withEvidence bool) *hushpb.FiledReport {
@@ -213,23 +212,9 @@ func (f *shardFollower) saveCursor(ctx context.Context, completeRound uint64) er
 		}
 		return round <= completeRound
 	})
-	if err := f.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AdvanceCursor_{AdvanceCursor: command}}); err != nil {
+	if err := f.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AdvanceCursor_{AdvanceCursor: command}}); err != nil {
 		return err
 	}
 	f.cursor.Round, f.savedAt = completeRound, time.Now()
 	return nil
-}
-
-// runParallel calls run for each index below count, on all cores.
-func runParallel(count int, run func(index int)) {
-	var claimedCount atomic.Int64
-	var workers sync.WaitGroup
-	for range min(count, runtime.GOMAXPROCS(0)) {
-		workers.Go(func() {
-			for claimed := claimedCount.Add(1); claimed <= int64(count); claimed = claimedCount.Add(1) {
-				run(int(claimed - 1))
-			}
-		})
-	}
-	workers.Wait()
 }

@@ -44,11 +44,11 @@ func (s *memberService) Certify(ctx context.Context, request *hushpb.CertifyRequ
 		return nil, cmp.Or(err, refusal)
 	}
 	if usable != nil {
-		if err := s.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Certify_{Certify: command}}); err != nil {
+		if err := s.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Certify_{Certify: command}}); err != nil {
 			return nil, err
 		}
 	}
-	return &hushpb.CertifyResponse{Certificate: s.sign(&hushpb.MemberCertificate{MemberKey: command.MemberKey})}, nil
+	return &hushpb.CertifyResponse{Certificate: s.signDocument(&hushpb.MemberCertificate{MemberKey: command.MemberKey})}, nil
 }
 
 // WatchSuspensions implements hushpb.ModerationMembersServer. Each response follows a read barrier,
@@ -64,7 +64,7 @@ func (s *memberService) WatchSuspensions(request *hushpb.WatchSuspensionsRequest
 		}
 	}
 	for hasList, sentVersion := request.HeldList != nil, held.Version; ; hasList = true {
-		if err := s.waitCurrent(ctx); err != nil {
+		if err := s.waitUntilCurrent(ctx); err != nil {
 			return err
 		}
 		signed, version, err := s.loadSignedList()
@@ -89,7 +89,7 @@ func (s *memberService) WatchSuspensions(request *hushpb.WatchSuspensionsRequest
 
 // restoreStandings commits whatever the entry's copy of the list holds and this group has lost.
 func (s *memberService) restoreStandings(ctx context.Context, held *hushpb.SuspensionList) error {
-	if err := s.waitCurrent(ctx); err != nil {
+	if err := s.waitUntilCurrent(ctx); err != nil {
 		return err
 	}
 	var lost *hushpb.SuspensionList
@@ -97,7 +97,7 @@ func (s *memberService) restoreStandings(ctx context.Context, held *hushpb.Suspe
 		return err
 	}
 	s.env.Logger.Warn("the entry holds a newer suspension list, so this group was rolled back; merging it", "standing_count", len(lost.Standings))
-	return s.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: lost}})
+	return s.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: lost}})
 }
 
 func (s *memberService) loadSignedList() (signed *hushpb.Signed, version uint64, err error) {
@@ -112,7 +112,7 @@ func (s *memberService) loadSignedList() (signed *hushpb.Signed, version uint64,
 		return nil, 0, err
 	}
 	if list != nil {
-		s.signedList, s.listVersion = s.sign(list), list.Version
+		s.signedList, s.listVersion = s.signDocument(list), list.Version
 	}
 	return s.signedList, s.listVersion, nil
 }

@@ -56,7 +56,7 @@ func New(env *role.Environment) (*Moderation, error) {
 	var err error
 	m.group, err = env.StartGroup(role.ControlGroup, func(stateDirectory string) (_ replica.StateMachine, err error) {
 		m.database, err = pebblestate.Open(stateDirectory, pebblestate.Config{
-			Apply:       state.Machine{Sign: m.sign}.Apply,
+			Apply:       state.Machine{Sign: m.signDocument}.Apply,
 			AfterCommit: func(uint64) { m.applied.Broadcast() },
 			AfterLoad:   func(pebble.Reader) error { m.applied.Broadcast(); return nil },
 			Logger:      env.Logger,
@@ -118,8 +118,8 @@ func (m *Moderation) repeatStep(ctx context.Context, name string, interval time.
 	}
 }
 
-// waitCurrent blocks until the replica has recovered and has applied all that was committed before the call.
-func (m *Moderation) waitCurrent(ctx context.Context) error {
+// waitUntilCurrent blocks until the replica has recovered and has applied all that was committed before the call.
+func (m *Moderation) waitUntilCurrent(ctx context.Context) error {
 	select {
 	case <-m.recovered:
 		return m.group.ReadBarrier(ctx)
@@ -133,8 +133,8 @@ func (m *Moderation) readState(read func(*state.View)) error {
 	return m.database.View(func(reader pebble.Reader) error { return state.Read(reader, read) })
 }
 
-// propose commits command. It returns the state machine's refusal, if any, as a gRPC status.
-func (m *Moderation) propose(ctx context.Context, command *hushpb.ModerationCommand) error {
+// proposeCommand commits command. It returns the state machine's refusal, if any, as a gRPC status.
+func (m *Moderation) proposeCommand(ctx context.Context, command *hushpb.ModerationCommand) error {
 	command.Version, command.UnixMs = state.Version, m.getNowUnixMs()
 	result, err := m.group.Propose(ctx, hushpb.Marshal(command))
 	if err != nil {
@@ -143,7 +143,7 @@ func (m *Moderation) propose(ctx context.Context, command *hushpb.ModerationComm
 	return state.ParseResult(result)
 }
 
-func (m *Moderation) sign(document proto.Message) *hushpb.Signed {
+func (m *Moderation) signDocument(document proto.Message) *hushpb.Signed {
 	return m.env.Network.Sign(m.env.IdentityKey, document)
 }
 

@@ -47,7 +47,7 @@ func TestIntakeAnswersEachReportOnceAcrossRestarts(t *testing.T) {
 		n.mailbox.commitRound(append(batch, corrupted)...)
 		n.StopNode(name)
 		for index, report := range batch {
-			answer, opensCase := n.waitAnswer(report, 0), verdicts[index] != franking.VerdictRejected
+			answer, opensCase := n.waitForAnswer(report, 0), verdicts[index] != franking.VerdictRejected
 			visibleRound := n.mailbox.listAnswers(report)[0].VisibleRound
 			if answer.Verdict != verdicts[index] || (answer.DueRound != 0) != opensCase || visibleRound != report.record.Round+reportwire.AnswerDelayRounds {
 				t.Fatalf("report %d got %+v in round %d, expected %v", index, answer, visibleRound, verdicts[index])
@@ -71,8 +71,8 @@ func TestIntakeAnswersEachReportOnceAcrossRestarts(t *testing.T) {
 	for index, report := range sealed {
 		expectedCount := 1
 		if index%len(reports) == 0 {
-			if expectedCount = 2; n.waitAnswer(report, 1).Resolution != reportwire.ResolutionWarned {
-				t.Errorf("reporter %d got %+v, expected the resolution", index, n.waitAnswer(report, 1))
+			if expectedCount = 2; n.waitForAnswer(report, 1).Resolution != reportwire.ResolutionWarned {
+				t.Errorf("reporter %d got %+v, expected the resolution", index, n.waitForAnswer(report, 1))
 			}
 		}
 		if count := len(n.mailbox.listAnswers(report)); count != expectedCount {
@@ -159,18 +159,18 @@ func testConcurrentJoins(t *testing.T, n *fakeNetwork) {
 	const useLimit = 20
 	code, err := invite.ParseCode(n.createInvite(useLimit))
 	testutil.RequireNoError(n.t, err)
-	recipient := n.waitDirectory()
+	recipient := n.waitForDirectory()
 	var certifiedCount atomic.Int32
 	var joins sync.WaitGroup
 	for range 3 * useLimit {
 		joins.Go(func() {
 			privateKey, memberKey := frankingtest.NewMember()
-			if _, err := n.certify(recipient, code.Secret, privateKey); status.Code(err) == codes.InvalidArgument {
+			if _, err := n.certifyMember(recipient, code.Secret, privateKey); status.Code(err) == codes.InvalidArgument {
 				return
 			}
 			certifiedCount.Add(1)
 			var certificate hushpb.MemberCertificate
-			repeated, err := n.certify(recipient, code.Secret, privateKey)
+			repeated, err := n.certifyMember(recipient, code.Secret, privateKey)
 			if err != nil || n.Network.Verify(directory.Moderation, repeated.Certificate, &certificate) != nil || !bytes.Equal(certificate.MemberKey, memberKey[:]) {
 				t.Errorf("a repeated join gave %v, %v", repeated, err)
 			}
@@ -210,7 +210,7 @@ func testModeratorCredentials(t *testing.T, n *fakeNetwork) {
 		t.Errorf("one retried call gave %d codes and the invites %v, %v", len(inviteCodes), invites, err)
 	}
 
-	moderator := n.connect(credential)
+	moderator := n.connectModerator(credential)
 	expectDenied(moderator.AddModerator(n.ctx, &hushpb.Moderator{Name: "alias"}))
 	expectDenied(moderator.RevokeModerator(n.ctx, &hushpb.RevokeModeratorRequest{Name: "ana"}))
 	expectDenied(moderator.ListModerators(n.ctx, nil))

@@ -67,7 +67,7 @@ func (c *conversation) submitReport() (reportID string) {
 	return report.ID
 }
 
-func (c *conversation) waitVerdict(reportID string, expected franking.Verdict) {
+func (c *conversation) waitForVerdict(reportID string, expected franking.Verdict) {
 	c.t.Helper()
 	if report, err := c.recipient.WaitVerdict(c.ctx, reportID); err != nil || report.Verdict != expected.String() {
 		c.t.Fatalf("WaitVerdict = %q, %v; expected %v", report.Verdict, err, expected)
@@ -106,7 +106,7 @@ func TestReportWindowAndKeyErasure(t *testing.T) {
 	testutil.RequireNoError(c.t, err)
 	for _, offset := range []time.Duration{0, 15 * day, 30 * day} {
 		c.advanceClock(offset)
-		c.waitVerdict(c.submitReport(), franking.VerdictVerified)
+		c.waitForVerdict(c.submitReport(), franking.VerdictVerified)
 	}
 
 	// The mailbox's round decides expiry, and the keys outlive the window until intake is drained.
@@ -114,7 +114,7 @@ func TestReportWindowAndKeyErasure(t *testing.T) {
 	nodetest.WaitUntil(t, "the entry can run on day 33 without moderation", func() bool {
 		return c.GetNodeStore("hop1-1").FindNewestDirectory(c.Network.CountRounds(33*day)) != nil
 	})
-	c.waitVerdict(c.submitReport(), franking.VerdictVerified)
+	c.waitForVerdict(c.submitReport(), franking.VerdictVerified)
 	c.stopOperator(directory.Moderation)
 	if !c.isOnModerationDisks(ratchets[0].ChainKey) {
 		t.Fatal("the search does not find a key that is not yet erased")
@@ -123,8 +123,8 @@ func TestReportWindowAndKeyErasure(t *testing.T) {
 	c.advanceClock(33 * day)
 	late := c.submitReport()
 	c.startOperator(directory.Moderation)
-	c.waitVerdict(pending, franking.VerdictVerified)
-	c.waitVerdict(late, franking.VerdictExpired)
+	c.waitForVerdict(pending, franking.VerdictVerified)
+	c.waitForVerdict(late, franking.VerdictExpired)
 
 	nodetest.WaitUntil(t, "the first key is erased", func() bool { return !c.isOnModerationDisks(ratchets[0].ChainKey) })
 	c.expectVerdict(c.report, franking.VerdictExpired)
@@ -139,7 +139,7 @@ func TestRollbackKeepsSuspensionsAndRebuildsCases(t *testing.T) {
 	oldDisks := c.saveDisks()
 	c.startOperator(directory.Moderation)
 	reportID := c.submitReport()
-	c.waitVerdict(reportID, franking.VerdictVerified)
+	c.waitForVerdict(reportID, franking.VerdictVerified)
 	opened := c.listCases()[0]
 	if opened.Message.Sender != c.sender.GetProfile().Member || string(opened.Message.Text) != "a threat" {
 		t.Fatalf("case is %v", opened)

@@ -99,7 +99,7 @@ func (m *Moderation) importSeed(ctx context.Context) error {
 		}
 	}
 	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: ratchets, OnlyIfEmpty: len(m.selectUsedRatchets(ratchets)) == 0}
-	if err := m.propose(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}}); err != nil {
+	if err := m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}}); err != nil {
 		return err
 	}
 	return os.RemoveAll(path)

@@ -33,7 +33,7 @@ type finding struct {
 
 // loadVerifier returns a verifier that knows every key and directory committed before the call.
 func (m *Moderation) loadVerifier(ctx context.Context) (verifier, error) {
-	if err := m.waitCurrent(ctx); err != nil {
+	if err := m.waitUntilCurrent(ctx); err != nil {
 		return verifier{}, err
 	}
 	keys, err := m.loadKeys()

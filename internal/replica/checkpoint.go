@@ -52,7 +52,7 @@ func (g *Group) writeCheckpoint(retention consensus.Retention) (snapshotSize int
 		err = g.useSnapshot(func(snapshot Snapshot) (err error) {
 			index = snapshot.Index()
 			if status, _ := g.watchStatus(); index > status.CheckpointIndex {
-				snapshotSize, err = g.storage.snapshots.write(index, snapshot)
+				snapshotSize, err = g.storage.snapshots.writeSnapshot(index, snapshot)
 			}
 			return err
 		})
@@ -61,7 +61,7 @@ func (g *Group) writeCheckpoint(retention consensus.Retention) (snapshotSize int
 		return 0, err
 	}
 	// Sync may have seen an index whose task the applier has not yet reported to the node.
-	if err := g.runOnApplier(func() { g.update(func() { g.node.Checkpoint(index, retention) }) }); err != nil {
+	if err := g.runOnApplier(func() { g.updateNode(func() { g.node.Checkpoint(index, retention) }) }); err != nil {
 		return 0, err
 	}
 	return snapshotSize, g.spillOverflow(retention)

@@ -86,15 +86,15 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 		latestSessions:  map[string]uint64{},
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	g.update(func() {})
+	g.updateNode(func() {})
 	for _, run := range []func() error{g.runTicker, g.runLogWriter, g.runApplier, g.runCheckpointer} {
-		g.workers.Go(func() { g.fail(run()) })
+		g.workers.Go(func() { g.stopOnError(run()) })
 	}
 	return g, nil
 }
 
-// update runs change under the mutex and dispatches the node's output. It does nothing once the group has stopped.
-func (g *Group) update(change func()) {
+// updateNode runs change under the mutex and dispatches the node's output. It does nothing once the group has stopped.
+func (g *Group) updateNode(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.ctx.Err() != nil {
@@ -146,7 +146,7 @@ func (g *Group) runTicker() error {
 		case <-g.ctx.Done():
 			return nil
 		case <-ticker.C:
-			g.update(g.node.Tick)
+			g.updateNode(g.node.Tick)
 		}
 	}
 }
@@ -169,7 +169,7 @@ func (g *Group) runLogWriter() error {
 				return fmt.Errorf("append to log: %w", err)
 			}
 			timer.ObserveDuration()
-			g.update(func() { g.node.CompleteWrites(len(records)) })
+			g.updateNode(func() { g.node.CompleteWrites(len(records)) })
 		}
 		if rewritten != nil {
 			if err := g.storage.log.Rewrite(); err != nil {
@@ -205,7 +205,7 @@ func (g *Group) applyTask(task consensus.Task) (err error) {
 		}
 	}
 	g.storage.appliedIndex = max(g.storage.appliedIndex, task.LastIndex)
-	g.update(func() {
+	g.updateNode(func() {
 		g.node.CompleteTask(task)
 		for i, command := range task.Commands {
 			if result, ok := g.proposalResults[command.ProposalID]; ok {
@@ -227,8 +227,8 @@ func (g *Group) stop() bool {
 	return wasRunning
 }
 
-// fail stops the group after an error that leaves its state uncertain. It ignores nil.
-func (g *Group) fail(err error) {
+// stopOnError stops the group after an error that leaves its state uncertain. It ignores nil.
+func (g *Group) stopOnError(err error) {
 	if err == nil || !g.stop() {
 		return
 	}

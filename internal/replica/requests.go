@@ -22,7 +22,7 @@ func (g *Group) Propose(ctx context.Context, command []byte) (result []byte, err
 	defer g.host.metrics.startTimer(g.name, "propose").ObserveDuration()
 	buffer, results := consensus.NewProposalBuffer(command), make(chan []byte, 1)
 	var id uint64
-	g.update(func() {
+	g.updateNode(func() {
 		var ok bool
 		if id, ok = g.node.Propose(buffer); ok {
 			g.proposalResults[id] = results
@@ -34,7 +34,7 @@ func (g *Group) Propose(ctx context.Context, command []byte) (result []byte, err
 		return nil, err
 	}
 	if result, err = receiveValue(ctx, g, results); err != nil {
-		g.update(func() {
+		g.updateNode(func() {
 			g.node.RemoveProposal(id)
 			delete(g.proposalResults, id)
 		})
@@ -47,7 +47,7 @@ func (g *Group) Propose(ctx context.Context, command []byte) (result []byte, err
 func (g *Group) ReadBarrier(ctx context.Context) (err error) {
 	done := make(chan struct{})
 	var id uint64
-	g.update(func() {
+	g.updateNode(func() {
 		if len(g.pendingReads) < maxPendingReadCount {
 			id = g.node.RequestRead()
 			g.pendingReads[id] = done
@@ -59,7 +59,7 @@ func (g *Group) ReadBarrier(ctx context.Context) (err error) {
 		return err
 	}
 	if _, err = receiveValue(ctx, g, done); err != nil {
-		g.update(func() { delete(g.pendingReads, id) })
+		g.updateNode(func() { delete(g.pendingReads, id) })
 	}
 	return err
 }
@@ -83,7 +83,7 @@ func (g *Group) RunAsLeader(ctx context.Context, run func(ctx context.Context)) 
 
 // TransferLeadership starts a transfer to the most current follower, and reports whether it could.
 func (g *Group) TransferLeadership() (isTransferring bool) {
-	g.update(func() { isTransferring = g.node.TransferLeadership() })
+	g.updateNode(func() { isTransferring = g.node.TransferLeadership() })
 	return isTransferring
 }
 

@@ -54,7 +54,7 @@ func removeFiles(directory string, isObsolete func(path string) bool) error {
 	return err
 }
 
-func (d snapshotDirectory) write(index uint64, content io.WriterTo) (size int64, err error) {
+func (d snapshotDirectory) writeSnapshot(index uint64, content io.WriterTo) (size int64, err error) {
 	err = durable.WriteFileFunc(d.getPath(index), func(file io.Writer) (err error) {
 		size, err = encodeSnapshot(file, index, content)
 		return err
@@ -62,7 +62,7 @@ func (d snapshotDirectory) write(index uint64, content io.WriterTo) (size int64,
 	return size, err
 }
 
-func (d snapshotDirectory) restore(index uint64, machine StateMachine) error {
+func (d snapshotDirectory) restoreMachine(index uint64, machine StateMachine) error {
 	file, err := os.Open(d.getPath(index))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)

@@ -26,18 +26,18 @@ func (g *Group) serveSnapshotRequest(request consensus.SnapshotRequest) {
 	err := g.useSnapshot(func(snapshot Snapshot) error { return g.sendSnapshot(request, snapshot) })
 	timer.ObserveDuration()
 	if errors.Is(err, ErrCorrupt) {
-		g.fail(err)
+		g.stopOnError(err)
 	} else if err != nil && g.ctx.Err() == nil {
 		g.logger.Warn("snapshot transfer failed", "error", err)
 		_, _ = receiveValue(g.ctx, g, time.After(snapshotRetryDelay))
 	}
-	g.update(func() { g.node.ReportSnapshot(request, err == nil) })
+	g.updateNode(func() { g.node.ReportSnapshot(request, err == nil) })
 }
 
 func (g *Group) sendSnapshot(request consensus.SnapshotRequest, snapshot Snapshot) error {
 	header := &hushpb.ReplicaSnapshotChunk{Index: max(snapshot.Index(), consensus.BootstrapIndex)}
 	var term uint64
-	g.update(func() { header.Message, term = g.node.NewSnapshotMessage(request, header.Index), g.status.Term })
+	g.updateNode(func() { header.Message, term = g.node.NewSnapshotMessage(request, header.Index), g.status.Term })
 	if header.Message == nil {
 		return errors.New("snapshot request is obsolete")
 	}
@@ -115,11 +115,11 @@ func (s *server) InstallSnapshot(stream hushpb.Replica_InstallSnapshotServer) er
 
 // receiveSnapshot stores the snapshot before Raft sees its message, so a failed transfer changes nothing.
 func (g *Group) receiveSnapshot(header *hushpb.ReplicaSnapshotChunk, content io.WriterTo) error {
-	if _, err := g.storage.snapshots.write(header.Index, content); err != nil {
+	if _, err := g.storage.snapshots.writeSnapshot(header.Index, content); err != nil {
 		return err
 	}
 	g.logger.Info("received a snapshot", "index", header.Index, "peer", header.Message.FromName)
-	g.update(func() { g.node.Receive(header.Message) })
+	g.updateNode(func() { g.node.Receive(header.Message) })
 	return nil
 }
 

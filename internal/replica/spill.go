@@ -91,7 +91,7 @@ func (d spillDirectory) readData(encodedLocator []byte) ([]byte, error) {
 func (g *Group) spillOverflow(retention consensus.Retention) error {
 	var entries []*hushpb.ReplicaEntry
 	var compactedIndex uint64
-	g.update(func() { entries, compactedIndex = g.node.ListOverflow(retention) })
+	g.updateNode(func() { entries, compactedIndex = g.node.ListOverflow(retention) })
 	if err := g.storage.spill.removeThrough(compactedIndex); err != nil || len(entries) == 0 {
 		return err
 	}
@@ -99,7 +99,7 @@ func (g *Group) spillOverflow(retention consensus.Retention) error {
 	if err != nil {
 		return err
 	}
-	g.update(func() {
+	g.updateNode(func() {
 		for i, entry := range entries {
 			g.node.MarkSpilled(entry.Index, locators[i])
 		}

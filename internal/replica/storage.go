@@ -111,7 +111,7 @@ func (s *storage) load(config GroupConfig, nodeName string) (stored *hushpb.Repl
 // that are no longer needed. At startup this also completes an installation that a crash interrupted.
 func (s *storage) advanceToCheckpoint(index uint64) error {
 	if s.appliedIndex < index && index != consensus.BootstrapIndex {
-		if err := s.snapshots.restore(index, s.machine); err != nil {
+		if err := s.snapshots.restoreMachine(index, s.machine); err != nil {
 			return fmt.Errorf("restore snapshot %d: %w", index, err)
 		}
 	}

@@ -68,7 +68,7 @@ func (g *Group) runSender(peer *sender) {
 		for message := peer.dequeueMessage(g.ctx); message != nil; {
 			unsent, err := g.streamMessages(peer, message)
 			g.logger.Debug("stream to peer ended", "peer", message.ToName, "error", err)
-			g.update(func() { g.node.ReportUnreachable(message.ToName) })
+			g.updateNode(func() { g.node.ReportUnreachable(message.ToName) })
 			message = unsent
 		}
 	}
@@ -90,7 +90,7 @@ func (g *Group) streamMessages(peer *sender, first *hushpb.ReplicaMessage) (unse
 	for message := first; message != nil; message = peer.dequeueMessage(ctx) {
 		if err := g.storage.spill.loadEntries(message); err != nil {
 			if !errors.Is(err, fs.ErrNotExist) { // The log may have been compacted since message was queued.
-				g.fail(err)
+				g.stopOnError(err)
 			}
 			return nil, err
 		}
@@ -133,7 +133,7 @@ func (s *server) Send(stream hushpb.Replica_SendServer) error {
 // so interrupts a Recv in handle.
 func (g *Group) runHandler(handle func() error) error {
 	result := make(chan error, 1)
-	g.update(func() { g.workers.Go(func() { result <- handle() }) })
+	g.updateNode(func() { g.workers.Go(func() { result <- handle() }) })
 	select {
 	case err := <-result:
 		return err
@@ -145,10 +145,10 @@ func (g *Group) runHandler(handle func() error) error {
 // receiveMessages supersedes the peer's earlier sessions. So a vote or acknowledgement from a process that has since
 // restarted, perhaps with an old disk, cannot arrive after its successor's recovery probe.
 func (g *Group) receiveMessages(stream hushpb.Replica_SendServer, message *hushpb.ReplicaMessage) (err error) {
-	g.update(func() { g.latestSessions[message.FromName] = message.SessionId })
+	g.updateNode(func() { g.latestSessions[message.FromName] = message.SessionId })
 	for ; err == nil; message, err = stream.Recv() {
 		isLatest := false
-		g.update(func() {
+		g.updateNode(func() {
 			if isLatest = g.latestSessions[message.FromName] == message.SessionId; isLatest {
 				g.node.Receive(message)
 			}

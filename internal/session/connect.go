@@ -80,7 +80,7 @@ func (s *Session) serveConnection(ctx context.Context, connection *connection) e
 	connection.expectAnswer(receiptProbeDelay, s.computeSuspicionTimeout())
 	s.mutex.Unlock()
 	helloSentAt := readMonotonic()
-	connection.send(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{
+	connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{
 		Certificate:      s.certificate,
 		Signature:        signature,
 		TopologyVersion:  s.store.Topology(directory.Entry).Version,
@@ -88,7 +88,7 @@ func (s *Session) serveConnection(ctx context.Context, connection *connection) e
 	}}})
 
 	for isAttached := false; ; isAttached = true {
-		if err := s.dispatcher.waitForRoom(ctx); err != nil {
+		if err := s.dispatcher.waitForCapacity(ctx); err != nil {
 			return err
 		}
 		frame, err := connection.readFrame()
@@ -168,7 +168,7 @@ func (s *Session) sendFrames(update func() []proto.Message) {
 	}
 	s.updateFailureDetector(connection)
 	s.mutex.Unlock()
-	connection.send(frames...)
+	connection.sendFrames(frames...)
 }
 
 // updateFailureDetector tells connection which answers are outstanding. The caller holds mutex.

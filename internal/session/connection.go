@@ -75,8 +75,8 @@ type connection struct {
 	failure error
 }
 
-// send writes frames. A failure closes the link, and so surfaces in readFrame.
-func (c *connection) send(frames ...proto.Message) {
+// sendFrames writes frames. A failure closes the link, and so surfaces in readFrame.
+func (c *connection) sendFrames(frames ...proto.Message) {
 	if len(frames) == 0 {
 		return
 	}
@@ -182,6 +182,6 @@ func (c *connection) checkSilence() {
 	case isDue && isPinging:
 		c.close(errUnresponsive)
 	case isDue:
-		c.send(c.startPing())
+		c.sendFrames(c.startPing())
 	}
 }

@@ -34,15 +34,15 @@ func (d *dispatcher) hasRoom() bool {
 	return len(d.calls) < maxQueuedCallCount
 }
 
-func (d *dispatcher) waitForRoom(ctx context.Context) error {
+func (d *dispatcher) waitForCapacity(ctx context.Context) error {
 	if d.hasRoom() {
 		return nil
 	}
 	return d.dequeued.WaitUntil(ctx, d.hasRoom)
 }
 
-// run returns the first error of a call, or nil when ctx ends.
-func (d *dispatcher) run(ctx context.Context) error {
+// dispatchCalls returns the first error of a call, or nil when ctx ends.
+func (d *dispatcher) dispatchCalls(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():

@@ -26,8 +26,8 @@ type Membership struct {
 	JoinRound uint64
 }
 
-// load adds the membership's documents to the shared store, and returns that and the certificate.
-func (m Membership) load(shared *Shared) (*directory.Store, *hushpb.Signed, error) {
+// loadDocuments adds the membership's documents to the shared store, and returns that and the certificate.
+func (m Membership) loadDocuments(shared *Shared) (*directory.Store, *hushpb.Signed, error) {
 	store, err := shared.openStore(m.Genesis)
 	if err != nil {
 		return nil, nil, err
@@ -106,7 +106,7 @@ type joinExchange struct {
 }
 
 func (j *joinExchange) sendRequest(sealed []byte) {
-	j.connection.send(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Join{Join: &hushpb.JoinRequest{SealedRequest: sealed}}})
+	j.connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Join{Join: &hushpb.JoinRequest{SealedRequest: sealed}}})
 }
 
 func (j *joinExchange) handleFrame(frame *hushpb.ServerFrame) (err error) {

@@ -88,7 +88,7 @@ func New(config Config) (*Session, error) {
 	if config.Shared == nil || config.Handler == nil || len(config.MemberKey) != ed25519.PrivateKeySize {
 		return nil, errors.New("session: Shared, Handler and MemberKey are required")
 	}
-	store, certificate, err := config.Membership.load(config.Shared)
+	store, certificate, err := config.Membership.loadDocuments(config.Shared)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (s *Session) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	running.Go(func() { s.maintainConnection(ctx) })
 	running.Go(func() { s.runSchedule(ctx) })
-	err := s.dispatcher.run(ctx)
+	err := s.dispatcher.dispatchCalls(ctx)
 	cancel()
 	running.Wait()
 	if err != nil {

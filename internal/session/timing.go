@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// timing places the steps of a submission as late in the round as is safe, so that the previous
+// timing schedules the steps of a submission as late in the round as is safe, so that the previous
 // round's index arrives before the Handler fills this round's slots:
 //
 //	count slots ──▶ fill ──fill allowance──▶ build, sign, send ──send lead──▶ close

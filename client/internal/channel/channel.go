@@ -42,9 +42,9 @@ type Mailbox struct {
 }
 
 // DeriveAddress returns the mailbox's secret address.
-func (m Mailbox) DeriveAddress() [onion.AddressSize]byte { return m.derive(labelAddress) }
+func (m Mailbox) DeriveAddress() [onion.AddressSize]byte { return m.deriveValue(labelAddress) }
 
-func (m Mailbox) derive(label string) [32]byte {
+func (m Mailbox) deriveValue(label string) [32]byte {
 	input := binary.BigEndian.AppendUint64([]byte(label), m.Period.FirstRound)
 	return symmetric.ComputeMAC(m.Key[:], binary.BigEndian.AppendUint64(input, m.Period.LastRound))
 }
@@ -54,14 +54,14 @@ func (m Mailbox) derive(label string) [32]byte {
 // gives a different write ID for the same fragment.
 func (m Mailbox) Seal(fragment Fragment, generation uint8, bodySize int) (writeID [onion.WriteIDSize]byte, body []byte) {
 	buffer := make([]byte, symmetric.Overhead+bodySize)
-	fragment.encode(buffer[symmetric.Overhead:], generation)
-	symmetric.Seal(m.derive(labelRecord), nil, buffer)
+	fragment.encodeBody(buffer[symmetric.Overhead:], generation)
+	symmetric.Seal(m.deriveValue(labelRecord), nil, buffer)
 	return [onion.WriteIDSize]byte(buffer), buffer[symmetric.Overhead:]
 }
 
 // Open is the inverse of Seal. It fails for a record from anyone who knows only the address.
 func (m Mailbox) Open(writeID [onion.WriteIDSize]byte, body []byte) (Fragment, bool) {
-	plaintext, ok := symmetric.Open(m.derive(labelRecord), nil, append(writeID[:], body...))
+	plaintext, ok := symmetric.Open(m.deriveValue(labelRecord), nil, append(writeID[:], body...))
 	if !ok {
 		return Fragment{}, false
 	}

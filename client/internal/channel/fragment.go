@@ -91,7 +91,7 @@ func (f Fragment) encodeFlags() byte {
 	return flags
 }
 
-func (f Fragment) encode(output []byte, generation uint8) {
+func (f Fragment) encodeBody(output []byte, generation uint8) {
 	output[0], output[1] = f.encodeFlags(), generation
 	binary.BigEndian.PutUint16(output[2:], uint16(len(f.Data)))
 	output = output[fragmentHeaderSize:]

@@ -53,7 +53,7 @@ func Open(directory, passphrase string, mayCreate bool) (Store, error) {
 	if isLocked, err := s.lock.TryLock(); !isLocked {
 		return nil, cmp.Or(err, ErrLocked)
 	}
-	if err := s.connect(directory, passphrase); err != nil {
+	if err := s.openDatabase(directory, passphrase); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -65,7 +65,7 @@ func Exists(directory string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (s *sqliteStore) connect(directory, passphrase string) error {
+func (s *sqliteStore) openDatabase(directory, passphrase string) error {
 	if passphrase == "" {
 		return errors.New("the passphrase is empty")
 	}
@@ -99,8 +99,8 @@ func (s *sqliteStore) connect(directory, passphrase string) error {
 	return s.connection.Exec(setupStatements)
 }
 
-// execute runs query, and calls handleRow for each row until it returns false.
-func (s *sqliteStore) execute(query string, handleRow func(*sqlite3.Stmt) bool, arguments ...[]byte) {
+// executeQuery runs query, and calls handleRow for each row until it returns false.
+func (s *sqliteStore) executeQuery(query string, handleRow func(*sqlite3.Stmt) bool, arguments ...[]byte) {
 	if s.err != nil {
 		return
 	}
@@ -125,13 +125,13 @@ func (s *sqliteStore) execute(query string, handleRow func(*sqlite3.Stmt) bool, 
 
 func (s *sqliteStore) executeWrite(query string, arguments ...[]byte) {
 	if s.connection.GetAutocommit() {
-		s.execute("BEGIN IMMEDIATE", nil)
+		s.executeQuery("BEGIN IMMEDIATE", nil)
 	}
-	s.execute(query, nil, arguments...)
+	s.executeQuery(query, nil, arguments...)
 }
 
 func (s *sqliteStore) Get(key []byte) (value []byte) {
-	s.execute("SELECT value FROM items WHERE key = ?", func(row *sqlite3.Stmt) bool {
+	s.executeQuery("SELECT value FROM items WHERE key = ?", func(row *sqlite3.Stmt) bool {
 		value = row.ColumnBlob(0, nil)
 		return false
 	}, key)
@@ -150,7 +150,7 @@ func (s *sqliteStore) Scan(span Span) iter.Seq2[[]byte, []byte] {
 		query += " DESC"
 	}
 	return func(yield func(key, value []byte) bool) {
-		s.execute(query, func(row *sqlite3.Stmt) bool {
+		s.executeQuery(query, func(row *sqlite3.Stmt) bool {
 			return yield(row.ColumnBlob(0, nil), row.ColumnBlob(1, nil))
 		}, span.Start, span.End)
 	}
@@ -158,7 +158,7 @@ func (s *sqliteStore) Scan(span Span) iter.Seq2[[]byte, []byte] {
 
 func (s *sqliteStore) Commit() error {
 	if !s.connection.GetAutocommit() {
-		s.execute("COMMIT", nil)
+		s.executeQuery("COMMIT", nil)
 	}
 	return s.err
 }

@@ -151,7 +151,7 @@ func (g *Generator) measureTraffic(ctx context.Context, start time.Time) error {
 }
 
 // Drain waits for the online members' outstanding answers, and then connects the offline members until
-// they have theirs. It gives up when ctx ends.
+// they have theirs. It returns early when ctx ends.
 func (g *Generator) Drain(ctx context.Context) {
 	var online []*participant
 	var offline []*member

@@ -50,14 +50,14 @@ type action struct {
 	run       func(*invocation) error
 }
 
-func (a action) build() *cobra.Command {
+func (a action) buildCommand() *cobra.Command {
 	argumentCount := len(strings.Fields(a.use)) - 1
 	command := &cobra.Command{
 		Use:     a.use,
 		Short:   a.short,
 		Example: "  hush " + strings.ReplaceAll(a.example, "\n", "\n  hush "),
 		Args:    cobra.RangeArgs(argumentCount-strings.Count(a.use, "["), argumentCount),
-		RunE:    a.execute,
+		RunE:    a.executeCommand,
 	}
 	cli.AddJSONFlag(command)
 	addTimeoutFlag(command)
@@ -70,13 +70,13 @@ func (a action) build() *cobra.Command {
 func newParentCommand(use, short string, actions ...action) *cobra.Command {
 	parent := &cobra.Command{Use: use, Short: short}
 	for _, action := range actions {
-		parent.AddCommand(action.build())
+		parent.AddCommand(action.buildCommand())
 	}
-	parent.Example = actions[0].build().Example
+	parent.Example = actions[0].buildCommand().Example
 	return parent
 }
 
-func (a action) execute(command *cobra.Command, arguments []string) (err error) {
+func (a action) executeCommand(command *cobra.Command, arguments []string) (err error) {
 	call := &invocation{command: command, arguments: arguments}
 	if forwarded, isForwarded := command.Context().Value(forwardedKey{}).(forwardedCall); isForwarded {
 		call.Client, call.caller = forwarded.member, forwarded.caller

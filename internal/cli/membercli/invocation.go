@@ -62,8 +62,8 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 	}
 }
 
-// connect makes sure that the client runs, and returns the context in which to wait for it.
-func (i *invocation) connect() context.Context {
+// connectClient makes sure that the client runs, and returns the context in which to wait for it.
+func (i *invocation) connectClient() context.Context {
 	if i.goOnline != nil {
 		i.goOnline()
 	}
@@ -75,19 +75,19 @@ func (i *invocation) syncUnlessOffline() error {
 	if i.getBool("offline") {
 		return nil
 	}
-	return i.Sync(i.connect())
+	return i.Sync(i.connectClient())
 }
 
 // sendQueued calls waitSent if the command was given --wait. Otherwise a running client sends in
 // its own time, and a one-shot command makes one brief attempt. The command needs addWaitFlag.
 func (i *invocation) sendQueued(waitSent func(context.Context) error) error {
 	if i.getBool("wait") {
-		return waitSent(i.connect())
+		return waitSent(i.connectClient())
 	}
 	if i.goOnline == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(i.connect(), briefSendTimeout)
+	ctx, cancel := context.WithTimeout(i.connectClient(), briefSendTimeout)
 	defer cancel()
 	err := i.Flush(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {

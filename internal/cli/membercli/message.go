@@ -37,13 +37,13 @@ func newSendCommand() *cobra.Command {
 		},
 		run: withConversation(func(i *invocation, conversation client.Conversation) error {
 			if conversation.IsGroup && !conversation.CanSend { // An acceptance or a new role may be waiting.
-				if err := i.Sync(i.connect()); err != nil {
+				if err := i.Sync(i.connectClient()); err != nil {
 					return err
 				}
 			}
 			return i.deliverMessage(i.SendReply(conversation.ID, i.caller.Input, i.getString("reply-to")))
 		}),
-	}.build()
+	}.buildCommand()
 }
 
 func (i *invocation) deliverMessage(message client.Message, err error) error {
@@ -75,7 +75,7 @@ func newReadCommand() *cobra.Command {
 			flags.Int("last", 0, "print only the newest `N` messages")
 		},
 		run: withSyncedConversation(readConversation),
-	}.build()
+	}.buildCommand()
 }
 
 func readConversation(i *invocation, conversation client.Conversation) error {

@@ -29,7 +29,7 @@ func newReportCommand() *cobra.Command {
 			flags.String("proof", "", "write the signed proof of an earlier report's submission and answer to `FILE`")
 		},
 		run: reportMessage,
-	}.build()
+	}.buildCommand()
 	command.MarkFlagsMutuallyExclusive("preview", "export", "proof", "wait")
 	command.MarkFlagsMutuallyExclusive("preview", "export", "proof", "block")
 	return command
@@ -85,12 +85,12 @@ func (i *invocation) writeEvidence(path string, encoded []byte, err error) error
 }
 
 func newReportsCommand() *cobra.Command {
-	return action{use: "reports", short: "Show the status of your reports", example: "reports", addFlags: addOfflineFlag, run: listReports}.build()
+	return action{use: "reports", short: "Show the status of your reports", example: "reports", addFlags: addOfflineFlag, run: listReports}.buildCommand()
 }
 
 func listReports(i *invocation) error {
 	if !i.getBool("offline") {
-		if err := i.RefreshReports(i.connect()); err != nil {
+		if err := i.RefreshReports(i.connectClient()); err != nil {
 			return err
 		}
 	}

@@ -77,7 +77,7 @@ func withTimeout(ctx context.Context, timeout time.Duration) (context.Context, c
 	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timed out after %v", timeout))
 }
 
-func waitReady(ctx context.Context, cluster *localcluster.Cluster, timeout time.Duration) error {
+func waitUntilReady(ctx context.Context, cluster *localcluster.Cluster, timeout time.Duration) error {
 	ctx, cancel := withTimeout(ctx, timeout)
 	defer cancel()
 	return cluster.WaitReady(ctx)
@@ -121,7 +121,7 @@ The flags after --timeout describe a new cluster.`,
 			return errors.New("this network was provisioned for other hosts: run 'hush cluster start --host NAME' on each")
 		}
 		if err = cluster.Start(); err == nil {
-			err = waitReady(ctx, cluster, *timeout)
+			err = waitUntilReady(ctx, cluster, *timeout)
 		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "%d nodes are ready, and rounds commit.\n", len(cluster.ListNodes()))
@@ -189,7 +189,7 @@ nothing is written under --dir.`,
 		if *timeout == 0 {
 			return nil
 		}
-		return waitReady(command.Context(), cluster, *timeout)
+		return waitUntilReady(command.Context(), cluster, *timeout)
 	})
 }
 

@@ -41,7 +41,7 @@ func newClusterStatusCommand() *cobra.Command {
 	return bindCluster(command, func(cluster *localcluster.Cluster, _ []string) error {
 		ctx := command.Context()
 		if *timeout > 0 {
-			if err := waitReady(ctx, cluster, *timeout); err != nil {
+			if err := waitUntilReady(ctx, cluster, *timeout); err != nil {
 				return err
 			}
 		}

@@ -27,7 +27,7 @@ func BenchmarkConsole(b *testing.B) {
 			rand.Read(report.Evidence.Report)
 			reports = append(reports, report)
 		}
-		m.expect(codes.OK, buildFileCommand(reports...))
+		m.expectCode(codes.OK, buildFileCommand(reports...))
 	}
 	filingRate := caseCount / time.Since(start).Seconds()
 	page, nowUnixMs := &hushpb.Page{Size: 50}, m.nowUnixMs+2*reviewMs
@@ -48,7 +48,7 @@ func BenchmarkConsole(b *testing.B) {
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
 			for b.Loop() {
-				if count := query(m, benchmark.count); count != benchmark.expectedCount {
+				if count := queryView(m, benchmark.count); count != benchmark.expectedCount {
 					b.Fatalf("count is %d, expected %d", count, benchmark.expectedCount)
 				}
 			}

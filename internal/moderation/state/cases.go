@@ -77,8 +77,8 @@ func (t *transaction) fileReport(report *hushpb.FiledReport) {
 		t.replaceCase(previous, updated)
 	case report.Evidence != nil:
 		filed.State, filed.ReportCount = stateOpen, 1
-		t.put(buildEvidenceKey(filed), report.Evidence)
-		t.put(buildReporterKey(filed.Id, report.Reporter.AnswerSecret), report.Reporter)
+		t.putMessage(buildEvidenceKey(filed), report.Evidence)
+		t.putMessage(buildReporterKey(filed.Id, report.Reporter.AnswerSecret), report.Reporter)
 		if filed.Message.Sender != "" {
 			t.restoreMember(report.SenderKey)
 		}
@@ -90,19 +90,19 @@ func (t *transaction) fileReport(report *hushpb.FiledReport) {
 // updated is nil to delete one.
 func (t *transaction) replaceCase(previous, updated *hushpb.Case) {
 	if previous != nil && updated != nil && slices.Equal(buildSenderCaseKey(previous), buildSenderCaseKey(updated)) {
-		t.put(buildCaseKey(updated), updated)
+		t.putMessage(buildCaseKey(updated), updated)
 		return
 	}
 	if previous != nil {
-		t.delete(buildCaseKey(previous))
-		t.delete(caseIDTable.buildKey([]byte(previous.Id)))
-		t.delete(buildSenderCaseKey(previous))
+		t.deleteKey(buildCaseKey(previous))
+		t.deleteKey(caseIDTable.buildKey([]byte(previous.Id)))
+		t.deleteKey(buildSenderCaseKey(previous))
 		t.Totals.CaseCounts[previous.State]--
 		t.dequeueCase(previous)
 	}
 	if updated != nil {
 		key := buildCaseKey(updated)
-		t.put(key, updated)
+		t.putMessage(key, updated)
 		t.putBytes(caseIDTable.buildKey([]byte(updated.Id)), key)
 		t.putBytes(buildSenderCaseKey(updated), key)
 		t.Totals.CaseCounts[updated.State]++
@@ -119,12 +119,12 @@ func (t *transaction) enqueueCase(c *hushpb.Case) {
 	entry, queueKey := t.getQueueEntry(sender), buildQueueKey(sender, buildSenderCaseKey(c))
 	if entry.UnresolvedCount++; entry.UnresolvedCount == 1 || bytes.Compare(queueKey, entry.QueueKey) < 0 {
 		if entry.QueueKey != nil {
-			t.delete(entry.QueueKey)
+			t.deleteKey(entry.QueueKey)
 		}
 		entry.QueueKey = queueKey
 		t.putBytes(queueKey, buildCaseKey(c))
 	}
-	t.put(senderTable.buildKey([]byte(sender)), entry)
+	t.putMessage(senderTable.buildKey([]byte(sender)), entry)
 }
 
 // dequeueCase reverses enqueueCase for a case that has left senderCaseTable.
@@ -134,13 +134,13 @@ func (t *transaction) dequeueCase(c *hushpb.Case) {
 	}
 	sender := c.Message.GetSender()
 	entry := t.getQueueEntry(sender)
-	t.delete(entry.QueueKey)
+	t.deleteKey(entry.QueueKey)
 	if entry.UnresolvedCount--; entry.UnresolvedCount == 0 {
-		t.delete(senderTable.buildKey([]byte(sender)))
+		t.deleteKey(senderTable.buildKey([]byte(sender)))
 	} else if firstKey, caseKey := findFirst(t.scanPrefix(buildSenderPrefix(sender))); firstKey != nil {
 		entry.QueueKey = buildQueueKey(sender, firstKey)
 		t.putBytes(entry.QueueKey, caseKey)
-		t.put(senderTable.buildKey([]byte(sender)), entry)
+		t.putMessage(senderTable.buildKey([]byte(sender)), entry)
 	}
 }
 
@@ -169,7 +169,7 @@ func (t *transaction) deleteClosedCases(beforeUnixMs uint64) {
 	for _, value := range t.scanClosedBefore(beforeUnixMs) {
 		closed := decode[hushpb.Case](t.View, value)
 		t.replaceCase(closed, nil)
-		t.delete(buildEvidenceKey(closed))
+		t.deleteKey(buildEvidenceKey(closed))
 		if deletedCount++; deletedCount == maxDeletedCases {
 			return
 		}

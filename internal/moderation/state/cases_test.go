@@ -44,7 +44,7 @@ func TestQueueMatchesModel(parent *testing.T) {
 					expected.Category, expected.ReportCount = max(expected.Category, category), expected.ReportCount+1
 				}
 				history = append(history, buildFileCommand(report))
-				m.expect(codes.OK, history[len(history)-1])
+				m.expectCode(codes.OK, history[len(history)-1])
 			},
 			"act": func(t *rapid.T) {
 				number, action := rapid.IntRange(0, 15).Draw(t, "case"), rapid.SampledFrom([]hushpb.Action{dismiss, escalate}).Draw(t, "action")
@@ -58,9 +58,9 @@ func TestQueueMatchesModel(parent *testing.T) {
 					model[number].State = next
 				}
 				history = append(history, buildCaseAction(senior, action, number))
-				m.expect(expected, history[len(history)-1])
+				m.expectCode(expected, history[len(history)-1])
 			},
-			"duplicate": func(t *rapid.T) { m.apply(history[rapid.IntRange(0, len(history)-1).Draw(t, "index")]) },
+			"duplicate": func(t *rapid.T) { m.applyCommand(history[rapid.IntRange(0, len(history)-1).Draw(t, "index")]) },
 			"":          func(*rapid.T) { m.compareWithModel(model) },
 		})
 	})
@@ -90,7 +90,7 @@ func (m *testMachine) compareWithModel(model map[int]*hushpb.Case) {
 		}
 	}
 	for page := (&hushpb.Page{Size: 2, Token: []byte{}}); page.Token != nil; {
-		response := query(m, func(view *View) *hushpb.ListQueueResponse { return view.ListQueue(senior, page) })
+		response := queryView(m, func(view *View) *hushpb.ListQueueResponse { return view.ListQueue(senior, page) })
 		for _, group := range response.Groups {
 			if expected := unresolvedCounts[group.FirstCase.Message.Sender]; group.UnresolvedCount != expected {
 				m.t.Fatalf("group is %v, expected %d unresolved cases", group, expected)
@@ -102,7 +102,7 @@ func (m *testMachine) compareWithModel(model map[int]*hushpb.Case) {
 	if !slices.Equal(actualIDs, expectedIDs) {
 		m.t.Fatalf("queue is %v, expected %v", actualIDs, expectedIDs)
 	}
-	summary := query(m, func(view *View) *hushpb.ConsoleSummary { return view.Summarize(m.nowUnixMs) })
+	summary := queryView(m, func(view *View) *hushpb.ConsoleSummary { return view.Summarize(m.nowUnixMs) })
 	if summary.OverdueCount != overdueCount || summary.OpenCount != stateCounts[stateOpen] ||
 		summary.EscalatedCount != stateCounts[stateEscalated] || summary.ClosedCount != stateCounts[stateClosed] {
 		m.t.Fatalf("summary is %v, expected %v and %d overdue", summary, stateCounts, overdueCount)
@@ -113,26 +113,26 @@ func TestActionRestrictions(t *testing.T) {
 	m := newTestMachine(t)
 	entryFault := m.buildReport(3, 0, 0, reportwire.CategoryOther, "fault")
 	entryFault.Case.Message.Sender = ""
-	m.expect(codes.OK, buildFileCommand(m.buildReport(1, 1, 0, reportwire.CategoryThreat, "own"), m.buildReport(2, 2, 0, reportwire.CategorySpam, "other"), entryFault))
+	m.expectCode(codes.OK, buildFileCommand(m.buildReport(1, 1, 0, reportwire.CategoryThreat, "own"), m.buildReport(2, 2, 0, reportwire.CategorySpam, "other"), entryFault))
 	member := &hushpb.Moderator{Name: "member", Member: buildFingerprint(1)}
 
-	m.expect(codes.NotFound, buildCaseAction(member, dismiss, 2, 1))
-	m.expect(codes.FailedPrecondition, buildCaseAction(senior, suspend, 2, 3))
-	m.expect(codes.InvalidArgument, buildCaseAction(senior, reinstate, 2))
-	m.expect(codes.InvalidArgument, buildMemberAction(senior, dismiss, 2))
-	m.expect(codes.FailedPrecondition, buildMemberAction(senior, reinstate, 2))
-	m.expect(codes.NotFound, buildMemberAction(senior, suspend, 9))
+	m.expectCode(codes.NotFound, buildCaseAction(member, dismiss, 2, 1))
+	m.expectCode(codes.FailedPrecondition, buildCaseAction(senior, suspend, 2, 3))
+	m.expectCode(codes.InvalidArgument, buildCaseAction(senior, reinstate, 2))
+	m.expectCode(codes.InvalidArgument, buildMemberAction(senior, dismiss, 2))
+	m.expectCode(codes.FailedPrecondition, buildMemberAction(senior, reinstate, 2))
+	m.expectCode(codes.NotFound, buildMemberAction(senior, suspend, 9))
 	if m.getCase(2).State != stateOpen {
 		t.Fatal("a refused action changed a case")
 	}
-	m.expect(codes.OK, buildMemberAction(senior, suspend, 1))
-	m.expect(codes.PermissionDenied, buildMemberAction(member, reinstate, 1))
-	m.expect(codes.OK, buildCaseAction(member, escalate, 2))
-	m.expect(codes.PermissionDenied, buildCaseAction(member, dismiss, 2))
-	m.expect(codes.OK, buildCaseAction(senior, warn, 2, 2))
+	m.expectCode(codes.OK, buildMemberAction(senior, suspend, 1))
+	m.expectCode(codes.PermissionDenied, buildMemberAction(member, reinstate, 1))
+	m.expectCode(codes.OK, buildCaseAction(member, escalate, 2))
+	m.expectCode(codes.PermissionDenied, buildCaseAction(member, dismiss, 2))
+	m.expectCode(codes.OK, buildCaseAction(senior, warn, 2, 2))
 
 	for viewer, expected := range map[*hushpb.Moderator][4]int{senior: {2, 3, 3, int(codes.OK)}, member: {1, 2, 2, int(codes.NotFound)}} {
-		if actual := query(m, func(view *View) [4]int {
+		if actual := queryView(m, func(view *View) [4]int {
 			_, err := view.GetCase(viewer, buildCaseID(1))
 			cases := view.ListCases(viewer, &hushpb.ListCasesRequest{Page: fullPage}, 0).Cases
 			return [4]int{len(view.ListQueue(viewer, fullPage).Groups), len(cases), len(view.ListAudit(viewer, fullPage).Entries), int(status.Code(err))}
@@ -146,9 +146,9 @@ func TestListCasesFilters(t *testing.T) {
 	m := newTestMachine(t)
 	for number, text := range []string{"Sé DÓNDE vives", "rent strike", "dónde \xff", "closed first", "closed last"} {
 		m.nowUnixMs += 10
-		m.expect(codes.OK, buildFileCommand(m.buildReport(number, number%2, 0, reportwire.Category(number%4+1), text)))
+		m.expectCode(codes.OK, buildFileCommand(m.buildReport(number, number%2, 0, reportwire.Category(number%4+1), text)))
 		if number >= 3 {
-			m.expect(codes.OK, buildCaseAction(senior, dismiss, number))
+			m.expectCode(codes.OK, buildCaseAction(senior, dismiss, number))
 		}
 	}
 	for request, expected := range map[*hushpb.ListCasesRequest][]int{
@@ -163,7 +163,7 @@ func TestListCasesFilters(t *testing.T) {
 	} {
 		var cases []*hushpb.Case
 		for request.Page = (&hushpb.Page{Size: 1, Token: []byte{}}); request.Page.Token != nil; {
-			response := query(m, func(view *View) *hushpb.ListCasesResponse {
+			response := queryView(m, func(view *View) *hushpb.ListCasesResponse {
 				return view.ListCases(senior, request, m.nowUnixMs+reviewMs-25)
 			})
 			cases, request.Page.Token = append(cases, response.Cases...), response.NextPageToken
@@ -176,9 +176,9 @@ func TestListCasesFilters(t *testing.T) {
 
 // deliverBatch confirms one batch, and returns the number of its reporters for each case ID.
 func (m *testMachine) deliverBatch(limit int) map[string]int {
-	deliveries := query(m, func(view *View) []*hushpb.ResolutionDelivery { return view.ListDueDeliveries(m.nowUnixMs, limit) })
+	deliveries := queryView(m, func(view *View) []*hushpb.ResolutionDelivery { return view.ListDueDeliveries(m.nowUnixMs, limit) })
 	m.nowUnixMs++
-	m.expect(codes.OK, &hushpb.ModerationCommand{
+	m.expectCode(codes.OK, &hushpb.ModerationCommand{
 		Command: &hushpb.ModerationCommand_ConfirmDeliveries{ConfirmDeliveries: &hushpb.ModerationCommand_Deliveries{Deliveries: deliveries}},
 	})
 	counts := map[string]int{}
@@ -191,13 +191,13 @@ func (m *testMachine) deliverBatch(limit int) map[string]int {
 func TestResolutionsReachEveryReporterInBoundedBatches(t *testing.T) {
 	m := newTestMachine(t)
 	for reporter := range 25 {
-		m.expect(codes.OK, buildFileCommand(m.buildReport(1, 1, reporter, reportwire.CategorySpam, "replayed")))
+		m.expectCode(codes.OK, buildFileCommand(m.buildReport(1, 1, reporter, reportwire.CategorySpam, "replayed")))
 	}
-	m.expect(codes.OK, buildFileCommand(m.buildReport(2, 2, 0, reportwire.CategorySpam, "single")))
+	m.expectCode(codes.OK, buildFileCommand(m.buildReport(2, 2, 0, reportwire.CategorySpam, "single")))
 	m.nowUnixMs += 5000
-	m.expect(codes.OK, buildCaseAction(senior, dismiss, 1))
+	m.expectCode(codes.OK, buildCaseAction(senior, dismiss, 1))
 	m.nowUnixMs++
-	m.expect(codes.OK, buildCaseAction(senior, warn, 2))
+	m.expectCode(codes.OK, buildCaseAction(senior, warn, 2))
 	expectBatch := func(expected map[string]int) {
 		t.Helper()
 		if actual := m.deliverBatch(10); !maps.Equal(actual, expected) {
@@ -210,7 +210,7 @@ func TestResolutionsReachEveryReporterInBoundedBatches(t *testing.T) {
 	expectBatch(nil)
 
 	// A reporter of the closed case waits the 5000 ms that the first one did.
-	m.expect(codes.OK, buildFileCommand(m.buildReport(1, 1, 99, reportwire.CategoryThreat, "replayed")))
+	m.expectCode(codes.OK, buildFileCommand(m.buildReport(1, 1, 99, reportwire.CategoryThreat, "replayed")))
 	m.nowUnixMs += 4999
 	expectBatch(nil)
 	expectBatch(map[string]int{buildCaseID(1): 1})
@@ -219,16 +219,16 @@ func TestResolutionsReachEveryReporterInBoundedBatches(t *testing.T) {
 func TestExpiryDeletesOnlyOldClosedCases(t *testing.T) {
 	m := newTestMachine(t)
 	for number := range 3 {
-		m.expect(codes.OK, buildFileCommand(m.buildReport(number, 1, 0, reportwire.CategorySpam, "text")))
+		m.expectCode(codes.OK, buildFileCommand(m.buildReport(number, 1, 0, reportwire.CategorySpam, "text")))
 	}
-	m.expect(codes.OK, buildCaseAction(senior, dismiss, 0))
+	m.expectCode(codes.OK, buildCaseAction(senior, dismiss, 0))
 	m.deliverBatch(10)
-	m.expect(codes.OK, buildCaseAction(senior, dismiss, 1))
-	m.expect(codes.OK, buildExpireCommand(1, m.nowUnixMs))
+	m.expectCode(codes.OK, buildCaseAction(senior, dismiss, 1))
+	m.expectCode(codes.OK, buildExpireCommand(1, m.nowUnixMs))
 	if m.getCase(1) == nil || m.getCase(2) == nil {
 		t.Error("expiry deleted a recent or unresolved case")
 	}
-	if key := query(m, func(view *View) string {
+	if key := queryView(m, func(view *View) string {
 		for key := range view.scanRange([]byte{1}, []byte{0xff}) {
 			if strings.Contains(string(key), buildCaseID(0)) {
 				return string(key)

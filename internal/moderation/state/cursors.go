@@ -38,13 +38,13 @@ func (t *transaction) advanceCursor(command *hushpb.ModerationCommand_AdvanceCur
 		return status.Errorf(codes.Unavailable, "the intake cursor of shard %d has moved", command.Shard)
 	}
 	cursor.Round = command.Round
-	t.put(buildCursorKey(command.Shard), cursor)
+	t.putMessage(buildCursorKey(command.Shard), cursor)
 	for _, added := range command.Counts {
 		minute := NewIntakeInterval(added.StartUnixMs / minuteMs * minuteMs)
 		key := buildChartKey(minute.StartUnixMs)
 		addCounts(minute, get[hushpb.IntakeInterval](t.View, key))
 		addCounts(minute, added)
-		t.put(key, minute)
+		t.putMessage(key, minute)
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets)
 			t.restartIntake()
 		}
 	}
-	t.put(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
+	t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
 	if t.command.Moderator != nil {
 		t.appendAudit(&hushpb.AuditEntry{Action: "import_keys"})
 	}
@@ -66,7 +66,7 @@ func (t *transaction) publishKeys(command *hushpb.ModerationCommand_PublishKeys)
 		t.Totals.LastSerial = issued.Serial
 		record.Directories = append(record.Directories, t.Sign(issued))
 	}
-	t.put(buildEpochKey(command.Template.Epoch), record)
+	t.putMessage(buildEpochKey(command.Template.Epoch), record)
 	return nil
 }
 
@@ -100,14 +100,14 @@ func (v *View) mergeHopKeys(command *hushpb.ModerationCommand_PublishKeys) (reco
 	return record, issued
 }
 
-func (t *transaction) expire(command *hushpb.ModerationCommand_Expire) {
+func (t *transaction) expireEpochs(command *hushpb.ModerationCommand_Expire) {
 	if command.Epoch > t.Totals.FloorEpoch {
 		t.Totals.FloorEpoch = command.Epoch
 		ratchets := t.ListRatchets()
 		for index, ratchet := range ratchets {
 			ratchets[index] = keyring.Advance(ratchet, command.Epoch)
 		}
-		t.put(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
+		t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
 		t.recordError(t.batch.DeleteRange(epochTable.buildKey(), buildEpochKey(command.Epoch), nil))
 		t.recordError(t.batch.DeleteRange(chartTable.buildKey(), buildChartKey(command.StartUnixMs), nil))
 	}

@@ -22,7 +22,7 @@ func buildPublishCommand(hop directory.Operator, keys, moderationKey string, new
 
 // describeDirectories returns the hop keys and moderation key of each directory.
 func (m *testMachine) describeDirectories() (descriptions []string) {
-	for _, signed := range query(m, (*View).ListDirectories) {
+	for _, signed := range queryView(m, (*View).ListDirectories) {
 		document, _ := hushpb.Unmarshal[hushpb.Directory](signed.Payload)
 		var hopKeys []byte
 		for _, keys := range document.HopKeys {
@@ -36,17 +36,17 @@ func (m *testMachine) describeDirectories() (descriptions []string) {
 func TestDirectoriesFollowHopKeys(t *testing.T) {
 	m := newTestMachine(t)
 	for _, hop := range directory.Hops {
-		m.expect(codes.OK, buildPublishCommand(hop, "a", "old", nil))
+		m.expectCode(codes.OK, buildPublishCommand(hop, "a", "old", nil))
 	}
-	m.expect(codes.OK, buildPublishCommand(directory.Exit, "b", "old", nil))
-	m.expect(codes.OK, buildPublishCommand(directory.Exit, "a", "old", nil)) // A late duplicate.
+	m.expectCode(codes.OK, buildPublishCommand(directory.Exit, "b", "old", nil))
+	m.expectCode(codes.OK, buildPublishCommand(directory.Exit, "a", "old", nil)) // A late duplicate.
 	if actual, expected := m.describeDirectories(), []string{"aaaaa old", "aaaab old"}; !slices.Equal(actual, expected) {
 		t.Fatalf("directories are %q, expected %q", actual, expected)
 	}
 
-	wiped, newest := newTestMachine(t), query(m, (*View).ListDirectories)[1]
-	wiped.expect(codes.OK, buildPublishCommand(directory.Entry+1, "c", "new", newest))
-	wiped.expect(codes.OK, buildPublishCommand(directory.Entry, "d", "new", newest))
+	wiped, newest := newTestMachine(t), queryView(m, (*View).ListDirectories)[1]
+	wiped.expectCode(codes.OK, buildPublishCommand(directory.Entry+1, "c", "new", newest))
+	wiped.expectCode(codes.OK, buildPublishCommand(directory.Entry, "d", "new", newest))
 	if actual, expected := wiped.describeDirectories(), []string{"aaaab old", "acaab old", "dcaab new"}; !slices.Equal(actual, expected) {
 		t.Fatalf("after a wipe, directories are %q, expected %q", actual, expected)
 	}
@@ -56,29 +56,29 @@ func TestImportRestartsIntakeAndCannotUndoErasure(t *testing.T) {
 	m, root := newTestMachine(t), keyring.GenerateRatchet()
 	addRatchet := func(ratchet *hushpb.Ratchet, onlyIfEmpty bool) {
 		command := &hushpb.ModerationCommand_AddRatchets{Ratchets: []*hushpb.Ratchet{ratchet}, OnlyIfEmpty: onlyIfEmpty}
-		m.expect(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
+		m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
 	}
 	getCursor := func(view *View) *hushpb.IntakeCursor { return view.GetCursor(1) }
 	getVerifiedCount := func(view *View) uint64 { return view.BuildIntakeChart(m.nowUnixMs, 60, 2).Intervals[1].Counts[1] }
 	addRatchet(root, true)
 	advance := &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AdvanceCursor_{AdvanceCursor: &hushpb.ModerationCommand_AdvanceCursor{
-		Shard: 1, Previous: query(m, getCursor), Round: 7, Counts: []*hushpb.IntakeInterval{{StartUnixMs: m.nowUnixMs, Counts: []uint64{0, 3}}},
+		Shard: 1, Previous: queryView(m, getCursor), Round: 7, Counts: []*hushpb.IntakeInterval{{StartUnixMs: m.nowUnixMs, Counts: []uint64{0, 3}}},
 	}}}
-	m.expect(codes.OK, advance)
-	m.expect(codes.Unavailable, advance)
-	m.expect(codes.OK, buildExpireCommand(5, 0))
-	m.expect(codes.OK, buildExpireCommand(3, 0))
+	m.expectCode(codes.OK, advance)
+	m.expectCode(codes.Unavailable, advance)
+	m.expectCode(codes.OK, buildExpireCommand(5, 0))
+	m.expectCode(codes.OK, buildExpireCommand(3, 0))
 	addRatchet(root, false)
 	addRatchet(keyring.GenerateRatchet(), true)
-	if ratchets := query(m, (*View).ListRatchets); len(ratchets) != 1 || !proto.Equal(ratchets[0], keyring.Advance(root, 5)) {
+	if ratchets := queryView(m, (*View).ListRatchets); len(ratchets) != 1 || !proto.Equal(ratchets[0], keyring.Advance(root, 5)) {
 		t.Fatalf("the keyring has %d ratchets, expected only the root at epoch 5", len(ratchets))
 	}
-	if round, count := query(m, getCursor).Round, query(m, getVerifiedCount); round != 7 || count != 3 {
+	if round, count := queryView(m, getCursor).Round, queryView(m, getVerifiedCount); round != 7 || count != 3 {
 		t.Fatalf("cursor is %d and count is %d, expected 7 and 3", round, count)
 	}
 	addRatchet(keyring.GenerateRatchet(), false)
-	m.expect(codes.Unavailable, advance)
-	if round, count := query(m, getCursor).Round, query(m, getVerifiedCount); round != 0 || count != 0 {
+	m.expectCode(codes.Unavailable, advance)
+	if round, count := queryView(m, getCursor).Round, queryView(m, getVerifiedCount); round != 0 || count != 0 {
 		t.Fatalf("after new keys, cursor is %d and count is %d, expected 0 and 0", round, count)
 	}
 }
@@ -87,12 +87,12 @@ func TestImportRestartsIntakeAndCannotUndoErasure(t *testing.T) {
 func TestHopCannotCauseUnlimitedDirectories(t *testing.T) {
 	m := newTestMachine(t)
 	for _, hop := range directory.Hops {
-		m.expect(codes.OK, buildPublishCommand(hop, "a", "key", nil))
+		m.expectCode(codes.OK, buildPublishCommand(hop, "a", "key", nil))
 	}
 	for index := 1; index < maxDirectoriesPerEpoch; index++ {
-		m.expect(codes.OK, buildPublishCommand(directory.Exit, strconv.Itoa(index), "key", nil))
+		m.expectCode(codes.OK, buildPublishCommand(directory.Exit, strconv.Itoa(index), "key", nil))
 	}
-	m.expect(codes.FailedPrecondition, buildPublishCommand(directory.Exit, "excess", "key", nil))
+	m.expectCode(codes.FailedPrecondition, buildPublishCommand(directory.Exit, "excess", "key", nil))
 	if count := len(m.describeDirectories()); count != maxDirectoriesPerEpoch {
 		t.Errorf("the epoch has %d directories, expected %d", count, maxDirectoriesPerEpoch)
 	}

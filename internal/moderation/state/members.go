@@ -28,7 +28,7 @@ func (v *View) ListInvites(page *hushpb.Page) *hushpb.ListInvitesResponse {
 }
 
 func (t *transaction) putInvite(invite *hushpb.Invite) {
-	t.put(inviteTable.buildKey([]byte(invite.Id)), invite)
+	t.putMessage(inviteTable.buildKey([]byte(invite.Id)), invite)
 }
 
 func (t *transaction) createInvite(invite *hushpb.Invite) {
@@ -69,8 +69,8 @@ func (v *View) CheckCertify(command *hushpb.ModerationCommand_Certify, nowUnixMs
 	return nil, status.Errorf(codes.InvalidArgument, "this invite code %s: ask a moderator for a new one", cause)
 }
 
-// certify does not record which invite admitted the member: that would be a union's membership list.
-func (t *transaction) certify(command *hushpb.ModerationCommand_Certify) error {
+// certifyMember does not record which invite admitted the member: that would be a union's membership list.
+func (t *transaction) certifyMember(command *hushpb.ModerationCommand_Certify) error {
 	invite, err := t.CheckCertify(command, t.command.UnixMs)
 	if invite != nil {
 		invite.UseCount++
@@ -166,6 +166,6 @@ func (t *transaction) updateStanding(fingerprint string, update func(*hushpb.Mem
 		standing = &hushpb.MemberStanding{MemberKey: t.getMemberKey(fingerprint)}
 	}
 	update(standing)
-	t.put(standingTable.buildKey([]byte(fingerprint)), standing)
+	t.putMessage(standingTable.buildKey([]byte(fingerprint)), standing)
 	t.Totals.SuspensionVersion = max(t.command.UnixMs, t.Totals.SuspensionVersion+1)
 }

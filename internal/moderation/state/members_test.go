@@ -11,7 +11,7 @@ import (
 
 func (m *testMachine) createInvite(id string, useLimit uint64) {
 	invite := &hushpb.Invite{Id: id, UseLimit: useLimit, ExpiresUnixMs: m.nowUnixMs + 1000}
-	m.expect(codes.OK, &hushpb.ModerationCommand{Moderator: senior, Command: &hushpb.ModerationCommand_CreateInvite{CreateInvite: invite}})
+	m.expectCode(codes.OK, &hushpb.ModerationCommand{Moderator: senior, Command: &hushpb.ModerationCommand_CreateInvite{CreateInvite: invite}})
 }
 
 func buildCertifyCommand(inviteID string, member int) *hushpb.ModerationCommand {
@@ -25,38 +25,38 @@ func TestInviteLimits(t *testing.T) {
 		m.createInvite(id, 2)
 	}
 	for _, member := range []int{1, 1, 1, 2, 1} {
-		m.expect(codes.OK, buildCertifyCommand("limited", member))
+		m.expectCode(codes.OK, buildCertifyCommand("limited", member))
 	}
-	m.expect(codes.InvalidArgument, buildCertifyCommand("limited", 3))
-	m.expect(codes.InvalidArgument, buildCertifyCommand("unknown", 3))
-	m.expect(codes.OK, &hushpb.ModerationCommand{Moderator: senior, Command: &hushpb.ModerationCommand_RevokeInvite{RevokeInvite: "revoked"}})
-	m.expect(codes.InvalidArgument, buildCertifyCommand("revoked", 3))
+	m.expectCode(codes.InvalidArgument, buildCertifyCommand("limited", 3))
+	m.expectCode(codes.InvalidArgument, buildCertifyCommand("unknown", 3))
+	m.expectCode(codes.OK, &hushpb.ModerationCommand{Moderator: senior, Command: &hushpb.ModerationCommand_RevokeInvite{RevokeInvite: "revoked"}})
+	m.expectCode(codes.InvalidArgument, buildCertifyCommand("revoked", 3))
 	m.nowUnixMs += 999
-	m.expect(codes.OK, buildCertifyCommand("expiring", 3))
+	m.expectCode(codes.OK, buildCertifyCommand("expiring", 3))
 	m.nowUnixMs++
-	m.expect(codes.InvalidArgument, buildCertifyCommand("expiring", 4))
+	m.expectCode(codes.InvalidArgument, buildCertifyCommand("expiring", 4))
 }
 
 func TestStandingsMergeAfterRollback(t *testing.T) {
 	original, rolledBack := newTestMachine(t), newTestMachine(t)
 	for _, m := range []*testMachine{original, rolledBack} {
 		m.createInvite("invite", 3)
-		m.expect(codes.OK, buildCertifyCommand("invite", 1))
-		m.expect(codes.OK, buildCertifyCommand("invite", 2))
-		m.expect(codes.OK, buildMemberAction(senior, suspend, 1))
+		m.expectCode(codes.OK, buildCertifyCommand("invite", 1))
+		m.expectCode(codes.OK, buildCertifyCommand("invite", 2))
+		m.expectCode(codes.OK, buildMemberAction(senior, suspend, 1))
 	}
 	original.nowUnixMs += 10
-	original.expect(codes.OK, buildMemberAction(senior, reinstate, 1))
-	original.expect(codes.OK, buildCertifyCommand("invite", 3))
-	original.expect(codes.OK, buildMemberAction(senior, suspend, 3))
+	original.expectCode(codes.OK, buildMemberAction(senior, reinstate, 1))
+	original.expectCode(codes.OK, buildCertifyCommand("invite", 3))
+	original.expectCode(codes.OK, buildMemberAction(senior, suspend, 3))
 	// A moderator acts before the entry has reconnected, so the lost list has the lower version.
 	rolledBack.nowUnixMs += 20
-	rolledBack.expect(codes.OK, buildMemberAction(senior, suspend, 2))
-	forkVersion := query(rolledBack, (*View).BuildSuspensionList).Version
+	rolledBack.expectCode(codes.OK, buildMemberAction(senior, suspend, 2))
+	forkVersion := queryView(rolledBack, (*View).BuildSuspensionList).Version
 
-	merge := &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: query(original, (*View).BuildSuspensionList)}}
-	rolledBack.expect(codes.OK, merge)
-	merged, isSuspended := query(rolledBack, (*View).BuildSuspensionList), map[string]bool{}
+	merge := &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: queryView(original, (*View).BuildSuspensionList)}}
+	rolledBack.expectCode(codes.OK, merge)
+	merged, isSuspended := queryView(rolledBack, (*View).BuildSuspensionList), map[string]bool{}
 	for _, standing := range merged.Standings {
 		isSuspended[formatFingerprint(standing.MemberKey)] = standing.Suspended
 	}
@@ -64,8 +64,8 @@ func TestStandingsMergeAfterRollback(t *testing.T) {
 	if !maps.Equal(isSuspended, expected) || merged.Version <= forkVersion {
 		t.Fatalf("list has version %d and %v, expected a version above %d and %v", merged.Version, isSuspended, forkVersion, expected)
 	}
-	rolledBack.expect(codes.OK, merge)
-	if version := query(rolledBack, (*View).BuildSuspensionList).Version; version != merged.Version {
+	rolledBack.expectCode(codes.OK, merge)
+	if version := queryView(rolledBack, (*View).BuildSuspensionList).Version; version != merged.Version {
 		t.Errorf("a repeated merge changed the version from %d to %d", merged.Version, version)
 	}
 }

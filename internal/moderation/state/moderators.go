@@ -39,7 +39,7 @@ func (t *transaction) addModerator(command *hushpb.ModerationCommand_AddModerato
 	if t.findModeratorKey(name) != nil {
 		return status.Errorf(codes.FailedPrecondition, "moderator %q exists: revoke that credential first, or choose another name", name)
 	}
-	t.put(moderatorTable.buildKey(command.TokenHash), command.Moderator)
+	t.putMessage(moderatorTable.buildKey(command.TokenHash), command.Moderator)
 	t.appendAudit(&hushpb.AuditEntry{Action: "add_moderator", Target: name})
 	return nil
 }
@@ -49,7 +49,7 @@ func (t *transaction) revokeModerator(name string) error {
 	if key == nil {
 		return status.Errorf(codes.NotFound, "no moderator has the name %q", name)
 	}
-	t.delete(key)
+	t.deleteKey(key)
 	t.appendAudit(&hushpb.AuditEntry{Action: "revoke_moderator", Target: name})
 	return nil
 }
@@ -74,7 +74,7 @@ func (v *View) ListAudit(viewer *hushpb.Moderator, page *hushpb.Page) *hushpb.Li
 func (t *transaction) appendAudit(entry *hushpb.AuditEntry) (sequence uint64) {
 	t.Totals.LastAuditSequence++
 	entry.Sequence, entry.UnixMs, entry.Moderator = t.Totals.LastAuditSequence, t.command.UnixMs, t.command.Moderator.GetName()
-	t.put(buildAuditKey(entry.Sequence), entry)
+	t.putMessage(buildAuditKey(entry.Sequence), entry)
 	return entry.Sequence
 }
 

@@ -14,7 +14,7 @@ func (t *transaction) addReporter(caseID string, reporter *hushpb.CaseReporter) 
 	if t.getBytes(key) != nil {
 		return false
 	}
-	t.put(key, reporter)
+	t.putMessage(key, reporter)
 	return true
 }
 
@@ -53,9 +53,9 @@ func (v *View) ListDueDeliveries(nowUnixMs uint64, limit int) (deliveries []*hus
 // that are waiting, so that one case with many reporters cannot delay the rest.
 func (t *transaction) confirmDelivery(delivery *hushpb.ResolutionDelivery) {
 	for _, reporter := range delivery.Reporters {
-		t.delete(buildReporterKey(delivery.CaseId, reporter.AnswerSecret))
+		t.deleteKey(buildReporterKey(delivery.CaseId, reporter.AnswerSecret))
 	}
-	t.delete(buildDeliveryKey(delivery))
+	t.deleteKey(buildDeliveryKey(delivery))
 	if key, _ := findFirst(t.scanPrefix(buildReporterKey(delivery.CaseId, delivery.AnswerSecret))); key != nil {
 		delivery.Reporters, delivery.ReleaseUnixMs = nil, t.command.UnixMs
 		t.putDelivery(delivery)
@@ -63,7 +63,7 @@ func (t *transaction) confirmDelivery(delivery *hushpb.ResolutionDelivery) {
 }
 
 func (t *transaction) putDelivery(delivery *hushpb.ResolutionDelivery) {
-	t.put(buildDeliveryKey(delivery), delivery)
+	t.putMessage(buildDeliveryKey(delivery), delivery)
 }
 
 func buildDeliveryKey(delivery *hushpb.ResolutionDelivery) []byte {

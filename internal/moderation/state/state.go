@@ -49,12 +49,12 @@ func (m Machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []
 		if result = t.getBytes(requestKey); result != nil {
 			return
 		}
-		refusal := status.Convert(t.execute())
+		refusal := status.Convert(t.executeCommand())
 		result = append([]byte{byte(refusal.Code())}, refusal.Message()...)
 		if len(command.RequestId) > 0 {
 			t.putBytes(requestKey, result)
 		}
-		t.put(totalsTable.buildKey(), t.Totals)
+		t.putMessage(totalsTable.buildKey(), t.Totals)
 	})
 	return result, err
 }
@@ -64,16 +64,16 @@ func ParseResult(result []byte) error {
 	return status.Error(codes.Code(result[0]), string(result[1:]))
 }
 
-func (t *transaction) execute() error {
+func (t *transaction) executeCommand() error {
 	switch command := t.command.Command.(type) {
 	case *hushpb.ModerationCommand_AddRatchets_:
 		t.addRatchets(command.AddRatchets)
 	case *hushpb.ModerationCommand_PublishKeys_:
 		return t.publishKeys(command.PublishKeys)
 	case *hushpb.ModerationCommand_Expire_:
-		t.expire(command.Expire)
+		t.expireEpochs(command.Expire)
 	case *hushpb.ModerationCommand_Certify_:
-		return t.certify(command.Certify)
+		return t.certifyMember(command.Certify)
 	case *hushpb.ModerationCommand_MergeStandings:
 		t.mergeStandings(command.MergeStandings)
 	case *hushpb.ModerationCommand_FileReports_:
@@ -102,6 +102,8 @@ func (t *transaction) execute() error {
 	return nil
 }
 
-func (t *transaction) put(key []byte, value proto.Message) { t.putBytes(key, hushpb.Marshal(value)) }
-func (t *transaction) putBytes(key, value []byte)          { t.recordError(t.batch.Set(key, value, nil)) }
-func (t *transaction) delete(key []byte)                   { t.recordError(t.batch.Delete(key, nil)) }
+func (t *transaction) putMessage(key []byte, value proto.Message) {
+	t.putBytes(key, hushpb.Marshal(value))
+}
+func (t *transaction) putBytes(key, value []byte) { t.recordError(t.batch.Set(key, value, nil)) }
+func (t *transaction) deleteKey(key []byte)       { t.recordError(t.batch.Delete(key, nil)) }

@@ -47,8 +47,8 @@ func newTestMachine(t testing.TB) *testMachine {
 	return &testMachine{t, database, 1_800_000_000_000}
 }
 
-// apply completes command as a proposer does, unless it was applied before, and applies it.
-func (m *testMachine) apply(command *hushpb.ModerationCommand) codes.Code {
+// applyCommand completes command as a proposer does, unless it was applied before, and applies it.
+func (m *testMachine) applyCommand(command *hushpb.ModerationCommand) codes.Code {
 	m.t.Helper()
 	if command.Version == 0 {
 		command.Version, command.UnixMs = Version, m.nowUnixMs
@@ -63,14 +63,14 @@ func (m *testMachine) apply(command *hushpb.ModerationCommand) codes.Code {
 	return status.Code(ParseResult(result))
 }
 
-func (m *testMachine) expect(expected codes.Code, command *hushpb.ModerationCommand) {
+func (m *testMachine) expectCode(expected codes.Code, command *hushpb.ModerationCommand) {
 	m.t.Helper()
-	if code := m.apply(command); code != expected {
+	if code := m.applyCommand(command); code != expected {
 		m.t.Fatalf("command %v gave %v, expected %v", command, code, expected)
 	}
 }
 
-func query[T any](m *testMachine, read func(*View) T) (result T) {
+func queryView[T any](m *testMachine, read func(*View) T) (result T) {
 	m.t.Helper()
 	if err := m.database.View(func(reader pebble.Reader) error { return Read(reader, func(view *View) { result = read(view) }) }); err != nil {
 		m.t.Fatalf("View: %v", err)
@@ -79,7 +79,7 @@ func query[T any](m *testMachine, read func(*View) T) (result T) {
 }
 
 func (m *testMachine) getCase(number int) *hushpb.Case {
-	return query(m, func(view *View) *hushpb.Case { return view.findCase(buildCaseID(number)) })
+	return queryView(m, func(view *View) *hushpb.Case { return view.findCase(buildCaseID(number)) })
 }
 
 func hashNumber(number int) []byte {

@@ -14,6 +14,9 @@ type election struct {
 	timerStartTick int
 	campaignTick   int
 	campaignCount  int // campaigns since the last contact with a leader
+	// syncTicks is the duration of the last sync, rounded down. It is 0 on a healthy disk. An election
+	// takes several syncs in sequence, so a timeout that ignored it would interrupt every one.
+	syncTicks int
 }
 
 // resetElectionTimer backs off linearly, so that an election completes even if a sync exceeds the base timeout.
@@ -27,7 +30,7 @@ func (n *Node) tickElection() {
 	if n.isLeader() {
 		n.resetElectionTimer(0)
 		n.raft.Tick()
-		if len(n.pendingWrites) > 0 && n.now-n.writeProgressTick >= stalledWriteTicks {
+		if len(n.pendingWrites) > 0 && n.now-n.writeProgressTick >= stalledWriteTicks+2*n.syncTicks {
 			n.transferLeadership(n.getMatchIndex(n.id) + 1)
 		}
 		return
@@ -35,7 +38,7 @@ func (n *Node) tickElection() {
 	if n.now-n.timerStartTick >= leaseTicks {
 		_ = n.raft.ForgetLeader()
 	}
-	if n.now >= n.campaignTick && n.isCurrent() && len(n.pendingWrites) == 0 {
+	if n.now >= n.campaignTick+3*n.syncTicks && n.isCurrent() && len(n.pendingWrites) == 0 {
 		n.resetElectionTimer(n.campaignCount + 1)
 		_ = n.raft.Campaign()
 	}
@@ -66,9 +69,9 @@ func (n *Node) advanceTerm(term uint64) {
 		return
 	}
 	wasLeader := n.isLeader()
-	n.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
 	if wasLeader {
-		n.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 	}
 }
 

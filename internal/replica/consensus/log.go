@@ -32,8 +32,8 @@ func newMemoryLog(stored *hushpb.ReplicaRecord, appliedIndex uint64) *memoryLog 
 		initialState: &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), appliedIndex))},
 		membership:   stored.GetCheckpoint().GetMembership(),
 	}
-	l.reset(stored.GetCheckpoint())
-	l.append(decodeEntries(stored.GetEntries()))
+	l.resetToCheckpoint(stored.GetCheckpoint())
+	l.appendEntries(decodeEntries(stored.GetEntries()))
 	for _, slot := range l.slots {
 		if slot.GetType() == raftpb.EntryConfChange && slot.GetIndex() <= appliedIndex {
 			l.applyMembershipChange(slot.Entry)
@@ -42,12 +42,12 @@ func newMemoryLog(stored *hushpb.ReplicaRecord, appliedIndex uint64) *memoryLog 
 	return l
 }
 
-func (l *memoryLog) reset(checkpoint *hushpb.ReplicaCheckpoint) {
+func (l *memoryLog) resetToCheckpoint(checkpoint *hushpb.ReplicaCheckpoint) {
 	l.baseMembership = checkpoint.GetMembership()
 	l.slots = []slot{{Entry: &raftpb.Entry{Term: new(checkpoint.GetTerm()), Index: new(checkpoint.GetIndex())}}}
 }
 
-func (l *memoryLog) append(entries []*raftpb.Entry) {
+func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		offset := entry.GetIndex() - l.getBaseIndex()
 		size := l.slots[offset-1].cumulativeSize + uint64(len(entry.Data)) + entryOverhead
@@ -55,8 +55,8 @@ func (l *memoryLog) append(entries []*raftpb.Entry) {
 	}
 }
 
-// compact drops the entries up to and including index.
-func (l *memoryLog) compact(index uint64) {
+// compactEntries drops the entries up to and including index.
+func (l *memoryLog) compactEntries(index uint64) {
 	l.baseMembership = l.newCheckpoint(index).Membership
 	l.slots = slices.Clone(l.slots[index-l.getBaseIndex():])
 	l.slots[0].Entry = &raftpb.Entry{Term: new(l.slots[0].GetTerm()), Index: &index}

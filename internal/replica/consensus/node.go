@@ -232,11 +232,11 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message) {
 			return
 		}
 	}
-	n.step(message)
+	n.stepRaft(message)
 }
 
-// step ignores errors: Raft returns one only for a message that it drops, which is equivalent to message loss.
-func (n *Node) step(message *raftpb.Message) { _ = n.raft.Step(message) }
+// stepRaft ignores errors: Raft returns one only for a message that it drops, which is equivalent to message loss.
+func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raft.Step(message) }
 
 // ReportUnreachable reports that messages to the node name were lost.
 func (n *Node) ReportUnreachable(name string) {

@@ -77,7 +77,7 @@ func (n *Node) TakeOutput() Output {
 func (n *Node) deliverMessages(messages ...*raftpb.Message) {
 	for _, message := range messages {
 		if message.GetTo() == n.id {
-			n.step(message)
+			n.stepRaft(message)
 		} else if name := n.resolveName(message.GetTo()); name != "" {
 			n.output.Messages = append(n.output.Messages, encodeRaftMessage(n.newMessage(name), message))
 		}
@@ -99,10 +99,10 @@ func (n *Node) appendToLog(message *raftpb.Message) {
 	record := n.emitWrite(entries, hasSnapshot)
 	n.deferUntilDurable(func() {
 		if hasSnapshot {
-			n.log.reset(record.Checkpoint)
+			n.log.resetToCheckpoint(record.Checkpoint)
 			n.emitCheckpointTask(record.Checkpoint)
 		}
-		n.log.append(entries)
+		n.log.appendEntries(entries)
 		n.clearReachedVoteFloor()
 	})
 }
@@ -135,6 +135,7 @@ func (n *Node) deferUntilDurable(action func()) {
 
 // CompleteWrites reports that the oldest count incomplete writes are durable.
 func (n *Node) CompleteWrites(count int) {
+	n.syncTicks = max(n.now-n.writeProgressTick-1, 0)
 	n.writeProgressTick = n.now
 	for _, actions := range n.pendingWrites[:count] {
 		n.deferredCount -= len(actions)

@@ -129,7 +129,7 @@ func (n *Node) learnCommit(commit position) {
 		return
 	}
 	// The sender is raft.None, so this sets no leader and the response is dropped.
-	n.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: status.Term, Commit: &commit.index})
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: status.Term, Commit: &commit.index})
 }
 
 func (n *Node) evaluateProbeRound() {

@@ -93,7 +93,7 @@ func (n *Node) receiveForwardedRequest(message *raftpb.Message) {
 	switch {
 	case !n.isLeader():
 	case n.getServingTerm() != 0:
-		n.step(message)
+		n.stepRaft(message)
 	case len(n.heldRequests) < maxHeldRequestCount:
 		n.heldRequests = append(n.heldRequests, message)
 	}

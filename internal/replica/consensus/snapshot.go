@@ -35,7 +35,7 @@ func (n *Node) Checkpoint(index uint64, retention Retention) {
 			compactIndex = min(compactIndex, n.getMatchIndex(member.Id))
 		}
 	}
-	n.log.compact(max(compactIndex, n.log.findSuffixStart(index, retention.MaxSize+retention.MaxSpilledSize)))
+	n.log.compactEntries(max(compactIndex, n.log.findSuffixStart(index, retention.MaxSize+retention.MaxSpilledSize)))
 }
 
 func (n *Node) emitCheckpointTask(checkpoint *hushpb.ReplicaCheckpoint) {

@@ -140,7 +140,7 @@ func (b *tab) waitUntil(format string, arguments ...any) {
 	}
 }
 
-func (b *tab) waitText(selector, text string) {
+func (b *tab) waitForText(selector, text string) {
 	b.t.Helper()
 	b.waitUntil("hasText(%q, %q)", selector, text)
 }
@@ -182,7 +182,7 @@ func (b *tab) readCode() string {
 	return code
 }
 
-func (b *tab) waitDownload(pattern string) string {
+func (b *tab) waitForDownload(pattern string) string {
 	b.t.Helper()
 	for deadline := time.Now().Add(stepTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		for _, path := range testutil.RequireValue(filepath.Glob(filepath.Join(b.downloadDirectory, pattern))) {

@@ -83,13 +83,13 @@ func (b *tab) fillRequest(link, note string) {
 func (b *tab) openChat(name string) {
 	b.t.Helper()
 	b.clickControls(name)
-	b.waitText("main h1", name)
+	b.waitForText("main h1", name)
 }
 
 func (b *tab) openDetails() {
 	b.t.Helper()
 	b.clickControls("Chat details")
-	b.waitText("dialog h2", "Chat details")
+	b.waitForText("dialog h2", "Chat details")
 }
 
 func (b *tab) sendMessage(text string) {
