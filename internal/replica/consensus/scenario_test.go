@@ -116,6 +116,24 @@ func TestStalledDiskLosesLeadership(t *testing.T) {
 	}
 }
 
+func TestGroupWithOnlySlowDisksElectsAndKeepsALeader(t *testing.T) {
+	const syncTicks, commandCount = 40, 5
+	for seed := range uint64(100) {
+		s, leader, followers := startScenario(seed, 3)
+		s.restartHost(leader)
+		for _, h := range s.hosts[:3] {
+			h.process.syncSteps = (syncTicks + s.random.IntN(syncTicks/4)) * stepsPerTick
+		}
+		tickCount := 0
+		for range commandCount {
+			tickCount += s.commitCommand(followers[0])
+		}
+		if maxTickCount := (commandCount + 8) * syncTicks; tickCount > maxTickCount {
+			t.Errorf("seed %d: an election and %d commits take %d ticks, expected at most %d", seed, commandCount, tickCount, maxTickCount)
+		}
+	}
+}
+
 func TestDeadReplicaIsReplaced(t *testing.T) {
 	s, leader, followers := startScenario(1, 3)
 	spare := s.hosts[3]

@@ -47,7 +47,9 @@ type process struct {
 	reads         map[uint64]uint64 // read ID to the index that it must observe
 	latestBoots   map[string]int
 	isDiskStalled bool
-	resultCount   int
+	// A sync takes at least syncSteps. The current one covers syncingCount writes, and began at syncStartStep.
+	syncSteps, syncingCount, syncStartStep int
+	resultCount                            int
 }
 
 type packet struct {
@@ -226,8 +228,11 @@ func (s *simulator) runStep() {
 			p.node.Tick()
 			s.flushOutput(h)
 		}
-		if count := len(p.writes); count > 0 && !p.isDiskStalled && s.drawChance(70) {
-			h.disk.records, p.writes = append(h.disk.records, wal.Merge(p.writes...)), nil
+		if p.syncingCount == 0 || p.syncSteps == 0 {
+			p.syncingCount, p.syncStartStep = len(p.writes), s.stepCount
+		}
+		if count := p.syncingCount; count > 0 && s.stepCount >= p.syncStartStep+p.syncSteps && !p.isDiskStalled && s.drawChance(70) {
+			h.disk.records, p.writes, p.syncingCount = append(h.disk.records, wal.Merge(p.writes[:count]...)), p.writes[count:], 0
 			p.node.CompleteWrites(count)
 			s.flushOutput(h)
 		}
