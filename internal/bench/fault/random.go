@@ -102,21 +102,22 @@ func (s *Schedule) runNodeFault(ctx context.Context, random *rand.Rand, set *rep
 			fault.nodeNames[0], fault.detail = status.Detail.FindReplica(group).Leader, "leader of "+group.Name
 		}
 	}
-	fault.runUntilRecovery(ctx, random, set.nodeNames)
+	fault.runUntilRecovery(ctx, random, set)
 }
 
 // runOutage hits every node of one replica set, of one operator, or of the cluster.
 func (s *Schedule) runOutage(ctx context.Context, random *rand.Rand) {
 	fault, drawn := s.drawFault(random, outageKinds, maxOutageDuration), drawElement(random, s.replicaSets)
 	fault.detail = drawElement(random, []string{"replica set", "operator", "cluster"})
+	var sets []*replicaSet
 	for _, set := range s.replicaSets {
 		if set == drawn || fault.detail == "cluster" || fault.detail == "operator" && set.operator == drawn.operator {
 			set.mutex.Lock()
 			defer set.mutex.Unlock()
-			fault.nodeNames = append(fault.nodeNames, set.nodeNames...)
+			sets, fault.nodeNames = append(sets, set), append(fault.nodeNames, set.nodeNames...)
 		}
 	}
-	fault.runUntilRecovery(ctx, random, fault.nodeNames)
+	fault.runUntilRecovery(ctx, random, sets...)
 }
 
 func (s *Schedule) drawFault(random *rand.Rand, kindNames []string, maxDuration time.Duration) *injection {
@@ -129,15 +130,23 @@ func (s *Schedule) drawFault(random *rand.Rand, kindNames []string, maxDuration 
 
 // runUntilRecovery starts the fault at a random phase of a round. Submission, sealing, mixing, the commit
 // and the replies all happen near the close time, so the phase is normally distributed around that.
-func (f *injection) runUntilRecovery(ctx context.Context, random *rand.Rand, replicaNames []string) {
+func (f *injection) runUntilRecovery(ctx context.Context, random *rand.Rand, sets ...*replicaSet) {
 	network := f.cluster.Network
 	phase := time.Duration(random.NormFloat64() * 0.2 * float64(network.RoundInterval))
 	if notify.Sleep(ctx, (time.Until(network.CloseTime(network.RoundAt(time.Now())+1))+phase)%network.RoundInterval) != nil {
 		return
 	}
+	if slices.ContainsFunc(sets, func(set *replicaSet) bool { return set.hasFailed }) {
+		return
+	}
 	f.runSteps(ctx)
 	defer f.recordRecovery(time.Now())
-	for _, name := range replicaNames {
-		f.recordError(waitUntilReady(ctx, f.cluster, name))
+	for _, set := range sets {
+		for _, name := range set.nodeNames {
+			if err := waitUntilReady(ctx, f.cluster, name); err != nil {
+				f.recordError(err)
+				set.hasFailed = true
+			}
+		}
 	}
 }

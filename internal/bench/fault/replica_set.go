@@ -25,6 +25,8 @@ type replicaSet struct {
 	groups    []role.Group
 	// mutex is held from a random fault until its recovery, so at most one disk of a group is damaged.
 	mutex sync.Mutex
+	// hasFailed means that a node did not recover. The run has then failed, and the set gets no further fault.
+	hasFailed bool
 }
 
 func listReplicaSets(store *directory.Store) (sets []*replicaSet) {
