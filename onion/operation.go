@@ -52,7 +52,7 @@ type Operation struct {
 	Address    [AddressSize]byte // Write, read and query.
 	WriteID    [WriteIDSize]byte // Write and query.
 	Bucket     uint32            // Write.
-	Hint       [HintSize]byte    // Write: four PRF bytes and a masked period offset.
+	Hint       [HintSize]byte    // Write: a one-time value that only the readers recognize.
 	Body       []byte            // Write: exactly RecordBodySize bytes.
 	StartIndex uint64            // Read: the index of the first record to return, from 0.
 }

@@ -37,6 +37,8 @@ const (
 	LaneCount = 3
 	// AddressPartitionCount is the number of virtual partitions of the mailbox address space.
 	AddressPartitionCount = 1024
+	// InputIndexSize is the size of the exit's input index, which precedes each operation and each result.
+	InputIndexSize = 4
 )
 
 // maxCandidateCount bounds the workers that may be asked to run one task.

@@ -4,7 +4,6 @@ package invite
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -35,12 +34,6 @@ var (
 
 // Secret is the bearer token of an invite.
 type Secret [secretSize]byte
-
-// NewSecret returns a random secret.
-func NewSecret() (secret Secret) {
-	rand.Read(secret[:])
-	return secret
-}
 
 // DeriveID returns the invite's public identifier. Moderation stores this, and never the secret.
 func (s Secret) DeriveID() string {

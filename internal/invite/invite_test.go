@@ -15,7 +15,7 @@ import (
 )
 
 func TestParseCode(t *testing.T) {
-	code := Code{[32]byte{1}, bytes.Repeat([]byte{2}, 32), NewSecret(), []string{"entry.example:443", "[::1]:7000"}}
+	code := Code{[32]byte{1}, bytes.Repeat([]byte{2}, 32), Secret([]byte("an invite secret")), []string{"entry.example:443", "[::1]:7000"}}
 	if parsed, err := ParseCode(" " + strings.ToUpper(code.Encode()) + "\r\n"); err != nil || !reflect.DeepEqual(parsed, code) {
 		t.Fatalf("ParseCode = %v, %v; expected %v", parsed, err, code)
 	}
@@ -27,7 +27,7 @@ func TestParseCode(t *testing.T) {
 }
 
 func TestOpenRequest(t *testing.T) {
-	network, secret := moderationtest.NewNetwork(512), NewSecret()
+	network, secret := moderationtest.NewNetwork(512), Secret([]byte("an invite secret"))
 	recipient, keys := moderationtest.NewRecipient(1)
 	privateKey, memberKey := frankingtest.NewMember()
 	sealed, err := SealRequest(network, recipient, secret, privateKey)

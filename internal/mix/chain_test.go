@@ -166,8 +166,8 @@ func (f *fakeOperator) acknowledgeWrites(ctx context.Context, plan *hushpb.Round
 	layout, parts := f.env.Network.OnionLayout, make(dataflow.Parts, len(inputs))
 	for index, input := range inputs {
 		for _, element := range input.Elements {
-			result := &onion.Result{Kind: onion.ResultStored, RecordCount: f.chain.recordCount, Round: plan.Round, Trailer: element[inputIndexSize+layout.OperationSize():]}
-			encoded, err := layout.AppendResult(bytes.Clone(element[:inputIndexSize]), result)
+			result := &onion.Result{Kind: onion.ResultStored, RecordCount: f.chain.recordCount, Round: plan.Round, Trailer: element[dataflow.InputIndexSize+layout.OperationSize():]}
+			encoded, err := layout.AppendResult(bytes.Clone(element[:dataflow.InputIndexSize]), result)
 			if err != nil {
 				return nil, err
 			}

@@ -16,9 +16,6 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// inputIndexSize is the size of the input index that precedes each operation and each result.
-const inputIndexSize = 4
-
 // extractOperations is the exit's processChunk. Each output is: input index, operation, and for a
 // write, its trailer. Cover ends here. The exit does not shuffle, because its operator also runs the
 // mailbox tier, and it need not drop duplicates, because every operation is idempotent.
@@ -44,7 +41,7 @@ func (t *peelTask) extractOperations(first, count int, input []byte) error {
 		if operation.Kind == onion.OperationWrite {
 			trailer = trailers[index*layout.TrailerSize:][:layout.TrailerSize]
 		}
-		element := binary.BigEndian.AppendUint32(make([]byte, 0, inputIndexSize+operationSize+len(trailer)), uint32(first+index))
+		element := binary.BigEndian.AppendUint32(make([]byte, 0, dataflow.InputIndexSize+operationSize+len(trailer)), uint32(first+index))
 		t.outputs[first+index] = append(append(element, encoded...), trailer...)
 	}
 	return nil
@@ -67,7 +64,7 @@ func (o operationOutput) SelectPart(selector *hushpb.Selector) (dataflow.Part, e
 		if element == nil {
 			continue
 		}
-		operation, err := o.layout.ParseOperation(element[inputIndexSize:][:o.layout.OperationSize()])
+		operation, err := o.layout.ParseOperation(element[dataflow.InputIndexSize:][:o.layout.OperationSize()])
 		if err != nil {
 			return dataflow.Part{}, err
 		}
@@ -138,10 +135,10 @@ func collectResults(parts []dataflow.Part, inputCount int) (results [][]byte, di
 	var length [4]byte
 	for _, part := range parts {
 		for _, element := range part.Elements {
-			if len(element) < inputIndexSize || int64(binary.BigEndian.Uint32(element)) >= int64(inputCount) {
+			if len(element) < dataflow.InputIndexSize || int64(binary.BigEndian.Uint32(element)) >= int64(inputCount) {
 				return nil, digest, status.Errorf(codes.InvalidArgument, "a result has no input index below %d", inputCount)
 			}
-			results[binary.BigEndian.Uint32(element)] = element[inputIndexSize:]
+			results[binary.BigEndian.Uint32(element)] = element[dataflow.InputIndexSize:]
 			hash.Write(binary.BigEndian.AppendUint32(length[:0], uint32(len(element))))
 			hash.Write(element)
 		}

@@ -19,8 +19,7 @@ import (
 
 const (
 	// An element of the entry's input starts with the member key, and one of the mailbox tier's with an index.
-	memberKeySize  = 32
-	inputIndexSize = 4
+	memberKeySize = 32
 	// trafficPeriodRounds is a multiple of the background schedule's period.
 	trafficPeriodRounds  = 64
 	progressPeriodRounds = 50
@@ -120,7 +119,7 @@ func (r *recording) addRound(network *directory.Network, observed *observation) 
 	}
 	for _, part := range observed.inputs[directory.Mailbox-directory.Entry] {
 		for _, element := range part.Elements {
-			parsed, err := network.OnionLayout.ParseOperation(element[inputIndexSize:][:network.OnionLayout.OperationSize()])
+			parsed, err := network.OnionLayout.ParseOperation(element[dataflow.InputIndexSize:][:network.OnionLayout.OperationSize()])
 			if err != nil {
 				return err
 			}

@@ -13,9 +13,6 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// inputIndexSize is the size of the exit's input index, which precedes each operation and each result.
-const inputIndexSize = 4
-
 // Operation is one element of the exit's output.
 type Operation struct {
 	onion.Operation
@@ -33,7 +30,7 @@ type Input struct {
 
 // ParseInput decodes the shard's part of each of the exit's Peel tasks. The result aliases parts.
 func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
-	input, trailerOffset := new(Input), inputIndexSize+c.Layout.OperationSize()
+	input, trailerOffset := new(Input), dataflow.InputIndexSize+c.Layout.OperationSize()
 	for partIndex, part := range parts {
 		input.partSizes = append(input.partSizes, len(part.Elements))
 		operations := make([]Operation, len(part.Elements))
@@ -41,7 +38,7 @@ func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
 			if len(element) < trailerOffset {
 				return nil, fmt.Errorf("an operation of exit partition %d has %d bytes, expected at least %d", partIndex, len(element), trailerOffset)
 			}
-			operation, err := c.Layout.ParseOperation(element[inputIndexSize:trailerOffset])
+			operation, err := c.Layout.ParseOperation(element[dataflow.InputIndexSize:trailerOffset])
 			expectedSize := trailerOffset
 			if operation.Kind == onion.OperationWrite {
 				expectedSize += c.Layout.TrailerSize
@@ -57,7 +54,7 @@ func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
 		if order := bytes.Compare(a.Address[:], b.Address[:]); order != 0 {
 			return order
 		}
-		return bytes.Compare(a.element[inputIndexSize:], b.element[inputIndexSize:])
+		return bytes.Compare(a.element[dataflow.InputIndexSize:], b.element[dataflow.InputIndexSize:])
 	})
 	return input, nil
 }

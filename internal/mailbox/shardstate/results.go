@@ -78,12 +78,12 @@ func (c Config) ComputeResults(reader *kv.Reader, round uint64, input *Input, si
 			if index == 0 || operation.Address != mailbox.mailbox {
 				mailbox = c.newView(reader, operation.Address, loadExtent(reader, operation.Address), round)
 			}
-			if index == 0 || !bytes.Equal(operation.element[inputIndexSize:], operations[index-1].element[inputIndexSize:]) {
+			if index == 0 || !bytes.Equal(operation.element[dataflow.InputIndexSize:], operations[index-1].element[dataflow.InputIndexSize:]) {
 				var err error
 				encoded, err = c.Layout.AppendResult(encoded[:0], c.computeResult(mailbox, operation, sign))
 				reader.SetError(err)
 			}
-			parts[operation.part].Elements[operation.position] = slices.Concat(operation.element[:inputIndexSize], encoded)
+			parts[operation.part].Elements[operation.position] = slices.Concat(operation.element[:dataflow.InputIndexSize], encoded)
 		}
 	})
 	return parts
