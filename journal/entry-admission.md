@@ -31,7 +31,7 @@ A wrong guess: the first test of a sealed round restarted all of hop 1, and the 
 
 ## No manifest commit
 
-The design had the control group commit a manifest of the sealed batches. The plan already names the shards, a sealed lane is immutable, and hop 1 binds each lane's digest before it releases output. The manifest would add a serial commit to every round and protect nothing more.
+The first design had the control group commit a manifest of the sealed batches. The plan already names the shards, a sealed lane is immutable, and hop 1 binds each lane's digest before it releases output. The manifest would add a serial commit to every round and protect nothing more.
 
 ## Replies for a resubmission
 

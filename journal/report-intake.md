@@ -8,7 +8,7 @@ moderation's memory nor evict those slow reports. All options were judged on pap
 
 | Option | Result |
 | --- | --- |
-| An LRU cache | At 6,000 fragments/s, 256 MB turns over in about 80 s. A background client needs 64 s for 3 fragments and 608 s for 20 |
+| An LRU cache | At 6,000 fragments/s, 256 MB turns over in about 80 s. A background client needs 128 s for 3 fragments and 1,216 s for 20 |
 | A scratch database with a one-hour window | 11 GB at that rate, and a new leader must replay the hour |
 | Fragments in the replicated state | Replicates every forged byte |
 | **The mailbox streams complete reports** | The mailbox already stores the fragments in one log. It reads one clear count byte, and moderation keeps nothing |

@@ -78,7 +78,7 @@ These follow from reasoning and have no test. `docs/threat-model.md` states the 
 
 ## Checks without a finding
 
-- Limb bounds, digit recoding, zero handling in the shared inversion, and the counter carry were traced by hand. Each lane verifies
+- Limb bounds, digit recoding, zero handling in the shared inversion, and the counter carry were traced by reading. Each lane verifies
   its own ZIP 215 equation, and the entry and moderation share one validity function.
 - The kernel, onion and franking tests pass with `-tags purego`, and with `GODEBUG=cpu.avx512f=off` (both with `-short`).
 - 23 fuzz targets of the report, onion, link, directory and related parsers ran for 20 s each on 2 workers, before the fixes, with no failure.
