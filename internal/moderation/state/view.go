@@ -93,7 +93,8 @@ func (v *View) getBytes(key []byte) []byte {
 		}
 		return nil
 	}
-	defer closer.Close()
+	// If Get cannot load the value, it returns an empty one, and only Close reports the error.
+	defer func() { v.recordError(closer.Close()) }()
 	return append([]byte{}, value...)
 }
 

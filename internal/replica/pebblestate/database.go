@@ -98,13 +98,22 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 	db = &database{generation: generation}
 	db.failure, db.fail = context.WithCancelCause(context.Background())
 	path, options := s.getPath(generation), s.newOptions(db)
+	if policy := options.Experimental.ValueSeparationPolicy(); policy.Enabled && policy.TargetGarbageRatio < 1 {
+		return nil, fmt.Errorf("TargetGarbageRatio is %v, expected 1", policy.TargetGarbageRatio)
+	}
 	if err := errors.Join(options.Validate(), durable.MkdirAll(path)); err != nil {
 		return nil, err
 	}
 	if db.lock, err = pebble.LockDirectory(path, vfs.Default); err != nil {
 		return nil, err
 	}
-	options.Lock, options.ErrorIfNotExists = db.lock, mustExist
+	names, err := options.FS.List(path)
+	if err != nil {
+		return nil, errors.Join(err, db.lock.Close())
+	}
+	scheduler := newCompactionScheduler()
+	options.Experimental.CompactionScheduler = scheduler
+	options.Lock, options.ErrorIfNotExists, options.FS = db.lock, mustExist, checkedFS{options.FS, db}
 	if db.DB, err = pebble.Open(path, options); err != nil {
 		// Pebble does not mark every parse error as corruption. With valid options and the lock held, an error that
 		// does not come from the operating system is about the files' content. It can quote keys.
@@ -113,6 +122,10 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 		}
 		return nil, errors.Join(err, db.lock.Close())
 	}
+	if err := db.checkBlobFilesExist(path, names); err != nil {
+		return nil, errors.Join(err, db.close())
+	}
+	scheduler.start(db.failure, db.DB)
 	return db, nil
 }
 
@@ -130,7 +143,7 @@ func (s *State) newOptions(db *database) *pebble.Options {
 	}
 	options.EventListener = &pebble.EventListener{
 		// Pebble's details can include keys, so only the path is reported.
-		DataCorruption: func(info pebble.DataCorruptionInfo) { db.fail(fmt.Errorf("%w: %s", replica.ErrCorrupt, info.Path)) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = db.reportCorruption(info.Path) },
 		BackgroundError: func(err error) {
 			// Pebble retries other errors, such as a canceled compaction.
 			if _, isSystemError := errors.AsType[syscall.Errno](db.checkError(err)); isSystemError {
@@ -190,6 +203,14 @@ func (db *database) flush() error {
 		}
 		return err
 	})
+}
+
+// compactRange also returns if the database fails, which ends the scheduling of compactions.
+func (db *database) compactRange(ctx context.Context, start, end []byte) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(db.failure, cancel)()
+	return db.Compact(ctx, start, end, false)
 }
 
 // openView returns a consistent view, and the function that closes it.

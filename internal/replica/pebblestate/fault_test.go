@@ -106,12 +106,9 @@ func setValue(batch *pebble.Batch, _ uint64, command []byte) ([]byte, error) {
 
 func readValue(state *State) (value string, err error) {
 	err = state.View(func(reader pebble.Reader) error {
-		stored, closer, err := reader.Get(valueKey)
-		if err != nil {
-			return err
-		}
+		stored, err := getValue(reader, valueKey)
 		value = string(stored)
-		return closer.Close()
+		return err
 	})
 	return value, err
 }

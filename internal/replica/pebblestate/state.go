@@ -30,7 +30,8 @@ type Config struct {
 	// AfterLoad, if set, runs in Open and after each Restore, to rebuild in-memory state. View already returns the
 	// restored state when it runs.
 	AfterLoad func(reader pebble.Reader) error
-	// ConfigureOptions, if set, adjusts the Pebble options before each database is opened.
+	// ConfigureOptions, if set, adjusts the Pebble options before each database is opened. If it enables value
+	// separation, TargetGarbageRatio must be 1: Pebble v2.1.7 panics when a blob file rewrite meets corruption.
 	ConfigureOptions func(options *pebble.Options)
 	Logger           *slog.Logger // optional
 }
@@ -146,7 +147,7 @@ func (s *State) EraseOldValues(ctx context.Context, key []byte) error {
 		}
 		// Pebble rewrites a file of the lowest level only if a newer file overlaps it. Appending nothing creates one.
 		return db.runWrite(func() error {
-			return errors.Join(db.Merge(key, nil, pebble.NoSync), db.Compact(ctx, key, append(slices.Clip(key), 0), false))
+			return errors.Join(db.Merge(key, nil, pebble.NoSync), db.compactRange(ctx, key, append(slices.Clip(key), 0)))
 		})
 	})
 }
@@ -165,14 +166,24 @@ func (s *State) Close() error {
 	return db.close()
 }
 
+// getValue returns a copy of the value of key, or pebble.ErrNotFound. Use it instead of pebble.Reader.Get, which
+// returns an empty value and no error if it cannot read a value that is stored apart from its key.
+func getValue(reader pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := reader.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	value = slices.Clone(value)
+	return value, closer.Close()
+}
+
 func readAppliedIndex(reader pebble.Reader) (uint64, error) {
-	value, closer, err := reader.Get(appliedIndexKey)
+	value, err := getValue(reader, appliedIndexKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	defer closer.Close()
 	if len(value) != 8 {
 		return 0, fmt.Errorf("%w: applied index has %d bytes, expected 8", replica.ErrCorrupt, len(value))
 	}

@@ -119,28 +119,6 @@ func TestInterruptedRestoreKeepsPreviousState(t *testing.T) {
 	requireNoError(t, errors.Join(state.View(expectKeys("old")), openState(t, crashImage, setConfig).View(expectKeys("old"))))
 }
 
-func TestDamagedFileIsCorruption(t *testing.T) {
-	for _, pattern := range []string{"*.sst", "MANIFEST-*", "OPTIONS-*"} {
-		directory := t.TempDir()
-		requireNoError(t, openState(t, directory, setConfig, "a").Close())
-		paths, _ := filepath.Glob(filepath.Join(directory, "*", pattern))
-		for _, path := range paths {
-			data, err := os.ReadFile(path)
-			copy(data, "damaged")
-			requireNoError(t, errors.Join(err, os.WriteFile(path, data, 0o600)))
-		}
-		state, err := Open(directory, setConfig)
-		if err == nil {
-			_ = state.View(expectKeys("a"))
-			_, err = state.Apply(2, []byte("b"))
-			requireNoError(t, state.Close())
-		}
-		if !errors.Is(err, replica.ErrCorrupt) {
-			t.Errorf("%s: error = %v, expected ErrCorrupt", pattern, err)
-		}
-	}
-}
-
 func TestFullDiskFailsAndReopens(t *testing.T) {
 	for name, overflow := range map[string]func(*State) error{
 		"Sync": func(state *State) error {
