@@ -54,4 +54,3 @@ The test uses a 64 MiB snapshot and a 2 MiB memory limit. No shard of production
 - Closing a database with a stalled write waits until the disk is writable. The replica has stopped and logged the cause by then.
 - A change of leader restarts a snapshot transfer.
 - Anyone who keeps 512 connections busy can block one replica's console. Restrict that port to moderators' networks.
-- A shard reports a round's hints in one Raft command, so they must fit in 16 MiB. `max_round_size` allows more than that.

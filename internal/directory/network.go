@@ -26,6 +26,8 @@ const (
 	ReportWindow = MessageLifetime + 2*24*time.Hour
 	// MaxSlotsPerRound is the most onions that one member may submit to one round.
 	MaxSlotsPerRound = 16
+	// RoundSizeLimit is the largest max_round_size. A mailbox shard reports all hints of a round in one Raft command.
+	RoundSizeLimit = 1_800_000
 	// MaxUndecidedRounds is the most rounds that are opened and not yet decided.
 	MaxUndecidedRounds = 3
 	// PublishedEpochs is the number of epochs with a directory: the current one and those after it.
@@ -112,7 +114,7 @@ func validateParameters(p *hushpb.Parameters) error {
 	}{
 		{"round_interval_ms", uint64(p.GetRoundIntervalMs()), 50, 60_000},
 		{"round_timeout_ms", uint64(p.GetRoundTimeoutMs()), uint64(p.GetRoundIntervalMs()), 600_000},
-		{"max_round_size", uint64(p.GetMaxRoundSize()), MaxSlotsPerRound, 10_000_000},
+		{"max_round_size", uint64(p.GetMaxRoundSize()), MaxSlotsPerRound, RoundSizeLimit},
 		{"record_body_size", uint64(p.GetRecordBodySize()), 256, 4096},
 		{"records_per_reply", uint64(p.GetRecordsPerReply()), 1, 8},
 		{"commitment_batch", uint64(p.GetCommitmentBatch()), 1, 64},

@@ -7,11 +7,13 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/controlstate"
 	"hushmarket.example/hush/internal/mailbox/kv"
 	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
+	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/onion"
 )
 
@@ -138,4 +140,13 @@ func FuzzParseInput(f *testing.F) {
 			t.Fatalf("the parsed operation encodes to %x, expected %x", encoded, element[4:])
 		}
 	})
+}
+
+func TestHintsOfLargestRoundFitOneCommand(t *testing.T) {
+	control, random := newControlMachine(t)
+	command := openSingleShardRound(control, random, 1)
+	command.GetStaged().Hints = slices.Repeat(controlstate.AppendStagedHint(nil, &onion.Operation{Kind: onion.OperationWrite}), directory.RoundSizeLimit)
+	if size := len(hushpb.Marshal(command)); size < directory.RoundSizeLimit*onion.HintSize || size > replica.MaxCommandSize {
+		t.Errorf("the command has %d bytes, expected every hint within %d bytes", size, replica.MaxCommandSize)
+	}
 }
