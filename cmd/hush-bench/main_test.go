@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestMain(m *testing.M) {
@@ -13,6 +15,7 @@ func TestMain(m *testing.M) {
 
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{Dir: "testdata", Setup: func(env *testscript.Env) error {
+		env.Defer(testutil.AcquireClusterSlot())
 		workloads, err := filepath.Abs("../../workloads")
 		env.Setenv("WORKLOADS", workloads)
 		return err

@@ -10,6 +10,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestMain(m *testing.M) {
@@ -21,6 +23,7 @@ func TestScripts(t *testing.T) {
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("HUSH_PASSPHRASE", "test passphrase")
+			env.Defer(testutil.AcquireClusterSlot())
 			env.Defer(func() {
 				// A script that fails leaves its detached cluster running. One that has none makes this fail.
 				_ = exec.Command("hush", "cluster", "down", "--dir", filepath.Join(env.WorkDir, "network")).Run()

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
 var pageURLPattern = regexp.MustCompile(`(http://127\.0\.0\.1:\d+/)#token=(\w+)`)
@@ -24,6 +26,7 @@ func TestCommandsServePages(t *testing.T) {
 		"demo": {{"getOverview", demoText}, {"getOverview", `"verdict":"verified"`}, {"getSummary", `"open_count":"1"`}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Cleanup(testutil.AcquireClusterSlot())
 			command := exec.CommandContext(t.Context(), "hush", "--home", t.TempDir(), name)
 			command.Stderr = os.Stderr
 			output, err := command.StdoutPipe()

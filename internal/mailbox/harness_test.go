@@ -39,11 +39,11 @@ func startHarness(t testing.TB, shardCount int) *harness {
 	parameters := directory.NewDefaultParameters()
 	// Only a clock jump reaches this timeout, so a loaded machine aborts no round.
 	parameters.RoundIntervalMs, parameters.RoundTimeoutMs = 50, 600_000
+	chain := &fakeChain{environments: map[directory.Operator]*role.Environment{}}
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: chain.buildRoles, Parameters: parameters, ShardCount: shardCount})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	chain := &fakeChain{environments: map[directory.Operator]*role.Environment{}}
-	h := &harness{tb: t, ctx: ctx, chain: chain, random: rand.New(rand.NewPCG(1, 2)), committedRounds: map[uint64][]mailboxtest.Operation{}}
-	h.Cluster = nodetest.Start(t, nodetest.Options{BuildRoles: chain.buildRoles, Parameters: parameters, ShardCount: shardCount})
+	h := &harness{Cluster: cluster, tb: t, ctx: ctx, chain: chain, random: rand.New(rand.NewPCG(1, 2)), committedRounds: map[uint64][]mailboxtest.Operation{}}
 	h.Model = mailboxtest.NewModel(t, h.Network.OnionLayout, h.Network.CountRounds(directory.MessageLifetime), func(acknowledgement *hushpb.ReportAcknowledgement) []byte {
 		return h.Network.Sign(h.IdentityKeys[directory.Mailbox], acknowledgement).Signature
 	})

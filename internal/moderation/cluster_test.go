@@ -29,9 +29,10 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB, options nodetest.Options) *testCluster {
+	cluster := nodetest.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	c := &testCluster{Cluster: nodetest.Start(t, options), t: t, ctx: ctx}
+	c := &testCluster{Cluster: cluster, t: t, ctx: ctx}
 	c.admin = c.connectModerator(modclient.NewCredential(c.Store, modclient.DeriveAdminToken(c.IdentityKeys[directory.Moderation])))
 	return c
 }

@@ -22,6 +22,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestNoSingleOperatorFindsThePairs(t *testing.T) {
+	t.Cleanup(testutil.AcquireClusterSlot())
 	options := Options{MemberCount: 128, PairCount: 32, BucketCount: 16, RoundCount: 64, SessionRounds: 20, ReportCount: 60, RoundInterval: 250 * time.Millisecond, Seed: 1}
 	testutil.RequireNoError(t, options.Validate())
 	cluster, err := bench.StartCluster(t.Context(), t.TempDir(), options.DescribeCluster())

@@ -47,6 +47,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) fixture {
 	t.Parallel()
+	t.Cleanup(testutil.AcquireClusterSlot())
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return fixture{t, ctx}

@@ -58,6 +58,7 @@ type runningNode struct {
 // Start creates a network and starts its nodes, without waiting for them. The test's cleanup stops them.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	t.Cleanup(testutil.AcquireClusterSlot())
 	if options.Parameters == nil {
 		options.Parameters = directory.NewDefaultParameters()
 		options.Parameters.RoundIntervalMs = 250
