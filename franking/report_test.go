@@ -89,7 +89,7 @@ func TestLeafIndexIsAuthenticatedForDuplicateInputs(t *testing.T) {
 // mutateReport returns a random alteration of an element of corpus. All
 // elements have the same size.
 func mutateReport(random *rand.Rand, corpus [][]byte) []byte {
-	report, donor := bytes.Clone(corpus[random.IntN(len(corpus))]), corpus[random.IntN(len(corpus))]
+	report, otherReport := bytes.Clone(corpus[random.IntN(len(corpus))]), corpus[random.IntN(len(corpus))]
 	start := random.IntN(len(report))
 	end := start + 1 + random.IntN(len(report)-start)
 	switch random.IntN(7) {
@@ -104,13 +104,13 @@ func mutateReport(random *rand.Rand, corpus [][]byte) []byte {
 	case 2:
 		clear(report[start:end])
 	case 3:
-		copy(report[start:end], donor[start:])
+		copy(report[start:end], otherReport[start:])
 	case 4:
-		copy(report[start:end], donor[random.IntN(len(donor)):])
+		copy(report[start:end], otherReport[random.IntN(len(otherReport)):])
 	case 5:
 		report = slices.Delete(report, start, end)
 	case 6:
-		report = slices.Insert(report, start, donor[start:end]...)
+		report = slices.Insert(report, start, otherReport[start:end]...)
 	}
 	return report
 }

@@ -21,7 +21,7 @@ import (
 const (
 	// maxRoundCount bounds the rounds in memory: the undecided ones, and those in their reply pass.
 	maxRoundCount = 4 * directory.MaxUndecidedRounds
-	// ReleaseDelay is how long a round stays in memory after its reply pass has gone quiet here.
+	// ReleaseDelay is how long a round stays in memory after its reply pass has become idle here.
 	ReleaseDelay  = 1750 * time.Millisecond
 	sweepInterval = 100 * time.Millisecond
 )

@@ -8,7 +8,7 @@ import (
 )
 
 // dispatcher runs Handler calls in order on one goroutine. The queue is bounded because the reader
-// waits for room before each frame, and the scheduler asks for slots only when there is room.
+// waits for capacity before each frame, and the scheduler asks for slots only when there is capacity.
 type dispatcher struct {
 	wake     chan struct{} // capacity 1
 	dequeued notify.Signal
@@ -28,17 +28,17 @@ func (d *dispatcher) enqueueCall(call func() error) {
 	}
 }
 
-func (d *dispatcher) hasRoom() bool {
+func (d *dispatcher) hasCapacity() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return len(d.calls) < maxQueuedCallCount
 }
 
 func (d *dispatcher) waitForCapacity(ctx context.Context) error {
-	if d.hasRoom() {
+	if d.hasCapacity() {
 		return nil
 	}
-	return d.dequeued.WaitUntil(ctx, d.hasRoom)
+	return d.dequeued.WaitUntil(ctx, d.hasCapacity)
 }
 
 // dispatchCalls returns the first error of a call, or nil when ctx ends.

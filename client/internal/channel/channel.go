@@ -50,7 +50,7 @@ func (m Mailbox) deriveValue(label string) [32]byte {
 }
 
 // Seal encrypts fragment into a record body of bodySize bytes. The write ID is the synthetic IV, so
-// authentication takes no room in the body, and a retry has the same write ID. A different generation
+// authentication takes no bytes in the body, and a retry has the same write ID. A different generation
 // gives a different write ID for the same fragment.
 func (m Mailbox) Seal(fragment Fragment, generation uint8, bodySize int) (writeID [onion.WriteIDSize]byte, body []byte) {
 	buffer := make([]byte, symmetric.Overhead+bodySize)

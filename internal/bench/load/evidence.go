@@ -25,7 +25,7 @@ type evidencePool struct {
 	unreported, reported []evidence
 }
 
-func (p *evidencePool) hasRoom() bool {
+func (p *evidencePool) hasCapacity() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.unreported) < evidencePoolSize

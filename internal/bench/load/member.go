@@ -182,7 +182,7 @@ func (m *member) handleRead(message *client.Message) {
 		if send.IsReported {
 			_, err := m.client.SubmitReport(message.ID, client.CategoryHarassment)
 			m.recordError("submit a report", err)
-		} else if len(g.flooders) > 0 && g.evidence.hasRoom() {
+		} else if len(g.flooders) > 0 && g.evidence.hasCapacity() {
 			if encoded, err := m.client.ExportReport(message.ID); err != nil {
 				m.recordError("export a report", err)
 			} else {

@@ -16,8 +16,8 @@ import (
 	"hushmarket.example/hush/internal/cli"
 )
 
-// briefSendTimeout bounds how long a command without --wait stays online to send.
-const briefSendTimeout = 10 * time.Second
+// oneShotSendTimeout bounds how long a command without --wait stays online to send.
+const oneShotSendTimeout = 10 * time.Second
 
 // invocation is one run of an action.
 type invocation struct {
@@ -87,7 +87,7 @@ func (i *invocation) sendQueued(waitSent func(context.Context) error) error {
 	if i.goOnline == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(i.connectClient(), briefSendTimeout)
+	ctx, cancel := context.WithTimeout(i.connectClient(), oneShotSendTimeout)
 	defer cancel()
 	err := i.Flush(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {

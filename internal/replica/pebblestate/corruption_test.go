@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // The fixture has three overlapping tables, each with a blob file.
@@ -150,30 +151,30 @@ func runWithFault(fileSystem vfs.FS, directory, operation string, isOpen bool, i
 func writeFixture(t *testing.T, fileSystem vfs.FS) (directory, databaseDirectory string) {
 	directory = t.TempDir()
 	databaseDirectory = filepath.Join(directory, databasePrefix+"1")
-	requireNoError(t, fileSystem.MkdirAll(databaseDirectory, 0o700))
+	testutil.RequireNoError(t, fileSystem.MkdirAll(databaseDirectory, 0o700))
 	state := openState(t, directory, newFixtureConfig(fileSystem, false))
 	for index := uint64(1); index <= fixtureIndex; index++ {
 		_, err := state.Apply(index, nil)
 		if err == nil && index%commandsPerTable == 0 {
 			_, err = state.Sync()
 		}
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
-	requireNoError(t, state.Close())
+	testutil.RequireNoError(t, state.Close())
 	return directory, databaseDirectory
 }
 
 // readMatchingFile reads the middle one of the files whose names contain fileType.
 func readMatchingFile(t *testing.T, fileSystem vfs.FS, directory, fileType string) (path string, content []byte) {
 	names, err := fileSystem.List(directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, fileType) })
 	slices.Sort(names)
 	path = filepath.Join(directory, names[(len(names)-1)/2])
 	file, err := fileSystem.Open(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	content, err = io.ReadAll(file)
-	requireNoError(t, errors.Join(err, file.Close()))
+	testutil.RequireNoError(t, errors.Join(err, file.Close()))
 	return path, content
 }
 
@@ -205,8 +206,8 @@ func TestDamagedFileYieldsCorruptionOrRightValues(t *testing.T) {
 					for _, isOpen := range []bool{false, true} {
 						clone := vfs.NewMem()
 						_, err := vfs.Clone(original, clone, databaseDirectory, databaseDirectory)
-						requireNoError(t, err)
-						err = runWithFault(clone, directory, operation, isOpen, func() { requireNoError(t, replaceFile(clone, path, damaged)) })
+						testutil.RequireNoError(t, err)
+						err = runWithFault(clone, directory, operation, isOpen, func() { testutil.RequireNoError(t, replaceFile(clone, path, damaged)) })
 						mustFail := isRequired && !isOpen && len(damaged) == 0
 						if (err != nil || mustFail) && !errors.Is(err, replica.ErrCorrupt) {
 							t.Errorf("%s, isOpen = %t: error = %v, expected ErrCorrupt", name, isOpen, err)
@@ -222,9 +223,9 @@ func TestTruncationOfOpenFileIsCorruption(t *testing.T) {
 	directory, databaseDirectory := writeFixture(t, vfs.Default)
 	state := openState(t, directory, newFixtureConfig(vfs.Default, false))
 	// This opens the second blob file, and caches only its first block.
-	requireNoError(t, fixtureOperations["view"](state, commandsPerTable+1))
+	testutil.RequireNoError(t, fixtureOperations["view"](state, commandsPerTable+1))
 	path, _ := readMatchingFile(t, vfs.Default, databaseDirectory, blobExtension)
-	requireNoError(t, os.Truncate(path, 0))
+	testutil.RequireNoError(t, os.Truncate(path, 0))
 	if err := fixtureOperations["view"](state, fixtureIndex); !errors.Is(err, replica.ErrCorrupt) {
 		t.Errorf("error = %v, expected ErrCorrupt", err)
 	}

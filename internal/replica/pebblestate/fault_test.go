@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // A replica deletes its directory after ErrCorrupt, so a transient system error must never be reported as that.
@@ -35,10 +36,10 @@ func TestReadErrorIsNotCorruption(t *testing.T) {
 			return nil
 		}))
 	}
-	requireNoError(t, openState(t, original, config, strings.Repeat("value", 100)).Close())
+	testutil.RequireNoError(t, openState(t, original, config, strings.Repeat("value", 100)).Close())
 	for readIndex := int64(1); remainingCount.Load() <= 0; readIndex++ {
 		directory := filepath.Join(t.TempDir(), "copy")
-		requireNoError(t, os.CopyFS(directory, os.DirFS(original)))
+		testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(original)))
 		remainingCount.Store(readIndex)
 		state, err := Open(directory, config)
 		if err == nil {

@@ -21,6 +21,7 @@ import (
 
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/replica/replicatest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 // setConfig stores each command as a key.
@@ -28,22 +29,15 @@ var setConfig = Config{Apply: func(batch *pebble.Batch, _ uint64, command []byte
 	return nil, batch.Set(command, nil, nil)
 }}
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // openState applies keys at indexes 1, 2, ...
 func openState(t *testing.T, directory string, config Config, keys ...string) *State {
 	t.Helper()
 	state, err := Open(directory, config)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, state.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, state.Close()) })
 	for i, key := range keys {
 		_, err := state.Apply(uint64(i+1), []byte(key))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	return state
 }
@@ -72,12 +66,12 @@ func expectKeys(expected string) func(pebble.Reader) error {
 func encodeState(t *testing.T, keys ...string) *bytes.Buffer {
 	state := openState(t, t.TempDir(), setConfig, keys...)
 	snapshot, err := state.Snapshot()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = state.Apply(99, []byte("after the snapshot"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var buffer bytes.Buffer
 	_, err = snapshot.WriteTo(&buffer)
-	requireNoError(t, errors.Join(err, snapshot.Close()))
+	testutil.RequireNoError(t, errors.Join(err, snapshot.Close()))
 	return &buffer
 }
 
@@ -88,10 +82,10 @@ func TestRestoreDuringView(t *testing.T) {
 		return err
 	}
 	state := openState(t, directory, config, "old")
-	requireNoError(t, state.View(func(reader pebble.Reader) error {
+	testutil.RequireNoError(t, state.View(func(reader pebble.Reader) error {
 		return errors.Join(state.Restore(2, encodeState(t, "a", "b")), expectKeys("old")(reader), state.View(expectKeys("ab")))
 	}))
-	requireNoError(t, state.Close())
+	testutil.RequireNoError(t, state.Close())
 	if files, _ := os.ReadDir(directory); len(files) != 2 || loadedKeys != "ab" {
 		t.Errorf("files = %v and loadedKeys = %q, expected one database with its marker and %q", files, loadedKeys, "ab")
 	}
@@ -108,15 +102,15 @@ func TestInterruptedRestoreKeepsPreviousState(t *testing.T) {
 	directory, crashImage := t.TempDir(), t.TempDir()
 	state := openState(t, directory, setConfig, "old")
 	_, err := state.Sync()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	err = state.Restore(1, io.MultiReader(encodeState(t, "new"), readerFunc(func([]byte) (int, error) {
-		requireNoError(t, os.CopyFS(crashImage, os.DirFS(directory)))
+		testutil.RequireNoError(t, os.CopyFS(crashImage, os.DirFS(directory)))
 		return 0, iotest.ErrTimeout
 	})))
 	if !errors.Is(err, iotest.ErrTimeout) {
 		t.Fatalf("error = %v, expected the reader's", err)
 	}
-	requireNoError(t, errors.Join(state.View(expectKeys("old")), openState(t, crashImage, setConfig).View(expectKeys("old"))))
+	testutil.RequireNoError(t, errors.Join(state.View(expectKeys("old")), openState(t, crashImage, setConfig).View(expectKeys("old"))))
 }
 
 func TestFullDiskFailsAndReopens(t *testing.T) {
@@ -145,13 +139,13 @@ func TestFullDiskFailsAndReopens(t *testing.T) {
 		}
 		state := openState(t, directory, config, "a")
 		_, err := state.Sync()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		isFull.Store(true)
 		if err := overflow(state); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, replica.ErrCorrupt) {
 			t.Errorf("%s: error = %v, expected ENOSPC", name, err)
 		}
-		requireNoError(t, state.Close())
-		requireNoError(t, openState(t, directory, setConfig).View(expectKeys("a")))
+		testutil.RequireNoError(t, state.Close())
+		testutil.RequireNoError(t, openState(t, directory, setConfig).View(expectKeys("a")))
 	}
 }
 
@@ -169,7 +163,7 @@ func TestReplicasRecoverFromSnapshotAndLog(t *testing.T) {
 		return view, err
 	})
 	_, err := groups[0].Propose(t.Context(), []byte("a"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	cluster.Wipe(0)
 	cluster.Restart(0)
 	cluster.WaitReady()
@@ -177,20 +171,20 @@ func TestReplicasRecoverFromSnapshotAndLog(t *testing.T) {
 	// Node 0 loses its unflushed writes. Node 1 loses state that its log no longer covers.
 	stateDirectory, backup := filepath.Join(cluster.GetDirectory(0), "state"), filepath.Join(t.TempDir(), "backup")
 	cluster.Stop(0)
-	requireNoError(t, os.CopyFS(backup, os.DirFS(stateDirectory)))
+	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(stateDirectory)))
 	cluster.Restart(0)
 	_, err = groups[0].Propose(t.Context(), []byte("b"))
-	requireNoError(t, errors.Join(err, groups[1].ReadBarrier(t.Context()), groups[1].EraseHistory(t.Context())))
+	testutil.RequireNoError(t, errors.Join(err, groups[1].ReadBarrier(t.Context()), groups[1].EraseHistory(t.Context())))
 	for index := range 2 {
 		cluster.Stop(index)
-		requireNoError(t, os.RemoveAll(filepath.Join(cluster.GetDirectory(index), "state")))
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(cluster.GetDirectory(index), "state")))
 	}
-	requireNoError(t, os.Rename(backup, stateDirectory))
+	testutil.RequireNoError(t, os.Rename(backup, stateDirectory))
 	cluster.Restart(0)
 	cluster.Restart(1)
 	cluster.WaitReady()
 	for index := range 2 {
-		requireNoError(t, cluster.Get(index)(expectKeys("ab")))
+		testutil.RequireNoError(t, cluster.Get(index)(expectKeys("ab")))
 	}
 }
 
@@ -223,16 +217,16 @@ func TestEraseOldValuesAfterSnapshot(t *testing.T) {
 		t.Fatalf("the value is not on disk after Sync: error %v", err)
 	}
 	snapshot, err := state.Snapshot()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = state.Apply(2, []byte("replacement"))
 	// The snapshot makes this compaction keep both values, in one file of the lowest level.
-	requireNoError(t, errors.Join(err, state.current.Compact(t.Context(), []byte("k"), []byte("l"), false)))
+	testutil.RequireNoError(t, errors.Join(err, state.current.Compact(t.Context(), []byte("k"), []byte("l"), false)))
 	time.AfterFunc(100*time.Millisecond, func() { _ = snapshot.Close() })
-	requireNoError(t, state.EraseOldValues(t.Context(), valueKey))
+	testutil.RequireNoError(t, state.EraseOldValues(t.Context(), valueKey))
 	if value, err := readValue(state); value != "replacement" {
 		t.Errorf("value = %q with error %v, expected the replacement", value, err)
 	}
-	requireNoError(t, state.Close())
+	testutil.RequireNoError(t, state.Close())
 	if hasSecret() {
 		t.Error("the overwritten value is still on disk")
 	}
