@@ -1,0 +1,76 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice.
+Its figures are those of its time. [docs/](../docs) describes the current system.
+
+## Protocol and privacy
+
+| Entry | Subject |
+| --- | --- |
+| [franking](franking.md) | What a report proves and to whom, with no state for each message at any hop |
+| [commitment-trees](commitment-trees.md) | Sharing one signature among onions without linking them |
+| [onion-format](onion-format.md) | Nested HPKE instead of Sphinx, and deterministic replies |
+| [dummy-hints](dummy-hints.md) | Why additive noise in index sizes leaked, and the padding that replaced it |
+| [time-and-directories](time-and-directories.md) | Agreed time, and directories that survive a rollback |
+
+## Rounds
+
+| Entry | Subject |
+| --- | --- |
+| [round-dataflow](round-dataflow.md) | Carrying a round as a graph of pure tasks that consumers fetch |
+| [entry-admission](entry-admission.md) | Receipts, true refusals, and shards that lost their log |
+| [entry-overload](entry-overload.md) | A capacity controller that distinguishes overload from a failover |
+| [mailbox-storage](mailbox-storage.md) | The layout of records in Pebble |
+| [mailbox-resharding-and-loss](mailbox-resharding-and-loss.md) | Moving partitions while rounds commit, and losing a whole group |
+
+## Moderation
+
+| Entry | Subject |
+| --- | --- |
+| [report-intake](report-intake.md) | Reassembling and answering reports under a flood |
+| [moderation-rollback](moderation-rollback.md) | Correct verdicts after a rollback or the loss of every disk |
+
+## Replication
+
+| Entry | Subject |
+| --- | --- |
+| [replica-log](replica-log.md) | The Raft log's segment files and threading |
+| [replica-recovery](replica-recovery.md) | Recovering a replica whose disk may be old, before it votes |
+| [pebble-corruption](pebble-corruption.md) | Surviving damaged Pebble files |
+
+## Clients
+
+| Entry | Subject |
+| --- | --- |
+| [client-channels](client-channels.md) | Hints, fragments and the outbox |
+| [client-ratchet-and-store](client-ratchet-and-store.md) | The ratchet library and the encrypted store |
+| [groups](groups.md) | Agreement, removal and names in groups of 1,000 |
+| [session-timing](session-timing.md) | When a client submits, and when it fails over |
+| [web-pages](web-pages.md) | Two live pages without a framework |
+
+## Performance
+
+| Entry | Subject |
+| --- | --- |
+| [curve-kernels](curve-kernels.md) | Vectorized X25519 and Ed25519 |
+| [symmetric-kernels](symmetric-kernels.md) | SHA-256 and AES for single-use keys |
+
+## Operations and testing
+
+| Entry | Subject |
+| --- | --- |
+| [provisioning](provisioning.md) | Creating and changing a network with no shared secret |
+| [local-processes](local-processes.md) | Supervising the nodes of a local network |
+| [load-generator](load-generator.md) | Running tens of thousands of real clients, and recording their history |
+| [round-simulation](round-simulation.md) | Seeded simulation of a round across operators |
+| [fault-testing](fault-testing.md) | Checking the promises in real processes, under load and faults |
+
+## Reviews
+
+Language models that wrote none of the code made these. None is an audit.
+
+| Entry | Subject |
+| --- | --- |
+| [review-cryptography](review-cryptography.md) | The cryptographic code, against the formats and the invariants |
+| [review-libraries](review-libraries.md) | What the code assumes about its libraries |
+| [review-design](review-design.md) | Structure, duplicated logic, names and documentation |

@@ -1,0 +1,49 @@
+# Review of the design
+
+A language model that wrote none of the code followed one message and one report from `docs/architecture.md`. It read the entry, mix
+and mailbox roles, moderation's intake, the client's send, receive and report paths, and the pages in `docs/` other than performance
+and scaling. The rest had only searches: `deadcode`, a detector of repeated lines, functions of one name in several packages, protobuf
+fields that nothing reads, and a list of every word in an identifier.
+
+## What stopped a newcomer
+
+| Problem | Change |
+| --- | --- |
+| The architecture page named packages of up to 20 files, and did not say that stages are fetched, so the call that sends a batch to the next hop could not be found | Each step names a function and its file |
+| Comments cited I1 to I10, which no page defined. No page gave the slot schedule | Two tables |
+| `entry/reports.go` held shards' status, not abuse reports. `mix.runSeal` was unrelated to the Sealed stage | `shard_reports.go`, `runExitWrap` |
+| `update`, `execute` and `run` each had several meanings | About 45 functions renamed, most to a verb and a noun |
+| `entry.go`, the entry's `members.go` and `shard.go`, and `console.go` had several jobs | Calls, uptime, suspensions and authentication have their own files |
+| Five statements in `docs/` were out of date: the hint's layout, the retention of decisions, which writes are signed, key erasure during a query, and which nodes hold an identity key | Corrected. The verdict table and the mailbox's retention table each have one copy |
+
+## Duplicated logic
+
+| Logic | Copies | Now |
+| --- | --- | --- |
+| Open the stream of decisions and verify each | 6 | `FollowDecisions` and `FetchDecision` in `internal/role` |
+| Subscribe again after a refusal | 4 | `role.FollowStream`. Two callers that retried silently now log the refusal too |
+| Choose control replicas for a call | 9 | `role.CallControl`, `role.CallPreferredControl` |
+| Wait for the agreed time; wait for a directory; run a loop on all cores | 3; 2; 2 | `Clock.WaitUntilAgreed`; `Store.WaitForDirectory`; `parallel.RunTasks` |
+| The size of the exit's input index | 3 | `dataflow.InputIndexSize` |
+| In tests: `requireNoError`; polling; detecting the race detector | 24; 4; 3 | `internal/testutil` |
+
+## Wrong guesses
+
+- The detector of repeated lines was expected to find these. Its 80 largest pairs were nearly all generated code or declarations of
+  equal shape, and it found none of the production rows above. Searching for the callers of one RPC did.
+- Parallel work was expected to leave dead code. `deadcode -test` found none. Without `-test` it found two functions:
+  `invite.NewSecret`, now removed, and `localcluster.ChangeTopology`, which another package's tests need.
+
+## Left as it is
+
+These were judged on paper.
+
+| Candidate | Why |
+| --- | --- |
+| One Pebble wrapper for `mailbox/kv` and `moderation/state` | The first lends values from cached iterators and finds nothing after an error. The second copies values and keeps reading. A merge would change one state machine's aliasing and error rules |
+| One `repeatStep` | The mailbox's steps block until they have work. Moderation's are polled under a timeout |
+| The entry's `callControl` and the mailbox's `followControlStream` | The first adds a timeout and a random first replica. The second returns any error of its handler |
+| One cluster fixture | Each is a few lines over `nodetest.Start` or `localcluster.Create` |
+| `requireNoError` in `client/example_test.go` | An example cannot use an internal package |
+| Result kind 4, which no server sends; `Invite.created_unix_ms`, which no code reads | They are in version 1 of a wire format and a disk format |
+| Accessors such as `Topology` and `Status`, and methods such as `close` and `validate` | Go's convention |
