@@ -36,7 +36,7 @@ Each test fails without its fix. No finding was in a primitive: all were in how 
 | 19 | Low | The agent kept the mode of an existing socket directory, its only access control | It sets mode 0700 at each start | `TestExistingSocketDirectoryBecomesPrivate` |
 
 The second review found no defect in fixes 1 to 8, by reading. With fix 6, a hop that uses up an epoch's directories also blocks
-another hop's new keys until the next epoch; any hop can deny service anyway. The wait that the first review added to `main_job.txtar`
+another hop's new keys until the next epoch; any hop can deny service anyway. The wait that the first review added to `end_to_end.txtar`
 is as strict as the check that it replaced: without a passphrase, only the running client can answer, and nothing ordered its start.
 
 The documents also differed from the code. Hops keep directories for 64 days and keep no decisions. "What each party keeps" omitted
