@@ -41,8 +41,32 @@ random read. The pairs are 400,000 and 4,000,000 records.
 - One lookup iterator per table, instead of one for all, gave 43 to 53 against 49 to 64 µs of wall time in three
   alternating runs. That is within the noise.
 
-Ten times the records still costs 2.2 to 2.4 times the read time, above the goal of 2. The likely cause is that the
-links outgrow the block cache. Real reads favor recent records; that case is not measured.
+## Ten times the records
+
+The goal is a read latency and a restart time within 2x, and constant memory. Single runs gave 37 and 80 µs per read,
+and 0.34 and 0.82 s to open. `BenchmarkStorage` now fills both databases first, alternates three runs, and omits fsync,
+whose latency on the shared disk hid everything else. The machine was still shared, at load average 30 and more.
+
+| Variant | Read at 400,000, µs | Read at 4,000,000, µs | Heap, MiB |
+| --- | --- | --- | --- |
+| Defaults (kept) | 37, 39, 34 | 106, 87, 86 | 284, 306 |
+| No read-triggered compactions | 37, 32, 31 | 71, 74, 79 | 283, 303 |
+| and a 26 MiB block cache | 39, 38, 40 | 71, 75, 71 | 32, 32 |
+| Values in the sstables, no read-triggered compactions, one run | 69 | 117 | 436, 322 |
+
+- **Reads miss the goal: 2.2 to 2.8 times.** In the first large run, 49% of the CPU time loaded blocks, and 15% was
+  compaction on the same core. The second row ran on the files that the first had compacted, so it proves no gain.
+- A small cache and inline values both meet the ratio (1.8 to 1.9, and 1.7), but by slowing the small database. The small
+  cache costs the large database nothing: its reads already miss the cache for nearly every data block.
+- On paper, a link that held its record's file offset would save one of the three blocks of a read. That needs our own
+  record files and snapshots, for about 25 µs in a round of 1 s.
+- **Opening takes 3 against 9 to 12 ms,** about 22 µs per file, which also misses the ratio. `pebble.Open` used to start a
+  compaction and wait for it, and [no longer does](pebble-corruption.md). The earlier figures include that wait and
+  fsync; I did not separate the two.
+- **Memory follows the cache size:** with the small cache both databases use 32 MiB.
+
+Not measured: files larger than the page cache, more than Pebble's 1,000 open files (about 12 million records), reads
+that favor recent records, and the restart of a whole process.
 
 ## Checking the tests
 

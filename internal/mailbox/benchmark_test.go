@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -67,66 +69,89 @@ func BenchmarkRound(b *testing.B) {
 	}
 }
 
-// BenchmarkStorage measures how one replica's costs grow with its record count. An op is a round of random reads.
+// unsyncedFS omits fsync, whose latency depends on the disk's other users and not on the record count.
+type (
+	unsyncedFS   struct{ vfs.FS }
+	unsyncedFile struct{ vfs.File }
+)
+
+func (u unsyncedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := u.FS.Create(path, category)
+	return unsyncedFile{file}, err
+}
+
+func (u unsyncedFS) OpenDir(path string) (vfs.File, error) {
+	file, err := u.FS.OpenDir(path)
+	return unsyncedFile{file}, err
+}
+
+func (unsyncedFile) Sync() error                { return nil }
+func (unsyncedFile) SyncData() error            { return nil }
+func (unsyncedFile) SyncTo(int64) (bool, error) { return false, nil }
+
+// BenchmarkStorage measures how one replica's costs grow with its record count. It fills two databases, and then
+// opens and reads them alternately. An op is a round of uniformly random reads on one core.
 func BenchmarkStorage(b *testing.B) {
-	const roundSize = 16_000
+	const roundSize, runCount = 16_000, 3
 	parameters := directory.NewDefaultParameters()
 	trailerSize := franking.Layout{CommitmentBatch: int(parameters.CommitmentBatch)}.TrailerSize()
 	layout := onion.Layout{RecordBodySize: int(parameters.RecordBodySize), RecordsPerReply: 1, TrailerSize: trailerSize}
 	config := shardstate.Config{Shard: 1, Layout: layout, LifetimeRounds: 1 << 20, BatchBytes: 1 << 20}
-	for _, roundCount := range []int{25, 250} {
-		b.Run(fmt.Sprintf("records=%d", roundCount*roundSize), func(b *testing.B) {
-			writeStatistics := vfs.NewDiskWriteStatsCollector()
-			fileSystem, closer := vfs.WithDiskHealthChecks(vfs.Default, time.Hour, writeStatistics, func(vfs.DiskSlowInfo) {})
-			defer closer.Close()
-			stateDirectory, generator, random := b.TempDir(), mailboxtest.NewModel(b, layout, 0, nil), rand.New(rand.NewPCG(1, 2))
-			stateConfig := pebblestate.Config{Apply: config.Apply, ConfigureOptions: func(options *pebble.Options) {
+	root, generator, random := b.TempDir(), mailboxtest.NewModel(b, layout, 0, nil), rand.New(rand.NewPCG(1, 2))
+	openState := func(b *testing.B, roundCount int) *pebblestate.State {
+		state, err := pebblestate.Open(filepath.Join(root, fmt.Sprint(roundCount)), pebblestate.Config{
+			Apply: config.Apply,
+			ConfigureOptions: func(options *pebble.Options) {
 				shardstate.ConfigureOptions(options)
-				options.FS = fileSystem
-			}}
-			state, err := pebblestate.Open(stateDirectory, stateConfig)
-			testutil.RequireNoError(b, err)
-			var writeTime time.Duration
-			for round := range roundCount {
-				writeTime += storeRound(b, state, config, uint64(round+1), generateLoad(generator, random, round*roundSize, roundSize, 0))
-			}
-			testutil.RequireNoError(b, state.Close())
+				options.FS = unsyncedFS{vfs.Default}
+			},
+		})
+		testutil.RequireNoError(b, err)
+		return state
+	}
+	roundCounts := []int{25, 250}
+	for _, roundCount := range roundCounts {
+		state := openState(b, roundCount)
+		for round := range roundCount {
+			storeRound(b, state, config, uint64(round+1), generateLoad(generator, random, round*roundSize, roundSize, 0))
+		}
+		testutil.RequireNoError(b, state.Close())
+	}
+	for _, roundCount := range slices.Repeat(roundCounts, runCount) {
+		b.Run(fmt.Sprintf("records=%d", roundCount*roundSize), func(b *testing.B) {
 			openStart := time.Now()
-			state, err = pebblestate.Open(stateDirectory, stateConfig)
-			testutil.RequireNoError(b, err)
+			state := openState(b, roundCount)
 			defer state.Close()
 			openTime := time.Since(openStart)
 			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+			var readTime time.Duration
 			for b.Loop() {
 				input, err := config.ParseInput(generateLoad(generator, random, roundCount*roundSize, 0, roundSize))
 				testutil.RequireNoError(b, err)
+				readStart := time.Now()
 				testutil.RequireNoError(b, state.View(func(source pebble.Reader) error {
 					return kv.Read(source, func(reader *kv.Reader) {
-						if result := config.ComputeResults(reader, uint64(roundCount), input, nil)[0].Elements[0]; len(result) < trailerSize {
-							b.Fatalf("a result of %d bytes holds no record", len(result))
+						for _, part := range config.ComputeResults(reader, uint64(roundCount), input, nil) {
+							if slices.ContainsFunc(part.Elements, func(result []byte) bool { return len(result) < trailerSize }) {
+								b.Error("a result holds no record")
+							}
 						}
 					})
 				}))
+				readTime += time.Since(readStart)
 			}
 			var memory runtime.MemStats
 			runtime.GC()
 			runtime.ReadMemStats(&memory)
-			var writtenBytes uint64
-			for _, category := range writeStatistics.GetStats() {
-				writtenBytes += category.BytesWritten
-			}
-			recordCount := float64(roundCount * roundSize)
-			b.ReportMetric(float64(writtenBytes)/recordCount/float64(layout.RecordBodySize+trailerSize), "write-amplification")
-			b.ReportMetric(writeTime.Seconds()*1e6/recordCount, "µs/write")
-			b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*roundSize), "µs/read")
+			b.ReportMetric(readTime.Seconds()*1e6/float64(b.N*roundSize), "µs/read")
 			b.ReportMetric(openTime.Seconds()*1000, "ms-to-open")
 			b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
 		})
 	}
 }
 
-// storeRound stages and commits a round, and returns the time spent in Apply.
-func storeRound(b *testing.B, state *pebblestate.State, config shardstate.Config, round uint64, parts dataflow.Parts) time.Duration {
+// storeRound stages and commits a round.
+func storeRound(b *testing.B, state *pebblestate.State, config shardstate.Config, round uint64, parts dataflow.Parts) {
 	input, err := config.ParseInput(parts)
 	testutil.RequireNoError(b, err)
 	_, builders := config.SplitStageCommands(&hushpb.RoundAssignment{Plan: &hushpb.RoundPlan{Round: round}, AddressPartitions: allPartitions}, input)
@@ -135,10 +160,8 @@ func storeRound(b *testing.B, state *pebblestate.State, config shardstate.Config
 		commands = append(commands, hushpb.Marshal(buildCommand()))
 	}
 	decide := &hushpb.MailboxShardCommand_Decide{Decisions: []*hushpb.Decision{{Round: round, Committed: true, MailboxShards: []uint32{1}}}}
-	start := time.Now()
 	for _, command := range append(commands, hushpb.Marshal(&shardstate.Command{Command: &hushpb.MailboxShardCommand_Decide_{Decide: decide}})) {
 		_, err := state.Apply(round, command)
 		testutil.RequireNoError(b, err)
 	}
-	return time.Since(start)
 }
