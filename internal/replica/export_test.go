@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/replica/consensus"
 )
@@ -11,4 +12,11 @@ func SetMaxRetainedSize(t *testing.T, size uint64) {
 	previous := defaultRetention
 	t.Cleanup(func() { defaultRetention = previous })
 	defaultRetention = consensus.Retention{MaxSize: size}
+}
+
+// SetScrubInterval shortens the time between scrubs until t ends. t must not be parallel.
+func SetScrubInterval(t *testing.T, interval time.Duration) {
+	previous := scrubInterval
+	t.Cleanup(func() { scrubInterval = previous })
+	scrubInterval = interval
 }

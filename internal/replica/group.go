@@ -24,7 +24,7 @@ const (
 // A Group is the local replica of one Raft group. Its methods are safe for concurrent use.
 //
 // Every event changes the consensus.Node through update, which does no I/O. These run in parallel with it and with
-// each other: the log writer, the applier, the checkpointer, two senders for each peer, and snapshot transfers.
+// each other: the log writer, the applier, the checkpointer, the scrubber, two senders for each peer, and snapshot transfers.
 type Group struct {
 	host    *Host
 	name    string
@@ -42,6 +42,7 @@ type Group struct {
 	eraseRequests chan chan struct{}
 	// sentSnapshotSize is about the most bytes that one snapshot transfer, complete or not, has sent.
 	sentSnapshotSize atomic.Uint64
+	isScrubbed       atomic.Bool // see Status.Scrubbed
 
 	mutex           sync.Mutex
 	node            *consensus.Node
@@ -87,7 +88,7 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.updateNode(func() {})
-	for _, run := range []func() error{g.runTicker, g.runLogWriter, g.runApplier, g.runCheckpointer} {
+	for _, run := range []func() error{g.runTicker, g.runLogWriter, g.runApplier, g.runCheckpointer, g.runScrubber} {
 		g.workers.Go(func() { g.stopOnError(run()) })
 	}
 	return g, nil

@@ -4,6 +4,7 @@ import "github.com/prometheus/client_golang/prometheus"
 
 var statusGauges = map[*prometheus.Desc]func(Status) float64{
 	newGaugeDesc("ready", "1 if the replica is ready."):            func(s Status) float64 { return boolToFloat(s.Ready) },
+	newGaugeDesc("scrubbed", "1 if the latest scrub completed."):   func(s Status) float64 { return boolToFloat(s.Scrubbed) },
 	newGaugeDesc("leader", "1 if the replica is the leader."):      func(s Status) float64 { return boolToFloat(s.IsLeader) },
 	newGaugeDesc("term", "Current Raft term."):                     func(s Status) float64 { return float64(s.Term) },
 	newGaugeDesc("commit_index", "Highest known committed index."): func(s Status) float64 { return float64(s.CommitIndex) },
@@ -31,7 +32,7 @@ type metrics struct {
 func newMetrics(getStatuses func() []Status) *metrics {
 	return &metrics{getStatuses, prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "hush_replica_duration_seconds",
-		Help:    "Duration of proposals, log writes and snapshot transfers.",
+		Help:    "Duration of proposals, log writes, scrubs and snapshot transfers.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 16),
 	}, []string{"raft_group", "operation"})}
 }

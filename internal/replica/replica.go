@@ -63,8 +63,11 @@ type DurableStateMachine interface {
 	StateMachine
 	// Sync makes applied commands durable and returns the index of the last durable one, which must be stored
 	// atomically with the state. It is called once after Open, to learn where Apply resumes, and before the log
-	// is truncated. Unlike the other methods, it may run concurrently with Apply and Restore.
+	// is truncated. It may run concurrently with Apply and Restore.
 	Sync() (appliedIndex uint64, err error)
+	// Scrub verifies the checksums of the immutable files, and wraps ErrCorrupt if one is damaged. It calls throttle
+	// before each read, and returns the first error of throttle. It may run concurrently with every method but Close.
+	Scrub(throttle func(byteCount int) error) error
 }
 
 // NewBytesSnapshot returns a Snapshot at index whose content is data. The caller must not modify data afterwards.
@@ -85,7 +88,10 @@ type Status struct {
 	Name string // group name
 	// Ready is true if the replica has recovered, is a voter, knows a leader, and has applied everything that was
 	// committed before it started.
-	Ready        bool
+	Ready bool
+	// Scrubbed is true once the replica has verified all of its immutable files since it started. It is false again
+	// while a later scrub cannot read one.
+	Scrubbed     bool
 	IsLeader     bool
 	Leader       string // node name; empty if unknown
 	Term         uint64

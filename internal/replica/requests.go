@@ -104,7 +104,7 @@ func (g *Group) EraseHistory(ctx context.Context) error {
 func (g *Group) Status() Status {
 	current, _ := g.watchStatus()
 	status := Status{
-		Name: g.name, Ready: current.IsReady, IsLeader: current.IsLeader, Leader: current.Leader,
+		Name: g.name, Ready: current.IsReady, Scrubbed: g.isScrubbed.Load(), IsLeader: current.IsLeader, Leader: current.Leader,
 		Term: current.Term, CommitIndex: current.CommitIndex, AppliedIndex: current.AppliedIndex,
 	}
 	for _, member := range current.Membership.GetMembers() {

@@ -11,6 +11,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"hushmarket.example/hush/internal/durable"
 )
@@ -79,6 +81,34 @@ func (d snapshotDirectory) restoreMachine(index uint64, machine StateMachine) er
 		return err
 	}
 	return machine.Restore(index, bufio.NewReaderSize(content, snapshotChunkSize))
+}
+
+// scrubFiles verifies every snapshot, and skips one that is removed concurrently.
+func (d snapshotDirectory) scrubFiles(throttle func(byteCount int) error) error {
+	files, err := os.ReadDir(string(d))
+	for _, file := range files {
+		index, _ := strconv.ParseUint(strings.TrimSuffix(file.Name(), snapshotSuffix), 16, 64)
+		if file.Name() != filepath.Base(d.getPath(index)) {
+			continue // a temporary file
+		}
+		if err := d.verifyFile(file.Name(), index, throttle); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s: %w", d.getPath(index), err)
+		}
+	}
+	return err
+}
+
+func (d snapshotDirectory) verifyFile(name string, index uint64, throttle func(byteCount int) error) error {
+	file, err := os.OpenInRoot(string(d), name) // On Windows, os.Open would make a concurrent removal fail.
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil {
+		_, err = decodeSnapshot(throttledReader{file, throttle}, info.Size(), index)
+	}
+	return err
 }
 
 func encodeSnapshot(file io.Writer, index uint64, content io.WriterTo) (size int64, err error) {

@@ -143,7 +143,7 @@ func (f *injection) runUntilRecovery(ctx context.Context, random *rand.Rand, set
 	defer f.recordRecovery(time.Now())
 	for _, set := range sets {
 		for _, name := range set.nodeNames {
-			if err := waitUntilReady(ctx, f.cluster, name); err != nil {
+			if err := waitUntilRecovered(ctx, f.cluster, name); err != nil {
 				f.recordError(err)
 				set.hasFailed = true
 			}

@@ -41,17 +41,21 @@ func listReplicaSets(store *directory.Store) (sets []*replicaSet) {
 	return sets
 }
 
-// waitUntilReady returns an error if the node does not recover, or has exited although no fault killed it.
-func waitUntilReady(ctx context.Context, cluster *localcluster.Cluster, nodeName string) error {
+// waitUntilRecovered returns an error if the node does not recover, or has exited although no fault killed it.
+// A ready node can have latent corruption, so its disk counts as damaged until it is also scrubbed.
+func waitUntilRecovered(ctx context.Context, cluster *localcluster.Cluster, nodeName string) error {
 	for start := time.Now(); ; {
 		status, err := cluster.GetNodeStatus(ctx, nodeName)
+		if status.State == localcluster.StateReady && !status.Detail.IsScrubbed() {
+			status.State, status.Reason = localcluster.StateRecovering, "its first scrub has not finished"
+		}
 		switch {
 		case err != nil || status.State == localcluster.StateReady:
 			return err
 		case status.State == localcluster.StateDown:
 			return errors.Join(fmt.Errorf("node %s has exited: see %s", nodeName, cluster.GetLogPath(nodeName)), cluster.StartNode(nodeName))
 		case time.Since(start) > recoveryTimeout:
-			return fmt.Errorf("node %s is not ready after %v: %s", nodeName, recoveryTimeout, status.Reason)
+			return fmt.Errorf("node %s has not recovered after %v: %s", nodeName, recoveryTimeout, status.Reason)
 		case notify.Sleep(ctx, statusPollInterval) != nil:
 			return nil
 		}

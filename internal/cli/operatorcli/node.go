@@ -165,7 +165,8 @@ func writeNodeStatus(output io.Writer, status *daemon.Status) {
 		fmt.Fprintf(output, "Shards with addresses\t%v\n", status.OccupiedShards)
 	}
 	for _, replica := range status.Replicas {
-		fmt.Fprintf(output, "Group %s\tleader %s, voters %s\n", replica.RaftGroup, cmp.Or(replica.Leader, "unknown"), strings.Join(replica.Voters, " "))
+		fmt.Fprintf(output, "Group %s\tleader %s, voters %s, scrubbed %t\n",
+			replica.RaftGroup, cmp.Or(replica.Leader, "unknown"), strings.Join(replica.Voters, " "), replica.Scrubbed)
 	}
 	for _, task := range status.Tasks {
 		fmt.Fprintf(output, "Round %d\t%v\n", task.Round, task)

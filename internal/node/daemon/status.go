@@ -3,6 +3,7 @@ package daemon
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 
 	dto "github.com/prometheus/client_model/go"
@@ -41,6 +42,8 @@ type ReplicaStatus struct {
 	Ready     bool     `json:"ready"`
 	Leader    string   `json:"leader"`
 	Voters    []string `json:"voters"`
+	// Scrubbed means that the replica has verified the checksums of its files since it started. Ready does not wait for it.
+	Scrubbed bool `json:"scrubbed"`
 }
 
 // TaskStatus describes a running task of a round.
@@ -71,7 +74,7 @@ func (d *daemon) getStatus() *Status {
 		status.TopologyVersions[directory.FormatOperator(operator)] = d.store.Topology(operator).Version
 	}
 	for _, group := range current.Groups {
-		status.Replicas = append(status.Replicas, ReplicaStatus{group.Name, group.Ready, group.Leader, group.Voters})
+		status.Replicas = append(status.Replicas, ReplicaStatus{group.Name, group.Ready, group.Leader, group.Voters, group.Scrubbed})
 	}
 	for _, task := range current.Tasks {
 		status.Tasks = append(status.Tasks, TaskStatus{task.Round, dataflow.FormatStage(task.Task.Stage), task.Task.Partition, task.ComputeTime.Seconds()})
@@ -100,6 +103,11 @@ func (s *Status) readGauge(name string, metric *dto.Metric) {
 
 // IsControlReplica reports whether the node hosts a replica of its operator's control group.
 func (s *Status) IsControlReplica() bool { return s.FindReplica(role.ControlGroup).RaftGroup != "" }
+
+// IsScrubbed reports whether every replica of the node has verified its files.
+func (s *Status) IsScrubbed() bool {
+	return !slices.ContainsFunc(s.Replicas, func(replica ReplicaStatus) bool { return !replica.Scrubbed })
+}
 
 // FindReplica returns the status of the node's replica of group, or the zero value.
 func (s *Status) FindReplica(group role.Group) ReplicaStatus {

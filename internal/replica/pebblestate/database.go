@@ -17,6 +17,7 @@ import (
 	pebbleerrors "github.com/cockroachdb/errors"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"hushmarket.example/hush/internal/durable"
@@ -35,6 +36,9 @@ type database struct {
 	generation uint64
 	lock       *pebble.Lock
 	users      sync.WaitGroup
+	// uncheckedFS and readerOptions let Scrub read files without Pebble's caches.
+	uncheckedFS   vfs.FS
+	readerOptions sstable.ReaderOptions
 	// openViews holds a channel for each open pebble.Snapshot, which is closed after the snapshot.
 	openViews sync.Map
 	// failure is canceled with the first corruption or background error. Every later operation returns that error.
@@ -111,6 +115,7 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 	if err != nil {
 		return nil, errors.Join(err, db.lock.Close())
 	}
+	db.uncheckedFS, db.readerOptions = options.FS, options.MakeReaderOptions()
 	scheduler := newCompactionScheduler()
 	options.Experimental.CompactionScheduler = scheduler
 	options.Lock, options.ErrorIfNotExists, options.FS = db.lock, mustExist, checkedFS{options.FS, db}

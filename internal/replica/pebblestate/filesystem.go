@@ -90,7 +90,7 @@ func (db *database) checkBlobFilesExist(directory string, names []string) error 
 	slices.Sort(names)
 	for _, table := range slices.Concat(levels...) {
 		for _, id := range table.GetBlobReferenceFiles() {
-			name := fmt.Sprintf("%06d%s", uint64(id), blobExtension)
+			name := formatFileName(uint64(id), blobExtension)
 			if _, exists := slices.BinarySearch(names, name); !exists {
 				return db.reportCorruption(filepath.Join(directory, name))
 			}

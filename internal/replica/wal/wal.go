@@ -54,17 +54,9 @@ func Open(directory string) (*Log, *hushpb.ReplicaRecord, error) {
 	if err := durable.MkdirAll(directory); err != nil {
 		return nil, nil, err
 	}
-	files, err := os.ReadDir(directory)
+	l, err := listFiles(directory)
 	if err != nil {
 		return nil, nil, err
-	}
-	l := &Log{directory: directory, segmentSize: defaultSegmentSize}
-	for _, file := range files {
-		if strings.HasSuffix(file.Name(), spareSuffix) {
-			l.sparePaths = append(l.sparePaths, filepath.Join(directory, file.Name()))
-		} else if sequence, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), segmentSuffix), 16, 64); err == nil {
-			l.segments = append(l.segments, segment{firstSequence: sequence})
-		}
 	}
 	stored, err := l.readSegments()
 	if err == nil {
@@ -74,6 +66,23 @@ func Open(directory string) (*Log, *hushpb.ReplicaRecord, error) {
 		return nil, nil, err
 	}
 	return l, stored, nil
+}
+
+// listFiles returns a Log with the segments and spares in directory, without reading them.
+func listFiles(directory string) (*Log, error) {
+	files, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{directory: directory, segmentSize: defaultSegmentSize}
+	for _, file := range files {
+		if strings.HasSuffix(file.Name(), spareSuffix) {
+			l.sparePaths = append(l.sparePaths, filepath.Join(directory, file.Name()))
+		} else if sequence, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), segmentSuffix), 16, 64); err == nil {
+			l.segments = append(l.segments, segment{firstSequence: sequence})
+		}
+	}
+	return l, nil
 }
 
 func (l *Log) getPath(firstSequence uint64, suffix string) string {
