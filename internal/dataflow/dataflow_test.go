@@ -36,8 +36,12 @@ type testNetwork struct {
 
 // startNetwork calls beforeTask on hop2-1 before that node computes testTask.
 func startNetwork(t *testing.T, beforeTask func(context.Context) error) *testNetwork {
+	return startNetworkOfSize(t, 2*dataflow.ChunkSize+1, beforeTask)
+}
+
+func startNetworkOfSize(t *testing.T, elementCount int, beforeTask func(context.Context) error) *testNetwork {
 	network := new(testNetwork)
-	for index := range 2*dataflow.ChunkSize + 1 {
+	for index := range elementCount {
 		network.expected = append(network.expected, bytes.Repeat([]byte{byte(index)}, index%7))
 	}
 	network.Cluster = nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
@@ -100,6 +104,15 @@ func TestTaskWithoutAReachableSourceIsCopied(t *testing.T) {
 	}
 	if err := network.Load().fetchAs(t, "hop3-1"); err != nil {
 		t.Fatalf("got error %v, expected the part from a copy", err)
+	}
+}
+
+func TestStripesArriveInOrder(t *testing.T) {
+	for _, elementCount := range []int{4096, 3*2048 + 1, 20_001} {
+		network := startNetworkOfSize(t, elementCount, func(context.Context) error { return nil })
+		if err := network.fetchAs(t, "hop3-1"); err != nil {
+			t.Fatalf("fetch %d elements: %v", elementCount, err)
+		}
 	}
 }
 

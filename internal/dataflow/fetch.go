@@ -152,11 +152,19 @@ func fetchRemote(ctx context.Context, attempt *transport.Attempt, request *hushp
 	if err := target.acceptManifest(received.manifest); err != nil {
 		return err
 	}
-	for first, total := 0, int(received.manifest.ElementCount); first < total; first += ChunkSize {
-		if first > 0 {
-			if err := stream.RecvMsg(&received); err != nil {
-				return err
-			}
+	total := int(received.manifest.ElementCount)
+	stripes := make([]*stripe, countStripes(total))
+	for index := 1; index < len(stripes); index++ {
+		stripes[index] = startStripe(ctx, attempt, request, index)
+	}
+	for first := 0; first < total; first += ChunkSize {
+		if index := first / ChunkSize % len(stripes); index > 0 {
+			received.elements, err = stripes[index].takeChunk(reportOverdue)
+		} else if first > 0 {
+			err = stream.RecvMsg(&received)
+		}
+		if err != nil {
+			return err
 		}
 		if len(received.elements) != min(ChunkSize, total-first) {
 			return errMalformedPart

@@ -40,7 +40,8 @@ func (s service) Fetch(request *hushpb.FetchRequest, stream grpc.ServerStreaming
 	if err != nil {
 		return err
 	}
-	for first := 0; err == nil && (first == 0 || first < len(part.Elements)); first += ChunkSize {
+	stride := countStripes(len(part.Elements)) * ChunkSize
+	for first := int(request.Stripe) * ChunkSize; err == nil && (first == 0 || first < len(part.Elements)); first += stride {
 		err = stream.SendMsg(&chunk{manifest: part.Manifest, elements: part.Elements[first:min(first+ChunkSize, len(part.Elements))]})
 		part.Manifest = nil
 	}

@@ -250,11 +250,13 @@ func (x *Decision) GetMailboxShards() []uint32 {
 }
 
 type FetchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Plan          *RoundPlan             `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	Stage         Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=hush.v1.Stage" json:"stage,omitempty"`
-	Partition     uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
-	Selector      *Selector              `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Plan      *RoundPlan             `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Stage     Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=hush.v1.Stage" json:"stage,omitempty"`
+	Partition uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Selector  *Selector              `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
+	// Selects the chunks whose index, modulo the part's stripe count, is this.
+	Stripe        uint32 `protobuf:"varint,5,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *FetchRequest) GetSelector() *Selector {
 		return x.Selector
 	}
 	return nil
+}
+
+func (x *FetchRequest) GetStripe() uint32 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
 }
 
 // Selector picks one part of a task's output.
@@ -530,12 +539,13 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\bR\tcommitted\x12%\n" +
-	"\x0emailbox_shards\x18\x04 \x03(\rR\rmailboxShards\"\xa9\x01\n" +
+	"\x0emailbox_shards\x18\x04 \x03(\rR\rmailboxShards\"\xc1\x01\n" +
 	"\fFetchRequest\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12$\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x0e.hush.v1.StageR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\x12-\n" +
-	"\bselector\x18\x04 \x01(\v2\x11.hush.v1.SelectorR\bselector\"O\n" +
+	"\bselector\x18\x04 \x01(\v2\x11.hush.v1.SelectorR\bselector\x12\x16\n" +
+	"\x06stripe\x18\x05 \x01(\rR\x06stripe\"O\n" +
 	"\bSelector\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\"r\n" +

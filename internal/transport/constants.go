@@ -2,12 +2,16 @@ package transport
 
 import "time"
 
+// ConnectionsPerNode is fixed by the protocol, as the largest number of stripes in one transfer.
+const ConnectionsPerNode = 4
+
 // Local tuning choices. None is part of the protocol.
 const (
 	maxMessageSize       = 64 << 20
 	maxStreamCount       = 16384
 	streamWindowSize     = 8 << 20
 	connectionWindowSize = 32 << 20
+	readBufferSize       = 64 << 10
 	writeBufferSize      = 128 << 10
 
 	keepaliveInterval = 10 * time.Second

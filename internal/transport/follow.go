@@ -79,7 +79,7 @@ func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscri
 	}()
 	idleTimer := time.AfterFunc(subscription.IdleTimeout, cancel)
 	defer idleTimer.Stop()
-	stream, err := subscription.Open(ctx, link.connection)
+	stream, err := subscription.Open(ctx, link.connections[0])
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,11 @@ type Attempt struct {
 	isUnwatched atomic.Bool
 }
 
+// GetConnection returns one of the ConnectionsPerNode connections to the node. Index 0 is Connection.
+func (a *Attempt) GetConnection(index int) (grpc.ClientConnInterface, error) {
+	return a.link.getConnection(index)
+}
+
 // MarkSlow asks Hedge to start another attempt while this one continues.
 func (a *Attempt) MarkSlow() { a.isSlow.Store(true) }
 
@@ -98,7 +103,7 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, call func
 				lastError, queue = err, append(queue, candidate{name, time.Now().Add(retryDelay)})
 				continue
 			}
-			attempt := &Attempt{NodeName: name, Connection: link.connection, link: link}
+			attempt := &Attempt{NodeName: name, Connection: link.connections[0], link: link}
 			running = append(running, attempt)
 			workers.Go(func() {
 				value, err := call(ctx, attempt)

@@ -10,16 +10,19 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 )
 
-// link is a connection and its failure detector. Suspicion affects only which replica is asked.
+// link is the connections to one node, and its failure detector. Suspicion affects only which replica is asked.
 //
 // A false suspicion repeats a task, which adds load and so causes more of them. The detector therefore
 // takes any received byte as a sign of life, because a probe can queue behind bulk data, and it
 // lengthens its timeout after a silence that ended.
 type link struct {
-	address    string
-	connection *grpc.ClientConn
+	address string
+	// connections[0] is always set. The others are guarded by mutex, and are nil until their first use.
+	connections [ConnectionsPerNode]*grpc.ClientConn
+	options     []grpc.DialOption
 
 	mutex       sync.Mutex
+	isClosed    bool
 	lastRead    time.Time
 	probeStart  time.Time
 	isProbing   bool
@@ -27,6 +30,29 @@ type link struct {
 	// longestSilence is the longest that the node has kept a probe waiting, as of longestSilenceEnd.
 	longestSilence    time.Duration
 	longestSilenceEnd time.Time
+}
+
+func (l *link) getConnection(index int) (_ *grpc.ClientConn, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return nil, net.ErrClosed
+	}
+	if l.connections[index] == nil {
+		l.connections[index], err = grpc.NewClient("passthrough:///"+l.address, l.options...)
+	}
+	return l.connections[index], err
+}
+
+func (l *link) close() {
+	l.mutex.Lock()
+	l.isClosed = true
+	l.mutex.Unlock()
+	for _, connection := range l.connections {
+		if connection != nil {
+			connection.Close()
+		}
+	}
 }
 
 // monitorReads returns a dialer whose connections report their reads to the link. dial may be nil.
@@ -102,7 +128,7 @@ func (l *link) probe() bool {
 func (l *link) checkHealth() {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	_, err := grpc_health_v1.NewHealthClient(l.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	_, err := grpc_health_v1.NewHealthClient(l.connections[0]).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isBusy := ctx.Err() != nil && time.Since(l.lastRead) < minSuspicionTimeout

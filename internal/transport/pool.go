@@ -7,14 +7,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/directory"
 )
 
-// Pool holds one connection and one failure detector for each node that has been dialed.
+// Pool holds the connections and the failure detector for each node that has been dialed.
 type Pool struct {
 	// NodeName is this node's. Dialer, if not nil, replaces the TCP dialer. Set them before the first use.
 	NodeName string
@@ -38,7 +37,7 @@ func (p *Pool) Dial(nodeName string) (grpc.ClientConnInterface, error) {
 	if err != nil {
 		return nil, err
 	}
-	return link.connection, nil
+	return link.connections[0], nil
 }
 
 // Close closes every connection.
@@ -46,7 +45,7 @@ func (p *Pool) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, link := range p.links {
-		link.connection.Close()
+		link.close()
 	}
 	p.links = nil
 }
@@ -66,27 +65,28 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 		if existing.address == node.Address {
 			return existing, nil
 		}
-		existing.connection.Close()
+		existing.close()
 	}
 	config := NewClientTLSConfig(p.store.Network.IdentityKey(operator), nodeName)
 	config.Certificates = []tls.Certificate{p.certificate}
 	added := &link{address: node.Address}
-	added.connection, err = grpc.NewClient("passthrough:///"+node.Address,
-		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+	added.options = []grpc.DialOption{
+		grpc.WithTransportCredentials(newCredentials(config)),
 		grpc.WithNoProxy(),
 		grpc.WithContextDialer(added.monitorReads(p.Dialer)),
 		grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize), grpc.ForceCodecV2(newCodec())),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithReadBufferSize(0), // recordConn has the buffer.
 		grpc.WithWriteBufferSize(writeBufferSize),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: maxReconnectDelay},
 			MinConnectTimeout: connectTimeout,
 		}),
-	)
-	if err != nil {
+	}
+	if _, err := added.getConnection(0); err != nil {
 		return nil, err
 	}
 	p.links[nodeName] = added

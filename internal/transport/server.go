@@ -31,12 +31,13 @@ type Server struct {
 func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 	s := &Server{store: store, callers: map[string][]directory.Operator{}}
 	s.server = grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(newMutualTLSConfig(store.Network, certificate))),
+		grpc.Creds(newCredentials(newMutualTLSConfig(store.Network, certificate))),
 		grpc.ForceServerCodecV2(newCodec()),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.ReadBufferSize(0), // recordConn has the buffer.
 		grpc.WriteBufferSize(writeBufferSize),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
