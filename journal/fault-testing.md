@@ -46,6 +46,24 @@ a corrupt Pebble blob file.
 Rejected on paper: failing an isolated task, which would cancel healthy streams after a false suspicion under overload; and pinging
 sooner for replies, which adds a frame per member and round exactly when the entry is slow.
 
+## Latent corruption
+
+Two of four 10-minute soaks ended with two of a group's three replicas empty. Both logs show the same sequence: a follower discarded
+its directory, the leader added it as a learner, and 0.3 s later, when it had to send a snapshot, the leader met corruption in its own
+Pebble files and discarded its directory too. Pebble verifies a block only when it reads it, so the leader had reported ready after
+its own fault. The wrong assumption, in the system and in the schedule, was that ready means undamaged.
+
+| Option | Judgement |
+| --- | --- |
+| Verify every file before reporting ready | On paper: a restart would take time proportional to the shard's size |
+| Iterate over a Pebble snapshot | On paper: cached blocks hide damage, filter blocks are not read, and a long scan pins files and delays key erasure |
+| Verify each file's blocks in the background | Chosen. Pebble v2.1.7's `ValidateBlockChecksums` omits value blocks and blob files, so the scrub reads those itself |
+
+Without the scrubber, `TestLatentCorruptionIsRepairedBeforeSecondDiskFails` fails. Two disks that are damaged within one scrub interval
+still stop a group, so `hush node bootstrap --keep-state` restarts it from the survivor. Making the survivor a group of one voter was
+rejected on paper: it would acknowledge writes from one disk, and running the command on two nodes would create two live groups.
+Instead all members join a new incarnation together, and ordinary recovery elects the only log that is not empty.
+
 ## Wrong guesses and misses
 
 - The longer reply window first left a 4.5 s outlier, which looked like a second cause. The hops' release delay had not been raised

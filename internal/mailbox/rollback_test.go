@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/mailboxtest"
+	"hushmarket.example/hush/internal/node/daemon"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
@@ -101,6 +102,38 @@ func TestRolledBackShardHaltsUntilLossIsAccepted(t *testing.T) {
 	h.abortRound(blocked)
 	h.acceptLoss()
 	h.runRounds(10)
+}
+
+func TestShardResumesFromSurvivor(t *testing.T) {
+	t.Parallel()
+	h, group := startHarness(t, 2), role.ShardGroup(2)
+	bootstrapFromSurvivor := func(incarnation uint64, editSurvivor func(nodeName, groupDirectory string) error) {
+		h.editDisks(group, func(nodeName, groupDirectory string) error {
+			isSurvivor := nodeName == h.listMembers(group)[0]
+			if isSurvivor {
+				testutil.RequireNoError(t, editSurvivor(nodeName, groupDirectory))
+			}
+			options := daemon.BootstrapOptions{RaftGroups: []string{group.Name}, Incarnation: incarnation, KeepState: isSurvivor, DiscardState: !isSurvivor}
+			return daemon.Bootstrap(h.Store.Topology(directory.Mailbox), nodeName, h.GetDataDirectory(nodeName), options)
+		})
+	}
+	h.runRounds(10)
+	nodetest.WaitUntil(t, "the replicas have the same applied index", func() bool {
+		appliedIndexes := map[uint64]bool{}
+		for _, name := range h.listMembers(group) {
+			for _, status := range h.GetNode(name).GetStatus().Groups {
+				if status.Name == group.Name {
+					appliedIndexes[status.AppliedIndex] = true
+				}
+			}
+		}
+		return len(appliedIndexes) == 1
+	})
+	bootstrapFromSurvivor(2, saveBackup)
+	h.runRounds(10) // A current survivor loses no record.
+
+	bootstrapFromSurvivor(3, restoreBackup)
+	h.waitForMetric(group, "hush_mailbox_shard_lost_round") // A stale survivor halts.
 }
 
 func TestIndexesOfLostRecordsAreNotReused(t *testing.T) {

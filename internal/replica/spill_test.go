@@ -48,7 +48,7 @@ func (m *checksumMachine) Restore(index uint64, reader io.Reader) error {
 func (m *checksumMachine) Sync() (uint64, error) { return m.index.Load(), nil }
 
 func (m *checksumMachine) Scrub(func(int) error) error { return nil }
-func (m *checksumMachine) Close() error          { return nil }
+func (m *checksumMachine) Close() error                { return nil }
 
 type slowSnapshot struct {
 	replica.Snapshot

@@ -29,6 +29,36 @@ const (
 // lost, use a new incarnation: replicas of different incarnations ignore each other. If directory already holds a
 // replica, the error wraps fs.ErrExist.
 func Bootstrap(directory, nodeName string, members []string, incarnation uint64) error {
+	return writeFirstRecord(directory, nodeName, members, func(stored *hushpb.ReplicaRecord) (*hushpb.ReplicaRecord, error) {
+		if stored != nil {
+			return nil, fmt.Errorf("replica: directory %s already holds a replica: %w", directory, fs.ErrExist)
+		}
+		return consensus.NewBootstrapRecord(nodeName, members, incarnation), nil
+	})
+}
+
+// BootstrapSurvivor is Bootstrap for the one member that keeps its state after a majority of the disks is lost. Call
+// it for exactly one member, and Bootstrap for the others. The new incarnation starts with the survivor's whole log.
+// That can lack committed commands, so the result is equivalent to a rollback of every disk.
+func BootstrapSurvivor(directory, nodeName string, members []string, incarnation uint64) error {
+	return writeFirstRecord(directory, nodeName, members, func(stored *hushpb.ReplicaRecord) (*hushpb.ReplicaRecord, error) {
+		if err := checkCorruptMarker(directory); err != nil {
+			return nil, err
+		}
+		hasState := stored.GetCheckpoint().GetIndex()+uint64(len(stored.GetEntries())) > consensus.BootstrapIndex
+		if !hasState || stored.Name != nodeName {
+			return nil, fmt.Errorf("replica: directory %s holds no state of node %q", directory, nodeName)
+		}
+		record := consensus.NewSurvivorRecord(stored, members, incarnation)
+		if record.IncarnationId == stored.IncarnationId {
+			return nil, fmt.Errorf("replica: directory %s already belongs to incarnation %d, expected a new incarnation", directory, incarnation)
+		}
+		return record, nil
+	})
+}
+
+// writeFirstRecord atomically appends the first record of an incarnation.
+func writeFirstRecord(directory, nodeName string, members []string, buildRecord func(stored *hushpb.ReplicaRecord) (*hushpb.ReplicaRecord, error)) error {
 	if !slices.Contains(members, nodeName) {
 		return fmt.Errorf("replica: nodeName %q is not in members %q", nodeName, members)
 	}
@@ -36,10 +66,11 @@ func Bootstrap(directory, nodeName string, members []string, incarnation uint64)
 	if err != nil {
 		return err
 	}
-	if stored != nil {
-		return fmt.Errorf("replica: directory %s already holds a replica: %w", directory, fs.ErrExist)
+	record, err := buildRecord(stored)
+	if err == nil {
+		err = log.Append(record)
 	}
-	return errors.Join(log.Append(consensus.NewBootstrapRecord(nodeName, members, incarnation)), log.Close())
+	return errors.Join(err, log.Close())
 }
 
 // storage is the content of a replica's directory.
@@ -75,8 +106,8 @@ func openStorage(config GroupConfig, nodeName string, logger *slog.Logger) (*sto
 }
 
 func (s *storage) load(config GroupConfig, nodeName string) (stored *hushpb.ReplicaRecord, err error) {
-	if _, err := os.Stat(filepath.Join(s.directory, corruptMarkerName)); err == nil {
-		return nil, fmt.Errorf("%w: detected by an earlier process", ErrCorrupt)
+	if err := checkCorruptMarker(s.directory); err != nil {
+		return nil, err
 	}
 	if s.log, stored, err = wal.Open(filepath.Join(s.directory, logDirectoryName)); err != nil {
 		return nil, err
@@ -142,6 +173,13 @@ func (s *storage) close() (err error) {
 		err = errors.Join(err, s.log.Close())
 	}
 	return err
+}
+
+func checkCorruptMarker(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, corruptMarkerName)); err == nil {
+		return fmt.Errorf("%w: detected by an earlier process", ErrCorrupt)
+	}
+	return nil
 }
 
 func markCorrupt(directory string) error {

@@ -54,3 +54,8 @@ func (g Group) ListMembers(topology *directory.Topology) []string {
 func (g Group) Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, incarnation uint64) error {
 	return replica.Bootstrap(filepath.Join(dataDirectory, g.Name), nodeName, g.ListMembers(topology), incarnation)
 }
+
+// BootstrapSurvivor is Bootstrap for the one replica whose state the new incarnation keeps.
+func (g Group) BootstrapSurvivor(topology *directory.Topology, nodeName, dataDirectory string, incarnation uint64) error {
+	return replica.BootstrapSurvivor(filepath.Join(dataDirectory, g.Name), nodeName, g.ListMembers(topology), incarnation)
+}

@@ -98,7 +98,8 @@ func newNodeBootstrapCommand() *cobra.Command {
 		Use:   "bootstrap",
 		Short: "Write the initial state of new Raft groups",
 		Long: `Write the initial state of new Raft groups. Run it once on each replica, while the node is stopped:
-for a new network, for a new shard, or with a new --incarnation after a group has lost every disk.
+for a new network, for a new shard, or with a new --incarnation after a group has lost a majority of its
+disks. If a replica has survived, give it --keep-state, and give the others --discard-state.
 
 Never run it for a node that joins or rejoins an existing group. That node starts with an empty
 data directory, and copies the state of its peers.`,
@@ -108,6 +109,8 @@ data directory, and copies the state of its peers.`,
 	command.Flags().StringSliceVar(&options.RaftGroups, "raft-group", nil, "only this `group`: control, rounds or shard-NUMBER")
 	command.Flags().Uint64Var(&options.Incarnation, "incarnation", daemon.FirstIncarnation, "a `number` that the group has never used, the same on each replica")
 	command.Flags().BoolVar(&options.DiscardState, "discard-state", false, "first delete what the groups have stored on this node")
+	command.Flags().BoolVar(&options.KeepState, "keep-state", false, "start the groups from this node's state; use it on exactly one replica")
+	command.MarkFlagsMutuallyExclusive("discard-state", "keep-state")
 	return bindNodeConfig(command, func(config *provision.NodeConfig) error {
 		files, err := config.LoadFiles()
 		if err != nil {
@@ -125,7 +128,7 @@ data directory, and copies the state of its peers.`,
 
 func addDiscardHint(err error) error {
 	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%w\nif the group cannot recover and its data is to be deleted, add --discard-state", err)
+		return fmt.Errorf("%w\nif the group cannot recover and its data is to be deleted, add --discard-state; on its one surviving replica, add --keep-state", err)
 	}
 	return err
 }

@@ -17,7 +17,7 @@ import (
 	"hushmarket.example/hush/internal/transport"
 )
 
-// FirstIncarnation is the incarnation of a group that has never lost all of its disks.
+// FirstIncarnation is the incarnation of a group that has never lost a majority of its disks.
 const FirstIncarnation = 1
 
 // BootstrapOptions selects what Bootstrap writes.
@@ -26,8 +26,10 @@ type BootstrapOptions struct {
 	RaftGroups []string
 	// Incarnation must be the same on all of a group's replicas, and new for that group.
 	Incarnation uint64
-	// DiscardState deletes what the groups have stored. Without it, stored state is an error that wraps fs.ErrExist.
+	// DiscardState deletes what the groups have stored. Without it or KeepState, stored state is an error that wraps fs.ErrExist.
 	DiscardState bool
+	// KeepState makes this node's stored state the initial state of the groups. Set it on exactly one replica.
+	KeepState bool
 }
 
 // SelectsGroup reports whether the options apply to group.
@@ -74,6 +76,12 @@ func Bootstrap(topology *directory.Topology, nodeName, dataDirectory string, opt
 	defer lock.Close()
 	for _, group := range groups {
 		if !options.SelectsGroup(group) {
+			continue
+		}
+		if options.KeepState {
+			if err := group.BootstrapSurvivor(topology, nodeName, dataDirectory, options.Incarnation); err != nil {
+				return err
+			}
 			continue
 		}
 		if options.DiscardState {

@@ -122,6 +122,21 @@ func NewBootstrapRecord(name string, members []string, incarnation uint64) *hush
 	}
 }
 
+// NewSurvivorRecord moves the log in stored to a new incarnation, whose other members start from NewBootstrapRecord.
+// They then look like replicas with old disks, so recovery makes them wait for this one and elect no shorter log.
+func NewSurvivorRecord(stored *hushpb.ReplicaRecord, members []string, incarnation uint64) *hushpb.ReplicaRecord {
+	record := NewBootstrapRecord(stored.Name, members, incarnation)
+	record.IsReset, record.Term, record.Commit = true, stored.Term, stored.Commit
+	record.Checkpoint.Term, record.Checkpoint.Index = stored.Checkpoint.Term, stored.Checkpoint.Index
+	for _, entry := range stored.Entries {
+		if raftpb.EntryType(entry.Type) == raftpb.EntryConfChange { // It names the previous incarnation's IDs.
+			entry = &hushpb.ReplicaEntry{Term: entry.Term, Index: entry.Index}
+		}
+		record.Entries = append(record.Entries, entry)
+	}
+	return record
+}
+
 // toValidID avoids the IDs that Raft reserves: 0 and the two largest.
 func toValidID(value uint64) uint64 { return value>>1 + 1 }
 
