@@ -23,6 +23,7 @@ func TestScripts(t *testing.T) {
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("HUSH_PASSPHRASE", "test passphrase")
+			env.Setenv("LATIN1_TEXT", "caf\xe9")
 			env.Defer(testutil.AcquireClusterSlot())
 			env.Defer(func() {
 				// A script that fails leaves its detached cluster running. One that has none makes this fail.

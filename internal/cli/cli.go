@@ -16,12 +16,16 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
 	"hushmarket.example/hush/internal/safetext"
 )
 
-const jsonFlag = "json"
+const (
+	jsonFlag        = "json"
+	waitNoticeDelay = 5 * time.Second
+)
 
 // Execute runs root under a context that an interrupt cancels, prints any error, and returns the exit status.
 func Execute(root *cobra.Command) int {
@@ -29,7 +33,12 @@ func Execute(root *cobra.Command) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second interrupt ends the process.
 	root.SilenceErrors, root.SilenceUsage = true, true
-	root.SetFlagErrorFunc(addUsageHint)
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		if _, isUnknown := errors.AsType[*pflag.NotExistError](err); isUnknown {
+			err = fmt.Errorf("%w\nif it is not meant as a flag, put it last, after --", err)
+		}
+		return addUsageHint(command, err)
+	})
 	requireValidArguments(root)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintf(root.ErrOrStderr(), "%s: %s\n", root.Name(), safetext.EscapeLines(err.Error(), "  "))
@@ -53,11 +62,28 @@ func requireValidArguments(command *cobra.Command) {
 	}
 	if validate := command.Args; validate != nil {
 		command.Args = func(command *cobra.Command, arguments []string) error {
-			return addUsageHint(command, validate(command, arguments))
+			return addUsageHint(command, errors.Join(validate(command, arguments), command.ValidateRequiredFlags()))
 		}
 	}
 	for _, child := range command.Commands() {
 		requireValidArguments(child)
+	}
+}
+
+// ExplainWait prints the result of describeWait on standard error, unless that is empty or stop is
+// called within waitNoticeDelay. Nothing is printed after stop returns.
+func ExplainWait(describeWait func() string) (stop func()) {
+	printed := make(chan struct{})
+	timer := time.AfterFunc(waitNoticeDelay, func() {
+		defer close(printed)
+		if description := describeWait(); description != "" {
+			fmt.Fprintf(os.Stderr, "Still trying: %s. Ctrl-C cancels. 'hush cluster up' starts a local network.\n", safetext.Escape(description))
+		}
+	})
+	return func() {
+		if !timer.Stop() {
+			<-printed
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ package membercli
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"sync"
@@ -51,12 +52,11 @@ type action struct {
 }
 
 func (a action) buildCommand() *cobra.Command {
-	argumentCount := len(strings.Fields(a.use)) - 1
 	command := &cobra.Command{
 		Use:     a.use,
 		Short:   a.short,
 		Example: "  hush " + strings.ReplaceAll(a.example, "\n", "\n  hush "),
-		Args:    cobra.RangeArgs(argumentCount-strings.Count(a.use, "["), argumentCount),
+		Args:    a.validateArguments,
 		RunE:    a.executeCommand,
 	}
 	cli.AddJSONFlag(command)
@@ -65,6 +65,17 @@ func (a action) buildCommand() *cobra.Command {
 		a.addFlags(command.Flags())
 	}
 	return command
+}
+
+func (a action) validateArguments(_ *cobra.Command, arguments []string) error {
+	switch names := strings.Fields(a.use)[1:]; {
+	case len(arguments) > len(names):
+		return fmt.Errorf("unexpected argument %q: put quotes around text that has spaces", arguments[len(names)])
+	case len(arguments) < len(names)-strings.Count(a.use, "["):
+		return fmt.Errorf("the argument %s is missing", names[len(arguments)])
+	default:
+		return nil
+	}
 }
 
 func newParentCommand(use, short string, actions ...action) *cobra.Command {
@@ -104,7 +115,7 @@ func (a action) executeCommand(command *cobra.Command, arguments []string) (err 
 		if err != nil {
 			return err
 		}
-		if call.Client, err = client.Open(options); err == nil {
+		if call.Client, err = openProfile(options); err == nil {
 			return errors.Join(call.runOneShot(a.run), call.Close())
 		}
 		if !errors.Is(err, client.ErrLocked) || time.Now().After(deadline) || notify.Sleep(command.Context(), lockRetryDelay) != nil {

@@ -19,6 +19,8 @@ import (
 // oneShotSendTimeout bounds how long a command without --wait stays online to send.
 const oneShotSendTimeout = 10 * time.Second
 
+const queueHint = "whatever was queued is kept, and is sent the next time this profile is online ('hush run')"
+
 // invocation is one run of an action.
 type invocation struct {
 	*client.Client
@@ -43,6 +45,7 @@ func (i *invocation) runOneShot(run func(*invocation) error) error {
 	ctx, cancel := context.WithCancelCause(i.command.Context())
 	defer cancel(nil)
 	i.goOnline = sync.OnceFunc(func() { online.Go(func() { cancel(i.Run(ctx)) }) })
+	defer cli.ExplainWait(func() string { return i.GetStatus().Cause })()
 	return i.runWithTimeout(ctx, run)
 }
 
@@ -53,10 +56,10 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 	switch err := run(i); {
 	case errors.Is(err, context.DeadlineExceeded):
 		status := i.GetStatus()
-		return fmt.Errorf("timed out after %v; the connection is %s\nwhatever was queued is kept, and is sent the next time this profile is online ('hush run')",
-			getTimeout(i.command), strings.TrimSuffix(status.State+": "+status.Cause, ": "))
+		return fmt.Errorf("timed out after %v; the connection is %s\n%s",
+			getTimeout(i.command), strings.TrimSuffix(status.State+": "+status.Cause, ": "), queueHint)
 	case errors.Is(err, context.Canceled) && ctx.Err() != nil:
-		return context.Cause(ctx)
+		return fmt.Errorf("%w\n%s", context.Cause(ctx), queueHint)
 	default:
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -132,11 +133,23 @@ func searchMessages(i *invocation) (err error) {
 }
 
 // printMessages returns err, or else prints each message as a heading and its indented text.
+type messageView struct {
+	client.Message
+	// TextBase64 is set if Text is invalid UTF-8, which a JSON string cannot hold.
+	TextBase64 []byte `json:"text_base64,omitempty"`
+}
+
 func (i *invocation) printMessages(messages []client.Message, err error) error {
 	if err != nil {
 		return err
 	}
-	return cli.Print(i.command, messages, func(output io.Writer) {
+	views := make([]messageView, len(messages))
+	for index, message := range messages {
+		if views[index].Message = message; !utf8.ValidString(message.Text) {
+			views[index].TextBase64 = []byte(message.Text)
+		}
+	}
+	return cli.Print(i.command, views, func(output io.Writer) {
 		for _, message := range messages {
 			author := "from " + safetext.Escape(cmp.Or(message.SenderName, message.Sender))
 			if message.Direction == client.Outgoing {

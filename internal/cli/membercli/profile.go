@@ -47,6 +47,16 @@ func readProfileOptions(home string) (client.Options, error) {
 	return client.Options{Directory: home, Passphrase: passphrase}, err
 }
 
+func openProfile(options client.Options) (*client.Client, error) {
+	member, err := client.Open(options)
+	if errors.Is(err, client.ErrWrongPassphrase) && options.Passphrase == os.Getenv(passphraseVariable) {
+		err = fmt.Errorf("%w\ncorrect %s, or unset it to get a prompt", err, passphraseVariable)
+	} else if errors.Is(err, client.ErrNoProfile) {
+		err = fmt.Errorf("%w: run 'hush join CODE --name NAME'", err)
+	}
+	return member, err
+}
+
 // createProfile asks for a new passphrase, calls create, and prints the profile.
 func createProfile(command *cobra.Command, create func(client.Options) (*client.Client, error)) error {
 	home, err := getHome(command)
@@ -79,7 +89,14 @@ func newJoinCommand() *cobra.Command {
 			return createProfile(command, func(options client.Options) (*client.Client, error) {
 				ctx, cancel := context.WithTimeout(command.Context(), getTimeout(command))
 				defer cancel()
-				return client.Join(ctx, options, strings.Join(arguments, ""), name)
+				defer cli.ExplainWait(func() string { return "the network has not answered" })()
+				member, err := client.Join(ctx, options, strings.Join(arguments, ""), name)
+				if errors.Is(err, client.ErrExists) {
+					err = fmt.Errorf("%w\npass --home with another directory for a second profile", err)
+				} else if errors.Is(err, client.ErrWrongPassphrase) {
+					err = fmt.Errorf("%w\nan earlier join set this directory's passphrase: use it, or pass --home with another directory", err)
+				}
+				return member, err
 			})
 		},
 	}

@@ -46,7 +46,7 @@ func newRunCommand() *cobra.Command {
 // openWhenUnlocked opens a profile, and allows a one-shot command that holds it time to finish.
 func openWhenUnlocked(ctx context.Context, options client.Options) (*client.Client, error) {
 	for deadline := time.Now().Add(oneShotSendTimeout); ; {
-		member, err := client.Open(options)
+		member, err := openProfile(options)
 		if !errors.Is(err, client.ErrLocked) || time.Now().After(deadline) || notify.Sleep(ctx, lockRetryDelay) != nil {
 			return member, err
 		}
