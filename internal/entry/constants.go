@@ -54,7 +54,7 @@ const (
 // Admission.
 const (
 	// batchInterval is the least time between two batches that are not full.
-	batchInterval = 5 * time.Millisecond
+	batchInterval = 10 * time.Millisecond
 	// maxBatchSlots is the size at which a batch is full.
 	maxBatchSlots = 256
 	// maxBufferedSlots bounds the slots that await their round's opening, verification or commit.

@@ -177,7 +177,9 @@ func (s *Session) updateFailureDetector(connection *connection) {
 	if count := len(s.pending); count > 0 && s.pending[count-1].hasReceipt {
 		probeDelay = receiptProbeDelay + s.network.RoundInterval
 	} else if count > 0 {
-		probeDelay = receiptProbeDelay + 2*s.clock.estimateRoundTrip()
+		// A ping costs the replica as much I/O as a submission, so pings back off while receipts are slow.
+		lateness := max(time.Duration(s.timing.answerDelay), readMonotonic()-s.pending[count-1].sentAt)
+		probeDelay = min(max(2*lateness, receiptProbeDelay), maxReceiptProbeDelay) + 2*s.clock.estimateRoundTrip()
 	}
 	connection.expectAnswer(probeDelay, s.computeSuspicionTimeout())
 }

@@ -15,6 +15,8 @@ const (
 	// that it expires, so that a slow link settles on one replica.
 	receiptProbeDelay   = 150 * time.Millisecond
 	minSuspicionTimeout = 300 * time.Millisecond
+	// maxReceiptProbeDelay bounds the growth of the probe delay while receipts are slow.
+	maxReceiptProbeDelay = time.Second
 	// ioTimeout bounds a dial, a write, and the wait for a Pong or a certificate.
 	ioTimeout = 10 * time.Second
 
@@ -36,7 +38,7 @@ const (
 	minFillAllowance = 20 * time.Millisecond
 	minSendAllowance = 25 * time.Millisecond
 	// sendSpread is the fraction of a round over which members' submissions are spread.
-	sendSpread = 0.12
+	sendSpread = 0.3
 
 	// A batch of onions is built when it has buildBatchSize of them, or after buildLinger.
 	buildBatchSize = 32
