@@ -57,6 +57,30 @@ func TestRebootstrapModerationWithKeyBackup(t *testing.T) {
 	c.checkReportVerifies(messageID)
 }
 
+func TestOperatorsResumeFromOneSurvivor(t *testing.T) {
+	f := newFixture(t)
+	cluster, _ := f.startCluster()
+	c := f.startConversation(f.createInvite(cluster))
+	earlierID := c.deliverMessage()
+	for _, operator := range []directory.Operator{directory.Moderation, directory.Hops[2], directory.Entry} {
+		nodes := cluster.Store.Topology(operator).Nodes
+		for _, node := range nodes {
+			testutil.PanicOnError(cluster.KillNode(node.Name))
+		}
+		stateFlag := "--keep-state"
+		for _, node := range nodes {
+			f.runCommand("node", "bootstrap", "--config", cluster.Deployment.GetNodeConfigPath(node.Name),
+				"--data-dir", cluster.GetDataDirectory(node.Name), "--incarnation", "2", stateFlag)
+			stateFlag = "--discard-state"
+		}
+		testutil.PanicOnError(cluster.Start())
+		testutil.PanicOnError(cluster.WaitReady(f.ctx))
+	}
+	c.deliverMessage()
+	c.checkReceived()
+	c.checkReportVerifies(earlierID) // Moderation has its opening keys without import-keys.
+}
+
 func TestMailboxResumesAfterAcceptedLoss(t *testing.T) {
 	f := newFixture(t)
 	cluster, _ := f.startCluster()
