@@ -64,6 +64,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [provisioning](provisioning.md) | Creating and changing a network with no shared secret |
 | [local-processes](local-processes.md) | Supervising the nodes of a local network |
 | [load-generator](load-generator.md) | Running tens of thousands of real clients, and recording their history |
+| [real-machines](real-machines.md) | What broke on up to 1,000 machines, and what limits throughput there |
 | [round-simulation](round-simulation.md) | Seeded simulation of a round across operators |
 | [fault-testing](fault-testing.md) | Checking the promises in real processes, under load and faults |
 
