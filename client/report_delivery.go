@@ -58,6 +58,7 @@ func (r *reportRecord) hasVerdict() bool { return r.Answer.Signed != nil }
 type reportAttempt struct {
 	Number          uint32
 	DirectorySerial uint64
+	DirectoryDigest [32]byte
 	// Writes is nil once the attempt is complete. Acknowledgements parallels it.
 	Writes           []onion.Operation
 	Acknowledgements []Acknowledgement
@@ -104,13 +105,14 @@ func (c *Client) startReportWrite(report *reportRecord, plan *roundPlan) *task {
 		return nil
 	}
 	// A directory that only this member was given would mark the report, so no attempt outlives its directory.
-	if report.Sending == nil || report.Sending.DirectorySerial != plan.keys.Serial {
+	if report.Sending == nil || report.Sending.DirectoryDigest != plan.keys.Digest {
 		writes, err := report.Filing.Seal(c.network, plan.keys)
 		if err != nil {
 			return nil // The directory's moderation key is invalid. The report waits for the next directory.
 		}
 		report.Sending = &reportAttempt{
-			Number: report.Filing.Attempt, DirectorySerial: plan.keys.Serial, Writes: writes, Acknowledgements: make([]Acknowledgement, len(writes)),
+			Number: report.Filing.Attempt, DirectorySerial: plan.keys.Serial, DirectoryDigest: plan.keys.Digest,
+			Writes: writes, Acknowledgements: make([]Acknowledgement, len(writes)),
 		}
 		report.Filing.Attempt++
 		c.saveRecord(report)

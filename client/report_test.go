@@ -122,7 +122,7 @@ func TestInvalidModerationKeyDoesNotStopAReporter(t *testing.T) {
 func TestReportIsSealedUnderTheDirectoryOfItsRounds(t *testing.T) {
 	s, _, reporter, _ := newContactPair(t)
 	published, equivocated := s.keys, *s.keys
-	equivocated.Serial++
+	equivocated.Digest[0]++ // Moderation can reuse Serial once the client has dropped the expired directory.
 	_, equivocated.ModerationKey = onion.GenerateKey()
 	s.keys, s.chooseFault = &equivocated, func(*member) fault { return faultRefused }
 	testutil.RequireValue(reporter.SubmitEncodedReport([]byte("report"), ""))
