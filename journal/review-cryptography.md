@@ -7,7 +7,7 @@ invite, member link, session, moderation and mailbox shard code. It did not read
 code, and read libsignal only where hostile input could cause a panic. Constant time was judged from the source, not measured.
 
 The second read the first one's fixes, the entry's listener, join and admission code, the console's authorization, the pages' local
-APIs (not their JavaScript) and the command agent. Nobody else has reviewed its own fixes, 9 to 19.
+APIs (not their JavaScript) and the command agent. Nobody else has reviewed its own fixes, 9 to 19, or the later 20 and 21.
 
 ## Fixed findings
 
@@ -34,6 +34,8 @@ Each test fails without its fix. No finding was in a primitive: all were in how 
 | 17 | Low | Early submissions outlived their connection, so one member could fill the admission buffer by reconnecting | Their wait ends with the connection | `TestClosedConnectionHoldsNoEarlySubmission` |
 | 18 | Medium | A console call was identified by a nonce that the caller chose. By repeating one, a moderator learned a report's sender, and the administrator exported keys, with no audit entry | The identifier also covers the method and the request | `TestServices/RepeatedNonceCannotAvoidTheAuditLog` |
 | 19 | Low | The agent kept the mode of an existing socket directory, its only access control | It sets mode 0700 at each start | `TestExistingSocketDirectoryBecomesPrivate` |
+| 20 | Low | A moderator could infer the number and time of cases about themselves from totals, the intake chart, audit sequence numbers and audit page tokens | Each is computed for its viewer | `TestResponsesAreIndependentOfCasesAboutTheViewer` |
+| 21 | Low | One host could hold all 512 of the console's connections | The table of fix 13, now in `internal/connlimit` | `TestOneSourceCannotExcludeModerators` |
 
 The second review found no defect in fixes 1 to 8, by reading. With fix 6, a hop that uses up an epoch's directories also blocks
 another hop's new keys until the next epoch; any hop can deny service anyway. The wait that the first review added to `end_to_end.txtar`
@@ -64,17 +66,18 @@ does not stop one that is compromised. `protocol.md` linked to only one other fo
   The first version also hid the order of arrival from `hush-bench privacy`, whose timing analysis then could not have failed. It now reads `ArrivalOrderPart`.
 - Finding 13: a fixed limit for each source would refuse a NAT after a failover, even on an idle replica. Finding the largest source
   needs a heap. One random sample finds it almost always when it holds most of the table.
+- Finding 20: a stored chart for each sender would add a read and a write to every verified report, and keep senders' names longer than
+  their cases need. Subtracting the viewer's cases from the stored chart misses repeated reports. So the chart of a moderator who is a
+  member is counted from the cases, at the cost of reading those in its period.
 
 ## Findings that remain
 
-These follow from reasoning and have no test. `docs/threat-model.md` states the first two, and `docs/reports.md` the others.
+These follow from reasoning and have no test. `docs/threat-model.md` states them.
 
 | Finding | What it needs and reveals | State |
 | --- | --- | --- |
 | The entry and moderation identify a reporter by isolation or intersection | Moderation knows the round that completed a report, and the entry knows and chooses who submitted in it. Withholding the verdict causes resends, and each can halve the candidates: 14 for 16,000 members | Inherent. Resends are linkable by their content, and without them a lost report stays lost |
 | The entry and a link's holder test whether a member wrote to the link | The holder reads each request's round, so one isolated round decides. A group's member needs no test: the roster has the member keys | Inherent. The first review expected noise from the middle hops to stop both, but noise holds no genuine report and writes to no secret address |
-| A moderator can infer the number and time of cases about themselves | Totals, the intake chart and audit sequence numbers count hidden cases | Open, low. It needs a chart and audit numbering for each viewer |
-| One host can hold all of the console's connections | Network access to that port | Open, low. Operators must restrict the port |
 
 ## Checks without a finding
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/connlimit"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
@@ -40,7 +41,7 @@ func newJoinForwarder(env *role.Environment) *joinForwarder {
 func (f *joinForwarder) forwardJoin(ctx context.Context, source net.Addr, sealedRequest []byte) (*hushpb.Signed, error) {
 	queueContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	limiter := f.limiters[maphash.Comparable(f.seed, findSource(source))%joinSourceCount]
+	limiter := f.limiters[maphash.Comparable(f.seed, connlimit.FindSource(source))%joinSourceCount]
 	if limiter.Tokens() < 1 || f.callSlots.Acquire(queueContext, 1) != nil {
 		return nil, errJoinRate
 	}

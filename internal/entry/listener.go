@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
+	"hushmarket.example/hush/internal/connlimit"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
 	"hushmarket.example/hush/internal/notify"
@@ -21,7 +22,7 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 		<-ctx.Done()
 		listener.Close()
 	})
-	anonymous := newAnonymousTable()
+	anonymous := connlimit.NewTable(maxAnonymousCount) // The connections that are not in the memberTable.
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -30,14 +31,14 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 			}
 			continue
 		}
-		if !anonymous.addConnection(raw) {
+		if !anonymous.AddConnection(raw) {
 			raw.Close()
 			continue
 		}
 		s.workers.Go(func() {
-			defer anonymous.removeConnection(raw)
+			defer anonymous.RemoveConnection(raw)
 			defer context.AfterFunc(ctx, func() { raw.Close() })()
-			s.serveConnection(ctx, raw, func() { anonymous.removeConnection(raw) })
+			s.serveConnection(ctx, raw, func() { anonymous.RemoveConnection(raw) })
 		})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"hushmarket.example/hush/internal/connlimit"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/state"
 	"hushmarket.example/hush/internal/transport"
@@ -55,7 +55,7 @@ func (m *Moderation) serveConsole(ctx context.Context) error {
 	hushpb.RegisterModerationConsoleServer(server, &console{Moderation: m})
 	defer server.Stop()
 	defer context.AfterFunc(ctx, server.Stop)()
-	return server.Serve(netutil.LimitListener(m.listener, maxConsoleConnectionCount))
+	return server.Serve(connlimit.LimitListener(m.listener, maxConsoleConnectionCount))
 }
 
 // executeCommand commits command in the caller's name, once however often the call is retried.

@@ -20,7 +20,7 @@ const (
 
 func (c *console) GetSummary(ctx context.Context, _ *emptypb.Empty) (summary *hushpb.ConsoleSummary, err error) {
 	err = c.readState(func(view *state.View) {
-		summary = view.Summarize(c.getNowUnixMs())
+		summary = view.Summarize(getCaller(ctx).moderator, c.getNowUnixMs())
 		summary.Moderator, summary.IntakeUnixMs = getCaller(ctx).moderator, convertRoundToUnixMs(c.env.Network, c.findDrainedRound(view))
 	})
 	return summary, err
@@ -70,12 +70,14 @@ func (c *console) ListAudit(ctx context.Context, page *hushpb.Page) (*hushpb.Lis
 	})
 }
 
-func (c *console) GetIntakeChart(_ context.Context, request *hushpb.GetIntakeChartRequest) (chart *hushpb.IntakeChart, err error) {
+func (c *console) GetIntakeChart(ctx context.Context, request *hushpb.GetIntakeChartRequest) (chart *hushpb.IntakeChart, err error) {
 	minutes, count := cmp.Or(request.IntervalMinutes, defaultChartIntervalMinutes), cmp.Or(request.IntervalCount, defaultChartIntervalCount)
 	if err := cmp.Or(checkLimit("interval_minutes", int(minutes), maxChartIntervalMinutes), checkLimit("interval_count", int(count), maxPageSize)); err != nil {
 		return nil, err
 	}
-	err = c.readState(func(view *state.View) { chart = view.BuildIntakeChart(c.getNowUnixMs(), minutes, count) })
+	err = c.readState(func(view *state.View) {
+		chart = view.BuildIntakeChart(getCaller(ctx).moderator, c.getNowUnixMs(), minutes, count)
+	})
 	return chart, err
 }
 

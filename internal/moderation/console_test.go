@@ -2,6 +2,10 @@ package moderation_test
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,4 +35,28 @@ func TestConsoleClosesIdleConnection(t *testing.T) {
 	if connection.WaitForStateChange(ctx, connectivity.Ready); ctx.Err() != nil {
 		t.Errorf("connection state = %v after one minute, expected the server to have closed it", connection.GetState())
 	}
+}
+
+func TestOneSourceCannotExcludeModerators(t *testing.T) {
+	t.Parallel()
+	// The count exceeds the console's limit. The timeout ends before the console closes idle connections.
+	const connectionCount, timeout = 520, 9 * time.Second
+	credential := modclient.NewCredential(startFakeNetwork(t).Store, [modclient.TokenSize]byte{})
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	otherSource := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	for range connectionCount {
+		idle, err := otherSource.DialContext(ctx, "tcp", credential.Addresses[0])
+		if errors.Is(err, syscall.EADDRNOTAVAIL) {
+			t.Skip("127.0.0.2 is not a loopback address on this system")
+		}
+		testutil.RequireNoError(t, err)
+		t.Cleanup(func() { idle.Close() })
+	}
+	moderator := tls.Dialer{Config: transport.NewClientTLSConfig(credential.IdentityKey, "")}
+	connection, err := moderator.DialContext(ctx, "tcp", credential.Addresses[0])
+	if err != nil {
+		t.Fatalf("the handshake failed after another source opened %d connections: %v", connectionCount, err)
+	}
+	connection.Close()
 }

@@ -43,7 +43,7 @@ func (m *Moderation) registerMetrics() {
 			return view.Totals.CaseCounts[hushpb.CaseState_CASE_STATE_OPEN] + view.Totals.CaseCounts[hushpb.CaseState_CASE_STATE_ESCALATED]
 		})
 	registerGauge("hush_moderation_overdue_cases", "Unresolved cases past their due date.",
-		func(view *state.View) uint64 { return view.Summarize(m.getNowUnixMs()).OverdueCount })
+		func(view *state.View) uint64 { return view.Summarize(administrator, m.getNowUnixMs()).OverdueCount })
 	registerGauge("hush_moderation_key_floor_epoch", "The first epoch whose opening keys are not erased.",
 		func(view *state.View) uint64 { return view.Totals.FloorEpoch })
 }

@@ -44,7 +44,10 @@ func BenchmarkConsole(b *testing.B) {
 		{"cases", 50, listCases(&hushpb.ListCasesRequest{})},
 		{"sender", 50, listCases(&hushpb.ListCasesRequest{Sender: new(buildFingerprint(0))})},
 		{"search", 1, listCases(&hushpb.ListCasesRequest{Query: "message 599999:"})},
-		{"summary", caseCount, func(view *View) int { return int(view.Summarize(nowUnixMs).OverdueCount) }},
+		{"member-chart", caseCount, func(view *View) int {
+			return int(view.BuildIntakeChart(&hushpb.Moderator{Member: buildFingerprint(2)}, m.nowUnixMs, 60, 1).Intervals[0].Counts[1])
+		}},
+		{"summary", caseCount, func(view *View) int { return int(view.Summarize(senior, nowUnixMs).OverdueCount) }},
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
 			for b.Loop() {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -42,6 +43,11 @@ func buildSenderPrefix(sender string) []byte {
 // buildSenderCaseKey ends with the case's urgency: state, descending category, time and ID.
 func buildSenderCaseKey(c *hushpb.Case) []byte {
 	return slices.Concat(buildSenderPrefix(c.Message.GetSender()), []byte{byte(c.State), ^byte(c.Category)}, buildCaseKey(c)[2:])
+}
+
+// parseUrgency decodes the end of a key in senderCaseTable. dueUnixMs is valid only for an unresolved case.
+func parseUrgency(urgency []byte) (state hushpb.CaseState, dueUnixMs uint64) {
+	return hushpb.CaseState(urgency[0]), binary.BigEndian.Uint64(urgency[2:])
 }
 
 // HasCase reports whether a case exists.

@@ -102,7 +102,7 @@ func (m *testMachine) compareWithModel(model map[int]*hushpb.Case) {
 	if !slices.Equal(actualIDs, expectedIDs) {
 		m.t.Fatalf("queue is %v, expected %v", actualIDs, expectedIDs)
 	}
-	summary := queryView(m, func(view *View) *hushpb.ConsoleSummary { return view.Summarize(m.nowUnixMs) })
+	summary := queryView(m, func(view *View) *hushpb.ConsoleSummary { return view.Summarize(senior, m.nowUnixMs) })
 	if summary.OverdueCount != overdueCount || summary.OpenCount != stateCounts[stateOpen] ||
 		summary.EscalatedCount != stateCounts[stateEscalated] || summary.ClosedCount != stateCounts[stateClosed] {
 		m.t.Fatalf("summary is %v, expected %v and %d overdue", summary, stateCounts, overdueCount)

@@ -50,7 +50,7 @@ func (t *transaction) advanceCursor(command *hushpb.ModerationCommand_AdvanceCur
 }
 
 // BuildIntakeChart returns intervalCount aligned intervals, of which the last contains nowUnixMs.
-func (v *View) BuildIntakeChart(nowUnixMs uint64, intervalMinutes, intervalCount uint32) *hushpb.IntakeChart {
+func (v *View) BuildIntakeChart(viewer *hushpb.Moderator, nowUnixMs uint64, intervalMinutes, intervalCount uint32) *hushpb.IntakeChart {
 	chart, intervalMs := new(hushpb.IntakeChart), uint64(intervalMinutes)*minuteMs
 	end := (nowUnixMs/intervalMs + 1) * intervalMs
 	for start := end - uint64(intervalCount)*intervalMs; start < end; start += intervalMs {
@@ -60,7 +60,34 @@ func (v *View) BuildIntakeChart(nowUnixMs uint64, intervalMinutes, intervalCount
 		}
 		chart.Intervals = append(chart.Intervals, interval)
 	}
+	if viewer.GetMember() != "" && len(chart.Intervals) > 0 {
+		v.recountVerifiedReports(viewer, chart.Intervals, intervalMs)
+	}
 	return chart
+}
+
+// recountVerifiedReports counts the reports of each case that viewer sees, at the time of its first
+// report. The stored counts name no sender, so those about viewer cannot be subtracted from them.
+func (v *View) recountVerifiedReports(viewer *hushpb.Moderator, intervals []*hushpb.IntakeInterval, intervalMs uint64) {
+	for _, interval := range intervals {
+		interval.Counts[franking.VerdictVerified] = 0
+	}
+	startUnixMs := intervals[0].StartUnixMs
+	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen, stateClosed} {
+		// A case is neither due nor closed before it is reported.
+		prefix := caseTable.buildKey([]byte{byte(state)})
+		start, end := buildTimePrefix(state, startUnixMs), computePrefixEnd(prefix)
+		if state == stateClosed {
+			start, end = prefix, computePrefixEnd(start)
+		}
+		for _, value := range v.scanRange(start, end) {
+			c := decode[hushpb.Case](v, value)
+			index := (c.ReportedUnixMs - startUnixMs) / intervalMs
+			if c.ReportedUnixMs >= startUnixMs && index < uint64(len(intervals)) && !isSelf(viewer, c.Message.GetSender()) {
+				intervals[index].Counts[franking.VerdictVerified] += c.ReportCount
+			}
+		}
+	}
 }
 
 func addCounts(total, added *hushpb.IntakeInterval) {

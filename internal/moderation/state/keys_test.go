@@ -59,7 +59,9 @@ func TestImportRestartsIntakeAndCannotUndoErasure(t *testing.T) {
 		m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
 	}
 	getCursor := func(view *View) *hushpb.IntakeCursor { return view.GetCursor(1) }
-	getVerifiedCount := func(view *View) uint64 { return view.BuildIntakeChart(m.nowUnixMs, 60, 2).Intervals[1].Counts[1] }
+	getVerifiedCount := func(view *View) uint64 {
+		return view.BuildIntakeChart(senior, m.nowUnixMs, 60, 2).Intervals[1].Counts[1]
+	}
 	addRatchet(root, true)
 	advance := &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AdvanceCursor_{AdvanceCursor: &hushpb.ModerationCommand_AdvanceCursor{
 		Shard: 1, Previous: queryView(m, getCursor), Round: 7, Counts: []*hushpb.IntakeInterval{{StartUnixMs: m.nowUnixMs, Counts: []uint64{0, 3}}},

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -54,27 +55,35 @@ func (t *transaction) revokeModerator(name string) error {
 	return nil
 }
 
-// isSelf reports whether fingerprint is the moderator's own. Such a case is hidden from them as well
-// as locked, because the sender of a direct message knows who can have reported it.
-func isSelf(moderator *hushpb.Moderator, fingerprint string) bool {
-	return fingerprint != "" && fingerprint == moderator.GetMember()
-}
-
-// ListAudit returns a page of the audit log as viewer sees it, newest first.
+// ListAudit returns a page of the audit log as viewer sees it, newest first. A page token is the
+// complement of a sequence number in viewer's numbering.
 func (v *View) ListAudit(viewer *hushpb.Moderator, page *hushpb.Page) *hushpb.ListAuditResponse {
-	entries, token := readPage(v, auditTable.buildKey(), page, func(value []byte) *hushpb.AuditEntry {
-		if entry := decode[hushpb.AuditEntry](v, value); !isSelf(viewer, entry.Member) {
-			return entry
+	var token [8]byte
+	copy(token[:], page.Token)
+	hidden := v.listHiddenSequences(viewer)
+	first := hidden.convertToStored(min(^binary.BigEndian.Uint64(token[:]), v.Totals.LastAuditSequence))
+	page = &hushpb.Page{Size: page.Size, Token: encodeUint64(^first)}
+	entries, nextToken := readPage(v, auditTable.buildKey(), page, func(value []byte) *hushpb.AuditEntry {
+		entry := decode[hushpb.AuditEntry](v, value)
+		if isSelf(viewer, entry.Member) {
+			return nil
 		}
-		return nil
+		entry.Sequence = hidden.convertToVisible(entry.Sequence)
+		return entry
 	})
-	return &hushpb.ListAuditResponse{Entries: entries, NextPageToken: token}
+	if nextToken != nil {
+		nextToken = encodeUint64(^hidden.convertToVisible(^binary.BigEndian.Uint64(nextToken)))
+	}
+	return &hushpb.ListAuditResponse{Entries: entries, NextPageToken: nextToken}
 }
 
 func (t *transaction) appendAudit(entry *hushpb.AuditEntry) (sequence uint64) {
 	t.Totals.LastAuditSequence++
 	entry.Sequence, entry.UnixMs, entry.Moderator = t.Totals.LastAuditSequence, t.command.UnixMs, t.command.Moderator.GetName()
 	t.putMessage(buildAuditKey(entry.Sequence), entry)
+	if entry.Member != "" {
+		t.putBytes(append(buildMemberAuditPrefix(entry.Member), encodeUint64(entry.Sequence)...), nil)
+	}
 	return entry.Sequence
 }
 

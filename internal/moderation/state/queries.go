@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -10,13 +11,23 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 )
 
-// Summarize returns the counts of a ConsoleSummary.
-func (v *View) Summarize(nowUnixMs uint64) *hushpb.ConsoleSummary {
+// Summarize returns the counts of a ConsoleSummary as viewer sees them.
+func (v *View) Summarize(viewer *hushpb.Moderator, nowUnixMs uint64) *hushpb.ConsoleSummary {
+	counts, hiddenOverdueCount := slices.Clone(v.Totals.CaseCounts), uint64(0)
+	if member := viewer.GetMember(); member != "" {
+		prefix := buildSenderPrefix(member)
+		for key := range v.scanPrefix(prefix) {
+			state, dueUnixMs := parseUrgency(key[len(prefix):])
+			if counts[state]--; state != stateClosed && dueUnixMs < nowUnixMs {
+				hiddenOverdueCount++
+			}
+		}
+	}
 	summary := &hushpb.ConsoleSummary{
 		NowUnixMs:      nowUnixMs,
-		EscalatedCount: v.Totals.CaseCounts[stateEscalated],
-		OpenCount:      v.Totals.CaseCounts[stateOpen],
-		ClosedCount:    v.Totals.CaseCounts[stateClosed],
+		EscalatedCount: counts[stateEscalated],
+		OpenCount:      counts[stateOpen],
+		ClosedCount:    counts[stateClosed],
 		MemberCount:    v.Totals.MemberCount,
 	}
 	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen} {
@@ -24,6 +35,7 @@ func (v *View) Summarize(nowUnixMs uint64) *hushpb.ConsoleSummary {
 			summary.OverdueCount++
 		}
 	}
+	summary.OverdueCount -= hiddenOverdueCount
 	return summary
 }
 
@@ -35,7 +47,7 @@ func (v *View) ListQueue(viewer *hushpb.Moderator, page *hushpb.Page) *hushpb.Li
 		if isSelf(viewer, sender) {
 			return nil
 		}
-		return &hushpb.SenderGroup{FirstCase: first, UnresolvedCount: v.getQueueEntry(sender).UnresolvedCount, Standing: v.getStanding(sender)}
+		return &hushpb.SenderGroup{FirstCase: removeAuditSequences(first), UnresolvedCount: v.getQueueEntry(sender).UnresolvedCount, Standing: v.getStanding(sender)}
 	})
 	return &hushpb.ListQueueResponse{Groups: groups, NextPageToken: token}
 }
@@ -58,7 +70,7 @@ func (v *View) ListCases(viewer *hushpb.Moderator, request *hushpb.ListCasesRequ
 		if isSelf(viewer, candidate.Message.GetSender()) || request.Overdue && !isOverdue || !matchQuery(candidate, request.Query) {
 			return nil
 		}
-		return candidate
+		return removeAuditSequences(candidate)
 	})
 	return &hushpb.ListCasesResponse{Cases: cases, NextPageToken: token}
 }
@@ -76,10 +88,13 @@ func (v *View) GetCase(viewer *hushpb.Moderator, id string) (*hushpb.CaseDetail,
 		return nil, err
 	}
 	detail := decode[hushpb.CaseDetail](v, v.getBytes(buildEvidenceKey(found)))
-	detail.Case, detail.Standing = found, v.getStanding(found.Message.GetSender())
+	hidden := v.listHiddenSequences(viewer)
 	for _, sequence := range found.AuditSequences {
-		detail.History = append(detail.History, get[hushpb.AuditEntry](v, buildAuditKey(sequence)))
+		entry := decode[hushpb.AuditEntry](v, v.getBytes(buildAuditKey(sequence)))
+		entry.Sequence = hidden.convertToVisible(sequence)
+		detail.History = append(detail.History, entry)
 	}
+	detail.Case, detail.Standing = removeAuditSequences(found), v.getStanding(found.Message.GetSender())
 	return detail, nil
 }
 

@@ -17,17 +17,18 @@ import (
 type table byte
 
 const (
-	keyringTable   table = 'A' // () -> Keyring
-	totalsTable    table = 'T' // () -> ModerationTotals
-	epochTable     table = 'E' // epoch -> EpochDirectories
-	requestTable   table = 'R' // request ID -> result
-	inviteTable    table = 'I' // invite ID -> Invite
-	memberTable    table = 'M' // fingerprint -> member key
-	standingTable  table = 'S' // fingerprint -> MemberStanding
-	moderatorTable table = 'O' // token hash -> Moderator
-	auditTable     table = 'L' // ^sequence -> AuditEntry
-	cursorTable    table = 'U' // shard number -> IntakeCursor
-	chartTable     table = 'H' // start of a minute -> IntakeInterval
+	keyringTable     table = 'A' // () -> Keyring
+	totalsTable      table = 'T' // () -> ModerationTotals
+	epochTable       table = 'E' // epoch -> EpochDirectories
+	requestTable     table = 'R' // request ID -> result
+	inviteTable      table = 'I' // invite ID -> Invite
+	memberTable      table = 'M' // fingerprint -> member key
+	standingTable    table = 'S' // fingerprint -> MemberStanding
+	moderatorTable   table = 'O' // token hash -> Moderator
+	auditTable       table = 'L' // ^sequence -> AuditEntry
+	memberAuditTable table = 'N' // fingerprint, 0, sequence -> ()
+	cursorTable      table = 'U' // shard number -> IntakeCursor
+	chartTable       table = 'H' // start of a minute -> IntakeInterval
 
 	caseTable       table = 'c' // state, time, case ID -> Case
 	caseIDTable     table = 'i' // case ID -> key in caseTable
