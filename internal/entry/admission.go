@@ -55,12 +55,13 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 		return
 	}
 	network, now := s.env.Network, s.env.Clock.Now()
-	isTimely := network.RoundAt(now) <= sub.Round && sub.Round <= network.RoundAt(now.Add(maxClockError))+1
-	if isTimely && sub.Round > conn.lastDemandRound {
+	currentRound, lastRound := network.RoundAt(now), network.RoundAt(now.Add(maxClockError))+1
+	// An overloaded replica reads submissions after their round has closed. They are demand too.
+	if currentRound <= sub.Round+1 && sub.Round <= lastRound && sub.Round > conn.lastDemandRound {
 		conn.lastDemandRound = sub.Round
-		s.demand.addDemand(sub.Round, min(uint64(slotCount)*uint64(s.slotDivisor.Load()), directory.MaxSlotsPerRound))
+		s.demand.addSlots(sub.Round, min(uint64(slotCount)*uint64(max(request.SlotDivisor, 1)), directory.MaxSlotsPerRound))
 	}
-	isEarly := isTimely && s.state.ViewRound(sub.Round).Phase == entrystate.PhaseUnknown
+	isEarly := currentRound <= sub.Round && sub.Round <= lastRound && s.state.ViewRound(sub.Round).Phase == entrystate.PhaseUnknown
 	switch {
 	case !isEarly && s.answerFromState(ctx, sub):
 	case !s.bufferSlots.TryAcquire(int64(slotCount)):
@@ -96,7 +97,12 @@ func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
 func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
 	sub.conn.sendFrames(&hushpb.ServerFrame{Receipt: saved.SignReceipt(s.env.Network, s.env.IdentityKey)})
 	s.metrics.receiptedOnions.Add(float64(sub.SlotCount))
-	s.metrics.receiptLatency.Observe(time.Since(sub.received).Seconds())
+	latency := time.Since(sub.received)
+	s.metrics.receiptLatency.Observe(latency.Seconds())
+	s.admittedSlots.addSlots(sub.Round, uint64(sub.SlotCount))
+	if latency > slowReceiptLatency {
+		s.slowSlots.addSlots(sub.Round, uint64(sub.SlotCount))
+	}
 }
 
 // refuseSubmission requires a cause that holds on every replica.
@@ -138,6 +144,7 @@ func (s *Shard) dropSubmission(ctx context.Context, sub *submission, cause *refu
 // batchSubmissions groups the queue by round. While every core verifies, the queue grows, and so do batches.
 func (s *Shard) batchSubmissions(ctx context.Context) {
 	cores := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	window := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)) * maxUncommittedSlotsPerCore)
 	for {
 		batches, slotCount := map[uint64][]*submission{}, 0
 		for slotCount == 0 || slotCount < maxBatchSlots && len(s.queue) > 0 {
@@ -149,13 +156,15 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 			}
 		}
 		for _, batch := range batches {
-			if cores.Acquire(ctx, 1) != nil {
+			batchSlotCount := int64(countSlots(batch))
+			if window.Acquire(ctx, batchSlotCount) != nil || cores.Acquire(ctx, 1) != nil {
 				return
 			}
 			s.workers.Go(func() {
-				defer s.bufferSlots.Release(int64(countSlots(batch)))
+				defer s.bufferSlots.Release(batchSlotCount)
+				defer window.Release(batchSlotCount)
 				// The round may have filled or closed while the batch was queued.
-				batch = slices.DeleteFunc(batch, func(sub *submission) bool { return s.answerFromState(ctx, sub) })
+				batch = slices.DeleteFunc(batch, func(sub *submission) bool { return s.answerFromState(ctx, sub) || s.refuseIfLate(sub) })
 				batch = s.verifyBatch(batch)
 				cores.Release(1)
 				s.commitBatch(ctx, batch)
@@ -165,6 +174,15 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 			time.Sleep(batchInterval)
 		}
 	}
+}
+
+// refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.
+func (s *Shard) refuseIfLate(sub *submission) bool {
+	isLate := sub.isOnlyCopy && s.env.Clock.Now().After(s.env.Network.CloseTime(sub.Round).Add(sealDelay))
+	if isLate {
+		s.refuseSubmission(sub, errRoundNotOpen)
+	}
+	return isLate
 }
 
 func countSlots(batch []*submission) (slotCount int) {

@@ -57,8 +57,13 @@ const (
 	batchInterval = 10 * time.Millisecond
 	// maxBatchSlots is the size at which a batch is full.
 	maxBatchSlots = 256
+	// maxUncommittedSlotsPerCore bounds the slots that are being verified or replicated. The rest stay
+	// in the queue, where a seal or a full quota refuses them before that work. It exceeds any batch.
+	maxUncommittedSlotsPerCore = 2 * maxBatchSlots
 	// maxBufferedSlots bounds the slots that await their round's opening, verification or commit.
 	maxBufferedSlots = 1 << 17
+	// slowReceiptLatency is the time to a receipt above which a submission has waited in a backlog.
+	slowReceiptLatency = 400 * time.Millisecond
 )
 
 // Connections.

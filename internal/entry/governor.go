@@ -50,6 +50,8 @@ type governor struct {
 	slowRounds    []roundSample
 	lastReduction time.Time
 	lastDemand    float64
+	// isOverloaded holds from a measured overload until the capacity exceeds the demand.
+	isOverloaded bool
 }
 
 func newGovernor(roundInterval, roundTimeout time.Duration, capacity uint32) *governor {
@@ -80,7 +82,11 @@ func (g *governor) observeRound(sample roundSample) {
 		g.growthRate = min(g.growthRate+growthStep, 1)
 	}
 	throughput := g.scaleToRound(sample.onionCount, latency)
-	g.capacity = max(g.capacity*(1+g.growthRate), throughput)
+	g.capacity *= 1 + g.growthRate
+	// throughput omits the work of admission and of the reply pass, so it would renew an overload.
+	if !g.isOverloaded {
+		g.capacity = max(g.capacity, throughput)
+	}
 	if sample.onionCount >= minCapacity {
 		g.provenThroughput = max(g.provenThroughput, throughput)
 	}
@@ -106,7 +112,8 @@ func (g *governor) observeSlowRound(sample roundSample) {
 		onionCount, allCommitted = onionCount+slow.onionCount, allCommitted && slow.committed
 	}
 	if allCommitted {
-		g.capacity = targetUtilization * g.scaleToRound(onionCount, sample.decided.Sub(first.decided))
+		g.isOverloaded = true
+		g.capacity = min(g.capacity, targetUtilization*g.scaleToRound(onionCount, sample.decided.Sub(first.decided)))
 	} else if !sample.committed {
 		// A timeout does not measure the throughput, and may be an outage. The floor decays, so that it
 		// shortens the recovery from an outage and yet follows a lasting loss of machines.
@@ -135,10 +142,14 @@ func (g *governor) computeSafeSize() float64 {
 // is the slot count that members would have offered to the last round with a divisor of 1.
 func (g *governor) planRound(maxCapacity uint32, demand float64) (capacity, slotDivisor uint32) {
 	sustainedDemand := min(demand, g.lastDemand)
-	g.lastDemand = demand
 	g.capacity = min(max(g.capacity, minCapacity), float64(maxCapacity))
+	g.isOverloaded = g.isOverloaded && max(demand, g.lastDemand) > g.capacity
+	g.lastDemand = demand
 	limit := min(g.capacity, g.computeSafeSize())
-	// Rounding down keeps rounds full. The quota refuses the remainder.
-	divisor := sustainedDemand / (targetUtilization * limit)
-	return uint32(limit), uint32(min(max(divisor, 1), maxSlotDivisor))
+	return uint32(limit), computeSlotDivisor(sustainedDemand, limit)
+}
+
+// computeSlotDivisor rounds down, which keeps rounds full. The remainder of the demand is refused.
+func computeSlotDivisor(demand, capacity float64) uint32 {
+	return uint32(min(max(demand/(targetUtilization*capacity), 1), maxSlotDivisor))
 }

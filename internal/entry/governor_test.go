@@ -189,3 +189,18 @@ func TestGovernorRecoversFromOutage(t *testing.T) {
 		}
 	}
 }
+
+// Rounds that share cores are decided almost together, and a fast round omits the work of its reply
+// pass. Both overstate the throughput.
+func TestGovernorDoesNotRenewAnOverload(t *testing.T) {
+	const demand = 30_000
+	g := newGovernor(time.Second, modelTimeout*time.Second, 10_000)
+	g.planRound(modelMaxCapacity, demand)
+	for _, round := range []struct{ closedMs, decidedMs int64 }{{1000, 6000}, {2000, 6100}, {3000, 6200}, {7000, 9900}, {12_000, 12_500}} {
+		before, _ := g.planRound(modelMaxCapacity, demand)
+		g.observeRound(roundSample{time.UnixMilli(round.closedMs - 1000), time.UnixMilli(round.closedMs), time.UnixMilli(round.decidedMs), 20_000, true})
+		if after, _ := g.planRound(modelMaxCapacity, demand); float64(after) > (1+growthStep)*float64(before) {
+			t.Fatalf("round %+v raised the capacity from %d to %d, expected at most one growth step", round, before, after)
+		}
+	}
+}

@@ -36,7 +36,8 @@ func (s *Shard) sendReports(ctx context.Context) {
 		sealed, delay := s.sealSignal.Changed(), retryInterval
 		if round := s.env.CurrentRound(); s.uptime.coversRound(round) && s.group.Status().Ready {
 			report := s.state.BuildReport()
-			report.Shard, report.Demand = s.number, s.demand.getDemand(round-1)
+			report.Shard, report.Demand = s.number, s.demand.getSlotCount(round-1)
+			report.AdmittedCount, report.SlowCount = s.admittedSlots.getSlotCount(round-1), s.slowSlots.getSlotCount(round-1)
 			for _, nodeName := range s.env.Topology().Control {
 				s.workers.Go(func() { s.sendReport(ctx, nodeName, report) })
 			}
@@ -58,27 +59,27 @@ func (s *Shard) sendReport(ctx context.Context, nodeName string, report *hushpb.
 	}
 }
 
-// demandCounter sums the demand of the last few rounds.
-type demandCounter struct {
+// slotCounter counts slots for each of the last few rounds.
+type slotCounter struct {
 	mutex  sync.Mutex
-	rounds [8]struct{ number, demand uint64 }
+	rounds [8]struct{ number, slotCount uint64 }
 }
 
-func (d *demandCounter) addDemand(round, demand uint64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	counter := &d.rounds[round%uint64(len(d.rounds))]
+func (c *slotCounter) addSlots(round, slotCount uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	counter := &c.rounds[round%uint64(len(c.rounds))]
 	if counter.number != round {
-		counter.number, counter.demand = round, 0
+		counter.number, counter.slotCount = round, 0
 	}
-	counter.demand += demand
+	counter.slotCount += slotCount
 }
 
-func (d *demandCounter) getDemand(round uint64) uint64 {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if counter := d.rounds[round%uint64(len(d.rounds))]; counter.number == round {
-		return counter.demand
+func (c *slotCounter) getSlotCount(round uint64) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if counter := c.rounds[round%uint64(len(c.rounds))]; counter.number == round {
+		return counter.slotCount
 	}
 	return 0
 }

@@ -21,7 +21,8 @@ const firstRound = 2
 // opener opens rounds for one leadership term.
 type opener struct {
 	*Control
-	governor *governor
+	governor  *governor
+	admission admissionGovernor
 	// inFlight holds the undecided rounds of this term, ascending.
 	inFlight []openedRound
 }
@@ -85,7 +86,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	if len(shards) == 0 || roundDirectory == nil {
 		return nil
 	}
-	demand, lastShardRound := reports.summarizeLoad()
+	load, lastShardRound := reports.summarizeLoad()
 	timeoutRounds := network.CountRounds(network.RoundTimeout) + 1
 	if lastShardRound > state.LastRound && round <= lastShardRound+timeoutRounds {
 		return nil // This group was rolled back, and the rounds that it lost may still be undecided.
@@ -97,7 +98,8 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	}
 
 	maxCapacity := min(cmp.Or(topology.RoundCapacity, network.Parameters.MaxRoundSize), network.Parameters.MaxRoundSize)
-	capacity, slotDivisor := o.governor.planRound(maxCapacity, demand)
+	capacity, slotDivisor := o.governor.planRound(maxCapacity, load.demand)
+	slotDivisor = max(slotDivisor, o.admission.planDivisor(round, load))
 	command := &hushpb.EntryControlCommand{LastDecision: state.LastDecision, SlotDivisor: slotDivisor, Plan: &hushpb.RoundPlan{
 		Round:           round,
 		PreviousRound:   state.LastRound,

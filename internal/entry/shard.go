@@ -41,7 +41,8 @@ type Shard struct {
 	// isServing is true while this replica accepts members.
 	isServing   atomic.Bool
 	slotDivisor atomic.Uint32
-	demand      demandCounter
+	// These counters are the fields of hushpb.ShardReport.
+	demand, admittedSlots, slowSlots slotCounter
 	// sealSignal is broadcast when a round has been sealed.
 	sealSignal notify.Signal
 

@@ -58,12 +58,15 @@ func (r shardReports) sumSealedSizes(round uint64) (total float64) {
 	return total
 }
 
-// summarizeLoad returns the total demand, and the newest round that any shard has opened.
-func (r shardReports) summarizeLoad() (demand float64, lastRound uint64) {
+// summarizeLoad returns the total load, and the newest round that any shard has opened.
+func (r shardReports) summarizeLoad() (load admissionLoad, lastRound uint64) {
 	for _, reports := range r {
 		for _, report := range reports {
-			demand, lastRound = demand+float64(report.Demand), max(lastRound, report.LastRound)
+			load.demand += float64(report.Demand)
+			load.admittedCount += float64(report.AdmittedCount)
+			load.slowCount += float64(report.SlowCount)
+			lastRound = max(lastRound, report.LastRound)
 		}
 	}
-	return demand, lastRound
+	return load, lastRound
 }

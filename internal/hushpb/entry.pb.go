@@ -135,8 +135,11 @@ type ShardReport struct {
 	LastRound uint64 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	// The onion count of each sealed round that the shard holds.
 	SealedSizes map[uint64]uint32 `protobuf:"bytes,3,rep,name=sealed_sizes,json=sealedSizes,proto3" json:"sealed_sizes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The slots offered to this replica for the last closed round, times the slot divisor.
-	Demand        uint64 `protobuf:"varint,4,opt,name=demand,proto3" json:"demand,omitempty"`
+	// The slots offered to this replica for the last closed round, times their slot divisors.
+	Demand uint64 `protobuf:"varint,4,opt,name=demand,proto3" json:"demand,omitempty"`
+	// The slots of that round for which this replica sent a receipt, and those of them whose receipt was slow.
+	AdmittedCount uint64 `protobuf:"varint,5,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
+	SlowCount     uint64 `protobuf:"varint,6,opt,name=slow_count,json=slowCount,proto3" json:"slow_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +198,20 @@ func (x *ShardReport) GetSealedSizes() map[uint64]uint32 {
 func (x *ShardReport) GetDemand() uint64 {
 	if x != nil {
 		return x.Demand
+	}
+	return 0
+}
+
+func (x *ShardReport) GetAdmittedCount() uint64 {
+	if x != nil {
+		return x.AdmittedCount
+	}
+	return 0
+}
+
+func (x *ShardReport) GetSlowCount() uint64 {
+	if x != nil {
+		return x.SlowCount
 	}
 	return 0
 }
@@ -652,13 +669,16 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"\x12WatchPlansResponse\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x124\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12!\n" +
-	"\fslot_divisor\x18\x03 \x01(\rR\vslotDivisor\"\xe4\x01\n" +
+	"\fslot_divisor\x18\x03 \x01(\rR\vslotDivisor\"\xaa\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12H\n" +
 	"\fsealed_sizes\x18\x03 \x03(\v2%.hush.v1.ShardReport.SealedSizesEntryR\vsealedSizes\x12\x16\n" +
-	"\x06demand\x18\x04 \x01(\x04R\x06demand\x1a>\n" +
+	"\x06demand\x18\x04 \x01(\x04R\x06demand\x12%\n" +
+	"\x0eadmitted_count\x18\x05 \x01(\x04R\radmittedCount\x12\x1d\n" +
+	"\n" +
+	"slow_count\x18\x06 \x01(\x04R\tslowCount\x1a>\n" +
 	"\x10SealedSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x15\n" +

@@ -620,7 +620,9 @@ type Submission struct {
 	Slots []byte `protobuf:"bytes,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	// The member has sent this submission on no other connection. A replica can then refuse it on its
 	// own; otherwise only the replicated state can, and the rest is answered with REASON_UNAVAILABLE.
-	FirstAttempt  bool `protobuf:"varint,4,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	FirstAttempt bool `protobuf:"varint,4,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	// The slot divisor under which the member counted the slots. 0 means 1. It serves only to estimate the demand.
+	SlotDivisor   uint32 `protobuf:"varint,5,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +683,13 @@ func (x *Submission) GetFirstAttempt() bool {
 		return x.FirstAttempt
 	}
 	return false
+}
+
+func (x *Submission) GetSlotDivisor() uint32 {
+	if x != nil {
+		return x.SlotDivisor
+	}
+	return 0
 }
 
 // Receipt proves that a quorum has saved a Submission: its digest is a leaf under a signed ReceiptRoot.
@@ -1025,13 +1034,14 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\x88\x01\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xab\x01\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
 	"\x10directory_serial\x18\x02 \x01(\x04R\x0fdirectorySerial\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\fR\x05slots\x12#\n" +
-	"\rfirst_attempt\x18\x04 \x01(\bR\ffirstAttempt\"w\n" +
+	"\rfirst_attempt\x18\x04 \x01(\bR\ffirstAttempt\x12!\n" +
+	"\fslot_divisor\x18\x05 \x01(\rR\vslotDivisor\"w\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +
 	"\x04root\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04root\x12\x1d\n" +

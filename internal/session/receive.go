@@ -57,7 +57,9 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 		s.handleReplies(frame.Replies)
 	}
 	if frame.Refusal != nil {
-		connection.clockSamplesLeft = max(connection.clockSamplesLeft, 1) // The clock may be the cause.
+		if frame.Refusal.Reason != hushpb.Refusal_REASON_OVERLOADED {
+			connection.clockSamplesLeft = max(connection.clockSamplesLeft, 1) // The clock may be the cause.
+		}
 		return s.handleRefusal(frame.Refusal)
 	}
 	return nil
@@ -118,7 +120,8 @@ func (s *Session) handleReceipt(proof *hushpb.Receipt) error {
 
 func (s *Session) sampleAnswerDelay(answered *submission) {
 	if !answered.isDelayedByFailover {
-		s.timing.answerDelay.addSample(readMonotonic() - answered.buildAt)
+		// The send lead is bounded, so a larger sample would only lengthen the decay.
+		s.timing.answerDelay.addSample(min(readMonotonic()-answered.buildAt, s.clock.estimateRoundTrip()+s.network.RoundInterval))
 	}
 }
 

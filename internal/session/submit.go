@@ -95,19 +95,19 @@ func (s *Session) planRound() (next plan, isOnline bool) {
 	return next, true
 }
 
-// takeSlots returns the number of slots that the schedule gives to round.
-func (s *Session) takeSlots(round uint64) int {
+// takeSlots returns the number of slots that the schedule gives to round, and the divisor that it applied.
+func (s *Session) takeSlots(round uint64) (slotCount int, divisor uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastScheduledRound = round
 	if s.status.State != StateOnline {
-		return 0
+		return 0, 0
 	}
 	now := readMonotonic()
 	s.updateStatus(func(status *Status) {
 		status.IsCatchingUp, status.IsBoosted = s.schedule.catchUpRoundsLeft > 0, now < s.schedule.boostEnd
 	})
-	return s.schedule.takeSlots(round, now)
+	return s.schedule.takeSlots(round, now), s.schedule.divisor
 }
 
 // reserveFill reports whether round may hold real slots. One that is far ahead of every signed round
@@ -124,7 +124,8 @@ func (s *Session) reserveFill(round uint64) bool {
 
 // buildSubmission runs from next.startAt. It returns nil if the round has no slots or no keys.
 func (s *Session) buildSubmission(ctx context.Context, next plan) *submission {
-	slotCount, keys := s.takeSlots(next.round), s.store.FindNewestDirectory(next.round)
+	slotCount, divisor := s.takeSlots(next.round)
+	keys := s.store.FindNewestDirectory(next.round)
 	if slotCount == 0 || keys == nil {
 		return nil
 	}
@@ -144,7 +145,7 @@ func (s *Session) buildSubmission(ctx context.Context, next plan) *submission {
 	request.isClosed = true
 	s.mutex.Unlock()
 
-	message := &hushpb.Submission{Round: next.round, DirectorySerial: keys.Serial}
+	message := &hushpb.Submission{Round: next.round, DirectorySerial: keys.Serial, SlotDivisor: divisor}
 	var replyKeys []onion.ReplyKeys
 	if err == nil {
 		// This fails only if a hop has published an invalid onion key.

@@ -49,7 +49,11 @@ type delayEstimate time.Duration
 
 // Above maxSlowDecayEstimate, slots are filled before the previous round's index arrives, which adds a
 // round to every read. So such an estimate, which an overload or an outage leaves behind, decays quickly.
-const maxSlowDecayEstimate = 400 * time.Millisecond
+// So does one that exceeds four times the sample by more than maxSlowDecayExcess.
+const (
+	maxSlowDecayEstimate = 400 * time.Millisecond
+	maxSlowDecayExcess   = 100 * time.Millisecond
+)
 
 // addSample decays slowly toward a smaller sample. A larger one at most doubles the estimate (plus a
 // constant), so that one leader election does not make the following rounds early.
@@ -57,7 +61,7 @@ func (e *delayEstimate) addSample(sample time.Duration) {
 	estimate := time.Duration(*e)
 	if sample > estimate {
 		*e = delayEstimate(min(sample, 2*(estimate+minSendAllowance)))
-	} else if estimate > maxSlowDecayEstimate {
+	} else if estimate > min(maxSlowDecayEstimate, 4*sample+maxSlowDecayExcess) {
 		*e = delayEstimate(estimate - (estimate-sample)/2)
 	} else {
 		*e = delayEstimate(estimate - (estimate-sample)/8)

@@ -14,3 +14,13 @@ func TestSendLeadRecoversWithinFiveRoundsOfAnOverload(t *testing.T) {
 		t.Errorf("the send lead is %v, expected at most half a round", lead)
 	}
 }
+
+func TestDelayEstimateHalvesWhileFarAboveItsSamples(t *testing.T) {
+	estimate := delayEstimate(time.Second)
+	for range 3 {
+		estimate.addSample(20 * time.Millisecond)
+	}
+	if time.Duration(estimate) > 150*time.Millisecond {
+		t.Errorf("the estimate is %v after 3 samples of 20ms, expected at most 150ms", time.Duration(estimate))
+	}
+}
