@@ -71,3 +71,9 @@ Instead all members join a new incarnation together, and ordinary recovery elect
 - 3,000 members and 1,100 messages/s on 8 contended cores built a backlog that outlasted a 90 s drain. The soak has 2,000 and 650.
 - Without `round_capacity`, a sudden overload still misses 80% goodput: three oversized rounds open before any feedback, their replies
   time out, and the governor then undershoots. With it, onion goodput is 98%.
+
+## The full soak
+
+`soak.toml` ran on separate 8-core machines. With the first four seeds (244 to 247), only one finished: one met the Pebble crash loop
+([pebble-corruption](pebble-corruption.md)), and two the latent corruption that led to scrubbing. After those fixes, seeds 244 to 259 all passed:
+6,126,113 messages under 12,831 faults, with no violation, failed message or panic.
