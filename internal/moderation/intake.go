@@ -113,18 +113,24 @@ func (f *shardFollower) decideBatch(ctx context.Context, records []*hushpb.Repor
 	}
 	reports := make([]decidedReport, len(records))
 	parallel.RunTasks(len(records), func(index int) { reports[index] = f.decideRecord(verifier, records[index]) })
+	command, err := f.buildFileCommand(reports)
+	if err != nil {
+		return err
+	}
 	if err := f.answering.Wait(); err != nil {
 		return err
 	}
-	f.answering.Go(func() error { return f.answerBatch(ctx, records, reports) })
+	f.answering.Go(func() error { return f.answerBatch(ctx, records, reports, command) })
 	return nil
 }
 
-func (f *shardFollower) answerBatch(ctx context.Context, records []*hushpb.ReportRecord, reports []decidedReport) error {
+func (f *shardFollower) answerBatch(ctx context.Context, records []*hushpb.ReportRecord, reports []decidedReport, command *hushpb.ModerationCommand) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if err := f.fileReports(ctx, reports); err != nil {
-		return err
+	if command != nil {
+		if err := f.proposeCommand(ctx, command); err != nil {
+			return err
+		}
 	}
 	// All verdicts of a batch leave in one call, so that their timing does not depend on their values.
 	var answers []*hushpb.AnswerRecord
@@ -167,8 +173,8 @@ func (m *Moderation) decideRecord(verifier verifier, record *hushpb.ReportRecord
 	return decidedReport{found, opened, answer, sealedAnswer}
 }
 
-// fileReports commits those of reports that open or join a case.
-func (m *Moderation) fileReports(ctx context.Context, reports []decidedReport) error {
+// buildFileCommand returns the command for those of reports that open or join a case, or nil if none does.
+func (m *Moderation) buildFileCommand(reports []decidedReport) (*hushpb.ModerationCommand, error) {
 	command, isInCommand := new(hushpb.ModerationCommand_FileReports), map[string]bool{}
 	if err := m.readState(func(view *state.View) {
 		for index := range reports {
@@ -179,9 +185,9 @@ func (m *Moderation) fileReports(ctx context.Context, reports []decidedReport) e
 			}
 		}
 	}); err != nil || len(command.Reports) == 0 {
-		return err
+		return nil, err
 	}
-	return m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_FileReports_{FileReports: command}})
+	return &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_FileReports_{FileReports: command}}, nil
 }
 
 func (r *decidedReport) buildFiledReport(network *directory.Network, withEvidence bool) *hushpb.FiledReport {

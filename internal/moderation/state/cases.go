@@ -65,6 +65,19 @@ func buildEvidenceKey(c *hushpb.Case) []byte {
 	return evidenceTable.buildKey(encodeUint64(c.Message.GetRound()), []byte(c.Id))
 }
 
+// fileReports prefetches the rows that a new case reads, which are otherwise half of its serial cost.
+func (t *transaction) fileReports(reports []*hushpb.FiledReport) {
+	var keys [][]byte
+	for _, report := range reports {
+		sender := []byte(report.Case.Message.GetSender())
+		keys = append(keys, caseIDTable.buildKey([]byte(report.Case.Id)), memberTable.buildKey(sender), senderTable.buildKey(sender))
+	}
+	t.prefetchKeys(keys)
+	for _, report := range reports {
+		t.fileReport(report)
+	}
+}
+
 // fileReport opens or joins a case. Joining can only raise the category and advance the due time,
 // and does not change a closed case. A report without evidence is dropped if its case has expired.
 func (t *transaction) fileReport(report *hushpb.FiledReport) {

@@ -77,9 +77,7 @@ func (t *transaction) executeCommand() error {
 	case *hushpb.ModerationCommand_MergeStandings:
 		t.mergeStandings(command.MergeStandings)
 	case *hushpb.ModerationCommand_FileReports_:
-		for _, report := range command.FileReports.Reports {
-			t.fileReport(report)
-		}
+		t.fileReports(command.FileReports.Reports)
 	case *hushpb.ModerationCommand_AdvanceCursor_:
 		return t.advanceCursor(command.AdvanceCursor)
 	case *hushpb.ModerationCommand_ConfirmDeliveries:
@@ -105,5 +103,13 @@ func (t *transaction) executeCommand() error {
 func (t *transaction) putMessage(key []byte, value proto.Message) {
 	t.putBytes(key, hushpb.Marshal(value))
 }
-func (t *transaction) putBytes(key, value []byte) { t.recordError(t.batch.Set(key, value, nil)) }
-func (t *transaction) deleteKey(key []byte)       { t.recordError(t.batch.Delete(key, nil)) }
+
+func (t *transaction) putBytes(key, value []byte) {
+	delete(t.prefetched, string(key))
+	t.recordError(t.batch.Set(key, value, nil))
+}
+
+func (t *transaction) deleteKey(key []byte) {
+	delete(t.prefetched, string(key))
+	t.recordError(t.batch.Delete(key, nil))
+}

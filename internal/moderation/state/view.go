@@ -65,6 +65,9 @@ type View struct {
 	Totals *hushpb.ModerationTotals
 
 	reader pebble.Reader
+	// prefetched holds current values, and nil for an absent key. putBytes and deleteKey remove
+	// their key, and no command that prefetches deletes a range.
+	prefetched map[string][]byte
 	// err is the first storage failure. The read that failed behaves as if it found nothing.
 	err error
 }
@@ -87,6 +90,9 @@ func (v *View) recordError(err error) {
 
 // getBytes returns a copy of the value of key, or nil.
 func (v *View) getBytes(key []byte) []byte {
+	if value, found := v.prefetched[string(key)]; found {
+		return bytes.Clone(value)
+	}
 	value, closer, err := v.reader.Get(key)
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {
