@@ -54,6 +54,8 @@ func (g *admissionGovernor) observeLoad(load admissionLoad) {
 	}
 	g.backloggedSizes, g.growthRate = append(g.backloggedSizes, load.admittedCount), 0
 	if len(g.backloggedSizes) == backlogRoundCount {
-		g.capacity, g.backloggedSizes = max(slices.Max(g.backloggedSizes), minCapacity), g.backloggedSizes[1:]
+		// A round that opened late understates the capacity, so a known capacity falls gradually.
+		g.capacity = max(slices.Max(g.backloggedSizes), provenDecay*g.capacity, minCapacity)
+		g.backloggedSizes = g.backloggedSizes[1:]
 	}
 }
