@@ -44,3 +44,23 @@ Measured on a shared 32-core machine at load averages of 20 to 90, so small diff
 The last two were wrong guesses. The key mutex had 70% of the contention profile, yet removing it gained almost nothing. The CPU
 profile points at the goroutine that applies commands, at about 75 µs a join, half of it in Pebble's memtable search for a random key.
 That goroutine also limits all-new cases, and faster signatures will not change that.
+
+### Prefetching
+
+A profile of `BenchmarkIntake/genuine` put 56% of the apply goroutine's time in three point reads for each new case: its ID, its sender's
+member row and queue entry. A command now reads those rows first, sorted, on all cores. The command is also built in the first intake
+stage, while the previous one commits. Three replicas shared 8 pinned cores with other work, at load averages of 30 to 45.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Reports/s that each open a case, five alternating pairs | 6,998, 8,264, 7,867, 6,537, 8,058 | 8,816, 9,257, 9,479, 9,213, 9,250 |
+| The apply goroutine's CPU time for a case, without the commit (one profile each; prefetching alone affects it) | 59 µs | 30 µs |
+| Storing 600,000 cases without Raft (prefetching alone; one run, against the earlier figure) | 7,564/s | 15,937/s |
+| Replays/s, one pair | 16,240 | 15,682 |
+
+A sixth pair gave 7,118 and no result: a 28 s timeout ended the new build while it checked answers, after the timed part. Two earlier
+runs of the new code also reached their timeouts, without a stack trace. The one pair that measured prefetching alone end to end ran
+at load 135 and was worse (5,579, then 4,684), so each change's share of the gain is not known.
+
+**The target of 10,000/s is still missed.** Replication, apply, Pebble's commit (17 µs) and the answers remain in sequence for one mailbox
+shard. Two commands in flight would overlap them; that was not tried. Nor was a replica measured with 8 cores of its own.

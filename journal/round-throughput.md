@@ -49,3 +49,4 @@ That and a cluster of one shard and P = 1 together raised the saturated rate fro
 - **Reusing a round's buffers** is the next step: `memmove`, with its page faults, is 17% of a middle hop, more than X25519.
 - **Reports that each open a case** reach 7,600/s with three replicas on 8 cores, and 7,200/s on 24, so the limit is serial. For one mailbox shard, lookup,
   replication, apply and answers run in sequence. Half of apply is skiplist searches in Pebble, but an 8 MB memtable in place of 64 MB gave only 7,900/s.
+  [Prefetching](report-intake.md#prefetching) later raised the rate.
