@@ -4,7 +4,7 @@
 
 At three times its capacity, the network must keep 80% of its peak goodput and recover within five rounds. A failover, which also makes rounds slow, must throttle nobody. The limit of three undecided rounds is not enough: if three rounds hold more than `round_timeout` of work, they abort.
 
-Every number here is from the queueing model in `internal/entry/governor_test.go`, not from a cluster: 1, 2 or 6 equal first-in-first-out stages, 1 s rounds, and a configured capacity of ten times a stage's throughput. With a fixed quota, its goodput at ten times the capacity is 0. With the governor it is 1.00 of the throughput.
+Up to "Real processes", every number is from the queueing model in `internal/entry/governor_test.go`, not from a cluster: 1, 2 or 6 equal first-in-first-out stages, 1 s rounds, and a configured capacity of ten times a stage's throughput. With a fixed quota, its goodput at ten times the capacity is 0. With the governor it is 1.00 of the throughput.
 
 ## Options
 
@@ -51,3 +51,54 @@ Each row adds one change. A cell is the lowest goodput and the longest recovery 
 Over the test's whole grid, goodput is at least 83% and recovery takes at most 5 rounds. The constants were fitted to this model; 7, 9, 10 and 11 stages were not used for that. The limit is not a slow start: an eightfold burst within the peak is refused nothing (`TestGovernorAdmitsASuddenBurst`).
 
 Two cases remain. With the limit alone, an overload from 1% utilization still timed out and gave as little as 45%: rounds under 1,024 onions show no throughput, so the limit does not apply. From 80% utilization, one stage needed 7 rounds to drain its backlog.
+
+## Real processes
+
+All runs have default settings, on pinned cores of a VM whose load average was 22 to 185 from other work. Members send 2 slots a round, then all ask for 16 for 30 s, and send three times as many messages. Goodput counts the onions whose replies arrived within those 30 s, shifted by 2 s. Recovery is the number of seconds until the median latency stays within 1.25 times its earlier value; 12 is the end of the run.
+
+- **Shared:** all 21 nodes on 2 cores.
+- **Entry-bound:** the shard's three replicas share one core with four busy loops, and the other nodes have 2 cores.
+
+Each peak comes from one ramp. On a busier machine, earlier ramps gave about 5,500 and 4,300, so a share of the peak is uncertain by a quarter.
+
+| Cluster | Peak, offered (onions/s) | Code | Goodput of each run | Recovery | Onions with a receipt and no reply |
+| --- | --- | --- | --- | --- | --- |
+| Entry-bound | 5,500; 11,200 | Before | 2,668; 2,038 | 9; 5 | 2,273; 1,272 |
+| | | After | 4,509; 3,552; 4,348 | 8; 12; 1 | 0; 144; 0 |
+| Shared | 7,100; 19,200 | Before | 3,328; 5,079 | 10; 11 | 0; 6,680 |
+| | | After | 3,961; 3,063; 3,464; 4,337 | 3; 12; 8; 5 | 16; 0; 0; 0 |
+
+The last column is extrapolated from the submissions with real slots. The first one and two runs "after" lack the last change of the next table. No round aborted. Two runs of the old code ended with 6 and 2 unread messages after a 10 s drain; the recipient that was checked in each was still reading.
+
+**The targets are still missed.** The entry-bound collapse is gone, and the median latency during it fell from 14 to 17 s to 7 to 9 s. The shared cluster's goodput did not change measurably.
+
+### Causes and changes
+
+An overloaded shard verified and proposed everything at once. Proposals that followed the seal in the log were replicated, refused, and delayed the next round's opening, so about half of the rounds were empty. Each row is one entry-bound run, and adds to the row above.
+
+| Change | Offered | Goodput | Recovery |
+| --- | --- | --- | --- |
+| None | 9,600 | 1,795 | 12 |
+| A divisor from slow receipts, and at most 512 uncommitted slots per core | 9,600 | 2,348 | 3 |
+| Refuse a queued first attempt once its seal is due | 9,600 | 3,303 | 8 |
+| A receipt is slow after 400 ms, not 200 | 11,200 | 2,565 | 7 |
+| A backlog also needs missed slots; slow receipts alone had held the divisor at 4 | 11,200 | 4,509 | 8 |
+| That capacity falls by at most 10% a round; late openings had driven the shared cluster's divisor to 8 | 11,200 | 3,552; 4,348 | 12; 1 |
+
+The bound has a cost, judged on paper: a replica admits at most 512 slots per core in one commit latency.
+
+Four smaller changes are in every row but the first, and were not measured alone on a cluster:
+
+- The entry multiplied slot counts by its newest divisor, which members apply up to two rounds later. A constant demand of 12,000 read as 7,760 to 13,328, and the divisor oscillated. Submissions now state their divisor.
+- Rounds that share cores are decided together, so a confirmed overload could raise the capacity; and one fast round, whose latency omits admission and the reply pass, raised it again. In a processor-sharing model at 4 times the capacity, forbidding the first moved goodput from 85% to 88%, the second to 92%, and both to 93%.
+- The send lead's estimate is capped at a round, and halves while it is far above its samples.
+- An `OVERLOADED` refusal no longer causes a ping.
+
+Nine kills and pauses of entry nodes under 1,200 members did not raise the divisor. Nor did an eighth of the quarter burst on 8 cores.
+
+### Wrong guesses, and what remains
+
+- Hedged copies of overdue tasks were the first suspect. With an overdue timeout of 8 s, goodput was 4,730 against 4,844.
+- The divisor from slow receipts, without the bound, lowered goodput from 2,965 to 2,353 at 6,400 offered, although recovery fell from 10 to 3. It measured the capacity of a shard that had already collapsed.
+- On shared cores, replies reach members up to 3 s after the decision. The governor sees only decisions, so it admits too much for 10 to 25 s. Rounds then open late and leave little time for admission. Feedback from the reply pass is the next thing to try.
+- After the end, members have a backlog of reads and 2 slots a round, which the divisor still reduces for two rounds. That probably accounts for part of the recovery time; it was not separated.
