@@ -77,3 +77,4 @@ Instead all members join a new incarnation together, and ordinary recovery elect
 `soak.toml` ran on separate 8-core machines. With the first four seeds (244 to 247), only one finished: one met the Pebble crash loop
 ([pebble-corruption](pebble-corruption.md)), and two the latent corruption that led to scrubbing. After those fixes, seeds 244 to 259 all passed:
 6,126,113 messages under 12,831 faults, with no violation, failed message or panic.
+Seeds 301 to 316, after the overload and moderation changes, passed too; docs/guarantees.md has their totals.
