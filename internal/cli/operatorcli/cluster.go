@@ -168,7 +168,7 @@ func newClusterStartCommand() *cobra.Command {
 		Short: "Start one host's nodes, or the named nodes, in the background",
 		Long: `Start this host's nodes that are down, or the named ones, in the background. With --state-dir,
 nothing is written under --dir.`,
-		Example: "  hush cluster start --dir ./network --host node7 --state-dir /srv/hush --bootstrap\n  hush cluster start --dir ./cluster hop3-1",
+		Example: "  hush cluster start --dir ./network --host server7 --state-dir /srv/hush --bootstrap\n  hush cluster start --dir ./cluster hop3-1",
 	}
 	isFirstStart := command.Flags().Bool("bootstrap", false, "first write the initial state of this host's nodes; only for a network's first start")
 	timeout := command.Flags().Duration("wait", 0, "wait up to this `duration` for this host's nodes to be ready")
@@ -200,7 +200,7 @@ func newClusterProvisionCommand() *cobra.Command {
 		Long: `Create a test network for a list of hosts, in one directory that can be copied anywhere. Nodes go
 to the hosts round-robin, so with enough hosts no group has two replicas on one. Then run
 'hush cluster start --bootstrap' on each host that has a node.`,
-		Example: "  hush cluster provision --dir ./network node{0..52} --dedicated-control --extra-workers 4 \\\n" +
+		Example: "  hush cluster provision --dir ./network server{1..53} --dedicated-control --extra-workers 4 \\\n" +
 			"      --partitions 4 --entry-shards 2 --mailbox-shards 2 --expose-admin",
 	}
 	var rootDirectory string
