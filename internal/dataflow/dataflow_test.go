@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -109,10 +110,12 @@ func TestTaskWithoutAReachableSourceIsCopied(t *testing.T) {
 
 func TestStripesArriveInOrder(t *testing.T) {
 	for _, elementCount := range []int{4096, 3*2048 + 1, 20_001} {
-		network := startNetworkOfSize(t, elementCount, func(context.Context) error { return nil })
-		if err := network.fetchAs(t, "hop3-1"); err != nil {
-			t.Fatalf("fetch %d elements: %v", elementCount, err)
-		}
+		t.Run(fmt.Sprint(elementCount), func(t *testing.T) {
+			network := startNetworkOfSize(t, elementCount, func(context.Context) error { return nil })
+			if err := network.fetchAs(t, "hop3-1"); err != nil {
+				t.Fatalf("fetch %d elements: %v", elementCount, err)
+			}
+		})
 	}
 }
 
