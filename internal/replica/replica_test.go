@@ -183,7 +183,7 @@ func TestMembershipFollowsMembers(t *testing.T) {
 		node.Members = func() []string { return names[:memberCount.Load()] }
 		return startStore(node)
 	})
-	for _, expected := range [][]string{{"node0"}, {"node0", "node1", "node2"}} {
+	for _, expected := range [][]string{{"replica0"}, {"replica0", "replica1", "replica2"}} {
 		memberCount.Store(int32(len(expected)))
 		waitUntil(t, "the voters change", func() bool { return slices.Equal(cluster.Get(0).group.Status().Voters, expected) })
 		last := len(expected) - 1

@@ -16,7 +16,7 @@ func TestGroupResumesFromSurvivor(t *testing.T) {
 	for name, hasSnapshot := range map[string]bool{"log only": false, "snapshot and log": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster, members := replicatest.Start(t, startStore), []string{"node0", "node1", "node2"}
+			cluster, members := replicatest.Start(t, startStore), []string{"replica0", "replica1", "replica2"}
 			cluster.Get(0).setValue(t, "first", "1")
 			if hasSnapshot {
 				testutil.RequireNoError(t, cluster.Get(0).group.EraseHistory(newContext(t)))

@@ -30,7 +30,7 @@ const (
 // A Node is one running replica. Restart creates a new Node.
 type Node struct {
 	Index     int
-	Name      string          // "node0", "node1", ...
+	Name      string          // "replica0", "replica1", ...
 	Directory string          // bootstrapped; use it as GroupConfig.Directory
 	Members   func() []string // use it as GroupConfig.Members
 	Host      *replica.Host
@@ -60,7 +60,7 @@ func Start[T any](t testing.TB, start func(node *Node) (T, error)) *Cluster[T] {
 	t.Helper()
 	c := &Cluster[T]{t: t, start: start, directory: t.TempDir()}
 	for index := range NodeCount {
-		c.names = append(c.names, fmt.Sprintf("node%d", index))
+		c.names = append(c.names, fmt.Sprintf("replica%d", index))
 		c.connections[index] = c.newConnection(index)
 	}
 	t.Cleanup(func() {
