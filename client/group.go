@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
@@ -14,10 +15,10 @@ import (
 )
 
 const (
-	// maxGroupLagRounds is how far behind in a group's channel a member may be when it posts. So a
-	// superseded channel gets its last honest post within that many rounds of the change. It exceeds
-	// the 64 rounds between two background slots.
-	maxGroupLagRounds = 72
+	// maxGroupLag is how far behind in a group's channel a member may be when it posts. So a
+	// superseded channel gets its last honest post within that time of the change. It exceeds
+	// the time between two background slots.
+	maxGroupLag = directory.BackgroundPeriod + 8*time.Second
 	// maxEagerGroupSize is the largest group whose members announce their names without having posted.
 	maxEagerGroupSize = 16
 )
@@ -182,7 +183,7 @@ func (c *Client) canPost(conversation *conversationRecord, round uint64) bool {
 	if g.state == nil || !g.ProposalID.isZero() { // An admin's posts follow its own changes.
 		return false
 	}
-	r, requiredRound := c.findReader(conversation.ID, g.state.Key), round-min(round, maxGroupLagRounds)
+	r, requiredRound := c.findReader(conversation.ID, g.state.Key), round-min(round, c.network.CountRoundsCeil(maxGroupLag))
 	return max(c.progress.BroadcastRound, r.countRound) >= requiredRound && !r.hasPendingRecord(requiredRound)
 }
 

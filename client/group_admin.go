@@ -257,7 +257,7 @@ func (c *Client) applyChange(conversation *conversationRecord, author group.Memb
 	case err != nil:
 		return false
 	}
-	g.Retired = append(g.Retired, retiredChannel{previous.Key, round + maxGroupLagRounds})
+	g.Retired = append(g.Retired, retiredChannel{previous.Key, round + c.network.CountRoundsCeil(maxGroupLag)})
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		return slices.ContainsFunc(change.RemovedMemberKeys, func(removed []byte) bool { return string(removed) == string(memberKey[:]) })
 	})

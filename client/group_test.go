@@ -80,7 +80,7 @@ func TestGroupLifecycle(t *testing.T) {
 	expectEqual(t, "the departed key opens", [2]bool{s.canDecrypt(departedKey, "hello"), s.canDecrypt(departedKey, "after Alice")}, [2]bool{true, false})
 	expectEqual(t, "Alice's readers and links", len(alice.readers)+len(alice.links), 0)
 	testutil.PanicOnError(alice.DeleteConversation(id))
-	s.runRounds(maxGroupLagRounds)
+	s.runRounds(int(s.network.CountRoundsCeil(maxGroupLag)))
 	expectEqual(t, "Carol's reader count", len(carol.readers), 1)
 }
 
@@ -113,7 +113,7 @@ func TestQueuedPostFailsInAnnouncementOnlyGroup(t *testing.T) {
 	absent.isOffline = true
 	post := absent.sendText(id, "queued offline")
 	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
-	s.runRounds(2 * maxGroupLagRounds)
+	s.runRounds(2 * int(s.network.CountRoundsCeil(maxGroupLag)))
 	absent.isOffline = false
 	s.runUntilIdle()
 	expectEqual(t, "state", absent.getState(post), MessageFailed)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// progressSaveRounds bounds the rounds whose indexes are downloaded again after a crash.
-	progressSaveRounds = 256
+	// progressSaveInterval bounds the time whose indexes are downloaded again after a crash.
+	progressSaveInterval = 256 * time.Second
 	// backgroundProbeInterval is the least time between probes of the groups in the background.
 	backgroundProbeInterval = 10 * time.Minute
 )
@@ -29,7 +29,7 @@ func (c *Client) applyBucketIndex(index session.Index) {
 	c.matchHints(index, previousRound)
 	c.progress.IndexRound = max(previousRound, index.LastRound)
 	c.resumeReaders()
-	if previousRound/progressSaveRounds != c.progress.IndexRound/progressSaveRounds {
+	if interval := c.network.CountRoundsCeil(progressSaveInterval); previousRound/interval != c.progress.IndexRound/interval {
 		c.saveRecord(&c.progress)
 		c.sweepTransients()
 	}

@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// verdictTimeoutRounds is the wait for a verdict before the first resend. It doubles with each attempt.
-	verdictTimeoutRounds = 32
-	maxBackoffExponent   = 7
+	// verdictTimeout is the wait for a verdict before the first resend. It doubles with each attempt.
+	verdictTimeout     = 32 * time.Second
+	maxBackoffExponent = 7
 	// A probe follows the previous one after a random part of a quarter of the report's age, up to maxProbeInterval.
 	maxProbeInterval = time.Hour
-	// lateProbeSpreadRounds spreads the probes for resolutions that fell due while the client was
+	// lateProbeSpread spreads the probes for resolutions that fell due while the client was
 	// offline. In the catch-up burst, the exit could link them with each other and with the member's reads.
-	lateProbeSpreadRounds = 64
+	lateProbeSpread = 64 * time.Second
 )
 
 type reportRecord struct {
@@ -147,8 +147,8 @@ func (c *Client) completeAttempt(report *reportRecord) {
 		return // The next attempt starts at once.
 	}
 	report.SubmittedRound = lastRound
-	report.ResendRound = lastRound + verdictTimeoutRounds<<min(attempt.Number, maxBackoffExponent)
-	report.NextProbeRound = lastRound + reportwire.AnswerDelayRounds + rand.N[uint64](2)
+	report.ResendRound = lastRound + c.network.CountRoundsCeil(verdictTimeout)<<min(attempt.Number, maxBackoffExponent)
+	report.NextProbeRound = reportwire.ComputeAnswerRound(c.network, lastRound) + rand.N[uint64](2)
 	if report.Submitted == nil {
 		report.Submitted = attempt
 		c.saveReport(report)
@@ -159,8 +159,8 @@ func (c *Client) startProbe(report *reportRecord, round uint64) *task {
 	if report.Submitted == nil || report.isProbing {
 		return nil
 	}
-	if report.hasVerdict() && !c.isBackground && round > report.NextProbeRound+lateProbeSpreadRounds {
-		report.NextProbeRound = round + rand.N[uint64](lateProbeSpreadRounds)
+	if spread := c.network.CountRoundsCeil(lateProbeSpread); report.hasVerdict() && !c.isBackground && round > report.NextProbeRound+spread {
+		report.NextProbeRound = round + rand.N(spread)
 	}
 	if round < report.NextProbeRound && report.probedRound >= report.requestedProbeRound {
 		return nil
@@ -204,7 +204,7 @@ func (c *Client) applyAnswer(report *reportRecord, answer reportwire.Answer, rou
 	case answer.ReportRound > round:
 		// A round in the future would postpone the due date.
 	case answer.Verdict == franking.VerdictUnavailable:
-		report.ResendRound = min(report.ResendRound, round+1<<min(report.Filing.Attempt, maxBackoffExponent))
+		report.ResendRound = min(report.ResendRound, round+c.network.CountRoundsCeil(time.Second<<min(report.Filing.Attempt, maxBackoffExponent)))
 	case isExpiredResend(c.network, report.Filing.Report, submittedRound, answer):
 		// Moderation still owes the verdict on the first attempt.
 	case answer.Supersedes(report.Answer):

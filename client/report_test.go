@@ -78,7 +78,7 @@ func TestReportIsResentUntilAVerdict(t *testing.T) {
 	s, _, getReport := newSubmittedReport(t)
 	s.runUntil(func() bool { return len(s.intake) == 2 })
 	s.answerReport(1, directory.Moderation, franking.VerdictUnavailable, reportwire.ResolutionNone)
-	if roundCount := s.runUntil(func() bool { return len(s.intake) == 3 }); roundCount >= verdictTimeoutRounds {
+	if roundCount := s.runUntil(func() bool { return len(s.intake) == 3 }); uint64(roundCount) >= s.network.CountRoundsCeil(verdictTimeout) {
 		t.Fatalf("the resend after an unavailable answer took %d rounds", roundCount)
 	}
 	s.skipTime(directory.ReportWindow)

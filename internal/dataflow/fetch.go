@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	maxAlwaysWatchedCount  = 4
-	slowHedgeBackoffRounds = 30
+	maxAlwaysWatchedCount = 4
+	slowHedgeBackoff      = 30 * time.Second
 )
 
 // Consumer receives a part as it arrives: the manifest, and then each chunk exactly once, in
@@ -60,7 +61,7 @@ func (e *Engine) streamPart(ctx context.Context, plan *hushpb.RoundPlan, task Ta
 	})
 	// If a copy was no faster than the overdue task, the cause is load, and more copies would add to it.
 	if err == nil && winner == slowAttempt.Load() {
-		e.nextSlowHedgeRound.Store(plan.Round + slowHedgeBackoffRounds)
+		e.nextSlowHedgeRound.Store(plan.Round + e.store.Network.CountRoundsCeil(slowHedgeBackoff))
 	}
 	return err
 }

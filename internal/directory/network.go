@@ -3,6 +3,7 @@
 package directory
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -24,7 +25,7 @@ const (
 	MessageLifetime = 30 * 24 * time.Hour
 	// ReportWindow is how long after its round a message can be reported, grace included.
 	ReportWindow = MessageLifetime + 2*24*time.Hour
-	// MaxSlotsPerRound is the most onions that one member may submit to one round.
+	// MaxSlotsPerRound bounds Schedule.SlotLimit in every network.
 	MaxSlotsPerRound = 16
 	// RoundSizeLimit is the largest max_round_size. A mailbox shard reports all hints of a round in one Raft command.
 	RoundSizeLimit = 1_800_000
@@ -34,18 +35,17 @@ const (
 	PublishedEpochs = 3
 )
 
-// NewDefaultParameters returns the production parameters.
+// NewDefaultParameters returns the production parameters. The key periods are left for NewNetwork
+// to derive, so that they follow a change of the round interval.
 func NewDefaultParameters() *hushpb.Parameters {
 	return &hushpb.Parameters{
-		RoundIntervalMs: 1000,
+		RoundIntervalMs: 500,
 		RoundTimeoutMs:  10_000,
 		MaxRoundSize:    200_000,
 		RecordBodySize:  512,
 		RecordsPerReply: 1,
-		CommitmentBatch: 16,
-		EpochRounds:     86_400,
-		OnionKeyRounds:  3_600,
-		ForegroundSlots: 2,
+		CommitmentBatch: 1,
+		ForegroundSlots: 1,
 	}
 }
 
@@ -58,6 +58,7 @@ type Network struct {
 	Parameters     *hushpb.Parameters
 	RoundInterval  time.Duration
 	RoundTimeout   time.Duration
+	Schedule       Schedule
 	FrankingLayout franking.Layout
 	OnionLayout    onion.Layout
 
@@ -65,8 +66,12 @@ type Network struct {
 	identityKeys [][]byte
 }
 
-// NewNetwork creates a network from the operators' identity keys, given in Operators order.
+// NewNetwork creates a network from the operators' identity keys, given in Operators order. Unless
+// parameters sets them, an onion key lasts an hour and an epoch has 24 onion keys.
 func NewNetwork(start time.Time, identityKeys []ed25519.PublicKey, parameters *hushpb.Parameters) (*Network, error) {
+	parameters = proto.CloneOf(parameters)
+	parameters.OnionKeyRounds = cmp.Or(parameters.OnionKeyRounds, uint64(time.Hour.Milliseconds())/uint64(max(parameters.RoundIntervalMs, 1)))
+	parameters.EpochRounds = cmp.Or(parameters.EpochRounds, 24*parameters.OnionKeyRounds)
 	genesis := &hushpb.Genesis{Version: ProtocolVersion, StartUnixMs: start.UnixMilli(), Parameters: parameters}
 	for _, key := range identityKeys {
 		genesis.IdentityKeys = append(genesis.IdentityKeys, key)
@@ -90,7 +95,7 @@ func ParseNetwork(encoded []byte) (*Network, error) {
 		return nil, err
 	}
 	frankingLayout := franking.Layout{CommitmentBatch: int(genesis.Parameters.CommitmentBatch)}
-	return &Network{
+	network := &Network{
 		ID:             sha256.Sum256(encoded),
 		Genesis:        encoded,
 		Parameters:     genesis.Parameters,
@@ -104,7 +109,9 @@ func ParseNetwork(encoded []byte) (*Network, error) {
 		},
 		start:        time.UnixMilli(genesis.StartUnixMs),
 		identityKeys: genesis.IdentityKeys,
-	}, nil
+	}
+	network.Schedule = network.deriveSchedule()
+	return network, nil
 }
 
 func validateParameters(p *hushpb.Parameters) error {
@@ -148,6 +155,11 @@ func (n *Network) RoundAt(t time.Time) uint64 {
 // CountRounds returns the number of whole rounds in duration, or 0 if it is negative.
 func (n *Network) CountRounds(duration time.Duration) uint64 {
 	return uint64(max(duration, 0) / n.RoundInterval)
+}
+
+// CountRoundsCeil returns the least number of rounds that last at least duration.
+func (n *Network) CountRoundsCeil(duration time.Duration) uint64 {
+	return n.CountRounds(duration + n.RoundInterval - 1)
 }
 
 // OpenTime returns when a round starts to accept submissions.

@@ -50,7 +50,7 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 		s.dropSubmission(ctx, sub, cause)
 		return
 	}
-	if sub.Round == 0 || slotCount == 0 || slotCount > directory.MaxSlotsPerRound || len(sub.Slots)%s.slotSize != 0 {
+	if sub.Round == 0 || slotCount == 0 || slotCount > s.env.Network.Schedule.SlotLimit || len(sub.Slots)%s.slotSize != 0 {
 		s.refuseInvalid(sub, errInvalidSlots)
 		return
 	}

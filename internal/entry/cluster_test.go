@@ -100,14 +100,14 @@ func checkResubmission(t *testing.T, member *testMember) {
 
 func checkSlotLimit(t *testing.T, member *testMember) {
 	first, second := member.connectNode("hop1-1"), member.connectNode("hop1-3")
-	nodetest.WaitUntil(t, "two replicas together admit 16 slots to one round", func() bool {
+	nodetest.WaitUntil(t, "two replicas together admit 4 slots to one round of 250 ms", func() bool {
 		round := first.getCurrentRound() + 3
-		initial, excess, remainder := first.buildSubmission(round, 15), second.buildSubmission(round, 2), second.buildSubmission(round, 1)
+		initial, excess, remainder := first.buildSubmission(round, 3), second.buildSubmission(round, 2), second.buildSubmission(round, 1)
 		if !first.trySave(initial) {
 			return false
 		}
 		if second.trySave(excess) {
-			t.Fatal("17 slots were admitted")
+			t.Fatal("5 slots were admitted")
 		}
 		if !second.trySave(remainder) {
 			return false

@@ -6,10 +6,6 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 )
 
-// backgroundIndexRounds is the length of the aligned ranges in which a background member gets its
-// index. It is fixed by the protocol; the other constants are local tuning choices.
-const backgroundIndexRounds = 32
-
 // Failure handling. A failover takes about 1 s: failure detection and an election.
 const (
 	// callTimeout bounds one proposal or one call to another group.

@@ -45,10 +45,10 @@ func (r indexRange) alignStart(epochRounds uint64) indexRange {
 }
 
 // findMissingLocked returns the rounds, up to decidedRound, that the member is due.
-func (u *indexSubscription) findMissingLocked(decidedRound uint64) (missing indexRange, found bool) {
+func (u *indexSubscription) findMissingLocked(network *directory.Network, decidedRound uint64) (missing indexRange, found bool) {
 	end := decidedRound + 1
 	if !u.request.Foreground {
-		end -= end % backgroundIndexRounds
+		end -= end % network.Schedule.BackgroundIndexRounds
 	}
 	return indexRange{u.request.BucketPrefix, u.nextRound, end - 1}, 0 < u.nextRound && u.nextRound < end
 }
@@ -94,7 +94,7 @@ func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *
 }
 
 func (s *Shard) startCatchUpLocked(ctx context.Context, conn *connection, decidedRound uint64) {
-	if _, found := conn.subscription.findMissingLocked(decidedRound); found && !conn.subscription.isCatchingUp {
+	if _, found := conn.subscription.findMissingLocked(s.env.Network, decidedRound); found && !conn.subscription.isCatchingUp {
 		conn.subscription.isCatchingUp = true
 		s.workers.Go(func() { s.catchUpIndex(ctx, conn) })
 	}
@@ -106,7 +106,7 @@ func (s *Shard) catchUpIndex(ctx context.Context, conn *connection) {
 	for conn.waitUntilDrained() && ctx.Err() == nil {
 		subscription.mutex.Lock()
 		request := subscription.request
-		missing, found := subscription.findMissingLocked(s.decisions.getNewest().GetRound())
+		missing, found := subscription.findMissingLocked(s.env.Network, s.decisions.getNewest().GetRound())
 		subscription.isCatchingUp = found
 		subscription.mutex.Unlock()
 		if !found {

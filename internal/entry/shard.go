@@ -73,7 +73,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	s.slotDivisor.Store(1)
 	var err error
 	s.group, err = env.StartGroup(role.ShardGroup(number), func(string) (replica.StateMachine, error) {
-		s.state = entrystate.NewShard(s.slotSize)
+		s.state = entrystate.NewShard(s.slotSize, env.Network.Schedule.SlotLimit)
 		return s.state, nil
 	})
 	if err != nil {

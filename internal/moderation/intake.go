@@ -169,7 +169,7 @@ func (m *Moderation) decideRecord(verifier verifier, record *hushpb.ReportRecord
 	answer := &hushpb.ReportAnswer{ReportHash: reportwire.HashReport(opened.Report), ReportRound: record.Round, Verdict: uint32(found.Verdict)}
 	answer.DueRound = reportwire.ComputeDueRound(m.env.Network, found.Verdict, record.Round)
 	sealedAnswer := reportwire.SealAnswer(m.env.Network, opened.AnswerSecret, m.signDocument(answer))
-	sealedAnswer.VisibleRound = record.Round + reportwire.AnswerDelayRounds
+	sealedAnswer.VisibleRound = reportwire.ComputeAnswerRound(m.env.Network, record.Round)
 	return decidedReport{found, opened, answer, sealedAnswer}
 }
 

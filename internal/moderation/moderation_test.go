@@ -49,7 +49,7 @@ func TestIntakeAnswersEachReportOnceAcrossRestarts(t *testing.T) {
 		for index, report := range batch {
 			answer, opensCase := n.waitForAnswer(report, 0), verdicts[index] != franking.VerdictRejected
 			visibleRound := n.mailbox.listAnswers(report)[0].VisibleRound
-			if answer.Verdict != verdicts[index] || (answer.DueRound != 0) != opensCase || visibleRound != report.record.Round+reportwire.AnswerDelayRounds {
+			if answer.Verdict != verdicts[index] || (answer.DueRound != 0) != opensCase || visibleRound != reportwire.ComputeAnswerRound(n.Network, report.record.Round) {
 				t.Fatalf("report %d got %+v in round %d, expected %v", index, answer, visibleRound, verdicts[index])
 			}
 		}

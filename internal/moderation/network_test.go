@@ -31,7 +31,7 @@ type conversation struct {
 
 func startConversation(t *testing.T) *conversation {
 	parameters := directory.NewDefaultParameters()
-	parameters.RoundIntervalMs, parameters.EpochRounds = 250, 4*86_400 // An epoch is still a day.
+	parameters.RoundIntervalMs = 250
 	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: parameters, ShardCount: 2})}
 	c.WaitReady()
 	c.sender, c.recipient = c.joinMember(), c.joinMember()

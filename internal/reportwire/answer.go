@@ -18,9 +18,8 @@ import (
 const (
 	// ReviewPeriod is the time from a report's round to its due date.
 	ReviewPeriod = 72 * time.Hour
-	// AnswerDelayRounds is the number of rounds from a report's last fragment to its verdict,
-	// whatever the verdict. A backlog or an outage adds to it.
-	AnswerDelayRounds = 2
+	// answerDelay exceeds the time in which a round commits and moderation answers its reports.
+	answerDelay = 2 * time.Second
 
 	// The plaintext is signature || payload size (1 byte) || payload || zeros.
 	answerHeaderSize = ed25519.SignatureSize + 1
@@ -130,4 +129,10 @@ func VerifyAnswer(network *directory.Network, report []byte, signed *hushpb.Sign
 		return Answer{}, ErrInvalidAnswer
 	}
 	return Answer{signed, verdict, document.ReportRound, document.DueRound, Resolution(document.Resolution)}, nil
+}
+
+// ComputeAnswerRound returns the first round in which the verdict on a report that was completed in
+// reportRound can be read, whatever the verdict. A backlog or an outage postpones it.
+func ComputeAnswerRound(network *directory.Network, reportRound uint64) uint64 {
+	return reportRound + network.CountRoundsCeil(answerDelay)
 }

@@ -1,11 +1,9 @@
 package session
 
-import "time"
+import (
+	"time"
 
-// The slot schedule (I10). Every client must use the same numbers, or the entry could tell them apart.
-const (
-	catchUpRoundCount      = 12
-	backgroundPeriodRounds = 64
+	"hushmarket.example/hush/internal/directory"
 )
 
 // Local tuning choices. None is part of the protocol. journal/session-timing.md has the reasons.
@@ -27,8 +25,8 @@ const (
 
 	// outcomeTimeout is how long after the round timeout a submission still waits for its replies.
 	outcomeTimeout = 5 * time.Second
-	// maxUnsignedRoundCount is how far real slots may be ahead of the newest decision or index.
-	maxUnsignedRoundCount = 2 * backgroundPeriodRounds
+	// maxUnsignedLead is how far real slots may be ahead of the newest decision or index.
+	maxUnsignedLead = 2 * directory.BackgroundPeriod
 
 	// The entry's clock is sampled in each of a connection's first rounds, and then periodically,
 	// which also keeps the connection alive.

@@ -19,7 +19,7 @@ func TestSlotsAreCountedIndependentlyOfTheFill(t *testing.T) {
 	testutil.RequireNoError(t, store.Merge(entry.documents))
 	session := &Session{
 		store: store, network: entry.network, status: Status{State: StateOnline},
-		schedule: newSchedule(2, false), timing: newTiming(entry.network.RoundInterval),
+		schedule: newSchedule(directory.Schedule{ForegroundSlots: 2}, false), timing: newTiming(entry.network.RoundInterval),
 	}
 	session.clock.addSample(time.Now().UnixNano(), readMonotonic(), readMonotonic())
 

@@ -15,7 +15,8 @@ import (
 func TestScheduleRateIsDivided(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		mode := rapid.IntRange(0, 2).Draw(t, "mode")
-		tested := schedule{foregroundSlotCount: 2, isBackground: mode == 0, divisor: rapid.Uint32Range(1, 40).Draw(t, "divisor"), phase: rapid.Uint32().Draw(t, "phase")}
+		rates := directory.Schedule{ForegroundSlots: 2, SlotLimit: 16, BackgroundRounds: 64}
+		tested := schedule{Schedule: rates, isBackground: mode == 0, divisor: rapid.Uint32Range(1, 40).Draw(t, "divisor"), phase: rapid.Uint32().Draw(t, "phase")}
 		if mode == 2 {
 			tested.boostEnd = 1
 		}

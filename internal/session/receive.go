@@ -83,7 +83,7 @@ func (s *Session) handleWelcome(welcome *hushpb.Welcome) error {
 		return nil
 	}
 	if !s.config.Shared.skipsCatchUp.Load() {
-		s.schedule.catchUpRoundsLeft = catchUpRoundCount
+		s.schedule.catchUpRoundsLeft = s.schedule.CatchUpRounds
 	}
 	s.updateStatus(func(status *Status) {
 		status.State, status.Cause = StateOnline, ""

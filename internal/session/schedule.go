@@ -8,8 +8,8 @@ import (
 
 // schedule decides how many slots a round has. Its fields are all that the number depends on (I10).
 type schedule struct {
-	foregroundSlotCount uint32
-	isBackground        bool
+	directory.Schedule
+	isBackground bool
 	// catchUpRoundsLeft is set on coming online, and not on a failover.
 	catchUpRoundsLeft int
 	boostEnd          instant
@@ -19,18 +19,18 @@ type schedule struct {
 	phase uint32
 }
 
-func newSchedule(foregroundSlotCount uint32, isBackground bool) schedule {
-	return schedule{foregroundSlotCount: foregroundSlotCount, isBackground: isBackground, divisor: 1, phase: rand.Uint32()}
+func newSchedule(rates directory.Schedule, isBackground bool) schedule {
+	return schedule{Schedule: rates, isBackground: isBackground, divisor: 1, phase: rand.Uint32()}
 }
 
 // takeSlots returns the number of slots in round, and counts the round against the catch-up burst.
 func (s *schedule) takeSlots(round uint64, now instant) int {
-	slotCount, periodRounds := uint64(s.foregroundSlotCount), uint64(s.divisor)
+	slotCount, periodRounds := uint64(s.ForegroundSlots), uint64(s.divisor)
 	switch {
 	case s.catchUpRoundsLeft > 0 || now < s.boostEnd:
-		slotCount = directory.MaxSlotsPerRound
+		slotCount = uint64(s.SlotLimit)
 	case s.isBackground:
-		slotCount, periodRounds = 1, periodRounds*backgroundPeriodRounds
+		slotCount, periodRounds = 1, periodRounds*s.BackgroundRounds
 	}
 	s.catchUpRoundsLeft = max(s.catchUpRoundsLeft-1, 0)
 	// Distribute slotCount evenly over the period.

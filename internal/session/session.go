@@ -100,7 +100,7 @@ func New(config Config) (*Session, error) {
 		certificate:      certificate,
 		dispatcher:       dispatcher{wake: make(chan struct{}, 1)},
 		status:           Status{SlotDivisor: 1},
-		schedule:         newSchedule(store.Network.Parameters.ForegroundSlots, config.IsBackground),
+		schedule:         newSchedule(store.Network.Schedule, config.IsBackground),
 		timing:           newTiming(store.Network.RoundInterval),
 		suspicionTimeout: minSuspicionTimeout,
 		lastFilledRound:  config.LastFilledRound,

@@ -167,7 +167,7 @@ func TestUnavailableResubmissionKeepsTheConnection(t *testing.T) {
 	}
 }
 
-// The Handler blocks throughout and the connection is cut halfway. Neither may change the schedule.
+// The Handler blocks throughout and the connection is cut after the catch-up. Neither may change the schedule.
 func TestScheduleIgnoresBlockedHandlerAndFailover(t *testing.T) {
 	t.Parallel()
 	entry, unblocked, blockedRounds := startFakeEntry(t), make(chan struct{}), make(chan uint64, 4096)
@@ -178,12 +178,12 @@ func TestScheduleIgnoresBlockedHandlerAndFailover(t *testing.T) {
 		<-unblocked
 		return fillRead(round)
 	})
-	expected := append(slices.Repeat([]int{16}, 12), 2, 2, 2, 2, 2, 2)
+	expected := append(slices.Repeat([]int{3}, 60), 1, 1, 1, 1, 1, 1) // The catch-up is 12 s of 200 ms rounds.
 	var slotCounts []int
 	for lastRound := uint64(0); len(slotCounts) < len(expected); {
 		if next := testutil.ReceiveValue(t, entry.submissions); next.message.Round > lastRound {
 			lastRound, slotCounts = next.message.Round, append(slotCounts, entry.countSlots(next.message))
-			if len(slotCounts) == 14 {
+			if len(slotCounts) == 62 {
 				next.link.Close()
 			}
 		}

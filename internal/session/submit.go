@@ -115,7 +115,7 @@ func (s *Session) takeSlots(round uint64) (slotCount int, divisor uint32) {
 func (s *Session) reserveFill(round uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if round <= s.lastFilledRound || round > max(s.lastDecidedRound, s.nextIndexRound)+maxUnsignedRoundCount || !s.dispatcher.hasCapacity() {
+	if round <= s.lastFilledRound || round > max(s.lastDecidedRound, s.nextIndexRound)+s.network.CountRoundsCeil(maxUnsignedLead) || !s.dispatcher.hasCapacity() {
 		return false
 	}
 	s.lastFilledRound = round

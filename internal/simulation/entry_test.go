@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/mailboxtest"
@@ -59,7 +60,7 @@ func (n *network) addEntryTier() {
 	}
 	for number := uint32(1); number <= entryShardCount; number++ {
 		shard := &entryShard{number: number}
-		shard.group = addGroup(n.schedule, fmt.Sprint("entry shard ", number), func() *entrystate.Shard { return entrystate.NewShard(slotSize) })
+		shard.group = addGroup(n.schedule, fmt.Sprint("entry shard ", number), func() *entrystate.Shard { return entrystate.NewShard(slotSize, directory.MaxSlotsPerRound) })
 		shard.describeState = func(state *entrystate.Shard) any {
 			var description []any
 			for _, view := range listRoundViews(state) {

@@ -94,7 +94,7 @@ func (f *flooder) HandleOutcome(outcome session.Outcome) error {
 			f.handleAnswers(slot.report, result.Records)
 		case result.Kind == onion.ResultStored:
 			f.recordError("verify an acknowledgement", reportwire.VerifyAcknowledgement(f.generator.Network, slot.operation, result.Round, result.Signature))
-			slot.report.answerRound = max(slot.report.answerRound, result.Round+reportwire.AnswerDelayRounds)
+			slot.report.answerRound = max(slot.report.answerRound, reportwire.ComputeAnswerRound(f.generator.Network, result.Round))
 		default:
 			slot.report.unsent = append(slot.report.unsent, slot.operation)
 		}

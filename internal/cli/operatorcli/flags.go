@@ -29,8 +29,8 @@ func addParameterFlags(flags *pflag.FlagSet) *hushpb.Parameters {
 	flags.Uint32Var(&p.RecordsPerReply, "records-per-reply", p.RecordsPerReply, "`records` in one reply")
 	flags.Uint32Var(&p.ForegroundSlots, "foreground-slots", p.ForegroundSlots, "`onions` of a foreground member in each round")
 	flags.Uint32Var(&p.CommitmentBatch, "commitment-batch", p.CommitmentBatch, "`onions` under one signature of a hop")
-	flags.Uint64Var(&p.EpochRounds, "epoch-rounds", p.EpochRounds, "`rounds` under one franking key")
-	flags.Uint64Var(&p.OnionKeyRounds, "onion-key-rounds", p.OnionKeyRounds, "`rounds` under one onion key")
+	flags.Uint64Var(&p.EpochRounds, "epoch-rounds", p.EpochRounds, "`rounds` under one franking key (default: those of 24 onion keys)")
+	flags.Uint64Var(&p.OnionKeyRounds, "onion-key-rounds", p.OnionKeyRounds, "`rounds` under one onion key (default: those of an hour)")
 	return p
 }
 

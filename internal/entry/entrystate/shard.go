@@ -43,6 +43,8 @@ type Shard struct {
 	notify.Signal
 	// elementSize is the size of a member key and a slot.
 	elementSize int
+	// slotLimit is the most slots of one member in one round.
+	slotLimit int
 
 	mutex        sync.RWMutex
 	appliedIndex uint64
@@ -61,7 +63,7 @@ type shardRound struct {
 	lanes      [dataflow.LaneCount][][]byte
 	onionCount int // at most plan.ShardQuota
 	admissions map[memberlink.Digest]Admission
-	slotCounts map[MemberKey]int // each at most directory.MaxSlotsPerRound
+	slotCounts map[MemberKey]int // each at most slotLimit
 }
 
 // Admission locates a saved submission. The zero value means none.
@@ -115,8 +117,8 @@ func (l *SuspensionList) FindStanding(member MemberKey) *hushpb.MemberStanding {
 }
 
 // NewShard returns the state before any command. slotSize is the size of a tag, its signature and an onion.
-func NewShard(slotSize int) *Shard {
-	return &Shard{elementSize: memberKeySize + slotSize, rounds: map[uint64]*shardRound{}, suspensions: new(SuspensionList)}
+func NewShard(slotSize, slotLimit int) *Shard {
+	return &Shard{slotLimit: slotLimit, elementSize: memberKeySize + slotSize, rounds: map[uint64]*shardRound{}, suspensions: new(SuspensionList)}
 }
 
 // Apply implements replica.StateMachine. Every command is idempotent.
@@ -188,7 +190,7 @@ func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte) error
 	for index, slotCount := range header.SlotCounts {
 		next := Submission{MemberKey(elements), memberlink.Digest(header.Digests[index*digestSize:]), header.Round, round.plan.DirectorySerial, int(slotCount), nil}
 		size := next.SlotCount * s.elementSize
-		if existing, refused := round.findOutcome(&next); existing.Batch == nil && refused == nil {
+		if existing, refused := round.findOutcome(&next, s.slotLimit); existing.Batch == nil && refused == nil {
 			round.admissions[next.Digest] = Admission{batch, len(batch.digests), len(*lane)}
 			round.slotCounts[next.Member] += next.SlotCount
 			round.onionCount += next.SlotCount
@@ -202,7 +204,7 @@ func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte) error
 
 // findOutcome holds the admission rules. It returns neither value if c can be admitted now. Each
 // refusal's condition stays true forever, so it is correct on a replica that lags.
-func (r *shardRound) findOutcome(c *Submission) (Admission, *Refusal) {
+func (r *shardRound) findOutcome(c *Submission, slotLimit int) (Admission, *Refusal) {
 	existing := r.admissions[c.Digest]
 	switch {
 	case existing.Batch != nil:
@@ -215,7 +217,7 @@ func (r *shardRound) findOutcome(c *Submission) (Admission, *Refusal) {
 		return Admission{}, ErrStaleDirectory
 	case r.onionCount+c.SlotCount > int(r.plan.ShardQuota):
 		return Admission{}, ErrQuotaReached
-	case r.slotCounts[c.Member]+c.SlotCount > directory.MaxSlotsPerRound:
+	case r.slotCounts[c.Member]+c.SlotCount > slotLimit:
 		return Admission{}, ErrSlotLimit
 	default:
 		return Admission{}, nil
@@ -270,7 +272,7 @@ func (s *Shard) FindOutcome(c *Submission) (Admission, *Refusal) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if round := s.rounds[c.Round]; round != nil {
-		return round.findOutcome(c)
+		return round.findOutcome(c, s.slotLimit)
 	}
 	return Admission{}, ErrOutcomeUnknown
 }

@@ -96,7 +96,7 @@ func copySnapshot(t rapid.TB, source, target replica.StateMachine) uint64 {
 
 func TestReceiptsAndRefusalsAreFinal(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		log, state := drawShardLog(t), NewShard(testSlotSize)
+		log, state := drawShardLog(t), NewShard(testSlotSize, directory.MaxSlotsPerRound)
 		admitted, refused := map[*Submission]Admission{}, map[*Submission]bool{}
 		for position, command := range log.commands {
 			applyCommand(t, state, position, command)
@@ -119,7 +119,7 @@ func TestReceiptsAndRefusalsAreFinal(t *testing.T) {
 
 func TestLanesHoldExactlyTheAdmittedSlots(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		log, state := drawShardLog(t), NewShard(testSlotSize)
+		log, state := drawShardLog(t), NewShard(testSlotSize, directory.MaxSlotsPerRound)
 		closed := map[uint64]RoundView{}
 		for position, command := range log.commands {
 			applyCommand(t, state, position, command)
@@ -169,8 +169,8 @@ func TestShardSnapshotAndReplayReproduceTheState(t *testing.T) {
 		return description
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		log, state := drawShardLog(t), NewShard(testSlotSize)
-		restored := NewShard(testSlotSize)
+		log, state := drawShardLog(t), NewShard(testSlotSize, directory.MaxSlotsPerRound)
+		restored := NewShard(testSlotSize, directory.MaxSlotsPerRound)
 		var previousIndex uint64
 		for position, command := range log.commands {
 			applyCommand(t, state, position, command)
@@ -190,7 +190,7 @@ func TestShardSnapshotAndReplayReproduceTheState(t *testing.T) {
 }
 
 func TestAdmissionRules(t *testing.T) {
-	state := NewShard(testSlotSize)
+	state := NewShard(testSlotSize, directory.MaxSlotsPerRound)
 	applyCommand(t, state, 0, encodeOpen(1))
 	for index, step := range []struct {
 		member    byte
@@ -212,8 +212,8 @@ func FuzzApplyRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, record []byte) {
 		_, _ = NewControl().Apply(1, record)
 		_ = NewControl().Restore(1, bytes.NewReader(record))
-		_ = NewShard(1).Restore(1, bytes.NewReader(record))
-		state := NewShard(testSlotSize)
+		_ = NewShard(1, 1).Restore(1, bytes.NewReader(record))
+		state := NewShard(testSlotSize, directory.MaxSlotsPerRound)
 		applyCommand(t, state, 0, encodeOpen(1))
 		if _, err := state.Apply(3, record); err != nil {
 			return

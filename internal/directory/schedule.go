@@ -1,0 +1,42 @@
+package directory
+
+import (
+	"math/bits"
+	"time"
+)
+
+// The slot schedule (I10) is defined in time, so that its cost to a member is the same at any round
+// interval. Every client must use the same numbers, or the entry could tell them apart.
+const (
+	peakSlotsPerSecond = 16
+	catchUpDuration    = 12 * time.Second
+	// BackgroundPeriod is the time between two slots of a background member.
+	BackgroundPeriod = 64 * time.Second
+)
+
+// Schedule is the slot schedule in a network's rounds.
+type Schedule struct {
+	// ForegroundSlots is a foreground member's number of onions in each round.
+	ForegroundSlots int
+	// SlotLimit is the most onions that one member may submit to one round, and the number during a
+	// catch-up or a boost. It is from ForegroundSlots to MaxSlotsPerRound.
+	SlotLimit int
+	// CatchUpRounds is the length of the burst that follows connecting.
+	CatchUpRounds int
+	// BackgroundRounds is the number of rounds in which a background member has one slot.
+	BackgroundRounds uint64
+	// BackgroundIndexRounds is the length of the aligned ranges in which a background member gets its
+	// index. It is a power of two.
+	BackgroundIndexRounds uint64
+}
+
+func (n *Network) deriveSchedule() Schedule {
+	foregroundSlots, backgroundRounds := int(n.Parameters.ForegroundSlots), n.CountRoundsCeil(BackgroundPeriod)
+	return Schedule{
+		ForegroundSlots:       foregroundSlots,
+		SlotLimit:             min(max(int(peakSlotsPerSecond*n.RoundInterval/time.Second), foregroundSlots), MaxSlotsPerRound),
+		CatchUpRounds:         int(n.CountRoundsCeil(catchUpDuration)),
+		BackgroundRounds:      backgroundRounds,
+		BackgroundIndexRounds: 1 << bits.Len64(backgroundRounds/4), // The largest that is at most half of the period.
+	}
+}
