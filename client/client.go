@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
@@ -53,6 +54,7 @@ type Client struct {
 	nextExpiryMs int64
 
 	scheduler       scheduler
+	matcher         channel.Matcher
 	sessionStatus   session.Status
 	publishedStatus Status
 	isBackground    bool

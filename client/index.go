@@ -3,7 +3,6 @@ package client
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -17,8 +16,6 @@ const (
 	// backgroundProbeInterval is the least time between probes of the groups in the background.
 	backgroundProbeInterval = 10 * time.Minute
 )
-
-var matcherPool = sync.Pool{New: func() any { return new(channel.Matcher) }}
 
 func (c *Client) applyBucketIndex(index session.Index) {
 	previousRound := c.progress.IndexRound
@@ -50,22 +47,15 @@ func (c *Client) applyBroadcastIndex(index session.Index) {
 
 // matchHints gives the readers their hints of the rounds after previousRound.
 func (c *Client) matchHints(index session.Index, previousRound uint64) {
-	usesIndex := func(r *reader) bool { return r.isBroadcast() == index.IsBroadcast }
-	if !slices.ContainsFunc(c.readers, usesIndex) {
-		return
-	}
-	matcher := matcherPool.Get().(*channel.Matcher)
-	defer matcherPool.Put(matcher)
 	for _, hints := range index.Rounds {
 		if hints.Round <= previousRound {
 			continue
 		}
-		matcher.Reset(hints.Round, hints.Hints)
 		for _, r := range c.readers {
-			if !usesIndex(r) {
+			if r.isBroadcast() != index.IsBroadcast {
 				continue
 			}
-			matcher.Match(r.hintKey, func(isDaily bool) {
+			c.matcher.Match(r.hintKey, hints.Round, hints.Hints, func(isDaily bool) {
 				if isDaily || r.kind == channelContact {
 					c.updateCursor(r, channel.FindPeriod(c.network, hints.Round, isDaily), func(cursor *channel.Cursor) { cursor.AddHint(hints.Round) })
 				}

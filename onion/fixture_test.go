@@ -16,7 +16,7 @@ var (
 	testNetwork         = repeatByte(1)
 	testDirectoryDigest = repeatByte(2)
 	smallLayout         = onion.Layout{RecordBodySize: 4, RecordsPerReply: 2, TrailerSize: 7}
-	defaultLayout       = onion.Layout{RecordBodySize: 512, RecordsPerReply: 1, TrailerSize: franking.Layout{CommitmentBatch: 16}.TrailerSize()}
+	defaultLayout       = onion.Layout{RecordBodySize: 512, RecordsPerReply: 1, TrailerSize: franking.Layout{CommitmentBatch: 1}.TrailerSize()}
 
 	testWriteID = [16]byte(bytes.Repeat([]byte{0xbb}, 16))
 	testRecord  = onion.Record{Index: 8, Round: 77, WriteID: testWriteID, Body: []byte("body"), Trailer: []byte("trailer")}
@@ -24,7 +24,7 @@ var (
 	// testOperations and testResults hold every kind, for smallLayout. The first
 	// element of each is the one in testdata/vectors.json.
 	testOperations = []onion.Operation{
-		{Kind: onion.OperationWrite, Address: repeatByte(0xaa), WriteID: testWriteID, Bucket: 7, Hint: [5]byte{1, 2, 3, 4, 5}, Body: []byte("body")},
+		{Kind: onion.OperationWrite, Address: repeatByte(0xaa), WriteID: testWriteID, Bucket: 7, Hint: [4]byte{1, 2, 3, 4}, Body: []byte("body")},
 		{Kind: onion.OperationNoop},
 		{Kind: onion.OperationRead, Address: repeatByte(0xaa), StartIndex: 1<<63 + 1},
 		{Kind: onion.OperationQuery, Address: repeatByte(0xaa), WriteID: testWriteID},

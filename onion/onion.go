@@ -43,7 +43,7 @@ const (
 
 	AddressSize = 32
 	WriteIDSize = 16
-	HintSize    = 5
+	HintSize    = 4
 
 	gcmTagSize         = 16
 	maxFieldSize       = 1 << 16

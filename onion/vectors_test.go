@@ -45,7 +45,7 @@ func TestVectors(t *testing.T) {
 
 func TestDocumentedSizes(t *testing.T) {
 	actual := [...]int{defaultLayout.OnionSize(1), defaultLayout.OperationSize(), defaultLayout.TrailerSize, defaultLayout.ReplySize()}
-	if expected := [...]int{890, 570, 1125, 1695}; actual != expected {
+	if expected := [...]int{889, 569, 485, 1055}; actual != expected {
 		t.Errorf("onion, operation, trailer and reply sizes = %v, expected %v", actual, expected)
 	}
 }

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"hushmarket.example/hush/internal/bench"
 	"hushmarket.example/hush/internal/bench/privacy"
+	"hushmarket.example/hush/internal/directory"
 )
 
 func newPrivacyCommand() *cobra.Command {
@@ -47,10 +47,10 @@ fails, or if a log or metric holds a secret. See docs/threat-model.md.`,
 	set.IntVar(&options.MemberCount, "members", 16_000, "number of members, of whom half are online at a time")
 	set.IntVar(&options.PairCount, "pairs", 100, "number of conversing pairs")
 	set.IntVar(&options.BucketCount, "buckets", 16, "number of buckets, a power of two")
-	set.IntVar(&options.RoundCount, "rounds", 400, "number of committed rounds to record")
-	set.IntVar(&options.SessionRounds, "session-rounds", 80, "mean number of rounds for which a member stays online, and offline")
+	set.IntVar(&options.RoundCount, "rounds", 800, "number of committed rounds to record")
+	set.IntVar(&options.SessionRounds, "session-rounds", 160, "mean number of rounds for which a member stays online, and offline")
 	set.IntVar(&options.ReportCount, "reports", 2500, "number of reports whose verdicts are compared")
-	set.DurationVar(&options.RoundInterval, "round-interval", time.Second, "length of a round")
+	set.DurationVar(&options.RoundInterval, "round-interval", directory.DefaultRoundInterval, "length of a round")
 	set.Uint64Var(&options.Seed, "seed", 1, "seed of the pairs, the presence and the models")
 	set.BoolVar(&isJSON, "json", false, "print the result as JSON")
 	return command

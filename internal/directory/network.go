@@ -35,11 +35,14 @@ const (
 	PublishedEpochs = 3
 )
 
+// DefaultRoundInterval is the production round interval. See journal/slot-schedule.md.
+const DefaultRoundInterval = 500 * time.Millisecond
+
 // NewDefaultParameters returns the production parameters. The key periods are left for NewNetwork
 // to derive, so that they follow a change of the round interval.
 func NewDefaultParameters() *hushpb.Parameters {
 	return &hushpb.Parameters{
-		RoundIntervalMs: 500,
+		RoundIntervalMs: uint32(DefaultRoundInterval.Milliseconds()),
 		RoundTimeoutMs:  10_000,
 		MaxRoundSize:    200_000,
 		RecordBodySize:  512,

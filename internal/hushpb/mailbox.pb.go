@@ -30,12 +30,14 @@ type Index struct {
 	BucketBits uint32 `protobuf:"varint,2,opt,name=bucket_bits,json=bucketBits,proto3" json:"bucket_bits,omitempty"`
 	FirstRound uint64 `protobuf:"varint,3,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
 	LastRound  uint64 `protobuf:"varint,4,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
-	// Ascending. Rounds without hints are left out.
-	Rounds []*IndexRound `protobuf:"bytes,5,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	// The number of hints in each of the last rounds of the range, ending with last_round. Earlier rounds have none.
+	HintCounts []uint32 `protobuf:"varint,5,rep,packed,name=hint_counts,json=hintCounts,proto3" json:"hint_counts,omitempty"`
 	// The SHA-256 hash of the Directory under which every committed round of the range ran.
 	DirectoryDigest []byte `protobuf:"bytes,6,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The concatenated hints of those rounds, sorted within each round.
+	Hints         []byte `protobuf:"bytes,7,opt,name=hints,proto3" json:"hints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -96,9 +98,9 @@ func (x *Index) GetLastRound() uint64 {
 	return 0
 }
 
-func (x *Index) GetRounds() []*IndexRound {
+func (x *Index) GetHintCounts() []uint32 {
 	if x != nil {
-		return x.Rounds
+		return x.HintCounts
 	}
 	return nil
 }
@@ -110,54 +112,7 @@ func (x *Index) GetDirectoryDigest() []byte {
 	return nil
 }
 
-type IndexRound struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The round, minus first_round.
-	Offset uint64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	// Concatenated hints, sorted.
-	Hints         []byte `protobuf:"bytes,2,opt,name=hints,proto3" json:"hints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *IndexRound) Reset() {
-	*x = IndexRound{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *IndexRound) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*IndexRound) ProtoMessage() {}
-
-func (x *IndexRound) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use IndexRound.ProtoReflect.Descriptor instead.
-func (*IndexRound) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *IndexRound) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-func (x *IndexRound) GetHints() []byte {
+func (x *Index) GetHints() []byte {
 	if x != nil {
 		return x.Hints
 	}
@@ -175,7 +130,7 @@ type WatchDecisionsRequest struct {
 
 func (x *WatchDecisionsRequest) Reset() {
 	*x = WatchDecisionsRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[2]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +142,7 @@ func (x *WatchDecisionsRequest) String() string {
 func (*WatchDecisionsRequest) ProtoMessage() {}
 
 func (x *WatchDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[2]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +155,7 @@ func (x *WatchDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *WatchDecisionsRequest) GetAfterRound() uint64 {
@@ -229,7 +184,7 @@ type WatchDecisionsResponse struct {
 
 func (x *WatchDecisionsResponse) Reset() {
 	*x = WatchDecisionsResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[3]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +196,7 @@ func (x *WatchDecisionsResponse) String() string {
 func (*WatchDecisionsResponse) ProtoMessage() {}
 
 func (x *WatchDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[3]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +209,7 @@ func (x *WatchDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WatchDecisionsResponse) GetDecision() *Signed {
@@ -287,7 +242,7 @@ type AbortRoundRequest struct {
 
 func (x *AbortRoundRequest) Reset() {
 	*x = AbortRoundRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +254,7 @@ func (x *AbortRoundRequest) String() string {
 func (*AbortRoundRequest) ProtoMessage() {}
 
 func (x *AbortRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +267,7 @@ func (x *AbortRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRoundRequest.ProtoReflect.Descriptor instead.
 func (*AbortRoundRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AbortRoundRequest) GetRound() uint64 {
@@ -330,7 +285,7 @@ type AbortRoundResponse struct {
 
 func (x *AbortRoundResponse) Reset() {
 	*x = AbortRoundResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +297,7 @@ func (x *AbortRoundResponse) String() string {
 func (*AbortRoundResponse) ProtoMessage() {}
 
 func (x *AbortRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +310,7 @@ func (x *AbortRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRoundResponse.ProtoReflect.Descriptor instead.
 func (*AbortRoundResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{4}
 }
 
 type GetIndexesRequest struct {
@@ -370,7 +325,7 @@ type GetIndexesRequest struct {
 
 func (x *GetIndexesRequest) Reset() {
 	*x = GetIndexesRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +337,7 @@ func (x *GetIndexesRequest) String() string {
 func (*GetIndexesRequest) ProtoMessage() {}
 
 func (x *GetIndexesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +350,7 @@ func (x *GetIndexesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexesRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexesRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetIndexesRequest) GetBucketPrefix() uint32 {
@@ -430,7 +385,7 @@ type GetIndexesResponse struct {
 
 func (x *GetIndexesResponse) Reset() {
 	*x = GetIndexesResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +397,7 @@ func (x *GetIndexesResponse) String() string {
 func (*GetIndexesResponse) ProtoMessage() {}
 
 func (x *GetIndexesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +410,7 @@ func (x *GetIndexesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexesResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetIndexesResponse) GetIndexes() []*Signed {
@@ -486,7 +441,7 @@ type ReportAcknowledgement struct {
 
 func (x *ReportAcknowledgement) Reset() {
 	*x = ReportAcknowledgement{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +453,7 @@ func (x *ReportAcknowledgement) String() string {
 func (*ReportAcknowledgement) ProtoMessage() {}
 
 func (x *ReportAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +466,7 @@ func (x *ReportAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAcknowledgement.ProtoReflect.Descriptor instead.
 func (*ReportAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReportAcknowledgement) GetBodyHash() []byte {
@@ -545,7 +500,7 @@ type WatchReportsRequest struct {
 
 func (x *WatchReportsRequest) Reset() {
 	*x = WatchReportsRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +512,7 @@ func (x *WatchReportsRequest) String() string {
 func (*WatchReportsRequest) ProtoMessage() {}
 
 func (x *WatchReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +525,7 @@ func (x *WatchReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReportsRequest.ProtoReflect.Descriptor instead.
 func (*WatchReportsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchReportsRequest) GetShard() uint32 {
@@ -599,7 +554,7 @@ type WatchReportsResponse struct {
 
 func (x *WatchReportsResponse) Reset() {
 	*x = WatchReportsResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +566,7 @@ func (x *WatchReportsResponse) String() string {
 func (*WatchReportsResponse) ProtoMessage() {}
 
 func (x *WatchReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +579,7 @@ func (x *WatchReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReportsResponse.ProtoReflect.Descriptor instead.
 func (*WatchReportsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchReportsResponse) GetRecords() []*ReportRecord {
@@ -655,7 +610,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +622,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +635,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportRecord) GetRound() uint64 {
@@ -714,7 +669,7 @@ type WriteAnswersRequest struct {
 
 func (x *WriteAnswersRequest) Reset() {
 	*x = WriteAnswersRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +681,7 @@ func (x *WriteAnswersRequest) String() string {
 func (*WriteAnswersRequest) ProtoMessage() {}
 
 func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +694,7 @@ func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersRequest.ProtoReflect.Descriptor instead.
 func (*WriteAnswersRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteAnswersRequest) GetAnswers() []*AnswerRecord {
@@ -763,7 +718,7 @@ type AnswerRecord struct {
 
 func (x *AnswerRecord) Reset() {
 	*x = AnswerRecord{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +730,7 @@ func (x *AnswerRecord) String() string {
 func (*AnswerRecord) ProtoMessage() {}
 
 func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +743,7 @@ func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerRecord.ProtoReflect.Descriptor instead.
 func (*AnswerRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AnswerRecord) GetAddress() []byte {
@@ -827,7 +782,7 @@ type WriteAnswersResponse struct {
 
 func (x *WriteAnswersResponse) Reset() {
 	*x = WriteAnswersResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +794,7 @@ func (x *WriteAnswersResponse) String() string {
 func (*WriteAnswersResponse) ProtoMessage() {}
 
 func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,14 +807,14 @@ func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersResponse.ProtoReflect.Descriptor instead.
 func (*WriteAnswersResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{13}
 }
 
 var File_hush_v1_mailbox_proto protoreflect.FileDescriptor
 
 const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xd8\x01\n" +
+	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xe2\x01\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -867,13 +822,11 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\vfirst_round\x18\x03 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x04 \x01(\x04R\tlastRound\x12+\n" +
-	"\x06rounds\x18\x05 \x03(\v2\x13.hush.v1.IndexRoundR\x06rounds\x12)\n" +
-	"\x10directory_digest\x18\x06 \x01(\fR\x0fdirectoryDigest\":\n" +
-	"\n" +
-	"IndexRound\x12\x16\n" +
-	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05hints\x18\x02 \x01(\fR\x05hints\"[\n" +
+	"last_round\x18\x04 \x01(\x04R\tlastRound\x12\x1f\n" +
+	"\vhint_counts\x18\x05 \x03(\rR\n" +
+	"hintCounts\x12)\n" +
+	"\x10directory_digest\x18\x06 \x01(\fR\x0fdirectoryDigest\x12\x14\n" +
+	"\x05hints\x18\a \x01(\fR\x05hints\"[\n" +
 	"\x15WatchDecisionsRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\x12!\n" +
@@ -942,48 +895,46 @@ func file_hush_v1_mailbox_proto_rawDescGZIP() []byte {
 	return file_hush_v1_mailbox_proto_rawDescData
 }
 
-var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hush_v1_mailbox_proto_goTypes = []any{
 	(*Index)(nil),                  // 0: hush.v1.Index
-	(*IndexRound)(nil),             // 1: hush.v1.IndexRound
-	(*WatchDecisionsRequest)(nil),  // 2: hush.v1.WatchDecisionsRequest
-	(*WatchDecisionsResponse)(nil), // 3: hush.v1.WatchDecisionsResponse
-	(*AbortRoundRequest)(nil),      // 4: hush.v1.AbortRoundRequest
-	(*AbortRoundResponse)(nil),     // 5: hush.v1.AbortRoundResponse
-	(*GetIndexesRequest)(nil),      // 6: hush.v1.GetIndexesRequest
-	(*GetIndexesResponse)(nil),     // 7: hush.v1.GetIndexesResponse
-	(*ReportAcknowledgement)(nil),  // 8: hush.v1.ReportAcknowledgement
-	(*WatchReportsRequest)(nil),    // 9: hush.v1.WatchReportsRequest
-	(*WatchReportsResponse)(nil),   // 10: hush.v1.WatchReportsResponse
-	(*ReportRecord)(nil),           // 11: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),    // 12: hush.v1.WriteAnswersRequest
-	(*AnswerRecord)(nil),           // 13: hush.v1.AnswerRecord
-	(*WriteAnswersResponse)(nil),   // 14: hush.v1.WriteAnswersResponse
-	(*Signed)(nil),                 // 15: hush.v1.Signed
+	(*WatchDecisionsRequest)(nil),  // 1: hush.v1.WatchDecisionsRequest
+	(*WatchDecisionsResponse)(nil), // 2: hush.v1.WatchDecisionsResponse
+	(*AbortRoundRequest)(nil),      // 3: hush.v1.AbortRoundRequest
+	(*AbortRoundResponse)(nil),     // 4: hush.v1.AbortRoundResponse
+	(*GetIndexesRequest)(nil),      // 5: hush.v1.GetIndexesRequest
+	(*GetIndexesResponse)(nil),     // 6: hush.v1.GetIndexesResponse
+	(*ReportAcknowledgement)(nil),  // 7: hush.v1.ReportAcknowledgement
+	(*WatchReportsRequest)(nil),    // 8: hush.v1.WatchReportsRequest
+	(*WatchReportsResponse)(nil),   // 9: hush.v1.WatchReportsResponse
+	(*ReportRecord)(nil),           // 10: hush.v1.ReportRecord
+	(*WriteAnswersRequest)(nil),    // 11: hush.v1.WriteAnswersRequest
+	(*AnswerRecord)(nil),           // 12: hush.v1.AnswerRecord
+	(*WriteAnswersResponse)(nil),   // 13: hush.v1.WriteAnswersResponse
+	(*Signed)(nil),                 // 14: hush.v1.Signed
 }
 var file_hush_v1_mailbox_proto_depIdxs = []int32{
-	1,  // 0: hush.v1.Index.rounds:type_name -> hush.v1.IndexRound
-	15, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
-	15, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
-	15, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
-	15, // 4: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
-	11, // 5: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
-	13, // 6: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
-	2,  // 7: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
-	4,  // 8: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
-	6,  // 9: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
-	9,  // 10: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
-	12, // 11: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
-	3,  // 12: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
-	5,  // 13: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
-	7,  // 14: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
-	10, // 15: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
-	14, // 16: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 0: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
+	14, // 1: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
+	14, // 2: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
+	14, // 3: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
+	10, // 4: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
+	12, // 5: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
+	1,  // 6: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
+	3,  // 7: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
+	5,  // 8: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
+	8,  // 9: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
+	11, // 10: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
+	2,  // 11: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
+	4,  // 12: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
+	6,  // 13: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
+	9,  // 14: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
+	13, // 15: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_proto_init() }
@@ -998,7 +949,7 @@ func file_hush_v1_mailbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_proto_rawDesc), len(file_hush_v1_mailbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -149,8 +149,8 @@ func (h *harness) checkSignedIndexes(indexes []*hushpb.Signed, nextRound, lastRo
 			h.tb.Fatalf("index starts at round %d, expected %d", index.FirstRound, nextRound)
 		}
 		h.CheckIndex(index, h.committedRounds)
-		for _, hints := range index.Rounds {
-			round := index.FirstRound + hints.Offset
+		for _, hints := range testutil.RequireValue(directory.SplitIndex(index)) {
+			round := hints.Round
 			if expected := h.Store.FindNewestDirectory(round).Digest; !bytes.Equal(index.DirectoryDigest, expected[:]) {
 				h.tb.Fatalf("the index of round %d has directory_digest %x, expected %x", round, index.DirectoryDigest, expected)
 			}

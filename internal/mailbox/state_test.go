@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
@@ -30,7 +31,7 @@ func openSingleShardRound(control *mailboxtest.Machine[controlstate.Head], rando
 }
 
 func newControlMachine(t *testing.T) (*mailboxtest.Machine[controlstate.Head], *rand.Rand) {
-	return mailboxtest.NewMachine(t, controlstate.Config{RetentionRounds: 5000}.Apply, controlstate.LoadHead), rand.New(rand.NewPCG(1, 2))
+	return mailboxtest.NewMachine(t, controlstate.Config{RetentionRounds: 5000, Padding: controlstate.DerivePadding(time.Second)}.Apply, controlstate.LoadHead), rand.New(rand.NewPCG(1, 2))
 }
 
 func TestMismatchedStagedReportCommitsNothing(t *testing.T) {
@@ -52,7 +53,7 @@ func TestMismatchedStagedReportCommitsNothing(t *testing.T) {
 
 func TestIndexSizeIsPaddedAndThenGeometric(t *testing.T) {
 	const roundCount, bucketCount = 100, 256
-	padding := controlstate.DefaultPadding
+	padding := controlstate.DerivePadding(time.Second)
 	continueProbability := float64(padding.MeanExtraCount) / float64(padding.MeanExtraCount+1)
 	for _, realCount := range []int{0, 1, padding.MinHintCount, padding.MinHintCount + 3} {
 		control, random := newControlMachine(t)
@@ -69,7 +70,7 @@ func TestIndexSizeIsPaddedAndThenGeometric(t *testing.T) {
 				return controlstate.BuildRoundIndexes(reader, control.Head, control.Head.LastDecision)
 			})
 			for _, index := range indexes[:bucketCount] {
-				frequencies[len(index.Rounds[0].Hints)/onion.HintSize-max(realCount, padding.MinHintCount)] += 1.0 / (roundCount * bucketCount)
+				frequencies[len(index.Hints)/onion.HintSize-max(realCount, padding.MinHintCount)] += 1.0 / (roundCount * bucketCount)
 			}
 		}
 		for count := range 10 {

@@ -59,7 +59,7 @@ func TestWriteAndReadOnCluster(t *testing.T) {
 	write := Slot{Seed: franking.NewSeed(), Content: []byte("content"), Operation: onion.Operation{
 		Kind:    onion.OperationWrite,
 		Address: [onion.AddressSize]byte{1},
-		Hint:    [onion.HintSize]byte{1, 2, 3, 4, 5},
+		Hint:    [onion.HintSize]byte{1, 2, 3, 4},
 		Body:    bytes.Repeat([]byte{7}, cluster.Network.OnionLayout.RecordBodySize),
 	}}
 	stored := performSlot(write)

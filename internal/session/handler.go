@@ -101,11 +101,7 @@ type Index struct {
 }
 
 // RoundHints holds the hints of one round, dummies included.
-type RoundHints struct {
-	Round uint64
-	// Hints is a concatenation of onion.HintSize-byte hints, sorted.
-	Hints []byte
-}
+type RoundHints = directory.RoundHints
 
 // State is the state of a session's connection.
 type State uint8

@@ -25,17 +25,11 @@ func parseIndex(network *directory.Network, signed *hushpb.Signed) (*bucketIndex
 	if err := network.Verify(directory.Mailbox, signed, &document); err != nil {
 		return nil, err
 	}
-	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, FirstRound: document.FirstRound, LastRound: document.LastRound}
-	isValid := index.FirstRound <= index.LastRound && document.BucketBits <= directory.MaxBucketBits
-	var nextOffset uint64
-	for _, round := range document.Rounds {
-		isValid = isValid && nextOffset <= round.Offset && round.Offset <= index.LastRound-index.FirstRound && len(round.Hints)%onion.HintSize == 0
-		index.Rounds = append(index.Rounds, RoundHints{Round: index.FirstRound + round.Offset, Hints: round.Hints})
-		nextOffset = round.Offset + 1
+	rounds, err := directory.SplitIndex(&document)
+	if err != nil {
+		return nil, err
 	}
-	if !isValid {
-		return nil, fmt.Errorf("index of rounds %d to %d is malformed", index.FirstRound, index.LastRound)
-	}
+	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, FirstRound: document.FirstRound, LastRound: document.LastRound, Rounds: rounds}
 	return &bucketIndex{index, document.Bucket, document.BucketBits, document.DirectoryDigest}, nil
 }
 

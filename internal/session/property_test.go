@@ -68,8 +68,8 @@ func TestCacheRejectsAlteredPayload(t *testing.T) {
 
 func FuzzParseIndex(f *testing.F) {
 	entry := startFakeEntry(f)
-	f.Add(hushpb.Marshal(&hushpb.Index{FirstRound: 3, LastRound: 9, Rounds: []*hushpb.IndexRound{{Offset: 2, Hints: []byte("12345")}}}))
-	f.Add(hushpb.Marshal(&hushpb.Index{FirstRound: 3, LastRound: 4, Rounds: []*hushpb.IndexRound{{Offset: 2, Hints: []byte("1234")}}}))
+	f.Add(hushpb.Marshal(&hushpb.Index{FirstRound: 3, LastRound: 9, HintCounts: []uint32{1, 0}, Hints: []byte("1234")}))
+	f.Add(hushpb.Marshal(&hushpb.Index{FirstRound: 3, LastRound: 4, HintCounts: []uint32{1, 0, 0}, Hints: []byte("1234")}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		document, err := hushpb.Unmarshal[hushpb.Index](payload)
 		if err != nil {

@@ -230,10 +230,10 @@ func TestIndexesAreContiguous(t *testing.T) {
 			t.Fatalf("subscription is %v, expected %v", subscription.message, expected)
 		}
 	}
-	hints, directoryDigest := []byte("12345"), entry.directoryDigest
+	hints, directoryDigest := []byte("1234"), entry.directoryDigest
 	sendIndex := func(signer directory.Operator, bucket uint32, firstRound, lastRound uint64) {
 		index := &hushpb.Index{Bucket: bucket, BucketBits: 4, DirectoryDigest: directoryDigest[:], FirstRound: firstRound, LastRound: lastRound,
-			Rounds: []*hushpb.IndexRound{{Hints: hints}, {Offset: lastRound - firstRound, Hints: hints}}}
+			HintCounts: []uint32{1, 1}, Hints: slices.Concat(hints, hints)}
 		subscription.link.sendFrame(&hushpb.ServerFrame{Indexes: []*hushpb.Signed{entry.signDocument(signer, index)}})
 	}
 	expectIndex := func(expected Index) {
@@ -244,14 +244,14 @@ func TestIndexesAreContiguous(t *testing.T) {
 	}
 
 	expectSubscription(10, true)
-	sendIndex(directory.Mailbox, 0xa, 8, 12)
-	sendIndex(directory.Mailbox, 0xa, 8, 12)
-	expectIndex(Index{FirstRound: 10, LastRound: 12, Rounds: []RoundHints{{12, hints}}})
+	sendIndex(directory.Mailbox, 0xa, 8, 10)
+	sendIndex(directory.Mailbox, 0xa, 8, 10)
+	expectIndex(Index{FirstRound: 10, LastRound: 10, Rounds: []RoundHints{{Round: 10, Hints: hints}}})
 
 	oldest := entry.network.RoundAt(time.Now().Add(-directory.MessageLifetime))
 	recent := entry.network.RoundAt(time.Now().Add(-time.Hour))
 	sendIndex(directory.Mailbox, 0xa, oldest, recent)
-	expectIndex(Index{FirstRound: oldest, LastRound: recent, FollowsGap: true, Rounds: []RoundHints{{oldest, hints}, {recent, hints}}})
+	expectIndex(Index{FirstRound: oldest, LastRound: recent, FollowsGap: true, Rounds: []RoundHints{{Round: recent - 1, Hints: hints}, {Round: recent, Hints: hints}}})
 
 	// A withheld round, another bucket, a forgery and a withheld directory each end the connection.
 	sendIndex(directory.Mailbox, 0xa, recent+2, recent+3)
@@ -265,7 +265,7 @@ func TestIndexesAreContiguous(t *testing.T) {
 	expectSubscription(recent+1, true)
 
 	sendIndex(directory.Mailbox, onion.BucketBroadcast, 20, 21)
-	expectIndex(Index{IsBroadcast: true, FirstRound: 20, LastRound: 21, FollowsGap: true, Rounds: []RoundHints{{20, hints}, {21, hints}}})
+	expectIndex(Index{IsBroadcast: true, FirstRound: 20, LastRound: 21, FollowsGap: true, Rounds: []RoundHints{{Round: 20, Hints: hints}, {Round: 21, Hints: hints}}})
 	session.SetBackground(true)
 	expectSubscription(recent+1, false)
 }

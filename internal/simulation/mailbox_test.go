@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/hushpb"
@@ -69,7 +70,7 @@ func (n *network) addMailboxTier() {
 	n.queuedAnswers = map[string]uint64{}
 	n.changeMailboxShards()
 	n.mailboxControl = addGroup(n.schedule, "mailbox control", func() *controlMachine {
-		return mailboxtest.NewMachine(n, controlstate.Config{RetentionRounds: 3 * controlstate.SegmentRounds}.Apply, controlstate.LoadHead)
+		return mailboxtest.NewMachine(n, controlstate.Config{RetentionRounds: 3 * controlstate.SegmentRounds, Padding: controlstate.DerivePadding(time.Second)}.Apply, controlstate.LoadHead)
 	})
 	n.mailboxControl.checkCommit = n.checkDecisions
 	for _, number := range mailboxShardNumbers {

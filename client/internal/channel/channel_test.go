@@ -52,9 +52,7 @@ func TestHintsCountWrites(t *testing.T) {
 			}
 		}
 		slices.SortFunc(hints, bytes.Compare)
-		var matcher Matcher
-		matcher.Reset(round, slices.Concat(slices.CompactFunc(hints, bytes.Equal)...))
-		matcher.Match(key, func(isDaily bool) { expected[isDaily]-- })
+		new(Matcher).Match(key, round, slices.Concat(slices.CompactFunc(hints, bytes.Equal)...), func(isDaily bool) { expected[isDaily]-- })
 		if expected[false] != 0 || expected[true] != 0 {
 			t.Fatalf("the match counts differ from the write counts by %v", expected)
 		}

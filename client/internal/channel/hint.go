@@ -3,24 +3,21 @@ package channel
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/rand"
 	"encoding/binary"
-	"sort"
 
-	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/symmetric"
 	"hushmarket.example/hush/onion"
 )
 
-// OrdinalCount is the number of independent hints that a channel has in each round. A writer gives
-// each of its writes a different ordinal, so a reader counts the writes by counting its hints.
-const OrdinalCount = directory.MaxSlotsPerRound
+// OrdinalCount is the number of independent hints that a channel has in each round: one AES block. A
+// writer uses them in turn, so a reader counts the writes by counting its hints. Further writes repeat
+// a hint, which the index lists once, and the reader learns of them from its first reply.
+const OrdinalCount = aes.BlockSize / onion.HintSize
 
-// The last byte of a hint, once unmasked, is 0 for a ten-minute mailbox. For a daily mailbox, which
-// may have several writers, it is dailyFlag and seven random bits that keep their hints distinct.
-const dailyFlag = 0x80
+// dailyFlag is XORed with the hint of a write to a daily mailbox.
+const dailyFlag = 1
 
-type keystream [OrdinalCount * onion.HintSize]byte
+type keystream [aes.BlockSize]byte
 
 // HintKey computes and recognizes the hints of one channel.
 type HintKey struct{ block cipher.Block }
@@ -36,13 +33,9 @@ func (k Key) DeriveHintKey() HintKey {
 }
 
 func (k HintKey) fillKeystream(stream *keystream, round uint64) {
-	for offset := 0; offset < len(stream); offset += aes.BlockSize {
-		binary.BigEndian.PutUint64(stream[offset:], round)
-		binary.BigEndian.PutUint64(stream[offset+8:], uint64(offset/aes.BlockSize))
-	}
-	for offset := 0; offset < len(stream); offset += aes.BlockSize {
-		k.block.Encrypt(stream[offset:], stream[offset:])
-	}
+	*stream = keystream{}
+	binary.BigEndian.PutUint64(stream[:], round)
+	k.block.Encrypt(stream[:], stream[:])
 }
 
 // ComputeHint returns the hint of the write with the given ordinal in round.
@@ -51,47 +44,37 @@ func (k HintKey) ComputeHint(round uint64, ordinal int, isDaily bool) [onion.Hin
 	k.fillKeystream(&stream, round)
 	hint := [onion.HintSize]byte(stream[ordinal*onion.HintSize:])
 	if isDaily {
-		var random [1]byte
-		rand.Read(random[:])
-		hint[onion.HintSize-1] ^= dailyFlag | random[0]
+		hint[onion.HintSize-1] ^= dailyFlag
 	}
 	return hint
 }
 
-// Matcher searches the hints of one round for those of many channels. The zero value has no hints.
-type Matcher struct {
-	round uint64
-	hints []byte
-	// filter has the bit set for the first 12 bits of each hint.
-	filter [64]uint64
-	stream keystream
-}
+// Matcher searches the hints of a round for those of a channel. It holds only a buffer.
+type Matcher struct{ stream keystream }
 
-// Reset loads the sorted, concatenated hints of round.
-func (m *Matcher) Reset(round uint64, hints []byte) {
-	m.round, m.hints = round, hints
-	clear(m.filter[:])
-	for ; len(hints) >= onion.HintSize; hints = hints[onion.HintSize:] {
-		prefix := binary.BigEndian.Uint32(hints)
-		m.filter[prefix>>26] |= 1 << (prefix >> 20 & 63)
-	}
-}
-
-// Match calls handleMatch for each hint that belongs to key. A foreign hint matches with probability 2^-29.
-func (m *Matcher) Match(key HintKey, handleMatch func(isDaily bool)) {
-	key.fillKeystream(&m.stream, m.round)
-	hintCount := len(m.hints) / onion.HintSize
-	getPrefix := func(i int) uint32 { return binary.BigEndian.Uint32(m.hints[i*onion.HintSize:]) }
+// Match calls handleMatch for each of round's sorted, concatenated hints that belongs to key. A foreign
+// hint matches with probability 2^-29.
+func (m *Matcher) Match(key HintKey, round uint64, hints []byte, handleMatch func(isDaily bool)) {
+	key.fillKeystream(&m.stream, round)
 	for offset := 0; offset < len(m.stream); offset += onion.HintSize {
-		prefix := binary.BigEndian.Uint32(m.stream[offset:])
-		if m.filter[prefix>>26]&(1<<(prefix>>20&63)) == 0 {
-			continue
-		}
-		i := sort.Search(hintCount, func(i int) bool { return getPrefix(i) >= prefix })
-		for ; i < hintCount && getPrefix(i) == prefix; i++ {
-			if last := m.hints[(i+1)*onion.HintSize-1] ^ m.stream[offset+onion.HintSize-1]; last == 0 || last >= dailyFlag {
-				handleMatch(last != 0)
+		expected := binary.BigEndian.Uint32(m.stream[offset:])
+		for rest := skipLesserHints(hints, expected&^dailyFlag); len(rest) > 0; rest = rest[onion.HintSize:] {
+			difference := binary.BigEndian.Uint32(rest) ^ expected
+			if difference > dailyFlag {
+				break
 			}
+			handleMatch(difference == dailyFlag)
 		}
 	}
+}
+
+// skipLesserHints is a binary search without branches on the hints, which are unpredictable.
+func skipLesserHints(hints []byte, limit uint32) []byte {
+	start := 0
+	for count := len(hints) / onion.HintSize; count > 0; count /= 2 {
+		middle := binary.BigEndian.Uint32(hints[(start+count/2)*onion.HintSize:])
+		isLessMask := int((int64(middle) - int64(limit)) >> 63)
+		start += (count - count/2) & isLessMask
+	}
+	return hints[start*onion.HintSize:]
 }

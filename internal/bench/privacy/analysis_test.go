@@ -29,8 +29,8 @@ func TestStatisticsMatchKnownValues(t *testing.T) {
 func TestOnlyTheMinimumSizeHidesQuietBuckets(t *testing.T) {
 	options, random := Options{MemberCount: 2000, PairCount: 100, BucketCount: 16, RoundCount: 20_000, SessionRounds: 80}, rand.New(rand.NewPCG(1, 2))
 	plan := drawSchedule(random, options)
-	for _, padding := range []controlstate.Padding{{MeanExtraCount: 2}, controlstate.DefaultPadding} {
-		if ranking, expected := modelDisclosure(random, options, plan, padding), padding != controlstate.DefaultPadding; ranking.IsAboveChance != expected {
+	for _, padding := range []controlstate.Padding{{MeanExtraCount: 2}, defaultPadding} {
+		if ranking, expected := modelDisclosure(random, options, plan, padding), padding != defaultPadding; ranking.IsAboveChance != expected {
 			t.Errorf("the ranking is %+v, expected IsAboveChance to be %t", ranking, expected)
 		}
 	}

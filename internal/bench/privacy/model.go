@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sort"
+	"time"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/mailbox/controlstate"
@@ -27,9 +28,12 @@ const (
 	maxModelRounds     = 1e9
 )
 
+var defaultPadding = controlstate.DerivePadding(directory.DefaultRoundInterval)
+
 // comparedPaddings are the production padding, and alternatives that show what each of its parts gains.
 var comparedPaddings = []controlstate.Padding{
-	{}, {MeanExtraCount: 2}, {MeanExtraCount: 10}, {MinHintCount: 4, MeanExtraCount: 2}, controlstate.DefaultPadding, {MinHintCount: 16, MeanExtraCount: 4},
+	{}, {MeanExtraCount: 2}, {MeanExtraCount: 10}, {MinHintCount: 4, MeanExtraCount: 2}, {MinHintCount: 5, MeanExtraCount: 1},
+	defaultPadding, {MinHintCount: 8, MeanExtraCount: 2},
 }
 
 // scenario describes a member who writes to one of two buckets. The entry must say which.
@@ -43,15 +47,19 @@ type scenario struct {
 	otherWriteRate float64
 }
 
+// roundSeconds converts the scenarios' rates, which are per second.
+const roundSeconds = float64(directory.DefaultRoundInterval) / float64(time.Second)
+
 var scenarios = []scenario{
-	{"isolated, 16 writes per round", directory.MaxSlotsPerRound, 1, 0},
+	{"isolated, all 4 hints of a channel in every round", 4, 1, 0},
 	{"isolated, 1 write per round", 1, 1, 0},
-	{"isolated, 1 write in 10 rounds", 1, 0.1, 0},
-	{"isolated, 1 write in 100 rounds", 1, 0.01, 0},
-	{"passive, 1 in 10, 1 other write per round", 1, 0.1, 1},
-	{"passive, 1 in 10, 2.7 other writes", 1, 0.1, 2.7},
-	{"passive, 1 in 10, 8 other writes", 1, 0.1, 8},
-	{"passive, 1 in 10, 31 other writes", 1, 0.1, 31},
+	{"isolated, 1 write per second", 1, roundSeconds, 0},
+	{"isolated, 1 write in 10 s", 1, 0.1 * roundSeconds, 0},
+	{"isolated, 1 write in 100 s", 1, 0.01 * roundSeconds, 0},
+	{"passive, 1 write in 10 s, 1 other per second", 1, 0.1 * roundSeconds, roundSeconds},
+	{"passive, 1 write in 10 s, 2.7 others per second", 1, 0.1 * roundSeconds, 2.7 * roundSeconds},
+	{"passive, 1 write in 10 s, 8 others per second", 1, 0.1 * roundSeconds, 8 * roundSeconds},
+	{"passive, 1 write in 10 s, 31 others per second", 1, 0.1 * roundSeconds, 31 * roundSeconds},
 }
 
 // PaddingModel holds the modeled figures of one padding.
@@ -103,7 +111,7 @@ func modelDisclosure(random *rand.Rand, options Options, plan *schedule, padding
 		}
 	}
 	name := fmt.Sprintf("%d + %d", padding.MinHintCount, padding.MeanExtraCount)
-	if padding == controlstate.DefaultPadding {
+	if padding == defaultPadding {
 		name += " (default)"
 	}
 	return rankPartners(name, correlateIndexes(plan.sessions, buckets, hintCounts), plan.pairs)

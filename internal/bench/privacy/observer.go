@@ -168,9 +168,7 @@ func (o *observer) fetchHintCounts(ctx context.Context, round uint64) ([]int, er
 		if err := o.cluster.Network.Verify(directory.Mailbox, signed, &index); err != nil {
 			return nil, err
 		}
-		for _, indexRound := range index.Rounds {
-			hintCounts[bucket] += len(indexRound.Hints) / onion.HintSize
-		}
+		hintCounts[bucket] = len(index.Hints) / onion.HintSize
 	}
 	return hintCounts, nil
 }

@@ -19,9 +19,7 @@ import (
 
 const (
 	// An element of the entry's input starts with the member key, and one of the mailbox tier's with an index.
-	memberKeySize = 32
-	// trafficPeriodRounds is a multiple of the background schedule's period.
-	trafficPeriodRounds  = 64
+	memberKeySize        = 32
 	progressPeriodRounds = 50
 )
 
@@ -136,7 +134,7 @@ func (r *recording) addRound(network *directory.Network, observed *observation) 
 	traffic := r.members.backgroundMember.GetTraffic()
 	if elapsed := round.number - r.rounds[0].number; elapsed == 0 {
 		r.initialBackgroundBytes = traffic.SentBytes + traffic.ReceivedBytes
-	} else if elapsed%trafficPeriodRounds == 0 {
+	} else if elapsed%network.Schedule.BackgroundRounds == 0 {
 		r.BackgroundBytesPerRound = float64(traffic.SentBytes+traffic.ReceivedBytes-r.initialBackgroundBytes) / float64(elapsed)
 	}
 	r.ElapsedRoundCount = int(round.number-r.rounds[0].number) + 1

@@ -5,10 +5,13 @@ import (
 	"io"
 	"slices"
 	"text/tabwriter"
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
 )
 
 // DayRounds is the number of rounds in a day at the default round interval.
-const DayRounds = 86_400
+const DayRounds = int(24 * time.Hour / directory.DefaultRoundInterval)
 
 // Result holds the figures of an experiment.
 type Result struct {
@@ -96,7 +99,7 @@ func (r *Result) WriteText(output io.Writer) error {
 		r.Traffic.OverloadedRoundCount, r.Traffic.OnionCount, r.Traffic.SentCount, r.Traffic.ReadCount)
 	fmt.Fprintf(table, "Logs, metrics and status pages: %d findings in %d bytes.\n", len(r.Diagnostics.Findings), r.Diagnostics.ByteCount)
 	if rate := r.Traffic.BackgroundBytesPerRound; rate > 0 {
-		fmt.Fprintf(table, "A background member's traffic: %.0f bytes per round, or %.1f MB in %d rounds.\n", rate, rate*DayRounds/1e6, DayRounds)
+		fmt.Fprintf(table, "A background member's traffic: %.0f bytes per round, or %.1f MB in %d rounds.\n", rate, rate*float64(DayRounds)/1e6, DayRounds)
 	}
 
 	fmt.Fprint(table, "\nOPERATOR\tINPUTS SCANNED\tSENDER IDENTIFIED\n")

@@ -58,7 +58,7 @@ func (t transaction) storeHints(decision *hushpb.Decision, open *hushpb.MailboxC
 	for _, bucket := range listBuckets(open.BucketBits) {
 		// A repeated hint would be recognizably real.
 		hints := slices.Compact(sortHints(hintsByBucket[bucket]))
-		for range DefaultPadding.DrawDummyCount(noise, len(hints)) {
+		for range t.Padding.DrawDummyCount(noise, len(hints)) {
 			hints = append(hints, hint(binary.BigEndian.AppendUint64(nil, noise.Uint64())))
 		}
 		// Sorting hides which hints are dummies.
@@ -114,7 +114,7 @@ func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision)
 			FirstRound: decision.PreviousRound + 1, LastRound: decision.Round,
 		}
 		if hints := reader.Get(buildIndexKey(bucket, decision.Round)); hints != nil {
-			index.Rounds = []*hushpb.IndexRound{{Offset: index.LastRound - index.FirstRound, Hints: bytes.Clone(hints)}}
+			appendHints(index, decision.Round, hints)
 		}
 		indexes = append(indexes, index)
 	}
@@ -140,8 +140,17 @@ func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRo
 		LastRound:       min(lastRound, lastDirectoryRound, segmentStart+SegmentRounds-1),
 	}
 	for key, loadValue := range reader.Scan(buildIndexKey(index.Bucket, decisions[0].Round), append(buildIndexKey(index.Bucket, index.LastRound), 0)) {
-		round := segmentStart + uint64(binary.BigEndian.Uint16(key[len(key)-2:]))
-		index.Rounds = append(index.Rounds, &hushpb.IndexRound{Offset: round - firstRound, Hints: bytes.Clone(loadValue())})
+		appendHints(index, segmentStart+uint64(binary.BigEndian.Uint16(key[len(key)-2:])), loadValue())
 	}
 	return index
+}
+
+// appendHints adds a round of index's range. Rounds must ascend.
+func appendHints(index *hushpb.Index, round uint64, hints []byte) {
+	remainingCount := int(index.LastRound - round + 1)
+	if index.HintCounts == nil {
+		index.HintCounts = make([]uint32, remainingCount)
+	}
+	index.HintCounts[len(index.HintCounts)-remainingCount] = uint32(len(hints) / onion.HintSize)
+	index.Hints = append(index.Hints, hints...)
 }

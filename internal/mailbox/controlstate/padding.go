@@ -1,6 +1,9 @@
 package controlstate
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 // Padding determines the number of dummy hints in each bucket and committed round. The entry sees
 // both the size of each index and who is online, and could otherwise correlate the two.
@@ -13,9 +16,11 @@ type Padding struct {
 	MeanExtraCount int
 }
 
-// DefaultPadding is part of the replicated state machine: all replicas must use the same values. With
-// 1 s rounds, each hint per round costs a client 0.43 MB a day. See journal/dummy-hints.md.
-var DefaultPadding = Padding{MinHintCount: 8, MeanExtraCount: 2}
+// DerivePadding returns a network's padding. At 2.7 writes per second, the mean of a production bucket,
+// fewer than 1% of rounds of up to 2 s exceed MinHintCount. See journal/dummy-hints.md.
+func DerivePadding(roundInterval time.Duration) Padding {
+	return Padding{MinHintCount: 4 + int(4*roundInterval/time.Second), MeanExtraCount: 2}
+}
 
 // PadCount returns the least size of an index with realCount real hints.
 func (p Padding) PadCount(realCount int) int { return max(realCount, p.MinHintCount) }

@@ -36,6 +36,7 @@ var resultRefused = []byte{1}
 type Config struct {
 	// RetentionRounds is how long decisions and hints are kept.
 	RetentionRounds uint64
+	Padding         Padding
 }
 
 // transaction is the application of one command.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/shardstate"
 	"hushmarket.example/hush/internal/reportwire"
@@ -86,7 +87,7 @@ func (m *Model) GenerateWrite(random *rand.Rand, address [32]byte, bucket uint32
 		Address: address,
 		WriteID: [16]byte{byte(random.IntN(12))},
 		Bucket:  bucket,
-		Hint:    [5]byte(GenerateBytes(random, 5)),
+		Hint:    [onion.HintSize]byte(GenerateBytes(random, onion.HintSize)),
 		Body:    GenerateBytes(random, m.Layout.RecordBodySize),
 	}, GenerateBytes(random, m.Layout.TrailerSize)}
 }
@@ -242,8 +243,8 @@ func (m *Model) CheckReportsReceived(firstRound uint64) {
 // CheckIndex requires that index lists the hints of committedRounds, and no hints of other rounds or buckets.
 func (m *Model) CheckIndex(index *hushpb.Index, committedRounds map[uint64][]Operation) {
 	listed := map[uint64][][]byte{}
-	for _, entry := range index.Rounds {
-		round, hints := index.FirstRound+entry.Offset, slices.Collect(slices.Chunk(entry.Hints, onion.HintSize))
+	for _, entry := range testutil.RequireValue(directory.SplitIndex(index)) {
+		round, hints := entry.Round, slices.Collect(slices.Chunk(entry.Hints, onion.HintSize))
 		if _, isCommitted := committedRounds[round]; !isCommitted || round > index.LastRound || !slices.IsSortedFunc(hints, bytes.Compare) {
 			m.t.Fatalf("the index of rounds %d to %d has unexpected or unsorted hints in round %d", index.FirstRound, index.LastRound, round)
 		}
@@ -252,7 +253,7 @@ func (m *Model) CheckIndex(index *hushpb.Index, committedRounds map[uint64][]Ope
 	for round, operations := range committedRounds {
 		for _, write := range operations {
 			isExpected := write.Kind == onion.OperationWrite && write.Bucket == index.Bucket && index.FirstRound <= round && round <= index.LastRound
-			if isListed := slices.ContainsFunc(listed[round], func(hint []byte) bool { return [5]byte(hint) == write.Hint }); isListed != isExpected {
+			if isListed := slices.ContainsFunc(listed[round], func(hint []byte) bool { return [onion.HintSize]byte(hint) == write.Hint }); isListed != isExpected {
 				m.t.Fatalf("round %d, bucket %d: hint listed is %t, expected %t", round, index.Bucket, isListed, isExpected)
 			}
 		}
