@@ -12,7 +12,12 @@ import (
 type sessionHandler struct{ *Client }
 
 func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotCount int) ([]session.Slot, error) {
-	return evaluateTransaction(h.Client, func() ([]session.Slot, error) { return h.fillSlots(round, keys, slotCount), nil })
+	return evaluateTransaction(h.Client, func() ([]session.Slot, error) {
+		if h.trace.Fill != nil {
+			h.trace.Fill(round)
+		}
+		return h.fillSlots(round, keys, slotCount), nil
+	})
 }
 
 func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {

@@ -31,6 +31,8 @@ func NewShared() *Shared { return (*Shared)(session.NewShared()) }
 type Trace struct {
 	// Event receives what a subscriber receives.
 	Event func(Event)
+	// Fill reports that the slots of round are about to be filled.
+	Fill func(round uint64)
 	// Attempt reports a write that was put in a slot.
 	Attempt func(Attempt)
 	// Stored reports the mailbox's acknowledgement of a fragment. Its Round is the one that stored it.
