@@ -40,11 +40,12 @@ var ErrMalformedFrame = errors.New("malformed frame")
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Conn carries length-prefixed protobuf frames. One goroutine may read while any number write.
-// After an error, the connection must be closed.
+// After an error other than netpoll.ErrWouldBlock, the connection must be closed.
 type Conn struct {
 	stream *tls.Conn
 	// ReadLimit is the size of the largest frame that ReadFrame accepts. Only the reader may change it.
 	ReadLimit int
+	partial   partialFrame
 }
 
 // Dial connects to the entry replica at address.
@@ -88,31 +89,52 @@ func runHandshake(ctx context.Context, stream *tls.Conn, readLimit int) (*Conn, 
 }
 
 // ReadFrame decodes the next frame into message. It returns io.EOF if the peer closed between frames.
+// After netpoll.ErrWouldBlock, the next call continues the frame.
 func (c *Conn) ReadFrame(message proto.Message) error {
-	return readFrame(c.stream, c.ReadLimit, message)
+	return c.partial.readFrame(c.stream, c.ReadLimit, message)
 }
 
-func readFrame(reader io.Reader, sizeLimit int, message proto.Message) error {
-	var header [headerSize]byte
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
+// partialFrame holds the bytes that have been read of the next frame.
+type partialFrame struct {
+	header       [headerSize]byte
+	headerLength int
+	// body is from bufferPool. It is nil until header is complete.
+	body *[]byte
+}
+
+func (f *partialFrame) readFrame(reader io.Reader, sizeLimit int, message proto.Message) error {
+	err := f.readRemainder(reader, sizeLimit)
+	if err != nil {
+		if f.headerLength > 0 && errors.Is(err, io.EOF) {
+			return io.ErrUnexpectedEOF
+		}
 		return err
 	}
-	size := int64(binary.BigEndian.Uint32(header[:]))
+	if err = proto.Unmarshal(*f.body, message); err != nil {
+		err = fmt.Errorf("%w: %w", ErrMalformedFrame, err)
+	}
+	bufferPool.Put(f.body)
+	*f = partialFrame{}
+	return err
+}
+
+func (f *partialFrame) readRemainder(reader io.Reader, sizeLimit int) error {
+	count, err := io.ReadFull(reader, f.header[f.headerLength:])
+	if f.headerLength += count; err != nil {
+		return err
+	}
+	size := int64(binary.BigEndian.Uint32(f.header[:]))
 	if size > int64(sizeLimit) {
 		return fmt.Errorf("%w: size %d exceeds the limit of %d bytes", ErrMalformedFrame, size, sizeLimit)
 	}
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
-	if _, err := io.ReadFull(reader, *buffer); errors.Is(err, io.EOF) {
-		return io.ErrUnexpectedEOF
-	} else if err != nil {
-		return err
+	if f.body == nil {
+		f.body = bufferPool.Get().(*[]byte)
+		*f.body = slices.Grow((*f.body)[:0], int(size))
 	}
-	if err := proto.Unmarshal(*buffer, message); err != nil {
-		return fmt.Errorf("%w: %w", ErrMalformedFrame, err)
-	}
-	return nil
+	body := *f.body
+	count, err = io.ReadFull(reader, body[len(body):size])
+	*f.body = body[:len(body)+count]
+	return err
 }
 
 // WriteFrame sends each message as a frame, in one system call for every 16 KiB.

@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/netpoll"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 )
@@ -169,16 +172,41 @@ func TestReceiptProvesOneSubmission(t *testing.T) {
 	}
 }
 
+// interruptedReader returns netpoll.ErrWouldBlock before each byte.
+type interruptedReader struct {
+	reader  io.Reader
+	isReady bool
+}
+
+func (r *interruptedReader) Read(buffer []byte) (int, error) {
+	if r.isReady = !r.isReady; !r.isReady {
+		return 0, netpoll.ErrWouldBlock
+	}
+	return r.reader.Read(buffer[:1])
+}
+
 func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 0x2a, 0})
+	f.Add([]byte{0, 0, 0, 0})
+	f.Add([]byte{0, 0, 0, 2, 0x2a})
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		const sizeLimit = 256
 		reader := bytes.NewReader(input)
-		err := readFrame(reader, sizeLimit, new(hushpb.ClientFrame))
+		var frame hushpb.ClientFrame
+		err := new(partialFrame).readFrame(reader, sizeLimit, &frame)
 		size := len(input) - reader.Len() - headerSize
 		if size > sizeLimit || err == nil && size != int(binary.BigEndian.Uint32(input)) {
 			t.Fatalf("read %d bytes after header %x", size, input[:headerSize])
+		}
+		var partial partialFrame
+		var resumed hushpb.ClientFrame
+		interrupted, resumedErr := &interruptedReader{reader: bytes.NewReader(input)}, error(netpoll.ErrWouldBlock)
+		for errors.Is(resumedErr, netpoll.ErrWouldBlock) {
+			resumedErr = partial.readFrame(interrupted, sizeLimit, &resumed)
+		}
+		if fmt.Sprint(resumedErr) != fmt.Sprint(err) || !proto.Equal(&resumed, &frame) {
+			t.Fatalf("interrupted reads give %v and error %v, expected %v and error %v", &resumed, resumedErr, &frame, err)
 		}
 	})
 }

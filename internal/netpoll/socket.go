@@ -1,0 +1,185 @@
+// Package netpoll serves many mostly idle TCP connections without a goroutine wake-up for each packet.
+//
+// [Socket.Write] never blocks, so one goroutine can write to any number of peers, and a slow peer
+// delays no other. On Linux, a [Poller] reads all of its readable sockets in one pass. On other
+// systems the same API uses a goroutine for each reader and for each write.
+package netpoll
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// ErrWouldBlock is returned by Socket.Read during Poller.Serve. It is a temporary net.Error, so a
+// tls.Conn stays usable after it.
+var ErrWouldBlock net.Error = wouldBlockError{}
+
+// ErrBacklogFull is returned by the Socket.Write that exceeds the backlog limit.
+var ErrBacklogFull = errors.New("the peer reads too slowly: the write backlog is full")
+
+type wouldBlockError struct{}
+
+func (wouldBlockError) Error() string   { return "the read would block" }
+func (wouldBlockError) Timeout() bool   { return true }
+func (wouldBlockError) Temporary() bool { return true }
+
+const noDescriptor = -1
+
+// blockingWriter is a handle that waits in the runtime's poller.
+type blockingWriter interface {
+	io.WriteCloser
+	SetWriteDeadline(deadline time.Time) error
+}
+
+// Socket is a net.Conn whose Write never blocks. It sets its own write deadlines. A failed write closes it.
+type Socket struct {
+	// mutex is held during each use of descriptor, so that no call reaches a reused number.
+	mutex sync.Mutex
+	// descriptor is noDescriptor after Close, and if only blocking I/O is available.
+	descriptor int
+	// isPolled means that descriptor has replaced Conn, and is unknown to the runtime's poller.
+	isPolled bool
+	isClosed bool
+	// isDraining is true while drainBacklog runs. Otherwise backlog is empty.
+	isDraining bool
+	backlog    []byte
+	// drained is signaled when isDraining becomes false.
+	drained sync.Cond
+	// writer is the handle of the latest blocking write. Close closes it to interrupt that write.
+	writer blockingWriter
+
+	// readMutex is held during each call of readAvailable. It guards the next three fields.
+	readMutex     sync.Mutex
+	readAvailable func() error // nil outside Poller.Serve
+	// readBudget is the number of bytes that Read may still take in this pass of the Poller.
+	readBudget int
+	// readResult receives the error that ends Poller.Serve.
+	readResult chan error
+
+	net.Conn
+	maxBacklogSize int
+	writeTimeout   time.Duration
+	closed         chan struct{}
+}
+
+// NewSocket takes ownership of conn. The Socket buffers up to maxBacklogSize bytes behind a blocked
+// write, which may last writeTimeout.
+func NewSocket(conn net.Conn, maxBacklogSize int, writeTimeout time.Duration) *Socket {
+	s := &Socket{
+		Conn: conn, writer: conn, descriptor: findDescriptor(conn),
+		maxBacklogSize: maxBacklogSize, writeTimeout: writeTimeout, closed: make(chan struct{}),
+	}
+	s.drained.L = &s.mutex
+	return s
+}
+
+// Read implements net.Conn. Once Poller.Serve has started, only its readAvailable may call it.
+func (s *Socket) Read(buffer []byte) (int, error) {
+	s.mutex.Lock()
+	if !s.isPolled {
+		s.mutex.Unlock()
+		return s.Conn.Read(buffer)
+	}
+	defer s.mutex.Unlock()
+	if s.readBudget <= 0 {
+		return 0, ErrWouldBlock
+	}
+	size, err := readDescriptor(s.descriptor, buffer)
+	if s.readBudget -= size; size < len(buffer) {
+		s.readBudget = 0 // The kernel's buffer is empty, so another call would fail.
+	}
+	return size, err
+}
+
+// Write passes data to the kernel, and buffers what the kernel does not accept at once.
+func (s *Socket) Write(data []byte) (size int, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.isClosed:
+		err = net.ErrClosed
+	case len(s.backlog)+len(data) > s.maxBacklogSize:
+		err = ErrBacklogFull
+	case s.descriptor != noDescriptor && !s.isDraining:
+		size, err = writeDescriptor(s.descriptor, data)
+	}
+	if err != nil {
+		s.closeLocked()
+		return 0, err
+	}
+	if s.backlog = append(s.backlog, data[size:]...); len(s.backlog) > 0 && !s.isDraining {
+		s.isDraining = true
+		go s.drainBacklog()
+	}
+	return len(data), nil
+}
+
+func (s *Socket) drainBacklog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.backlog) > 0 {
+		if s.writeBacklogLocked() != nil {
+			s.closeLocked()
+		}
+	}
+	s.isDraining = false
+	s.drained.Broadcast()
+}
+
+// writeBacklogLocked releases mutex while it blocks.
+func (s *Socket) writeBacklogLocked() error {
+	if s.isPolled {
+		file, err := openRuntimeFile(s.descriptor)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		s.writer = file
+	}
+	writer, data := s.writer, s.backlog
+	s.backlog = nil
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	_ = writer.SetWriteDeadline(time.Now().Add(s.writeTimeout)) // It fails only if the write does.
+	_, err := writer.Write(data)
+	return err
+}
+
+// WaitUntilDrained blocks until the kernel has accepted all written bytes, or the Socket is closed.
+func (s *Socket) WaitUntilDrained() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waitUntilDrainedLocked()
+}
+
+func (s *Socket) waitUntilDrainedLocked() {
+	for s.isDraining {
+		s.drained.Wait()
+	}
+}
+
+// Closed returns a channel that is closed with the Socket.
+func (s *Socket) Closed() <-chan struct{} { return s.closed }
+
+// Close discards the backlog. It is idempotent, and never waits for the peer.
+func (s *Socket) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closeLocked()
+	return nil
+}
+
+func (s *Socket) closeLocked() {
+	if s.isClosed {
+		return
+	}
+	s.writer.Close() // It is Conn unless isPolled.
+	if s.isPolled {
+		closeDescriptor(s.descriptor)
+	}
+	s.isClosed, s.isPolled, s.descriptor, s.backlog = true, false, noDescriptor, nil
+	close(s.closed)
+}
