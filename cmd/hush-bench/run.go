@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +16,6 @@ import (
 	"hushmarket.example/hush/internal/bench"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/notify"
 )
 
 const (
@@ -69,7 +67,7 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 	set.IntVar(&options.slice.Index, "slice", allSlices, "run only the slice with this index, from 0; -1 runs all on this host")
 	set.Int64Var(&options.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix `time`, to align the slices")
 	set.StringVar(&options.historyPath, "history", "", "write the history to this `file`, or to FILE.0, FILE.1 and so on for several slices")
-	set.StringVar(&options.profilePath, "cpu-profile", "", "write a CPU profile of the generator to this `file`")
+	set.StringVar(&options.profilePath, "cpu-profile", "", "write a CPU profile of the generator's phases to this `file`")
 	set.BoolVar(&options.isKept, "keep", false, "keep the temporary directory, with the nodes' logs, also after a success")
 	set.BoolVar(&options.isJSON, "json", false, "print the summary as JSON")
 	set.BoolVar(&options.isChild, "child", false, "run one slice for a parent process")
@@ -145,15 +143,6 @@ func (o *runOptions) recordHistories(ctx context.Context, load *workload.Workloa
 	return []string{o.historyPath}, o.runSlice(ctx, load, progress)
 }
 
-// waitForStartTime implements --start-at.
-func (o *runOptions) waitForStartTime(ctx context.Context) error {
-	delay := time.Until(time.Unix(o.startUnixSeconds, 0))
-	if delay < 0 {
-		return fmt.Errorf("the set-up ended %v after --start-at: choose a later time", -delay.Round(time.Millisecond))
-	}
-	return notify.Sleep(ctx, delay)
-}
-
 // runSlice runs one slice in this process.
 func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, progress io.Writer) (err error) {
 	plan, err := load.BuildPlan(o.slice)
@@ -167,10 +156,10 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 	defer func() { err = errors.Join(err, historyFile.Close()) }()
 	options := bench.Options{Plan: plan, InviteCode: o.inviteCode, History: historyFile, Progress: progress}
 	if o.isChild {
-		ctx, options.WaitForStart = attachToParent(ctx)
+		ctx, options.WaitForSlices = attachToParent(ctx)
 	}
 	if o.startUnixSeconds != 0 {
-		options.WaitForStart = o.waitForStartTime
+		options.WarmupStart = time.Unix(o.startUnixSeconds, 0)
 	}
 	if o.inviteCode == "" {
 		cluster, err := localcluster.Open(o.clusterDirectory, localcluster.Options{})
@@ -194,10 +183,7 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 			return err
 		}
 		defer profileFile.Close()
-		if err := pprof.StartCPUProfile(profileFile); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
+		options.CPUProfile = profileFile
 	}
 	return bench.Run(ctx, options)
 }

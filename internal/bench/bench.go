@@ -12,9 +12,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/internal/bench/fault"
 	"hushmarket.example/hush/internal/bench/history"
@@ -29,6 +32,8 @@ import (
 const (
 	progressInterval = 5 * time.Second
 	joinTimeout      = 30 * time.Second
+	// The ramp precedes the warm-up, and is shorter by a factor of rampDivisor.
+	rampDivisor = 3
 )
 
 // Options describes a run.
@@ -38,10 +43,14 @@ type Options struct {
 	InviteCode string
 	// Cluster, if not nil, is sampled and gets the faults. Only one slice of a run should set it.
 	Cluster *localcluster.Cluster
-	// WaitForStart, if not nil, is called between the set-up and the warm-up, to align the slices.
-	WaitForStart func(context.Context) error
-	History      io.Writer
-	Progress     io.Writer
+	// WaitForSlices, if not nil, is a barrier that follows the set-up.
+	WaitForSlices func(context.Context) error
+	// WarmupStart, if not zero, aligns slices by their wall clocks. A slice that is late for it starts at once.
+	WarmupStart time.Time
+	// CPUProfile, if not nil, gets this process's CPU profile of the phases.
+	CPUProfile io.Writer
+	History    io.Writer
+	Progress   io.Writer
 }
 
 // CountJoins returns the number of times that a run uses its invite code.
@@ -66,7 +75,8 @@ func Run(ctx context.Context, options Options) (err error) {
 			return err
 		}
 	}
-	network, err := discoverNetwork(ctx, r.InviteCode)
+	shared := session.NewShared()
+	network, err := discoverNetwork(ctx, shared, r.InviteCode)
 	if err != nil {
 		return err
 	}
@@ -77,7 +87,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if r.writer, err = history.NewWriter(r.History, history.Header{Workload: encodedWorkload, Slice: r.Plan.Slice, Genesis: network.Genesis}); err != nil {
 		return err
 	}
-	r.generator = load.New(load.Config{Plan: r.Plan, Network: network, InviteCode: r.InviteCode, History: r.writer})
+	r.generator = load.New(load.Config{Plan: r.Plan, Network: network, InviteCode: r.InviteCode, History: r.writer, Shared: shared})
 
 	monitorContext, stopMonitors := context.WithCancel(ctx)
 	var monitors sync.WaitGroup
@@ -94,40 +104,72 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 // discoverNetwork joins with a throwaway key, so that a wrong invite code fails once and early.
-func discoverNetwork(ctx context.Context, inviteCode string) (*directory.Network, error) {
+func discoverNetwork(ctx context.Context, shared *session.Shared, inviteCode string) (*directory.Network, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	_, memberKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	membership, err := session.Join(ctx, session.NewShared(), inviteCode, memberKey)
+	membership, err := session.Join(ctx, shared, inviteCode, memberKey)
 	if err != nil {
 		return nil, err
 	}
 	return directory.ParseNetwork(membership.Genesis)
 }
 
-func (r *runner) runStages(ctx context.Context) error {
+// prepareMembers returns at the start of the warm-up.
+func (r *runner) prepareMembers(ctx context.Context) error {
+	setupStart := time.Now()
 	if err := r.generator.SetUp(ctx); err != nil {
 		return err
 	}
-	if r.WaitForStart != nil {
-		if err := r.WaitForStart(ctx); err != nil {
+	fmt.Fprintf(r.Progress, "slice %d: the set-up took %.1f s\n", r.Plan.Slice.Index, time.Since(setupStart).Seconds())
+	if r.WaitForSlices != nil {
+		if err := r.WaitForSlices(ctx); err != nil {
 			return err
 		}
+	}
+	rampDuration, rampEnd := r.Plan.Workload.Warmup/rampDivisor, r.WarmupStart
+	if rampEnd.IsZero() {
+		rampEnd = time.Now().Add(rampDuration)
+	} else if delay := time.Since(rampEnd); delay > 0 {
+		fmt.Fprintf(r.Progress, "slice %d: starting %.1f s late\n", r.Plan.Slice.Index, delay.Seconds())
+	}
+	if err := notify.Sleep(ctx, time.Until(rampEnd)-rampDuration); err != nil {
+		return err
+	}
+	return r.generator.RampUp(ctx, rampEnd)
+}
+
+func (r *runner) profilePhases(ctx context.Context, start time.Time) error {
+	if err := notify.Sleep(ctx, time.Until(start)); err != nil {
+		return err
+	}
+	if err := pprof.StartCPUProfile(r.CPUProfile); err != nil {
+		return err
+	}
+	defer pprof.StopCPUProfile()
+	return notify.Sleep(ctx, r.Plan.Workload.SumDurations())
+}
+
+func (r *runner) runStages(ctx context.Context) error {
+	if err := r.prepareMembers(ctx); err != nil {
+		return err
 	}
 	start := time.Now().Add(r.Plan.Workload.Warmup)
 	r.start.Store(&start)
 	r.writer.RecordEventAt(start, history.Event{Type: history.TypeStart})
 
-	var injecting sync.WaitGroup
+	var group errgroup.Group
 	if r.faults != nil {
-		injecting.Go(func() { r.faults.Run(ctx, start, r.writer) })
+		group.Go(func() error { r.faults.Run(ctx, start, r.writer); return nil })
 	}
-	err := r.generator.Generate(ctx, start)
-	injecting.Wait()
-	if err != nil {
+	if r.CPUProfile != nil {
+		group.Go(func() error { return r.profilePhases(ctx, start) })
+	}
+	group.Go(func() error { return r.generator.Generate(ctx, start) })
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	drainContext, cancel := context.WithTimeout(ctx, r.Plan.Workload.DrainTimeout)

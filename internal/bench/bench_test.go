@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,7 +46,8 @@ func TestTwoSlicesShareAnInvite(t *testing.T) {
 		defer file.Close()
 		paths = append(paths, file.Name())
 		running.Go(func() error {
-			return Run(t.Context(), Options{Plan: plan, InviteCode: invitation.Code, History: file, Progress: t.Output()})
+			// Both slices are late for WarmupStart.
+			return Run(t.Context(), Options{Plan: plan, InviteCode: invitation.Code, WarmupStart: time.Now(), History: file, Progress: t.Output()})
 		})
 	}
 	testutil.RequireNoError(t, running.Wait())

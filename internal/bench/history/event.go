@@ -46,7 +46,8 @@ const (
 	TypeAttempt Type = "attempt"
 	// TypeStored is the mailbox's acknowledgement of a fragment, with the fields of the attempt that stored it.
 	TypeStored Type = "stored"
-	// TypeReceipt is a verified receipt for all of Member's slots in Round: SlotCount, Latency.
+	// TypeReceipt is a verified receipt for all of Member's slots in Round: SlotCount, Latency, and for
+	// a foreground member IsIndexLate, if it filled them before it had the previous round's index.
 	TypeReceipt Type = "receipt"
 	// TypeOutcome ends a Round in which Member had real slots. State is a session.OutcomeKind.
 	TypeOutcome Type = "outcome"
@@ -60,7 +61,8 @@ const (
 	// are those that the mailbox stored for the first fragment.
 	TypeState Type = "state"
 	// TypeRead is a message that Member's client showed: Message (as its text says; 0 if it does not),
-	// Fingerprint of the author shown, Hash, and the stored Round and Tag.
+	// Fingerprint of the author shown, Hash, and the stored Round and Tag. If known, IndexAge is the time
+	// since Member got the index of Round, and Latency the time since it put the read in a slot.
 	TypeRead Type = "read"
 	// TypeReport is a report by Member: Report, Kind, and the Message that it derives from, if any.
 	// Time is the scheduled time.
@@ -119,6 +121,7 @@ type Event struct {
 	FragmentCount int               `json:"fragment_count,omitempty"`
 	SlotCount     int               `json:"slot_count,omitempty"`
 	IsOverloaded  bool              `json:"overloaded,omitempty"`
+	IsIndexLate   bool              `json:"index_late,omitempty"`
 	Size          uint64            `json:"size,omitempty"`
 	Hash          string            `json:"hash,omitempty"`
 	Tag           string            `json:"tag,omitempty"`
@@ -126,6 +129,7 @@ type Event struct {
 	Kind          string            `json:"kind,omitempty"`
 	Nodes         []string          `json:"nodes,omitempty"`
 	Latency       time.Duration     `json:"latency,omitempty"`
+	IndexAge      time.Duration     `json:"index_age,omitempty"`
 	CPU           time.Duration     `json:"cpu,omitempty"`
 	Detail        string            `json:"detail,omitempty"`
 }

@@ -20,20 +20,19 @@ const floodBoost = 365 * 24 * time.Hour
 func (g *Generator) connectFlooder(ctx context.Context, index int) error {
 	seed, publicKey := franking.GenerateKey()
 	memberKey := ed25519.NewKeyFromSeed(seed[:])
-	membership, err := session.Join(ctx, g.getSessionShared(), g.InviteCode, memberKey)
+	membership, err := session.Join(ctx, g.Shared, g.InviteCode, memberKey)
 	if err != nil {
 		return err
 	}
 	number := g.Plan.Workload.Members.Count + g.Plan.Slice.ComputeNumber(index)
 	f := &flooder{participant: participant{generator: g, number: number, presence: workload.PresenceFlooding}, slotsByRound: map[uint64][]floodSlot{}}
 	f.recordEvent(history.Event{Type: history.TypeMember, Presence: f.presence, Fingerprint: franking.FormatFingerprint(publicKey)})
-	connection, err := session.New(session.Config{Shared: g.getSessionShared(), Membership: membership, MemberKey: memberKey, Handler: f, IsBackground: true})
+	f.session, err = session.New(session.Config{Shared: g.Shared, Membership: membership, MemberKey: memberKey, Handler: f, IsBackground: true})
 	if err != nil {
 		return err
 	}
-	connection.Boost(floodBoost)
 	g.flooders[index] = f
-	f.startConnection(connection.Run)
+	f.startConnection(f.session.Run)
 	return f.waitUntilOnline(ctx)
 }
 

@@ -16,6 +16,7 @@ import (
 // it uses every slot at once, without the random delays that protect an honest reporter.
 type flooder struct {
 	participant
+	session *session.Session
 
 	mutex sync.Mutex
 	// reports holds the reports without a verdict, oldest first.
@@ -125,7 +126,7 @@ func (f *flooder) handleAnswers(report *floodReport, records []onion.Record) {
 }
 
 func (f *flooder) HandleReceipt(receipt session.Receipt) error {
-	f.recordReceipt(receipt.Round, receipt.SlotCount, receipt.Latency)
+	f.recordReceipt(receipt.Round, receipt.SlotCount, receipt.Latency, false)
 	return nil
 }
 

@@ -2,7 +2,7 @@
 // and get back. Each is a client.Client with its own keys, certificate and TLS connection. The package
 // judges no answer: that is done from the history.
 //
-// A run calls SetUp, Generate, Drain and Close, in that order.
+// A run calls SetUp, RampUp, Generate, Drain and Close, in that order.
 package load
 
 import (
@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/directory"
@@ -25,12 +24,14 @@ import (
 
 const (
 	// connectConcurrency bounds the members that are joining, or connecting, at one time in all
-	// slices. Each slice has at least minConnectConcurrency.
-	connectConcurrency    = 256
-	minConnectConcurrency = 4
-	pollInterval          = 20 * time.Millisecond
+	// slices, and maxSliceConcurrency those in one.
+	connectConcurrency  = 2048
+	maxSliceConcurrency = 256
+	pollInterval        = 20 * time.Millisecond
 	// boostedBacklog is the number of outstanding answers from which a member is boosted for the drain.
 	boostedBacklog = 32
+	// After unboostedDrainTime, which no latency target exceeds, any member with a queue is boosted.
+	unboostedDrainTime = 5 * time.Second
 )
 
 // Config describes a Generator.
@@ -39,12 +40,12 @@ type Config struct {
 	Network    *directory.Network
 	InviteCode string
 	History    *history.Writer
+	Shared     *session.Shared
 }
 
 // Generator is the population of one slice.
 type Generator struct {
 	Config
-	shared *client.Shared
 	// members parallels Plan.Members.
 	members  []*member
 	flooders []*flooder
@@ -69,7 +70,7 @@ type Generator struct {
 
 // New returns a Generator without members.
 func New(config Config) *Generator {
-	generator := &Generator{Config: config, shared: client.NewShared()}
+	generator := &Generator{Config: config}
 	generator.lifetime, generator.stopMembers = context.WithCancel(context.Background())
 	return generator
 }
@@ -153,6 +154,8 @@ func (g *Generator) measureTraffic(ctx context.Context, start time.Time) error {
 // Drain waits for the online members' outstanding answers, and then connects the offline members until
 // they have theirs. It returns early when ctx ends.
 func (g *Generator) Drain(ctx context.Context) {
+	g.boostBackloggedMembers(boostedBacklog)
+	defer time.AfterFunc(unboostedDrainTime, func() { g.boostBackloggedMembers(2) }).Stop()
 	var online []*participant
 	var offline []*member
 	for _, member := range g.members {
@@ -161,9 +164,6 @@ func (g *Generator) Drain(ctx context.Context) {
 			continue
 		}
 		online = append(online, &member.participant)
-		if member.outstandingCount.Load() >= boostedBacklog {
-			member.boostClient(g.Plan.Workload.DrainTimeout)
-		}
 	}
 	for _, flooder := range g.flooders {
 		online = append(online, &flooder.participant)
@@ -188,7 +188,13 @@ func (g *Generator) Drain(ctx context.Context) {
 	_ = group.Wait() // No goroutine returns an error.
 }
 
-func (g *Generator) getSessionShared() *session.Shared { return (*session.Shared)(g.shared) }
+func (g *Generator) boostBackloggedMembers(minOutstandingCount int64) {
+	for _, member := range g.members {
+		if member.presence != workload.PresenceOffline && member.outstandingCount.Load() >= minOutstandingCount {
+			member.boostClient(g.Plan.Workload.DrainTimeout)
+		}
+	}
+}
 
 func (g *Generator) recordIndex(lastRound uint64) {
 	for held := g.indexRound.Load(); held < lastRound; held = g.indexRound.Load() {

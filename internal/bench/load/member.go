@@ -23,9 +23,10 @@ type member struct {
 	client           *client.Client
 	earlierByteCount uint64
 
-	// The maps are keyed by message ID. Only the trace hooks use them, and the client serializes those.
+	// Only the trace hooks use these fields, and the client serializes those. The maps are keyed by message ID.
 	unfinishedMessages map[string]uint64
 	reports            map[string]*sampledReport
+	stages             stageTracker
 }
 
 type sampledReport struct {
@@ -39,8 +40,8 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 		unfinishedMessages: map[string]uint64{},
 		reports:            map[string]*sampledReport{},
 	}
-	m.options = client.Options{Shared: g.shared, Trace: &client.Trace{
-		Event: m.handleEvent, Receipt: m.recordReceipt, Outcome: m.recordOutcome, Decision: g.recordDecision, Index: g.recordIndex,
+	m.options = client.Options{Shared: (*client.Shared)(g.Shared), Trace: &client.Trace{
+		Event: m.handleEvent, Fill: m.handleFill, Receipt: m.handleReceipt, Outcome: m.handleOutcome, Decision: g.recordDecision, Index: m.handleIndex,
 		Attempt: func(attempt client.Attempt) { m.recordAttempt(history.TypeAttempt, attempt) },
 		Stored:  func(attempt client.Attempt) { m.recordAttempt(history.TypeStored, attempt) },
 	}}
@@ -111,6 +112,12 @@ func (m *member) boostClient(duration time.Duration) {
 	m.client.Boost(duration)
 }
 
+func (m *member) enterForeground() {
+	m.clientMutex.RLock()
+	defer m.clientMutex.RUnlock()
+	m.client.SetBackground(false)
+}
+
 func (m *member) sendText(conversationID, text string) error {
 	m.clientMutex.RLock()
 	defer m.clientMutex.RUnlock()
@@ -167,6 +174,8 @@ func (m *member) handleRead(message *client.Message) {
 		Hash:        history.HashText(message.Text),
 		Round:       message.Round,
 		Tag:         hex.EncodeToString(message.Tag),
+		IndexAge:    m.stages.indexTimes.computeAge(message.Round, g.History.ReadClock()),
+		Latency:     m.stages.fillTimes.computeAge(m.stages.lastOutcomeRound, g.History.ReadClock()),
 	})
 	send, _ := g.findSend(number)
 	if send.IsReported {

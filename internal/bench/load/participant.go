@@ -48,9 +48,9 @@ func (p *participant) recordError(operation string, err error) {
 	}
 }
 
-func (p *participant) recordReceipt(round uint64, slotCount int, latency time.Duration) {
+func (p *participant) recordReceipt(round uint64, slotCount int, latency time.Duration, isIndexLate bool) {
 	p.generator.onionCount.Add(int64(slotCount))
-	p.recordEvent(history.Event{Type: history.TypeReceipt, Round: round, SlotCount: slotCount, Latency: latency})
+	p.recordEvent(history.Event{Type: history.TypeReceipt, Round: round, SlotCount: slotCount, Latency: latency, IsIndexLate: isIndexLate})
 }
 
 func (p *participant) recordOutcome(round uint64, kind string) {

@@ -11,19 +11,21 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/notify"
 )
 
 // stepTimeout bounds one member's join, and its first connection.
 const stepTimeout = time.Minute
 
-// SetUp joins the members, makes their contacts and groups, and connects those who are online.
+// SetUp joins the members, makes their contacts and groups, and connects those who are online. All
+// start on the background schedule, so that the network is nearly idle until RampUp.
 func (g *Generator) SetUp(ctx context.Context) error {
-	sliceConcurrency := max(connectConcurrency/g.Plan.Slice.Count, minConnectConcurrency)
+	sliceConcurrency := min(connectConcurrency/g.Plan.Slice.Count+1, maxSliceConcurrency)
 	g.members = make([]*member, len(g.Plan.Members))
 	g.flooders = make([]*flooder, g.Plan.Slice.CountShare(g.Plan.Workload.Flood.Members))
 	// The online members stand for ones who connected long ago.
-	g.getSessionShared().SkipCatchUp(true)
-	defer g.getSessionShared().SkipCatchUp(false)
+	g.Shared.SkipCatchUp(true)
+	defer g.Shared.SkipCatchUp(false)
 	for _, step := range []struct {
 		description        string
 		count, concurrency int
@@ -47,6 +49,27 @@ func (g *Generator) SetUp(ctx context.Context) error {
 		if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 			return fmt.Errorf("%s: %w", step.description, err)
 		}
+	}
+	return nil
+}
+
+// RampUp moves the foreground and flooding members to their schedules, at an even rate until end.
+func (g *Generator) RampUp(ctx context.Context, end time.Time) error {
+	var steps []func()
+	for _, member := range g.members {
+		if member.presence == workload.PresenceForeground {
+			steps = append(steps, member.enterForeground)
+		}
+	}
+	for _, flooder := range g.flooders {
+		steps = append(steps, func() { flooder.session.Boost(floodBoost) })
+	}
+	interval := time.Until(end) / time.Duration(len(steps))
+	for index, step := range steps {
+		if err := notify.Sleep(ctx, time.Until(end)-interval*time.Duration(len(steps)-index)); err != nil {
+			return err
+		}
+		step()
 	}
 	return nil
 }
@@ -84,7 +107,7 @@ func (g *Generator) connectMember(ctx context.Context, index int) error {
 	if member.presence == workload.PresenceOffline {
 		return nil
 	}
-	member.client.SetBackground(member.presence == workload.PresenceBackground)
+	member.client.SetBackground(true)
 	if member.recordedTypes != nil {
 		member.startConnection(member.runWithRestarts)
 	} else {

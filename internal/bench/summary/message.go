@@ -45,6 +45,7 @@ func (s *sliceState) addMessageEvent(event history.Event) {
 			message.readAt[index] = event.Time
 			s.Messages["read"]++
 			s.MessagesPerSecond += s.computeRate(event.Time, 1)
+			s.sampleStages(message, event)
 		}
 	case event.State == stateDelivered:
 		message.deliveredAt = event.Time
@@ -52,6 +53,21 @@ func (s *sliceState) addMessageEvent(event history.Event) {
 	case event.State == stateFailed:
 		s.Messages[event.State]++
 	}
+}
+
+// sampleStages divides the latency of a read. The samples cover the members over their slot rate too.
+func (s *sliceState) sampleStages(message *message, read history.Event) {
+	if message.fragmentCount > 1 || read.IndexAge == 0 || read.Latency == 0 || s.getMember(read.Member).presence == workload.PresenceOffline {
+		return
+	}
+	addStage := func(name string, from, to time.Duration) { s.addSample(name, message.sentAt, message.sentAt+to-from) }
+	closedAt, indexAt, filledAt := s.network.CloseTime(read.Round).Sub(s.origin)-s.start, read.Time-read.IndexAge, read.Time-read.Latency
+	addStage(StageSlotWait, message.sentAt, message.attemptedAt)
+	addStage(StageWriteToIndex, message.attemptedAt, indexAt)
+	addStage(StageIndexToRead, indexAt, filledAt)
+	addStage(StageReadToDisplay, filledAt, read.Time)
+	addStage(WriteToClose, message.attemptedAt, closedAt)
+	addStage(CloseToIndex, closedAt, indexAt)
 }
 
 // classifyMembers marks the online members whose fragments to write and to read outnumber their slots.

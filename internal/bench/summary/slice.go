@@ -15,6 +15,7 @@ const never = time.Duration(math.MaxInt64)
 // sliceState follows the members, messages and reports of one history file.
 type sliceState struct {
 	*totals
+	origin time.Time
 	// start is the file's time of the start of the first phase.
 	start     time.Duration
 	members   map[int]*member
@@ -36,6 +37,7 @@ type member struct {
 func (s *sliceState) StartFile(header history.Header) error {
 	*s = sliceState{
 		totals:    s.totals,
+		origin:    header.Origin,
 		start:     never,
 		members:   map[int]*member{},
 		messages:  map[uint64]*message{},
@@ -55,7 +57,7 @@ func (s *sliceState) getMember(number int) *member {
 // AddEvent implements history.Visitor.
 func (s *sliceState) AddEvent(event history.Event) {
 	if event.Type == history.TypeStart {
-		s.start = event.Time
+		s.start, s.sliceStarts = event.Time, append(s.sliceStarts, s.origin.Add(event.Time))
 	}
 	event.Time -= s.start // Events of the set-up get very negative times.
 	isAfterSetup := event.Time >= -s.workload.Warmup
@@ -79,8 +81,7 @@ func (s *sliceState) AddEvent(event history.Event) {
 		s.addVerdict(event)
 	case history.TypeReceipt:
 		if isAfterSetup {
-			s.addSample(Receipt, event.Time-event.Latency, event.Time)
-			s.OnionsPerSecond += s.computeRate(event.Time, float64(event.SlotCount))
+			s.addReceipt(event)
 		}
 	case history.TypeOutcome:
 		s.Outcomes[event.State]++
@@ -96,6 +97,17 @@ func (s *sliceState) AddEvent(event history.Event) {
 		s.references = append(s.references, sample{event.Time, Latency(event.CPU)})
 	case history.TypeTraffic:
 		s.trafficBytes[string(s.getMember(event.Member).presence)] += event.Size
+	}
+}
+
+func (s *sliceState) addReceipt(event history.Event) {
+	s.addSample(Receipt, event.Time-event.Latency, event.Time)
+	s.OnionsPerSecond += s.computeRate(event.Time, float64(event.SlotCount))
+	if 0 <= event.Time && event.Time < s.duration && s.getMember(event.Member).presence == workload.PresenceForeground {
+		s.foregroundReceiptCount++
+		if event.IsIndexLate {
+			s.lateIndexCount++
+		}
 	}
 }
 

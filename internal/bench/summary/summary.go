@@ -22,9 +22,21 @@ const (
 	Verdict                = "verdict"
 	VerdictOverSlotRate    = "verdict_over_slot_rate"
 	FloodVerdict           = "flood_verdict"
+
+	// These four add up to SendToReadOneFragment.
+	StageSlotWait      = "stage_1_slot_wait"
+	StageWriteToIndex  = "stage_2_write_to_index"
+	StageIndexToRead   = "stage_3_index_to_read"
+	StageReadToDisplay = "stage_4_read_to_display"
+	// These two add up to StageWriteToIndex, and compare the generator's wall clock with the entry's.
+	WriteToClose = "write_to_close"
+	CloseToIndex = "close_to_index"
 )
 
-var latencyNames = []string{SendToRead, SendToReadOneFragment, SendToReadOverSlotRate, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, VerdictOverSlotRate, FloodVerdict}
+var latencyNames = []string{
+	SendToRead, SendToReadOneFragment, SendToReadOverSlotRate, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, VerdictOverSlotRate, FloodVerdict,
+	StageSlotWait, StageWriteToIndex, StageIndexToRead, StageReadToDisplay, WriteToClose, CloseToIndex,
+}
 
 // Summary is the result of a run. Rates, latencies and usage cover the phases. Counts and violations
 // also cover the warm-up and the drain.
@@ -36,6 +48,8 @@ type Summary struct {
 	// The figures describe IncludedSlices of the run's TotalSlices.
 	IncludedSlices int `json:"included_slices"`
 	TotalSlices    int `json:"total_slices"`
+	// StartSkewSeconds is the time between the starts of the first and the last slice, by their wall clocks.
+	StartSkewSeconds float64 `json:"start_skew_seconds"`
 
 	// Members is keyed by presence, and by "over_slot_rate".
 	Members map[string]int `json:"members"`
@@ -49,6 +63,8 @@ type Summary struct {
 	Outcomes map[string]int `json:"outcomes"`
 	// WasOverloaded means that the entry reduced the slot rate at some time.
 	WasOverloaded bool `json:"overloaded"`
+	// LateIndexShare is the share of foreground submissions that were filled without the previous round's index.
+	LateIndexShare float64 `json:"late_index_share"`
 
 	MessagesPerSecond float64                `json:"messages_per_second"`
 	OnionsPerSecond   float64                `json:"onions_per_second"`
@@ -62,8 +78,9 @@ type Summary struct {
 	Roles         map[string]Usage `json:"roles"`
 	XMicroseconds float64          `json:"x_microseconds"`
 	// The server costs are set only if all slices are included and the servers were sampled.
-	ServerMicrosecondsPerOnion float64 `json:"server_microseconds_per_onion,omitempty"`
-	ServerXPerOnion            float64 `json:"server_x_per_onion,omitempty"`
+	ServerMicrosecondsPerOnion    float64 `json:"server_microseconds_per_onion,omitempty"`
+	ServerXPerOnion               float64 `json:"server_x_per_onion,omitempty"`
+	GeneratorMicrosecondsPerOnion float64 `json:"generator_microseconds_per_onion,omitempty"`
 	// ClientBytesPerSecond is the mean of bytes sent plus bytes received, keyed by presence.
 	ClientBytesPerSecond map[string]float64 `json:"client_bytes_per_second"`
 

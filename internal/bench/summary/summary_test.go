@@ -88,3 +88,22 @@ func TestFiguresOfMergedSlices(t *testing.T) {
 		t.Error("one slice was accepted twice")
 	}
 }
+
+func TestStagesAddUpToTheLatency(t *testing.T) {
+	delivery := buildDelivery(1, 2, time.Second, 2*time.Second)
+	delivery[2].IndexAge, delivery[2].Latency = 700*time.Millisecond, 400*time.Millisecond
+	events := slices.Insert(delivery, 1, history.Event{Time: 1100 * time.Millisecond, Type: history.TypeAttempt, Member: 1, Message: 1, Round: 5, FragmentCount: 1})
+	for index := range 20_000 { // These span many of the reader's chunks.
+		events = append(events, history.Event{Time: time.Second, Type: history.TypeReceipt, Member: 2, IsIndexLate: index%4 == 0})
+	}
+	summary, err := SummarizeFiles(writeHistory(t, 0, 1, events...))
+	testutil.RequireNoError(t, err)
+	for index, name := range []string{StageSlotWait, StageWriteToIndex, StageIndexToRead, StageReadToDisplay} {
+		if expected := Latency(index+1) * Latency(100*time.Millisecond); summary.Latencies[name].Max != expected {
+			t.Errorf("%s is %v ms, expected %v", name, summary.Latencies[name].Max, expected)
+		}
+	}
+	if count := summary.Latencies[Receipt].Count; count != 20_000 || summary.LateIndexShare != 0.25 {
+		t.Errorf("%v of %d submissions had a late index, expected 0.25 of 20000", summary.LateIndexShare, count)
+	}
+}

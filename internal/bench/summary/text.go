@@ -15,17 +15,19 @@ func (s *Summary) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printRow := func(format string, arguments ...any) { fmt.Fprintf(table, format+"\n", arguments...) }
 
-	printRow("workload\t%q, seed %d, %g s, %d of %d slices", s.Workload, s.Seed, s.DurationSeconds, s.IncludedSlices, s.TotalSlices)
+	printRow("workload\t%q, seed %d, %g s, %d of %d slices, started within %.1f s", s.Workload, s.Seed, s.DurationSeconds, s.IncludedSlices, s.TotalSlices, s.StartSkewSeconds)
 	printRow("members\t%s", formatCounts(s.Members))
 	printRow("messages\t%s", formatCounts(s.Messages))
 	printRow("verdicts\t%s", formatCounts(s.Verdicts))
 	printRow("rounds\t%s", formatCounts(s.Rounds))
 	printRow("faults\t%s", formatCounts(s.FaultCounts))
 	printRow("submissions\t%s; slot rate reduced: %t", formatCounts(s.Outcomes), s.WasOverloaded)
+	printRow("indexes\t%.1f%% missed the next round", 100*s.LateIndexShare)
 	printRow("throughput\t%.0f messages/s, %.0f onions/s, %.0f verdicts/s", s.MessagesPerSecond, s.OnionsPerSecond, s.VerdictsPerSecond)
 	if s.ServerXPerOnion > 0 {
 		printRow("server CPU\t%.2f X per onion (%.0f µs; X is %.1f µs)", s.ServerXPerOnion, s.ServerMicrosecondsPerOnion, s.XMicroseconds)
 	}
+	printRow("generator CPU\t%.0f µs per onion", s.GeneratorMicrosecondsPerOnion)
 	for _, presence := range slices.Sorted(maps.Keys(s.ClientBytesPerSecond)) {
 		rate := s.ClientBytesPerSecond[presence]
 		printRow("%s client\t%.0f bytes/s, %.2f MB/hour, %.1f MB/day", presence, rate, rate*3600/1e6, rate*86400/1e6)

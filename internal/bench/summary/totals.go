@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"slices"
 	"time"
 
 	"hushmarket.example/hush/internal/bench/history"
@@ -20,6 +21,10 @@ type totals struct {
 	workload *workload.Workload
 	network  *directory.Network
 	duration time.Duration
+
+	// sliceStarts holds the wall time at which each slice started its first phase.
+	sliceStarts                            []time.Time
+	foregroundReceiptCount, lateIndexCount int
 
 	isSliceIncluded map[int]bool
 	samples         map[string][]sample
@@ -94,6 +99,10 @@ func (t *totals) computeLatencies(names []string, from, to time.Duration) map[st
 func (t *totals) finishSummary() *Summary {
 	t.Workload, t.Seed, t.DurationSeconds = t.workload.Name, t.workload.Seed, t.duration.Seconds()
 	t.IncludedSlices, t.TotalSlices = len(t.isSliceIncluded), t.header.Slice.Count
+	if len(t.sliceStarts) > 0 {
+		t.StartSkewSeconds = slices.MaxFunc(t.sliceStarts, time.Time.Compare).Sub(slices.MinFunc(t.sliceStarts, time.Time.Compare)).Seconds()
+	}
+	t.LateIndexShare = float64(t.lateIndexCount) / float64(max(t.foregroundReceiptCount, 1))
 	t.Latencies = t.computeLatencies(latencyNames, 0, t.duration)
 	if offline := computePercentiles(t.samples[ConnectToRead], 0, never); offline.Count > 0 {
 		t.Latencies[ConnectToRead] = offline
@@ -118,6 +127,9 @@ func (t *totals) finishSummary() *Summary {
 			}
 		}
 		t.ServerXPerOnion = t.ServerMicrosecondsPerOnion / t.XMicroseconds
+	}
+	if t.OnionsPerSecond > 0 {
+		t.GeneratorMicrosecondsPerOnion = t.Roles[history.GeneratorRole].Cores * 1e6 / t.OnionsPerSecond
 	}
 	summary := t.Summary
 	return &summary

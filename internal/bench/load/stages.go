@@ -1,0 +1,57 @@
+package load
+
+import (
+	"time"
+
+	"hushmarket.example/hush/internal/bench/workload"
+)
+
+const trackedRoundCount = 64
+
+// roundTimes holds when a step happened in each of the most recent rounds.
+type roundTimes [trackedRoundCount]struct {
+	round uint64
+	at    time.Duration
+}
+
+func (t *roundTimes) setTime(round uint64, at time.Duration) {
+	t[round%trackedRoundCount].round, t[round%trackedRoundCount].at = round, at
+}
+
+// computeAge returns 0 if the time of round is not held.
+func (t *roundTimes) computeAge(round uint64, now time.Duration) time.Duration {
+	if held := t[round%trackedRoundCount]; held.round == round {
+		return now - held.at
+	}
+	return 0
+}
+
+// stageTracker remembers a member's indexes and fills, which are too many to record as events.
+type stageTracker struct {
+	lastIndexRound, lastOutcomeRound uint64
+	// isIndexLate is keyed by round modulo trackedRoundCount.
+	isIndexLate           [trackedRoundCount]bool
+	indexTimes, fillTimes roundTimes
+}
+
+func (m *member) handleIndex(lastRound uint64) {
+	for round := lastRound; round > m.stages.lastIndexRound && lastRound-round < trackedRoundCount; round-- {
+		m.stages.indexTimes.setTime(round, m.generator.History.ReadClock())
+	}
+	m.stages.lastIndexRound = max(m.stages.lastIndexRound, lastRound)
+	m.generator.recordIndex(lastRound)
+}
+
+func (m *member) handleFill(round uint64) {
+	m.stages.fillTimes.setTime(round, m.generator.History.ReadClock())
+	m.stages.isIndexLate[round%trackedRoundCount] = m.presence == workload.PresenceForeground && m.stages.lastIndexRound+1 < round
+}
+
+func (m *member) handleReceipt(round uint64, slotCount int, latency time.Duration) {
+	m.recordReceipt(round, slotCount, latency, m.stages.isIndexLate[round%trackedRoundCount])
+}
+
+func (m *member) handleOutcome(round uint64, kind string) {
+	m.stages.lastOutcomeRound = round
+	m.recordOutcome(round, kind)
+}
