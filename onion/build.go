@@ -25,6 +25,9 @@ type Request struct {
 	// two onions may have the same mask seeds.
 	MaskSeeds [HopCount]franking.MaskSeed
 	Operation Operation
+
+	// contexts is set from PrepareRequests until SealOnion. Meanwhile, the Request must not be copied.
+	contexts [HopCount]hpkebatch.Context
 }
 
 // BuildOnions builds an onion for each request, with fresh randomness. It
@@ -39,40 +42,55 @@ func (l Layout) BuildOnions(network [32]byte, requests []Request, onions []byte,
 	if err != nil {
 		return fmt.Errorf("onion: onions: %w", err)
 	}
-	contexts, err := setupLayers(network, requests)
-	if err != nil {
+	prepared := make([]*Request, len(requests))
+	for i, request := range requests {
+		prepared[i] = &request
+	}
+	err = PrepareRequests(network, prepared)
+	for i := 0; i < len(prepared) && err == nil; i++ {
+		replyKeys[i], err = l.SealOnion(outputs.At(i), prepared[i])
+	}
+	return err
+}
+
+// PrepareRequests does the public-key work of each request's onion. It reads
+// neither MaskSeeds nor Operation, so it can run before they are known.
+func PrepareRequests(network [32]byte, requests []*Request) error {
+	contexts := make([]hpkebatch.Context, HopCount*len(requests))
+	defer clear(contexts)
+	recipients, parameters := make([]*hpkebatch.PublicKey, 0, len(contexts)), make([]*hpkebatch.Parameters, 0, len(contexts))
+	for hop := range HopCount {
+		for _, request := range requests {
+			recipients = append(recipients, hopKeyCache.getValue(request.HopKeys[hop]))
+			parameters = append(parameters, parameterCache.getValue(layerInfo{network, request.DirectoryDigest, hop + 1, request.Round}))
+		}
+	}
+	if err := hpkebatch.SetupSenders(contexts, recipients, parameters); err != nil {
 		return fmt.Errorf("onion: HopKeys: %w", err)
 	}
-	defer clear(contexts)
-	for i := range requests {
-		onion := outputs.At(i)
-		if err := l.EncodeOperation(l.sliceLayer(onion, HopCount+1), &requests[i].Operation); err != nil {
-			clear(onion) // It may hold plaintext.
-			return err
-		}
-		// Seal the layers in place, from the innermost outward.
-		for hop := HopCount - 1; hop >= 0; hop-- {
-			context, layer := &contexts[hop*len(requests)+i], l.sliceLayer(onion, hop+1)
-			copy(layer, context.Enc[:])
-			copy(layer[EncSize:], requests[i].MaskSeeds[hop][:])
-			context.Seal(layer[EncSize:], layer[EncSize:len(layer)-gcmTagSize])
-			replyKeys[i][hop] = context.ExportedSecret
-		}
+	for i := range contexts {
+		requests[i%len(requests)].contexts[i/len(requests)] = contexts[i]
 	}
 	return nil
 }
 
-// setupLayers returns an HPKE context for every layer, ordered by position and then by request.
-func setupLayers(network [32]byte, requests []Request) ([]hpkebatch.Context, error) {
-	contexts := make([]hpkebatch.Context, HopCount*len(requests))
-	recipients, parameters := make([]*hpkebatch.PublicKey, 0, len(contexts)), make([]*hpkebatch.Parameters, 0, len(contexts))
-	for hop := range HopCount {
-		for i := range requests {
-			recipients = append(recipients, hopKeyCache.getValue(requests[i].HopKeys[hop]))
-			parameters = append(parameters, parameterCache.getValue(layerInfo{network, requests[i].DirectoryDigest, hop + 1, requests[i].Round}))
-		}
+// SealOnion writes request's onion to onion[:OnionSize(1)], and returns the keys
+// that open its reply. It panics unless request was prepared since its last use.
+func (l Layout) SealOnion(onion []byte, request *Request) (replyKeys ReplyKeys, err error) {
+	defer clear(request.contexts[:])
+	if err := l.EncodeOperation(l.sliceLayer(onion, HopCount+1), &request.Operation); err != nil {
+		clear(onion) // It may hold plaintext.
+		return replyKeys, err
 	}
-	return contexts, hpkebatch.SetupSenders(contexts, recipients, parameters)
+	// Seal the layers in place, from the innermost outward.
+	for hop := HopCount - 1; hop >= 0; hop-- {
+		context, layer := &request.contexts[hop], l.sliceLayer(onion, hop+1)
+		copy(layer, context.Enc[:])
+		copy(layer[EncSize:], request.MaskSeeds[hop][:])
+		context.Seal(layer[EncSize:], layer[EncSize:len(layer)-gcmTagSize])
+		replyKeys[hop] = context.ExportedSecret
+	}
+	return replyKeys, nil
 }
 
 // sliceLayer returns the part of a complete onion that position will receive.
