@@ -12,15 +12,13 @@ import (
 )
 
 const (
-	// passInterval is the least time between the starts of two passes, and so about the longest delay of a read.
-	passInterval = 2 * time.Millisecond
+	// passInterval is the time between the starts of two passes, and so about the longest delay of a read.
+	passInterval = 4 * time.Millisecond
 	// A pass reads at most maxPassSocketCount sockets, and about maxPassReadSize bytes from each.
 	maxPassSocketCount = 1024
 	maxPassReadSize    = 64 << 10
 	// socketsPerTask is the number of readable sockets that justifies another thread.
 	socketsPerTask = 64
-	// idleCheckInterval bounds the time for which a Poller without sockets keeps its goroutine.
-	idleCheckInterval = time.Second
 )
 
 // Poller reads sockets. The zero value is ready to use. It holds a goroutine and a descriptor only while it has sockets.
@@ -126,15 +124,14 @@ func (p *Poller) removeSocket(id int32, socket *Socket) {
 	delete(p.sockets, id)
 }
 
-// runPasses sleeps between passes, so that a packet that arrives under load wakes no thread.
+// runPasses never waits for an event, so an arriving packet wakes no thread.
 func (p *Poller) runPasses(epoll int) {
 	defer closeDescriptor(epoll)
-	_ = unix.SetNonblock(epoll, true) // After an error, waitForEvents returns at once.
 	events, readable := make([]unix.EpollEvent, maxPassSocketCount), make([]*Socket, 0, maxPassSocketCount)
 	for {
-		eventCount := waitForEvents(epoll, events)
 		startTime := time.Now()
-		sockets, isRunning := p.appendSockets(readable, events[:eventCount])
+		eventCount, _ := unix.EpollWait(epoll, events, 0) // After an error, it is -1.
+		sockets, isRunning := p.appendSockets(readable, events[:max(eventCount, 0)])
 		if !isRunning {
 			return
 		}
@@ -162,26 +159,4 @@ func (p *Poller) appendSockets(sockets []*Socket, events []unix.EpollEvent) (_ [
 		}
 	}
 	return sockets, true
-}
-
-// waitForEvents returns 0 after idleCheckInterval or an error. It waits in the runtime's poller,
-// because a blocking system call can keep a processor from other goroutines for 10 ms.
-func waitForEvents(epoll int, events []unix.EpollEvent) (eventCount int) {
-	pollEvents := func(uintptr) bool {
-		count, _ := unix.EpollWait(epoll, events, 0)
-		eventCount = max(count, 0)
-		return eventCount > 0
-	}
-	if pollEvents(0) {
-		return eventCount
-	}
-	file, err := openRuntimeFile(epoll)
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	if rawConn, err := file.SyscallConn(); err == nil && file.SetReadDeadline(time.Now().Add(idleCheckInterval)) == nil {
-		_ = rawConn.Read(pollEvents)
-	}
-	return eventCount
 }
