@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,10 +26,19 @@ func haveKeySize(keys ...[]byte) bool {
 
 // Sign encodes and signs message. The result is deterministic.
 func (n *Network) Sign(identityKey ed25519.PrivateKey, message proto.Message) *hushpb.Signed {
-	payload := hushpb.Marshal(message)
-	signatures := make([][ed25519.SignatureSize]byte, 1)
-	curvebatch.Sign(signatures, []ed25519.PrivateKey{identityKey}, [][]byte{n.hashDocument(message, payload)})
-	return &hushpb.Signed{Payload: payload, Signature: signatures[0][:]}
+	return SignBatch(n, identityKey, []proto.Message{message})[0]
+}
+
+// SignBatch returns network.Sign of each message. Eight signatures can cost as little as one.
+func SignBatch[M proto.Message](network *Network, identityKey ed25519.PrivateKey, messages []M) []*hushpb.Signed {
+	signed, digests := make([]*hushpb.Signed, len(messages)), make([][]byte, len(messages))
+	signatures := make([][ed25519.SignatureSize]byte, len(messages))
+	for index, message := range messages {
+		signed[index] = &hushpb.Signed{Payload: hushpb.Marshal(message), Signature: signatures[index][:]}
+		digests[index] = network.hashDocument(message, signed[index].Payload)
+	}
+	curvebatch.Sign(signatures, slices.Repeat([]ed25519.PrivateKey{identityKey}, len(messages)), digests)
+	return signed
 }
 
 // Verify checks that signer signed a message of this type on this network, and decodes it into message.

@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/invite"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/server"
@@ -152,19 +153,22 @@ func checkRefusals(t *testing.T, member *testMember) {
 }
 
 func checkJoin(t *testing.T, member *testMember) {
-	sendJoin := func(sealedRequest []byte) *testLink {
+	sendJoin := func(sealedRequests ...[]byte) *testLink {
 		link := member.dialNode("hop1-3")
-		link.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Join{Join: &hushpb.JoinRequest{SealedRequest: sealedRequest}}})
+		link.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Join{Join: &hushpb.JoinRequest{SealedRequests: sealedRequests}}})
 		return link
 	}
-	link := sendJoin(nil)
+	link := sendJoin()
 	welcome := link.takeFrame(func(*hushpb.ServerFrame) bool { return true }).Welcome
 	if !bytes.Equal(welcome.GetGenesis(), member.cluster.Network.Genesis) || link.store.Topology(directory.Entry).Version == 0 {
 		t.Error("the first frame lacks the genesis or the topology")
 	}
 	sendJoin([]byte("invalid")).expectRefusal(0, hushpb.Refusal_REASON_INVALID)
+	invalid := make([]byte, invite.SealedRequestSize)
+	sendJoin(invalid, invalid, invalid, invalid).expectRefusal(0, hushpb.Refusal_REASON_INVALID)
+	sendJoin(invalid, invalid, invalid, invalid, invalid).expectRefusal(0, hushpb.Refusal_REASON_OVERLOADED)
 	nodetest.WaitUntil(t, "refused joins are rate-limited", func() bool {
-		return sendJoin([]byte("invalid")).takeAnswer(0).Refusal.Reason == hushpb.Refusal_REASON_OVERLOADED
+		return sendJoin(invalid).takeAnswer(0).Refusal.Reason == hushpb.Refusal_REASON_OVERLOADED
 	})
 }
 

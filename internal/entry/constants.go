@@ -67,7 +67,7 @@ const (
 	maxConnectionCount = 1 << 18
 	// maxAnonymousCount bounds the connections that have not sent a valid Hello.
 	maxAnonymousCount = 1 << 13
-	// maxAnonymousFrames bounds the frames up to and including Hello.
+	// maxAnonymousFrames bounds the frames up to and including Hello, but for those that admit a new member.
 	maxAnonymousFrames      = 4
 	maxConnectionsPerMember = 4
 	// maxPendingSubmissions bounds a connection's submissions that await a refusal or replies.
@@ -87,7 +87,7 @@ const (
 
 // Calls to other operators on behalf of members.
 const (
-	maxConcurrentJoins = 64
+	maxConcurrentJoinCalls = 2
 	// Each of joinSourceCount classes of source addresses has its own limit on refused joins.
 	joinSourceCount       = 1024
 	refusedJoinsPerSecond = 2

@@ -5,58 +5,145 @@ import (
 	"hash/maphash"
 	"net"
 	"slices"
-	"strings"
+	"sync"
+	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/connlimit"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/invite"
 	"hushmarket.example/hush/internal/role"
 )
 
-// joinForwarder passes sealed join requests to moderation. Invites bound the requests that succeed,
-// so only refused ones count against their source: a meeting behind one address can join at once.
+var errJoinSize = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "a join request has the wrong size")
+
+// answerJoin answers one JoinRequest, and returns the connection's remaining allowance or a *refusal.
+// A frame costs 1 for each sealed request, and at least 1. Each new member adds 2, so invites bound
+// the requests of a connection beyond its first maxAnonymousFrames, and replays earn nothing.
+func (s *Shard) answerJoin(ctx context.Context, conn *connection, source net.Addr, sealedRequests [][]byte, allowance int) (int, error) {
+	if allowance -= max(len(sealedRequests), 1); allowance < 0 {
+		return 0, errFrameRate
+	}
+	if len(sealedRequests) == 0 {
+		s.sendWelcome(conn, s.env.Network.Genesis, summarizePastEpochs(s.env.Store, s.env.CurrentRound()))
+		return allowance, nil
+	}
+	results, err := s.joins.forwardJoins(ctx, source, sealedRequests)
+	answer := new(hushpb.ServerFrame)
+	for _, result := range results {
+		if result.Certificate == nil {
+			err = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, result.Refusal)
+			continue
+		}
+		if answer.Certificates = append(answer.Certificates, result.Certificate); result.IsNewMember {
+			allowance += 2
+		}
+	}
+	if len(answer.Certificates) > 0 {
+		conn.sendFrames(answer)
+	}
+	return min(allowance, invite.MaxRequestsPerFrame), err
+}
+
+// joinForwarder passes sealed join requests to moderation. The requests that arrive during its
+// maxConcurrentJoinCalls calls share the next one. Invites bound the requests that succeed, so only
+// refused ones count against their source: a meeting behind one address can join at once.
 type joinForwarder struct {
-	env       *role.Environment
-	callSlots *semaphore.Weighted
-	seed      maphash.Seed
-	limiters  [joinSourceCount]*rate.Limiter
+	env *role.Environment
+	// queue is unbuffered. Each waiting sender is one of at most maxAnonymousCount connections.
+	queue    chan pendingJoins
+	seed     maphash.Seed
+	limiters [joinSourceCount]*rate.Limiter
+}
+
+// pendingJoins holds the requests of one frame.
+type pendingJoins struct {
+	sealedRequests [][]byte
+	// results has room for its one value, which is nil if the call failed.
+	results chan []*hushpb.JoinResult
 }
 
 func newJoinForwarder(env *role.Environment) *joinForwarder {
-	f := &joinForwarder{env: env, callSlots: semaphore.NewWeighted(maxConcurrentJoins), seed: maphash.MakeSeed()}
+	f := &joinForwarder{env: env, queue: make(chan pendingJoins), seed: maphash.MakeSeed()}
 	for index := range f.limiters {
 		f.limiters[index] = rate.NewLimiter(refusedJoinsPerSecond, refusedJoinBurst)
 	}
 	return f
 }
 
-// forwardJoin returns the signed MemberCertificate, or a *refusal.
-func (f *joinForwarder) forwardJoin(ctx context.Context, source net.Addr, sealedRequest []byte) (*hushpb.Signed, error) {
-	queueContext, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+// forwardJoins returns a result for each of at most invite.MaxRequestsPerFrame requests, or a *refusal.
+func (f *joinForwarder) forwardJoins(ctx context.Context, source net.Addr, sealedRequests [][]byte) ([]*hushpb.JoinResult, error) {
+	// Oversized requests would fail a call that other members share.
+	if slices.ContainsFunc(sealedRequests, func(sealed []byte) bool { return len(sealed) != invite.SealedRequestSize }) {
+		return nil, errJoinSize
+	}
 	limiter := f.limiters[maphash.Comparable(f.seed, connlimit.FindSource(source))%joinSourceCount]
-	if limiter.Tokens() < 1 || f.callSlots.Acquire(queueContext, 1) != nil {
+	if limiter.Tokens() < 1 {
 		return nil, errJoinRate
 	}
-	defer f.callSlots.Release(1)
-	response, err := callControl(ctx, f.env, directory.Moderation, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
-		return hushpb.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequest: sealedRequest})
-	})
-	switch result := status.Convert(err); result.Code() {
-	case codes.OK:
-		return response.Certificate, nil
-	case codes.InvalidArgument:
-		limiter.Reserve()
-		return nil, entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, strings.ToValidUTF8(result.Message(), ""))
-	default:
+	pending := pendingJoins{sealedRequests, make(chan []*hushpb.JoinResult, 1)}
+	select {
+	case f.queue <- pending:
+	case <-time.After(callTimeout):
+		return nil, errJoinRate
+	case <-ctx.Done():
+		return nil, errNotServing
+	}
+	results := <-pending.results
+	if results == nil {
 		return nil, errNoModeration
+	}
+	for _, result := range results {
+		if result.Certificate == nil {
+			limiter.Reserve()
+		}
+	}
+	return results, nil
+}
+
+// serveQueue makes the calls to moderation until ctx ends.
+func (f *joinForwarder) serveQueue(ctx context.Context) {
+	var callers sync.WaitGroup
+	for range maxConcurrentJoinCalls {
+		callers.Go(func() {
+			for {
+				select {
+				case first := <-f.queue:
+					f.certifyBatch(ctx, first)
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+// certifyBatch answers first, and the frames that are waiting behind it, with one call.
+func (f *joinForwarder) certifyBatch(ctx context.Context, first pendingJoins) {
+	batch, sealedRequests := []pendingJoins{first}, slices.Clone(first.sealedRequests)
+	for isDrained := false; !isDrained && len(sealedRequests) <= invite.MaxRequestsPerCall-invite.MaxRequestsPerFrame; {
+		select {
+		case next := <-f.queue:
+			batch, sealedRequests = append(batch, next), append(sealedRequests, next.sealedRequests...)
+		default:
+			isDrained = true
+		}
+	}
+	response, err := callControl(ctx, f.env, directory.Moderation, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
+		return hushpb.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: sealedRequests})
+	})
+	offset := 0
+	for _, pending := range batch {
+		if err == nil && len(response.Results) == len(sealedRequests) {
+			pending.results <- response.Results[offset:][:len(pending.sealedRequests)]
+		}
+		close(pending.results)
+		offset += len(pending.sealedRequests)
 	}
 }
 

@@ -22,6 +22,7 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 		<-ctx.Done()
 		listener.Close()
 	})
+	s.workers.Go(func() { s.joins.serveQueue(ctx) })
 	anonymous := connlimit.NewTable(maxAnonymousCount) // The connections that are not in the memberTable.
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
@@ -71,7 +72,7 @@ func (s *Shard) serveConnection(ctx context.Context, raw net.Conn, onRegistered 
 
 // authenticateMember answers join requests until a valid Hello arrives, and then sets conn.member.
 func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, conn *connection, source net.Addr) (*hushpb.Hello, error) {
-	for range maxAnonymousFrames {
+	for allowance := maxAnonymousFrames; allowance > 0; {
 		var frame hushpb.ClientFrame
 		err := link.ReadFrame(&frame)
 		switch hello, join := frame.GetHello(), frame.GetJoin(); {
@@ -84,14 +85,10 @@ func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, c
 			return hello, nil
 		case join == nil:
 			return nil, errInvalidFrame
-		case len(join.SealedRequest) == 0:
-			s.sendWelcome(conn, s.env.Network.Genesis, summarizePastEpochs(s.env.Store, s.env.CurrentRound()))
 		default:
-			certificate, err := s.joins.forwardJoin(ctx, source, join.SealedRequest)
-			if err != nil {
+			if allowance, err = s.answerJoin(ctx, conn, source, join.SealedRequests, allowance); err != nil {
 				return nil, err
 			}
-			conn.sendFrames(&hushpb.ServerFrame{Certificate: certificate})
 		}
 	}
 	return nil, errFrameRate

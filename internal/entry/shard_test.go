@@ -44,6 +44,7 @@ func newUnstartedShard(t *testing.T) *Shard {
 		env: env, number: 1, slotSize: slotSize, state: entrystate.NewShard(slotSize, network.Schedule.SlotLimit), decisions: newDecisionFeed(env),
 		queue: make(chan *submission, 1), bufferSlots: semaphore.NewWeighted(1),
 	}
+	s.joins = newJoinForwarder(env)
 	t.Cleanup(s.workers.Wait)
 	return s
 }

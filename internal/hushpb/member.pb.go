@@ -235,8 +235,9 @@ type ServerFrame struct {
 	// Signed Indexes, contiguous for each bucket.
 	Indexes []*Signed `protobuf:"bytes,7,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	Replies *Replies  `protobuf:"bytes,8,opt,name=replies,proto3" json:"replies,omitempty"`
-	// The signed MemberCertificate that answers a JoinRequest.
-	Certificate *Signed `protobuf:"bytes,9,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The signed MemberCertificates of a JoinRequest's accepted requests, in order. If one was
+	// refused, a refusal follows.
+	Certificates []*Signed `protobuf:"bytes,9,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// When not 0: the divisor of every member's slot rate from now on. 1 is normal.
 	SlotDivisor uint32 `protobuf:"varint,10,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
 	// When not 0: the time at which a moderator last warned the member. It may be repeated.
@@ -331,9 +332,9 @@ func (x *ServerFrame) GetReplies() *Replies {
 	return nil
 }
 
-func (x *ServerFrame) GetCertificate() *Signed {
+func (x *ServerFrame) GetCertificates() []*Signed {
 	if x != nil {
-		return x.Certificate
+		return x.Certificates
 	}
 	return nil
 }
@@ -352,13 +353,13 @@ func (x *ServerFrame) GetWarnedUnixMs() uint64 {
 	return 0
 }
 
-// JoinRequest without sealed_request asks for Welcome (with the genesis) and the public state.
+// JoinRequest without sealed_requests asks for Welcome (with the genesis) and the public state.
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Opaque to the entry, which forwards it to moderation.
-	SealedRequest []byte `protobuf:"bytes,1,opt,name=sealed_request,json=sealedRequest,proto3" json:"sealed_request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Opaque to the entry, which forwards them to moderation. docs/entry.md limits their number.
+	SealedRequests [][]byte `protobuf:"bytes,1,rep,name=sealed_requests,json=sealedRequests,proto3" json:"sealed_requests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -391,9 +392,9 @@ func (*JoinRequest) Descriptor() ([]byte, []int) {
 	return file_hush_v1_member_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *JoinRequest) GetSealedRequest() []byte {
+func (x *JoinRequest) GetSealedRequests() [][]byte {
 	if x != nil {
-		return x.SealedRequest
+		return x.SealedRequests
 	}
 	return nil
 }
@@ -1007,7 +1008,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04pingB\a\n" +
-	"\x05frame\"\xef\x03\n" +
+	"\x05frame\"\xf1\x03\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1016,13 +1017,13 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\v2\x10.hush.v1.RefusalR\arefusal\x12-\n" +
 	"\tdecisions\x18\x06 \x03(\v2\x0f.hush.v1.SignedR\tdecisions\x12)\n" +
 	"\aindexes\x18\a \x03(\v2\x0f.hush.v1.SignedR\aindexes\x12*\n" +
-	"\areplies\x18\b \x01(\v2\x10.hush.v1.RepliesR\areplies\x121\n" +
-	"\vcertificate\x18\t \x01(\v2\x0f.hush.v1.SignedR\vcertificate\x12!\n" +
+	"\areplies\x18\b \x01(\v2\x10.hush.v1.RepliesR\areplies\x123\n" +
+	"\fcertificates\x18\t \x03(\v2\x0f.hush.v1.SignedR\fcertificates\x12!\n" +
 	"\fslot_divisor\x18\n" +
 	" \x01(\rR\vslotDivisor\x12$\n" +
-	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\"4\n" +
-	"\vJoinRequest\x12%\n" +
-	"\x0esealed_request\x18\x01 \x01(\fR\rsealedRequest\"\xb0\x01\n" +
+	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\"6\n" +
+	"\vJoinRequest\x12'\n" +
+	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xb0\x01\n" +
 	"\x05Hello\x121\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vcertificate\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
@@ -1121,7 +1122,7 @@ var file_hush_v1_member_proto_depIdxs = []int32{
 	15, // 10: hush.v1.ServerFrame.decisions:type_name -> hush.v1.Signed
 	15, // 11: hush.v1.ServerFrame.indexes:type_name -> hush.v1.Signed
 	12, // 12: hush.v1.ServerFrame.replies:type_name -> hush.v1.Replies
-	15, // 13: hush.v1.ServerFrame.certificate:type_name -> hush.v1.Signed
+	15, // 13: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
 	15, // 14: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
 	15, // 15: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
 	15, // 16: hush.v1.Receipt.root:type_name -> hush.v1.Signed

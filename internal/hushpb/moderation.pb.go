@@ -284,10 +284,10 @@ func (x *PublishKeysResponse) GetEnvelopeKey() []byte {
 }
 
 type CertifyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SealedRequest []byte                 `protobuf:"bytes,1,opt,name=sealed_request,json=sealedRequest,proto3" json:"sealed_request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SealedRequests [][]byte               `protobuf:"bytes,1,rep,name=sealed_requests,json=sealedRequests,proto3" json:"sealed_requests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CertifyRequest) Reset() {
@@ -320,16 +320,17 @@ func (*CertifyRequest) Descriptor() ([]byte, []int) {
 	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *CertifyRequest) GetSealedRequest() []byte {
+func (x *CertifyRequest) GetSealedRequests() [][]byte {
 	if x != nil {
-		return x.SealedRequest
+		return x.SealedRequests
 	}
 	return nil
 }
 
 type CertifyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificate   *Signed                `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each request.
+	Results       []*JoinResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,11 +365,73 @@ func (*CertifyResponse) Descriptor() ([]byte, []int) {
 	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *CertifyResponse) GetCertificate() *Signed {
+func (x *CertifyResponse) GetResults() []*JoinResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type JoinResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signed MemberCertificate, or else a message for the member.
+	Certificate *Signed `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Refusal     string  `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The request consumed one use of its invite. A repeated request does not.
+	IsNewMember   bool `protobuf:"varint,3,opt,name=is_new_member,json=isNewMember,proto3" json:"is_new_member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinResult) Reset() {
+	*x = JoinResult{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinResult) ProtoMessage() {}
+
+func (x *JoinResult) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinResult.ProtoReflect.Descriptor instead.
+func (*JoinResult) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *JoinResult) GetCertificate() *Signed {
 	if x != nil {
 		return x.Certificate
 	}
 	return nil
+}
+
+func (x *JoinResult) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *JoinResult) GetIsNewMember() bool {
+	if x != nil {
+		return x.IsNewMember
+	}
+	return false
 }
 
 type WatchSuspensionsRequest struct {
@@ -381,7 +444,7 @@ type WatchSuspensionsRequest struct {
 
 func (x *WatchSuspensionsRequest) Reset() {
 	*x = WatchSuspensionsRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +456,7 @@ func (x *WatchSuspensionsRequest) String() string {
 func (*WatchSuspensionsRequest) ProtoMessage() {}
 
 func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +469,7 @@ func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchSuspensionsRequest) GetHeldList() *Signed {
@@ -426,7 +489,7 @@ type WatchSuspensionsResponse struct {
 
 func (x *WatchSuspensionsResponse) Reset() {
 	*x = WatchSuspensionsResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +501,7 @@ func (x *WatchSuspensionsResponse) String() string {
 func (*WatchSuspensionsResponse) ProtoMessage() {}
 
 func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +514,7 @@ func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchSuspensionsResponse) GetList() *Signed {
@@ -481,11 +544,16 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x12PublishKeysRequest\x12#\n" +
 	"\x04keys\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04keys\"8\n" +
 	"\x13PublishKeysResponse\x12!\n" +
-	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\"7\n" +
-	"\x0eCertifyRequest\x12%\n" +
-	"\x0esealed_request\x18\x01 \x01(\fR\rsealedRequest\"D\n" +
-	"\x0fCertifyResponse\x121\n" +
-	"\vcertificate\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vcertificate\"G\n" +
+	"\fenvelope_key\x18\x01 \x01(\fR\venvelopeKey\"9\n" +
+	"\x0eCertifyRequest\x12'\n" +
+	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"@\n" +
+	"\x0fCertifyResponse\x12-\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.hush.v1.JoinResultR\aresults\"}\n" +
+	"\n" +
+	"JoinResult\x121\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vcertificate\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\"\n" +
+	"\ris_new_member\x18\x03 \x01(\bR\visNewMember\"G\n" +
 	"\x17WatchSuspensionsRequest\x12,\n" +
 	"\theld_list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bheldList\"?\n" +
 	"\x18WatchSuspensionsResponse\x12#\n" +
@@ -508,7 +576,7 @@ func file_hush_v1_moderation_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_proto_rawDescData
 }
 
-var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_hush_v1_moderation_proto_goTypes = []any{
 	(*MemberCertificate)(nil),        // 0: hush.v1.MemberCertificate
 	(*SuspensionList)(nil),           // 1: hush.v1.SuspensionList
@@ -517,27 +585,29 @@ var file_hush_v1_moderation_proto_goTypes = []any{
 	(*PublishKeysResponse)(nil),      // 4: hush.v1.PublishKeysResponse
 	(*CertifyRequest)(nil),           // 5: hush.v1.CertifyRequest
 	(*CertifyResponse)(nil),          // 6: hush.v1.CertifyResponse
-	(*WatchSuspensionsRequest)(nil),  // 7: hush.v1.WatchSuspensionsRequest
-	(*WatchSuspensionsResponse)(nil), // 8: hush.v1.WatchSuspensionsResponse
-	(*Signed)(nil),                   // 9: hush.v1.Signed
+	(*JoinResult)(nil),               // 7: hush.v1.JoinResult
+	(*WatchSuspensionsRequest)(nil),  // 8: hush.v1.WatchSuspensionsRequest
+	(*WatchSuspensionsResponse)(nil), // 9: hush.v1.WatchSuspensionsResponse
+	(*Signed)(nil),                   // 10: hush.v1.Signed
 }
 var file_hush_v1_moderation_proto_depIdxs = []int32{
-	2, // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
-	9, // 1: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
-	9, // 2: hush.v1.CertifyResponse.certificate:type_name -> hush.v1.Signed
-	9, // 3: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
-	9, // 4: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
-	3, // 5: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
-	5, // 6: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
-	7, // 7: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
-	4, // 8: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
-	6, // 9: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
-	8, // 10: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2,  // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
+	10, // 1: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
+	7,  // 2: hush.v1.CertifyResponse.results:type_name -> hush.v1.JoinResult
+	10, // 3: hush.v1.JoinResult.certificate:type_name -> hush.v1.Signed
+	10, // 4: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
+	10, // 5: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
+	3,  // 6: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
+	5,  // 7: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
+	8,  // 8: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
+	4,  // 9: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
+	6,  // 10: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
+	9,  // 11: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_proto_init() }
@@ -552,7 +622,7 @@ func file_hush_v1_moderation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_proto_rawDesc), len(file_hush_v1_moderation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

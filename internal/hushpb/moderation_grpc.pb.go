@@ -139,7 +139,7 @@ const (
 //
 // ModerationMembers is served by moderation to the entry.
 type ModerationMembersClient interface {
-	// Redeems an invite. A refusal has the code INVALID_ARGUMENT and a message for the member.
+	// Redeems invites, in order. No request's refusal affects another.
 	Certify(ctx context.Context, in *CertifyRequest, opts ...grpc.CallOption) (*CertifyResponse, error)
 	// Streams the signed SuspensionList at once, and again after each change. An idle stream carries
 	// an empty response each second.
@@ -189,7 +189,7 @@ type ModerationMembers_WatchSuspensionsClient = grpc.ServerStreamingClient[Watch
 //
 // ModerationMembers is served by moderation to the entry.
 type ModerationMembersServer interface {
-	// Redeems an invite. A refusal has the code INVALID_ARGUMENT and a message for the member.
+	// Redeems invites, in order. No request's refusal affects another.
 	Certify(context.Context, *CertifyRequest) (*CertifyResponse, error)
 	// Streams the signed SuspensionList at once, and again after each change. An idle stream carries
 	// an empty response each second.

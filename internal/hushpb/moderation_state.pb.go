@@ -1065,9 +1065,8 @@ func (x *ModerationCommand_Expire) GetStartUnixMs() uint64 {
 }
 
 type ModerationCommand_Certify struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	InviteId      string                 `protobuf:"bytes,1,opt,name=invite_id,json=inviteId,proto3" json:"invite_id,omitempty"`
-	MemberKey     []byte                 `protobuf:"bytes,2,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Joins         []*ModerationCommand_Join `protobuf:"bytes,1,rep,name=joins,proto3" json:"joins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,14 +1101,59 @@ func (*ModerationCommand_Certify) Descriptor() ([]byte, []int) {
 	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 3}
 }
 
-func (x *ModerationCommand_Certify) GetInviteId() string {
+func (x *ModerationCommand_Certify) GetJoins() []*ModerationCommand_Join {
+	if x != nil {
+		return x.Joins
+	}
+	return nil
+}
+
+type ModerationCommand_Join struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InviteId      string                 `protobuf:"bytes,1,opt,name=invite_id,json=inviteId,proto3" json:"invite_id,omitempty"`
+	MemberKey     []byte                 `protobuf:"bytes,2,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModerationCommand_Join) Reset() {
+	*x = ModerationCommand_Join{}
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModerationCommand_Join) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModerationCommand_Join) ProtoMessage() {}
+
+func (x *ModerationCommand_Join) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModerationCommand_Join.ProtoReflect.Descriptor instead.
+func (*ModerationCommand_Join) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 4}
+}
+
+func (x *ModerationCommand_Join) GetInviteId() string {
 	if x != nil {
 		return x.InviteId
 	}
 	return ""
 }
 
-func (x *ModerationCommand_Certify) GetMemberKey() []byte {
+func (x *ModerationCommand_Join) GetMemberKey() []byte {
 	if x != nil {
 		return x.MemberKey
 	}
@@ -1125,7 +1169,7 @@ type ModerationCommand_FileReports struct {
 
 func (x *ModerationCommand_FileReports) Reset() {
 	*x = ModerationCommand_FileReports{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1181,7 @@ func (x *ModerationCommand_FileReports) String() string {
 func (*ModerationCommand_FileReports) ProtoMessage() {}
 
 func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1194,7 @@ func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_FileReports.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_FileReports) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 4}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *ModerationCommand_FileReports) GetReports() []*FiledReport {
@@ -1173,7 +1217,7 @@ type ModerationCommand_AdvanceCursor struct {
 
 func (x *ModerationCommand_AdvanceCursor) Reset() {
 	*x = ModerationCommand_AdvanceCursor{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1229,7 @@ func (x *ModerationCommand_AdvanceCursor) String() string {
 func (*ModerationCommand_AdvanceCursor) ProtoMessage() {}
 
 func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1242,7 @@ func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AdvanceCursor.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AdvanceCursor) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 5}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 6}
 }
 
 func (x *ModerationCommand_AdvanceCursor) GetShard() uint32 {
@@ -1238,7 +1282,7 @@ type ModerationCommand_Deliveries struct {
 
 func (x *ModerationCommand_Deliveries) Reset() {
 	*x = ModerationCommand_Deliveries{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1294,7 @@ func (x *ModerationCommand_Deliveries) String() string {
 func (*ModerationCommand_Deliveries) ProtoMessage() {}
 
 func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1307,7 @@ func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Deliveries.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Deliveries) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 6}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 7}
 }
 
 func (x *ModerationCommand_Deliveries) GetDeliveries() []*ResolutionDelivery {
@@ -1283,7 +1327,7 @@ type ModerationCommand_AddModerator struct {
 
 func (x *ModerationCommand_AddModerator) Reset() {
 	*x = ModerationCommand_AddModerator{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1339,7 @@ func (x *ModerationCommand_AddModerator) String() string {
 func (*ModerationCommand_AddModerator) ProtoMessage() {}
 
 func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1352,7 @@ func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AddModerator.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AddModerator) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 7}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 8}
 }
 
 func (x *ModerationCommand_AddModerator) GetModerator() *Moderator {
@@ -1329,7 +1373,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xe9\x0e\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xa8\x0f\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1362,8 +1406,10 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x06newest\x18\x04 \x01(\v2\x0f.hush.v1.SignedR\x06newest\x1aB\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\"\n" +
-	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\x1aE\n" +
-	"\aCertify\x12\x1b\n" +
+	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\x1a@\n" +
+	"\aCertify\x125\n" +
+	"\x05joins\x18\x01 \x03(\v2\x1f.hush.v1.ModerationCommand.JoinR\x05joins\x1aB\n" +
+	"\x04Join\x12\x1b\n" +
 	"\tinvite_id\x18\x01 \x01(\tR\binviteId\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x02 \x01(\fR\tmemberKey\x1a=\n" +
@@ -1439,7 +1485,7 @@ func file_hush_v1_moderation_state_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_state_proto_rawDescData
 }
 
-var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*ModerationCommand)(nil),               // 0: hush.v1.ModerationCommand
 	(*Ratchet)(nil),                         // 1: hush.v1.Ratchet
@@ -1455,60 +1501,62 @@ var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*ModerationCommand_PublishKeys)(nil),   // 11: hush.v1.ModerationCommand.PublishKeys
 	(*ModerationCommand_Expire)(nil),        // 12: hush.v1.ModerationCommand.Expire
 	(*ModerationCommand_Certify)(nil),       // 13: hush.v1.ModerationCommand.Certify
-	(*ModerationCommand_FileReports)(nil),   // 14: hush.v1.ModerationCommand.FileReports
-	(*ModerationCommand_AdvanceCursor)(nil), // 15: hush.v1.ModerationCommand.AdvanceCursor
-	(*ModerationCommand_Deliveries)(nil),    // 16: hush.v1.ModerationCommand.Deliveries
-	(*ModerationCommand_AddModerator)(nil),  // 17: hush.v1.ModerationCommand.AddModerator
-	(*Moderator)(nil),                       // 18: hush.v1.Moderator
-	(*SuspensionList)(nil),                  // 19: hush.v1.SuspensionList
-	(*TakeActionRequest)(nil),               // 20: hush.v1.TakeActionRequest
-	(*Invite)(nil),                          // 21: hush.v1.Invite
-	(*AuditEntry)(nil),                      // 22: hush.v1.AuditEntry
-	(*Signed)(nil),                          // 23: hush.v1.Signed
-	(*Case)(nil),                            // 24: hush.v1.Case
-	(*CaseDetail)(nil),                      // 25: hush.v1.CaseDetail
-	(*ReportAnswer)(nil),                    // 26: hush.v1.ReportAnswer
-	(Operator)(0),                           // 27: hush.v1.Operator
-	(*Directory)(nil),                       // 28: hush.v1.Directory
-	(*IntakeInterval)(nil),                  // 29: hush.v1.IntakeInterval
+	(*ModerationCommand_Join)(nil),          // 14: hush.v1.ModerationCommand.Join
+	(*ModerationCommand_FileReports)(nil),   // 15: hush.v1.ModerationCommand.FileReports
+	(*ModerationCommand_AdvanceCursor)(nil), // 16: hush.v1.ModerationCommand.AdvanceCursor
+	(*ModerationCommand_Deliveries)(nil),    // 17: hush.v1.ModerationCommand.Deliveries
+	(*ModerationCommand_AddModerator)(nil),  // 18: hush.v1.ModerationCommand.AddModerator
+	(*Moderator)(nil),                       // 19: hush.v1.Moderator
+	(*SuspensionList)(nil),                  // 20: hush.v1.SuspensionList
+	(*TakeActionRequest)(nil),               // 21: hush.v1.TakeActionRequest
+	(*Invite)(nil),                          // 22: hush.v1.Invite
+	(*AuditEntry)(nil),                      // 23: hush.v1.AuditEntry
+	(*Signed)(nil),                          // 24: hush.v1.Signed
+	(*Case)(nil),                            // 25: hush.v1.Case
+	(*CaseDetail)(nil),                      // 26: hush.v1.CaseDetail
+	(*ReportAnswer)(nil),                    // 27: hush.v1.ReportAnswer
+	(Operator)(0),                           // 28: hush.v1.Operator
+	(*Directory)(nil),                       // 29: hush.v1.Directory
+	(*IntakeInterval)(nil),                  // 30: hush.v1.IntakeInterval
 }
 var file_hush_v1_moderation_state_proto_depIdxs = []int32{
-	18, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
+	19, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
 	10, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
 	11, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
 	12, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
 	13, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
-	19, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
-	14, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
-	15, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
-	16, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
-	20, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
-	21, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
-	17, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
-	22, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
+	20, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
+	15, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
+	16, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
+	17, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
+	21, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
+	22, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
+	18, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
+	23, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
 	1,  // 13: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
-	23, // 14: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
-	23, // 15: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
-	24, // 16: hush.v1.FiledReport.case:type_name -> hush.v1.Case
+	24, // 14: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
+	24, // 15: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
+	25, // 16: hush.v1.FiledReport.case:type_name -> hush.v1.Case
 	7,  // 17: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
-	25, // 18: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
-	26, // 19: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
+	26, // 18: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
+	27, // 19: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
 	7,  // 20: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
 	1,  // 21: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
-	27, // 22: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
-	23, // 23: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
-	28, // 24: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
-	23, // 25: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
-	6,  // 26: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
-	5,  // 27: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
-	29, // 28: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
-	8,  // 29: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
-	18, // 30: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 22: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
+	24, // 23: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
+	29, // 24: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
+	24, // 25: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
+	14, // 26: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
+	6,  // 27: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
+	5,  // 28: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
+	30, // 29: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
+	8,  // 30: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
+	19, // 31: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_state_proto_init() }
@@ -1542,7 +1590,7 @@ func file_hush_v1_moderation_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_state_proto_rawDesc), len(file_hush_v1_moderation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,12 +3,15 @@ package invite
 import (
 	"bytes"
 	"crypto/ed25519"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"hushmarket.example/hush/franking/frankingtest"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/moderationtest"
 	"hushmarket.example/hush/internal/sealbox"
 	"hushmarket.example/hush/internal/textcode"
@@ -26,18 +29,52 @@ func TestParseCode(t *testing.T) {
 	}
 }
 
-func TestOpenRequest(t *testing.T) {
+func TestCodesSpreadOverActiveReplicas(t *testing.T) {
+	const shardCount, codeCount = 7, 900
+	network, document := moderationtest.NewNetwork(512), &hushpb.Topology{Operator: directory.Entry, Version: 1, Control: []string{"hop1-1"}, PartitionCount: 1}
+	shardOfAddress := map[string]uint32{}
+	for number := uint32(1); number <= shardCount; number++ {
+		shard := &hushpb.Shard{Number: number, Draining: number == shardCount}
+		for range 3 {
+			name := fmt.Sprint("hop1-", len(document.Nodes)+1)
+			document.Nodes = append(document.Nodes, &hushpb.Node{Name: name, Address: name + ":1", PublicAddress: name + ":2"})
+			shard.Replicas, shardOfAddress[name+":2"] = append(shard.Replicas, name), number
+		}
+		document.Shards = append(document.Shards, shard)
+	}
+	topology, err := network.ParseTopology(network.Sign(moderationtest.DeriveIdentityKey(directory.Entry), document))
+	if err != nil {
+		t.Fatal(err)
+	}
+	counts := map[string]int{}
+	for index := range codeCount {
+		secret, shards := Secret{byte(index), byte(index >> 8)}, map[uint32]bool{}
+		code := NewCode(network, topology, secret)
+		for _, address := range code.Addresses {
+			counts[address]++
+			shards[shardOfAddress[address]] = true
+		}
+		if len(shards) != MaxAddresses || shards[shardCount] || code.Encode() != NewCode(network, topology, secret).Encode() {
+			t.Fatalf("addresses are %v, expected a deterministic choice from %d active shards", code.Addresses, MaxAddresses)
+		}
+	}
+	for address, shard := range shardOfAddress {
+		if count := counts[address]; shard != shardCount && (count < 150 || count > 250) {
+			t.Errorf("%s is in %d of %d codes, expected about 200", address, count, codeCount)
+		}
+	}
+}
+
+func TestOpenRequests(t *testing.T) {
 	network, secret := moderationtest.NewNetwork(512), Secret([]byte("an invite secret"))
 	recipient, keys := moderationtest.NewRecipient(1)
+	findKeys := func(uint64) []sealbox.KeyPair { return keys }
 	privateKey, memberKey := frankingtest.NewMember()
 	sealed, err := SealRequest(network, recipient, secret, privateKey)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if opened, err := OpenRequest(network, keys, sealed); err != nil || opened != (Request{secret, memberKey}) {
-		t.Fatalf("OpenRequest = %v, %v", opened, err)
-	}
-	if _, err := OpenRequest(moderationtest.NewNetwork(256), keys, sealed); err == nil {
+	if OpenRequests(moderationtest.NewNetwork(256), findKeys, [][]byte{sealed})[0] != nil {
 		t.Error("accepted a request for another network")
 	}
 
@@ -48,8 +85,9 @@ func TestOpenRequest(t *testing.T) {
 		"a small-order key":    slices.Concat(identityPoint[:], identityPoint[:], make([]byte, 32)),
 	} {
 		forged, _ := sealbox.Seal(recipient, [32]byte{1}, encodeContext(network), slices.Concat(secret[:], fields))
-		if _, err := OpenRequest(network, keys, forged); err == nil || len(forged) != len(sealed) {
-			t.Errorf("a request of %d bytes with %s gave the error %v", len(forged), name, err)
+		expected := []*Request{nil, nil, {secret, memberKey}, nil}
+		if opened := OpenRequests(network, findKeys, [][]byte{nil, forged, sealed, sealed[1:]}); !reflect.DeepEqual(opened, expected) || len(forged) != SealedRequestSize {
+			t.Errorf("a batch with a request of %d bytes with %s gave %v, expected %v", len(forged), name, opened, expected)
 		}
 	}
 }
@@ -67,10 +105,11 @@ func FuzzParseCode(f *testing.F) {
 func FuzzOpenRequest(f *testing.F) {
 	network := moderationtest.NewNetwork(512)
 	recipient, keys := moderationtest.NewRecipient(1)
+	findKeys := func(uint64) []sealbox.KeyPair { return keys }
 	f.Add(make([]byte, requestSize))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
 		sealed, _ := sealbox.Seal(recipient, [32]byte{1}, encodeContext(network), plaintext)
-		if _, err := OpenRequest(network, keys, sealed); err == nil {
+		if OpenRequests(network, findKeys, [][]byte{sealed})[0] != nil {
 			t.Fatalf("accepted the unsigned plaintext %x", plaintext)
 		}
 	})

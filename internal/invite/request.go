@@ -3,24 +3,27 @@ package invite
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"errors"
 	"slices"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/curvebatch"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/sealbox"
 )
 
 const (
+	// SealedRequestSize is the size of every valid request.
+	SealedRequestSize = sealbox.Overhead + requestSize
+	// MaxRequestsPerFrame bounds one frame to the entry, and MaxRequestsPerCall one call to moderation.
+	MaxRequestsPerFrame = 256
+	MaxRequestsPerCall  = 1024
+
 	// The label carries the format version.
 	labelRequest = "hush/v1/join-request\x00"
 	// The plaintext is secret || member key || the member key's signature over both.
 	signedSize  = secretSize + ed25519.PublicKeySize
 	requestSize = signedSize + ed25519.SignatureSize
 )
-
-// ErrInvalidRequest means that a join request is malformed, altered, or not signed by its member key.
-var ErrInvalidRequest = errors.New("the join request is invalid")
 
 // Request is an opened join request, whose sender has proved possession of MemberKey.
 type Request struct {
@@ -38,22 +41,32 @@ func SealRequest(network *directory.Network, recipient *directory.Directory, sec
 	return sealbox.Seal(recipient, ephemeralSecret, context, append(fields, signature...))
 }
 
-// OpenRequest decrypts and verifies a request. keys are moderation's keys for sealbox.ParseEpoch(sealed).
-func OpenRequest(network *directory.Network, keys []sealbox.KeyPair, sealed []byte) (Request, error) {
-	if len(sealed) != sealbox.Overhead+requestSize {
-		return Request{}, ErrInvalidRequest
+// OpenRequests decrypts and verifies requests. The result is nil for one that is malformed, altered,
+// or not signed by its member key.
+func OpenRequests(network *directory.Network, findKeys sealbox.KeyFinder, sealed [][]byte) []*Request {
+	var (
+		context    = encodeContext(network)
+		plaintexts = sealbox.OpenBatch(findKeys, slices.Repeat([][]byte{context}, len(sealed)), sealed)
+		indexes    []int
+		memberKeys [][32]byte
+		statements [][]byte
+		signatures [][ed25519.SignatureSize]byte
+	)
+	for index, plaintext := range plaintexts {
+		if len(plaintext) == requestSize {
+			indexes, memberKeys = append(indexes, index), append(memberKeys, [32]byte(plaintext[secretSize:]))
+			statements = append(statements, slices.Concat(context, plaintext[:signedSize]))
+			signatures = append(signatures, [ed25519.SignatureSize]byte(plaintext[signedSize:]))
+		}
 	}
-	context := encodeContext(network)
-	plaintext, err := sealbox.Open(keys, context, sealed)
-	if err != nil {
-		return Request{}, ErrInvalidRequest
+	isValid, requests := make([]bool, len(indexes)), make([]*Request, len(sealed))
+	curvebatch.Verify(isValid, memberKeys, statements, signatures)
+	for candidate, index := range indexes {
+		if isValid[candidate] && franking.ValidatePublicKey(memberKeys[candidate]) == nil {
+			requests[index] = &Request{Secret: Secret(plaintexts[index]), MemberKey: memberKeys[candidate]}
+		}
 	}
-	request := Request{Secret: Secret(plaintext), MemberKey: [32]byte(plaintext[secretSize:])}
-	if franking.ValidatePublicKey(request.MemberKey) != nil ||
-		!ed25519.Verify(request.MemberKey[:], slices.Concat(context, plaintext[:signedSize]), plaintext[signedSize:]) {
-		return Request{}, ErrInvalidRequest
-	}
-	return request, nil
+	return requests
 }
 
 func encodeContext(network *directory.Network) []byte {

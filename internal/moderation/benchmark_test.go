@@ -5,13 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"golang.org/x/sync/errgroup"
-
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
-	"hushmarket.example/hush/internal/invite"
 	"hushmarket.example/hush/internal/moderation/moderationtest"
-	"hushmarket.example/hush/internal/testutil"
 )
 
 // BenchmarkIntake drains a backlog through three replicas in this process, from the mailbox's stream
@@ -48,24 +44,4 @@ func BenchmarkIntake(b *testing.B) {
 			}
 		})
 	}
-}
-
-// BenchmarkCertify includes the members' own key generation and sealing. Run it with -benchtime 100000x.
-func BenchmarkCertify(b *testing.B) {
-	n := startFakeNetwork(b)
-	code, err := invite.ParseCode(n.createInvite(b.N))
-	testutil.RequireNoError(n.t, err)
-	recipient := n.waitForDirectory()
-	var joins errgroup.Group
-	joins.SetLimit(512)
-	b.ResetTimer()
-	for range b.N {
-		joins.Go(func() error {
-			privateKey, _ := frankingtest.NewMember()
-			_, err := n.certifyMember(recipient, code.Secret, privateKey)
-			return err
-		})
-	}
-	testutil.RequireNoError(n.t, joins.Wait())
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "members/s")
 }

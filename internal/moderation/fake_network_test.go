@@ -106,14 +106,22 @@ func (n *fakeNetwork) waitForDirectory() (newest *directory.Directory) {
 	return newest
 }
 
-func (n *fakeNetwork) certifyMember(recipient *directory.Directory, secret invite.Secret, memberKey ed25519.PrivateKey) (*hushpb.CertifyResponse, error) {
+// certifyMember sends a request after an invalid one, in the same call.
+func (n *fakeNetwork) certifyMember(recipient *directory.Directory, secret invite.Secret, memberKey ed25519.PrivateKey) (*hushpb.JoinResult, error) {
 	sealed, err := invite.SealRequest(n.Network, recipient, secret, memberKey)
 	if err != nil {
 		return nil, err
 	}
-	return callModeration(n, directory.Entry, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
-		return hushpb.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequest: sealed})
+	response, err := callModeration(n, directory.Entry, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
+		return hushpb.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: [][]byte{sealed[1:], sealed}})
 	})
+	if err != nil {
+		return nil, err
+	}
+	if invalid := response.Results[0]; invalid.Certificate != nil || invalid.Refusal == "" {
+		n.t.Errorf("an invalid request gave %v, expected a refusal", invalid)
+	}
+	return response.Results[1], nil
 }
 
 // sealedReport is a filing and the record that the mailbox streams for it.

@@ -1,7 +1,6 @@
 package moderation
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/invite"
 	"hushmarket.example/hush/internal/moderation/state"
 )
 
@@ -25,30 +23,6 @@ type memberService struct {
 	listMutex   sync.Mutex
 	listVersion uint64
 	signedList  *hushpb.Signed // The SuspensionList of listVersion, shared by all streams.
-}
-
-// Certify implements hushpb.ModerationMembersServer. A refused or repeated request replicates nothing.
-func (s *memberService) Certify(ctx context.Context, request *hushpb.CertifyRequest) (*hushpb.CertifyResponse, error) {
-	verifier, err := s.loadVerifier(ctx)
-	if err != nil {
-		return nil, err
-	}
-	opened, err := invite.OpenRequest(s.env.Network, verifier.findSealingKeys(request.SealedRequest), request.SealedRequest)
-	if err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "%v, or is sealed to an outdated key: try to join again", err)
-	}
-	command := &hushpb.ModerationCommand_Certify{InviteId: opened.Secret.DeriveID(), MemberKey: opened.MemberKey[:]}
-	var usable *hushpb.Invite
-	var refusal error
-	if err := s.readState(func(view *state.View) { usable, refusal = view.CheckCertify(command, s.getNowUnixMs()) }); err != nil || refusal != nil {
-		return nil, cmp.Or(err, refusal)
-	}
-	if usable != nil {
-		if err := s.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Certify_{Certify: command}}); err != nil {
-			return nil, err
-		}
-	}
-	return &hushpb.CertifyResponse{Certificate: s.signDocument(&hushpb.MemberCertificate{MemberKey: command.MemberKey})}, nil
 }
 
 // WatchSuspensions implements hushpb.ModerationMembersServer. Each response follows a read barrier,

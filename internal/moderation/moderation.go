@@ -10,6 +10,7 @@ package moderation
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"hushmarket.example/hush/internal/moderation/keyring"
 	"hushmarket.example/hush/internal/moderation/state"
 	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/parallel"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
@@ -32,6 +34,8 @@ const (
 	// stepTimeout bounds one step of background work, which is then retried after retryDelay.
 	stepTimeout = 30 * time.Second
 	retryDelay  = 250 * time.Millisecond
+	// chunkSize is the number of joins or reports in one task. It fills the lanes of the curve kernels.
+	chunkSize = 32
 )
 
 // Moderation is one replica of the role.
@@ -135,10 +139,15 @@ func (m *Moderation) readState(read func(*state.View)) error {
 
 // proposeCommand commits command. It returns the state machine's refusal, if any, as a gRPC status.
 func (m *Moderation) proposeCommand(ctx context.Context, command *hushpb.ModerationCommand) error {
+	_, err := m.proposeForOutput(ctx, command)
+	return err
+}
+
+func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.ModerationCommand) (output []byte, err error) {
 	command.Version, command.UnixMs = state.Version, m.getNowUnixMs()
 	result, err := m.group.Propose(ctx, hushpb.Marshal(command))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	return state.ParseResult(result)
 }
@@ -151,4 +160,12 @@ func (m *Moderation) getNowUnixMs() uint64 { return uint64(m.env.Clock.Now().Uni
 
 func convertRoundToUnixMs(network *directory.Network, round uint64) uint64 {
 	return uint64(network.OpenTime(round).UnixMilli())
+}
+
+// mapChunks calls convert on chunks of inputs, on all cores, and concatenates the results in order.
+func mapChunks[Input, Output any](inputs []Input, convert func([]Input) []Output) []Output {
+	chunks := slices.Collect(slices.Chunk(inputs, chunkSize))
+	outputs := make([][]Output, len(chunks))
+	parallel.RunTasks(len(chunks), func(index int) { outputs[index] = convert(chunks[index]) })
+	return slices.Concat(outputs...)
 }

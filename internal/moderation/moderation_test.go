@@ -165,13 +165,13 @@ func testConcurrentJoins(t *testing.T, n *fakeNetwork) {
 	for range 3 * useLimit {
 		joins.Go(func() {
 			privateKey, memberKey := frankingtest.NewMember()
-			if _, err := n.certifyMember(recipient, code.Secret, privateKey); status.Code(err) == codes.InvalidArgument {
+			if first, _ := n.certifyMember(recipient, code.Secret, privateKey); strings.Contains(first.GetRefusal(), "use limit") && first.Certificate == nil {
 				return
 			}
 			certifiedCount.Add(1)
 			var certificate hushpb.MemberCertificate
 			repeated, err := n.certifyMember(recipient, code.Secret, privateKey)
-			if err != nil || n.Network.Verify(directory.Moderation, repeated.Certificate, &certificate) != nil || !bytes.Equal(certificate.MemberKey, memberKey[:]) {
+			if err != nil || repeated.IsNewMember || n.Network.Verify(directory.Moderation, repeated.Certificate, &certificate) != nil || !bytes.Equal(certificate.MemberKey, memberKey[:]) {
 				t.Errorf("a repeated join gave %v, %v", repeated, err)
 			}
 		})

@@ -40,10 +40,9 @@ func (m *Moderation) loadVerifier(ctx context.Context) (verifier, error) {
 	return verifier{m.env.Store, keys, m.env.CurrentRound()}, err
 }
 
-// findSealingKeys returns the keys that may open box. It derives none for an epoch without a directory.
-func (v verifier) findSealingKeys(box []byte) []sealbox.KeyPair {
-	epoch, err := sealbox.ParseEpoch(box)
-	if err != nil || findEpochDirectory(v.store, epoch) == nil {
+// findSealingKeys is a sealbox.KeyFinder. It derives no key for an epoch without a directory.
+func (v verifier) findSealingKeys(epoch uint64) []sealbox.KeyPair {
+	if findEpochDirectory(v.store, epoch) == nil {
 		return nil
 	}
 	return v.keys.DeriveKeys(epoch).Sealing
@@ -54,7 +53,8 @@ func (v verifier) openRecord(record *hushpb.ReportRecord) (reportwire.Opened, er
 	if err != nil {
 		return reportwire.Opened{}, err
 	}
-	return reportwire.Open(v.store.Network, v.findSealingKeys(box), record.Address, box)
+	epoch, _ := sealbox.ParseEpoch(box)
+	return reportwire.Open(v.store.Network, v.findSealingKeys(epoch), record.Address, box)
 }
 
 // decideReport decides an encoded report that was written in reportRound.

@@ -45,7 +45,9 @@ func NewKeyPair(privateKey [32]byte) KeyPair {
 func Seal(recipient *directory.Directory, ephemeralSecret [32]byte, context, plaintext []byte) ([]byte, error) {
 	ephemeral := NewKeyPair(ephemeralSecret)
 	box := slices.Concat(binary.BigEndian.AppendUint64(nil, recipient.Epoch), ephemeral.Public[:], make([]byte, symmetric.Overhead), plaintext)
-	key, err := deriveKey(ephemeral.private, recipient.ModerationKey, recipient.ModerationKey, box[:headerSize])
+	var shared [1][32]byte
+	curvebatch.X25519(shared[:], [][32]byte{ephemeralSecret}, [][32]byte{recipient.ModerationKey})
+	key, err := deriveKey(shared[0], recipient.ModerationKey, box[:headerSize])
 	if err != nil {
 		return nil, err
 	}
@@ -63,28 +65,49 @@ func ParseEpoch(box []byte) (uint64, error) {
 
 // Open decrypts box with the first of recipients that fits. It does not modify box.
 func Open(recipients []KeyPair, context, box []byte) ([]byte, error) {
-	if len(box) < Overhead {
+	plaintext := OpenBatch(func(uint64) []KeyPair { return recipients }, [][]byte{context}, [][]byte{box})[0]
+	if plaintext == nil {
 		return nil, ErrInvalid
 	}
-	for _, recipient := range recipients {
-		key, err := deriveKey(recipient.private, [32]byte(box[epochSize:]), recipient.Public, box[:headerSize])
-		if err != nil {
-			break
-		}
-		if plaintext, ok := symmetric.Open(key, context, slices.Clone(box[headerSize:])); ok {
-			return plaintext, nil
-		}
-	}
-	return nil, ErrInvalid
+	return plaintext, nil
 }
 
-func deriveKey(privateKey *[32]byte, peerKey, recipientKey [32]byte, header []byte) ([32]byte, error) {
-	var shared [1][32]byte
-	curvebatch.X25519(shared[:], [][32]byte{*privateKey}, [][32]byte{peerKey})
-	if subtle.ConstantTimeCompare(shared[0][:], make([]byte, 32)) == 1 {
+// KeyFinder returns the keys that may open a box of epoch. The sender chooses epoch.
+type KeyFinder func(epoch uint64) []KeyPair
+
+// OpenBatch decrypts each boxes[i] under contexts[i], and does not modify it. The plaintext is nil
+// for a box that is malformed, altered, or sealed to another key or context.
+func OpenBatch(findKeys KeyFinder, contexts, boxes [][]byte) (plaintexts [][]byte) {
+	var boxIndexes []int
+	var privateKeys, recipientKeys, ephemeralKeys [][32]byte
+	for index, box := range boxes {
+		if len(box) < Overhead {
+			continue
+		}
+		for _, recipient := range findKeys(binary.BigEndian.Uint64(box)) {
+			boxIndexes, ephemeralKeys = append(boxIndexes, index), append(ephemeralKeys, [32]byte(box[epochSize:]))
+			privateKeys, recipientKeys = append(privateKeys, *recipient.private), append(recipientKeys, recipient.Public)
+		}
+	}
+	shared, plaintexts := make([][32]byte, len(boxIndexes)), make([][]byte, len(boxes))
+	curvebatch.X25519(shared, privateKeys, ephemeralKeys)
+	for attempt, index := range boxIndexes {
+		key, err := deriveKey(shared[attempt], recipientKeys[attempt], boxes[index][:headerSize])
+		if err != nil {
+			continue
+		}
+		if plaintext, ok := symmetric.Open(key, contexts[index], slices.Clone(boxes[index][headerSize:])); ok {
+			plaintexts[index] = plaintext
+		}
+	}
+	return plaintexts
+}
+
+func deriveKey(shared, recipientKey [32]byte, header []byte) ([32]byte, error) {
+	if subtle.ConstantTimeCompare(shared[:], make([]byte, 32)) == 1 {
 		return [32]byte{}, errors.New("X25519 public key has low order")
 	}
-	key, err := hkdf.Key(sha256.New, shared[0][:], nil, labelKey+string(header)+string(recipientKey[:]), 32)
+	key, err := hkdf.Key(sha256.New, shared[:], nil, labelKey+string(header)+string(recipientKey[:]), 32)
 	if err != nil {
 		return [32]byte{}, err
 	}

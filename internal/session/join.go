@@ -76,7 +76,7 @@ func attemptJoin(ctx context.Context, dialer *dialer, code invite.Code, memberKe
 	defer connection.closeWithContext(ctx)()
 
 	exchange := joinExchange{shared: dialer.shared, connection: connection, code: code, memberKey: memberKey}
-	exchange.sendRequest(nil)
+	exchange.sendRequest()
 	for {
 		frame, err := connection.readFrame()
 		if err == nil {
@@ -85,8 +85,8 @@ func attemptJoin(ctx context.Context, dialer *dialer, code invite.Code, memberKe
 		if err != nil {
 			return Membership{}, err
 		}
-		if frame.Certificate != nil {
-			return exchange.buildMembership(frame.Certificate)
+		if len(frame.Certificates) > 0 {
+			return exchange.buildMembership(frame.Certificates[0])
 		}
 	}
 }
@@ -105,8 +105,8 @@ type joinExchange struct {
 	isRequested  bool
 }
 
-func (j *joinExchange) sendRequest(sealed []byte) {
-	j.connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Join{Join: &hushpb.JoinRequest{SealedRequest: sealed}}})
+func (j *joinExchange) sendRequest(sealed ...[]byte) {
+	j.connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Join{Join: &hushpb.JoinRequest{SealedRequests: sealed}}})
 }
 
 func (j *joinExchange) handleFrame(frame *hushpb.ServerFrame) (err error) {

@@ -47,39 +47,6 @@ func (t *transaction) revokeInvite(id string) error {
 	return nil
 }
 
-// CheckCertify returns the invite that command would use at nowUnixMs, or nil if the key is already
-// a member's. The error is a refusal for the member to read.
-func (v *View) CheckCertify(command *hushpb.ModerationCommand_Certify, nowUnixMs uint64) (*hushpb.Invite, error) {
-	if v.getMemberKey(formatFingerprint(command.MemberKey)) != nil {
-		return nil, nil
-	}
-	var cause string
-	switch invite := v.GetInvite(command.InviteId); {
-	case invite == nil:
-		cause = "is not known to this network"
-	case invite.Revoked:
-		cause = "was revoked"
-	case nowUnixMs >= invite.ExpiresUnixMs:
-		cause = "has expired"
-	case invite.UseCount >= invite.UseLimit:
-		cause = "has reached its use limit"
-	default:
-		return invite, nil
-	}
-	return nil, status.Errorf(codes.InvalidArgument, "this invite code %s: ask a moderator for a new one", cause)
-}
-
-// certifyMember does not record which invite admitted the member: that would be a union's membership list.
-func (t *transaction) certifyMember(command *hushpb.ModerationCommand_Certify) error {
-	invite, err := t.CheckCertify(command, t.command.UnixMs)
-	if invite != nil {
-		invite.UseCount++
-		t.putInvite(invite)
-		t.insertMember(command.MemberKey)
-	}
-	return err
-}
-
 func (v *View) getMemberKey(fingerprint string) []byte {
 	return v.getBytes(memberTable.buildKey([]byte(fingerprint)))
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -14,40 +15,49 @@ func (m *testMachine) createInvite(id string, useLimit uint64) {
 	m.expectCode(codes.OK, &hushpb.ModerationCommand{Moderator: senior, Command: &hushpb.ModerationCommand_CreateInvite{CreateInvite: invite}})
 }
 
-func buildCertifyCommand(inviteID string, member int) *hushpb.ModerationCommand {
-	certify := &hushpb.ModerationCommand_Certify{InviteId: inviteID, MemberKey: hashNumber(member)}
-	return &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Certify_{Certify: certify}}
+func (m *testMachine) expectJoins(inviteID string, members []int, expected ...JoinOutcome) {
+	m.t.Helper()
+	certify := new(hushpb.ModerationCommand_Certify)
+	for _, member := range members {
+		certify.Joins = append(certify.Joins, &hushpb.ModerationCommand_Join{InviteId: inviteID, MemberKey: hashNumber(member)})
+	}
+	m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Certify_{Certify: certify}})
+	if !slices.Equal(m.output, expected) {
+		m.t.Fatalf("joins of %v with invite %q gave %v, expected %v", members, inviteID, m.output, expected)
+	}
 }
 
 func TestInviteLimits(t *testing.T) {
 	m := newTestMachine(t)
 	for _, id := range []string{"limited", "revoked", "expiring"} {
-		m.createInvite(id, 2)
+		m.createInvite(id, 3)
 	}
-	for _, member := range []int{1, 1, 1, 2, 1} {
-		m.expectCode(codes.OK, buildCertifyCommand("limited", member))
-	}
-	m.expectCode(codes.InvalidArgument, buildCertifyCommand("limited", 3))
-	m.expectCode(codes.InvalidArgument, buildCertifyCommand("unknown", 3))
+	m.expectJoins("limited", []int{1}, JoinAdmitted)
+	m.expectJoins("limited", []int{1, 2, 2, 3, 4, 3}, JoinRepeated, JoinAdmitted, JoinRepeated, JoinAdmitted, JoinExhaustedInvite, JoinRepeated)
+	m.expectJoins("limited", []int{4, 3}, JoinExhaustedInvite, JoinRepeated)
+	m.expectJoins("unknown", []int{4}, JoinUnknownInvite)
 	m.expectCode(codes.OK, &hushpb.ModerationCommand{Moderator: senior, Command: &hushpb.ModerationCommand_RevokeInvite{RevokeInvite: "revoked"}})
-	m.expectCode(codes.InvalidArgument, buildCertifyCommand("revoked", 3))
+	m.expectJoins("revoked", []int{4}, JoinRevokedInvite)
 	m.nowUnixMs += 999
-	m.expectCode(codes.OK, buildCertifyCommand("expiring", 3))
+	m.expectJoins("expiring", []int{4}, JoinAdmitted)
 	m.nowUnixMs++
-	m.expectCode(codes.InvalidArgument, buildCertifyCommand("expiring", 4))
+	m.expectJoins("expiring", []int{5}, JoinExpiredInvite)
+	if count := queryView(m, func(view *View) uint64 { return view.Totals.MemberCount }); count != 4 {
+		t.Errorf("member count is %d, expected 4", count)
+	}
 }
 
 func TestStandingsMergeAfterRollback(t *testing.T) {
 	original, rolledBack := newTestMachine(t), newTestMachine(t)
 	for _, m := range []*testMachine{original, rolledBack} {
 		m.createInvite("invite", 3)
-		m.expectCode(codes.OK, buildCertifyCommand("invite", 1))
-		m.expectCode(codes.OK, buildCertifyCommand("invite", 2))
+		m.expectJoins("invite", []int{1}, JoinAdmitted)
+		m.expectJoins("invite", []int{2}, JoinAdmitted)
 		m.expectCode(codes.OK, buildMemberAction(senior, suspend, 1))
 	}
 	original.nowUnixMs += 10
 	original.expectCode(codes.OK, buildMemberAction(senior, reinstate, 1))
-	original.expectCode(codes.OK, buildCertifyCommand("invite", 3))
+	original.expectJoins("invite", []int{3}, JoinAdmitted)
 	original.expectCode(codes.OK, buildMemberAction(senior, suspend, 3))
 	// A moderator acts before the entry has reconnected, so the lost list has the lower version.
 	rolledBack.nowUnixMs += 20

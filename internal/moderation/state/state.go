@@ -7,6 +7,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc/codes"
@@ -32,6 +33,8 @@ type transaction struct {
 	Machine
 	batch   *pebble.Batch
 	command *hushpb.ModerationCommand
+	// output is what an accepted command returns to its proposer.
+	output []byte
 }
 
 // Apply implements pebblestate.Config.Apply. ParseResult decodes the result.
@@ -44,13 +47,13 @@ func (m Machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []
 		return nil, fmt.Errorf("moderation command of version %d is unknown to this program, which has version %d", command.Version, Version)
 	}
 	err = Read(batch, func(view *View) {
-		t := &transaction{view, m, batch, command}
+		t := &transaction{View: view, Machine: m, batch: batch, command: command}
 		requestKey := requestTable.buildKey(command.RequestId)
 		if result = t.getBytes(requestKey); result != nil {
 			return
 		}
 		refusal := status.Convert(t.executeCommand())
-		result = append([]byte{byte(refusal.Code())}, refusal.Message()...)
+		result = slices.Concat([]byte{byte(refusal.Code())}, []byte(refusal.Message()), t.output)
 		if len(command.RequestId) > 0 {
 			t.putBytes(requestKey, result)
 		}
@@ -59,9 +62,12 @@ func (m Machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []
 	return result, err
 }
 
-// ParseResult returns the gRPC status with which a command was refused, or nil.
-func ParseResult(result []byte) error {
-	return status.Error(codes.Code(result[0]), string(result[1:]))
+// ParseResult returns a command's output, or the gRPC status with which it was refused.
+func ParseResult(result []byte) (output []byte, err error) {
+	if code := codes.Code(result[0]); code != codes.OK {
+		return nil, status.Error(code, string(result[1:]))
+	}
+	return result[1:], nil
 }
 
 func (t *transaction) executeCommand() error {
@@ -73,7 +79,7 @@ func (t *transaction) executeCommand() error {
 	case *hushpb.ModerationCommand_Expire_:
 		t.expireEpochs(command.Expire)
 	case *hushpb.ModerationCommand_Certify_:
-		return t.certifyMember(command.Certify)
+		t.output = t.certifyMembers(command.Certify.Joins)
 	case *hushpb.ModerationCommand_MergeStandings:
 		t.mergeStandings(command.MergeStandings)
 	case *hushpb.ModerationCommand_FileReports_:

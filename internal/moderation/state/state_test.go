@@ -33,6 +33,8 @@ type testMachine struct {
 	t         failer
 	database  *pebblestate.State
 	nowUnixMs uint64
+	// output is that of the last command.
+	output []byte
 }
 
 func newTestMachine(t testing.TB) *testMachine {
@@ -44,7 +46,7 @@ func newTestMachine(t testing.TB) *testMachine {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { database.Close() })
-	return &testMachine{t, database, 1_800_000_000_000}
+	return &testMachine{t: t, database: database, nowUnixMs: 1_800_000_000_000}
 }
 
 // applyCommand completes command as a proposer does, unless it was applied before, and applies it.
@@ -60,7 +62,8 @@ func (m *testMachine) applyCommand(command *hushpb.ModerationCommand) codes.Code
 	if err != nil {
 		m.t.Fatalf("Apply: %v", err)
 	}
-	return status.Code(ParseResult(result))
+	m.output, err = ParseResult(result)
+	return status.Code(err)
 }
 
 func (m *testMachine) expectCode(expected codes.Code, command *hushpb.ModerationCommand) {

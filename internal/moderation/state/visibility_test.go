@@ -18,7 +18,7 @@ func TestResponsesAreIndependentOfCasesAboutTheViewer(t *testing.T) {
 	collectResponses := func(hasHiddenCases bool) []proto.Message {
 		m := newTestMachine(t)
 		m.createInvite("invite", 1)
-		m.expectCode(codes.OK, buildCertifyCommand("invite", 0))
+		m.expectJoins("invite", []int{0}, JoinAdmitted)
 		for number := range caseCount {
 			if number%senderCount == 0 && !hasHiddenCases {
 				m.nowUnixMs += 2 * minuteMs
