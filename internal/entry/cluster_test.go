@@ -194,8 +194,8 @@ func checkIndexes(t *testing.T, member *testMember) {
 				if index.Bucket != 0 || index.FirstRound != nextRound || link == background && index.LastRound%32 != 31 {
 					t.Fatalf("index of bucket %d covers rounds %d to %d, expected round %d next", index.Bucket, index.FirstRound, index.LastRound, nextRound)
 				}
-				for _, round := range index.Rounds {
-					hints[index.FirstRound+round.Offset] = round.Hints
+				for _, round := range testutil.RequireValue(directory.SplitIndex(&index)) {
+					hints[round.Round] = round.Hints
 				}
 				nextRound = index.LastRound + 1
 			}

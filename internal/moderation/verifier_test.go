@@ -37,7 +37,7 @@ func TestDecideReport(t *testing.T) {
 	faulty.EnvelopeKey[0] ^= 1
 	forged.PrivateKeys[2][0] ^= 0xff
 	sender, memberKey := frankingtest.NewMember()
-	const round, laterRound = 100, 100_000
+	const round, laterRound = 100, 200_000
 
 	for name, test := range map[string]struct {
 		chain                                   *frankingtest.Chain
