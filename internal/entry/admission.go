@@ -67,14 +67,41 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 	case !s.bufferSlots.TryAcquire(int64(slotCount)):
 		s.dropSubmission(ctx, sub, errQueueFull)
 	case isEarly:
-		s.workers.Go(func() {
-			// The wait ends with the connection, or one member could fill bufferSlots by reconnecting.
-			s.waitForPhase(conn.linkContext, sub.Round, entrystate.PhaseOpen, network.CloseTime(sub.Round).Sub(now))
-			sub.received = time.Now()
-			s.queue <- sub
-		})
+		s.holdEarlySubmission(ctx, sub)
 	default:
 		s.queue <- sub
+	}
+}
+
+func (s *Shard) holdEarlySubmission(ctx context.Context, sub *submission) {
+	s.earlyMutex.Lock()
+	defer s.earlyMutex.Unlock()
+	round := sub.Round
+	held, isWaiting := s.earlySubmissions[round]
+	if s.earlySubmissions[round] = append(held, sub); !isWaiting {
+		s.workers.Go(func() { s.releaseEarlySubmissions(ctx, round) })
+	}
+}
+
+// releaseEarlySubmissions queues the submissions that are held for round, once it opens or its close
+// time passes. It queues those of a closed connection earlier, or one member could fill bufferSlots by reconnecting.
+func (s *Shard) releaseEarlySubmissions(ctx context.Context, round uint64) {
+	for isDue := false; !isDue; {
+		remaining := s.env.Network.CloseTime(round).Sub(s.env.Clock.Now())
+		isDue = s.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) || remaining <= retryInterval || ctx.Err() != nil
+		s.earlyMutex.Lock()
+		s.earlySubmissions[round] = slices.DeleteFunc(s.earlySubmissions[round], func(sub *submission) bool {
+			isReleased := isDue || !sub.conn.isOpen()
+			if isReleased {
+				sub.received = time.Now()
+				s.queue <- sub
+			}
+			return isReleased
+		})
+		if isDue {
+			delete(s.earlySubmissions, round)
+		}
+		s.earlyMutex.Unlock()
 	}
 }
 

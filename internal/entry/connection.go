@@ -1,30 +1,30 @@
 package entry
 
 import (
-	"context"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/netpoll"
 )
 
 // frameWriter is the sending half of a memberlink.Conn.
 type frameWriter interface {
 	WriteFrame(messages ...proto.Message) error
-	SetWriteDeadline(deadline time.Time) error
-	Close() error
 }
 
-// connection queues the frames for one member. No sender waits for the network: a goroutine exists
-// only while there is something to write, and a member who falls too far behind is disconnected.
+// connection sends frames to one member. No sender waits for the network: socket buffers what the
+// kernel does not accept, and closes if the member falls too far behind.
 type connection struct {
+	socket *netpoll.Socket
+	// link writes to socket.
 	link frameWriter
-	// linkContext ends when link closes.
-	linkContext       context.Context
-	cancelLinkContext context.CancelFunc
 	// member is set once, by Hello.
 	member       entrystate.MemberKey
 	subscription indexSubscription
@@ -32,11 +32,9 @@ type connection struct {
 	lastDemandRound uint64
 
 	mutex sync.Mutex
-	// drained is signaled when isWriting becomes false.
-	drained   sync.Cond
-	queue     []proto.Message // at most maxQueuedFrames
-	isWriting bool
-	// isClosed means that no more frames are queued, and that link closes once the queue is empty.
+	// unsent holds the frames of the next write.
+	unsent []proto.Message
+	// isClosed means that no more frames are sent.
 	isClosed bool
 	// pendingCount is the number of submissions that await a refusal or replies.
 	pendingCount int
@@ -44,73 +42,56 @@ type connection struct {
 	closeCause *refusal
 }
 
-func newConnection(link frameWriter) *connection {
-	c := &connection{link: link}
-	c.linkContext, c.cancelLinkContext = context.WithCancel(context.Background())
-	c.drained.L = &c.mutex
-	return c
+// sendToEach calls send for each recipient, in parallel. It leaves a quarter of the cores to admission and Raft.
+func sendToEach[T any](recipients []T, send func(T)) {
+	var workers errgroup.Group
+	workers.SetLimit((3*runtime.GOMAXPROCS(0) + 3) / 4)
+	for chunk := range slices.Chunk(recipients, recipientsPerTask) {
+		workers.Go(func() error {
+			for _, recipient := range chunk {
+				send(recipient)
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait()
 }
 
-// sendFrames queues frames, which must not change afterwards. Connections may share a frame.
+// sendFrames writes frames together. Connections may share a frame.
 func (c *connection) sendFrames(frames ...*hushpb.ServerFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, frame := range frames {
-		c.enqueueLocked(frame)
-	}
+	c.writeLocked(frames...)
 }
 
-func (c *connection) enqueueLocked(frame *hushpb.ServerFrame) {
-	if len(c.queue) == maxQueuedFrames {
+func (c *connection) writeLocked(frames ...*hushpb.ServerFrame) {
+	for _, frame := range frames {
+		c.unsent = append(c.unsent, frame)
+	}
+	if len(c.unsent) > 0 && !c.isClosed && c.link.WriteFrame(c.unsent...) != nil {
 		c.abortLocked()
 	}
-	if c.isClosed {
-		return
-	}
-	c.queue = append(c.queue, frame)
-	if !c.isWriting {
-		c.isWriting = true
-		go c.writeQueue()
-	}
-}
-
-func (c *connection) writeQueue() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for len(c.queue) > 0 {
-		frames := c.queue
-		c.queue = nil
-		c.mutex.Unlock()
-		_ = c.link.SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only if the write does.
-		err := c.link.WriteFrame(frames...)
-		c.mutex.Lock()
-		if err != nil {
-			c.abortLocked()
-		} else if c.isClosed && len(c.queue) == 0 {
-			time.AfterFunc(closeDelay, c.closeImmediately)
-		}
-	}
-	c.isWriting = false
-	c.drained.Broadcast()
+	c.unsent = slices.Delete(c.unsent, 0, len(c.unsent))
 }
 
 func (c *connection) abortLocked() {
-	c.isClosed, c.queue = true, nil
-	c.link.Close()
-	c.cancelLinkContext()
+	c.isClosed = true
+	c.socket.Close()
 }
 
-// waitUntilDrained blocks until the queued frames are written, and reports whether the connection is open.
-func (c *connection) waitUntilDrained() bool {
+func (c *connection) isOpen() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.isWriting {
-		c.drained.Wait()
-	}
 	return !c.isClosed
 }
 
-// closeWithRefusal ends the connection after the queued frames and cause have been written.
+// waitUntilDrained blocks until the kernel has accepted the sent frames, and reports whether the connection is open.
+func (c *connection) waitUntilDrained() bool {
+	c.socket.WaitUntilDrained()
+	return c.isOpen()
+}
+
+// closeWithRefusal ends the connection after the sent frames and cause have been written.
 func (c *connection) closeWithRefusal(cause *refusal) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -118,11 +99,16 @@ func (c *connection) closeWithRefusal(cause *refusal) {
 }
 
 func (c *connection) closeLocked(cause *refusal) {
-	c.enqueueLocked(cause.BuildFrame(0))
+	if c.writeLocked(cause.BuildFrame(0)); !c.isClosed {
+		go func() {
+			c.socket.WaitUntilDrained()
+			time.AfterFunc(closeDelay, c.closeImmediately)
+		}()
+	}
 	c.isClosed, c.closeCause = true, cause
 }
 
-// closeImmediately discards the queued frames.
+// closeImmediately discards the frames that socket has buffered.
 func (c *connection) closeImmediately() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -153,7 +139,7 @@ func (c *connection) startSubmission() *refusal {
 func (c *connection) finishSubmission(frame *hushpb.ServerFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.enqueueLocked(frame)
+	c.writeLocked(frame)
 	if c.pendingCount--; c.pendingCount == 0 && c.closeCause != nil {
 		c.closeLocked(c.closeCause)
 	}

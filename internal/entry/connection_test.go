@@ -1,67 +1,76 @@
 package entry
 
 import (
+	"bufio"
+	"errors"
+	"io"
 	"net"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 )
 
-// channelLink blocks each write until frames has capacity or the link closes.
-type channelLink struct {
-	frames    chan *hushpb.ServerFrame
-	closed    chan struct{}
-	closeOnce sync.Once
+// pipeLink writes frames without TLS to a pipe that has no buffer.
+type pipeLink struct {
+	socket io.Writer
+	peer   *bufio.Reader
+	// writeCount is guarded by the connection's mutex.
+	writeCount int
 }
 
-func newChannelLink(capacity int) *channelLink {
-	return &channelLink{frames: make(chan *hushpb.ServerFrame, capacity), closed: make(chan struct{})}
-}
-
-func (l *channelLink) WriteFrame(messages ...proto.Message) error {
+func (l *pipeLink) WriteFrame(messages ...proto.Message) error {
+	l.writeCount++
 	for _, message := range messages {
-		select {
-		case l.frames <- message.(*hushpb.ServerFrame):
-		case <-l.closed:
-			return net.ErrClosed
+		if _, err := protodelim.MarshalTo(l.socket, message); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (l *channelLink) SetWriteDeadline(time.Time) error { return nil }
+func newPipeConnection(t *testing.T) *connection {
+	client, server := net.Pipe()
+	socket := newMemberSocket(server)
+	t.Cleanup(func() { socket.Close() })
+	return &connection{socket: socket, link: &pipeLink{socket: socket, peer: bufio.NewReader(client)}}
+}
 
-func (l *channelLink) Close() error {
-	l.closeOnce.Do(func() { close(l.closed) })
-	return nil
+// expectFrames reads from the member's end of conn.
+func expectFrames(t *testing.T, conn *connection, expected ...*hushpb.ServerFrame) {
+	t.Helper()
+	for _, frame := range expected {
+		var actual hushpb.ServerFrame
+		if err := protodelim.UnmarshalFrom(conn.link.(*pipeLink).peer, &actual); err != nil || !proto.Equal(&actual, frame) {
+			t.Errorf("frame is %v with error %v, expected %v", &actual, err, frame)
+		}
+	}
 }
 
 // synctest fails these tests if a sender blocks or the link stays open.
 func TestSlowMemberIsDisconnectedWithoutBlockingSenders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link := newChannelLink(0)
-		conn := newConnection(link)
-		for range 2*maxQueuedFrames + 1 {
-			conn.sendFrames(&hushpb.ServerFrame{})
+		const frameSize = 1 << 16
+		conn, startTime := newPipeConnection(t), time.Now()
+		for range 2*maxWriteBacklogSize/frameSize + 1 {
+			conn.sendFrames(&hushpb.ServerFrame{Replies: &hushpb.Replies{Data: make([]byte, frameSize)}})
 		}
-		<-link.closed
-		if conn.waitUntilDrained() || len(conn.queue) > 0 {
-			t.Errorf("connection is open or retains %d frames", len(conn.queue))
+		<-conn.socket.Closed()
+		if isOpen := conn.waitUntilDrained(); isOpen || time.Since(startTime) > 0 {
+			t.Errorf("isOpen is %t after %v, expected the connection to close at once", isOpen, time.Since(startTime))
 		}
 	})
 }
 
 func TestMovedMemberGetsPendingRepliesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link := newChannelLink(8)
-		conn := newConnection(link)
+		conn := newPipeConnection(t)
 		causes := []*refusal{conn.startSubmission()}
 		conn.closeWhenIdle(errWrongShard)
 		if causes = append(causes, conn.startSubmission()); !slices.Equal(causes, []*refusal{nil, errWrongShard}) {
@@ -70,22 +79,23 @@ func TestMovedMemberGetsPendingRepliesFirst(t *testing.T) {
 		expected := []*hushpb.ServerFrame{errWrongShard.BuildFrame(8), {Replies: &hushpb.Replies{Round: 7}}, errWrongShard.BuildFrame(0)}
 		conn.finishSubmission(expected[0])
 		conn.finishSubmission(expected[1])
-		<-link.closed
-		for _, frame := range expected {
-			if actual := <-link.frames; !proto.Equal(actual, frame) {
-				t.Errorf("frame is %v, expected %v", actual, frame)
-			}
+		time.Sleep(2 * closeDelay) // The delay starts only after the last write.
+		expectFrames(t, conn, expected...)
+		if _, err := conn.link.(*pipeLink).peer.ReadByte(); !errors.Is(err, io.EOF) {
+			t.Errorf("the read after the last frame gives error %v, expected io.EOF", err)
 		}
 	})
 }
 
 func TestReplacedConnectionClosesAlthoughItsPeerDoesNotRead(t *testing.T) {
-	synctest.Test(t, func(*testing.T) {
-		table, oldest := memberTable{byKey: map[entrystate.MemberKey][]*connection{}}, newChannelLink(0)
-		table.addConnection(newConnection(oldest))
+	synctest.Test(t, func(t *testing.T) {
+		table, oldest, startTime := memberTable{byKey: map[entrystate.MemberKey][]*connection{}}, newPipeConnection(t), time.Now()
+		table.addConnection(oldest)
 		for range maxConnectionsPerMember {
-			table.addConnection(newConnection(newChannelLink(0)))
+			table.addConnection(newPipeConnection(t))
 		}
-		<-oldest.closed
+		if <-oldest.socket.Closed(); time.Since(startTime) != closeDelay {
+			t.Errorf("the connection closed after %v, expected %v", time.Since(startTime), closeDelay)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/memberlink"
 )
 
 // Failure handling. A failover takes about 1 s: failure detection and an election.
@@ -72,8 +73,11 @@ const (
 	maxConnectionsPerMember = 4
 	// maxPendingSubmissions bounds a connection's submissions that await a refusal or replies.
 	maxPendingSubmissions = 64
-	maxQueuedFrames       = 256
-	directoriesPerFrame   = 64
+	// maxWriteBacklogSize bounds the bytes that a connection buffers behind a blocked write.
+	maxWriteBacklogSize = memberlink.MaxServerFrameSize + 1<<20
+	directoriesPerFrame = 64
+	// recipientsPerTask is the number of writes that justifies another thread.
+	recipientsPerTask = 128
 
 	framesPerSecond = 50
 	frameBurst      = 200
@@ -81,6 +85,8 @@ const (
 	helloTimeout = 30 * time.Second
 	idleTimeout  = 150 * time.Second
 	writeTimeout = 30 * time.Second
+	// idleTimerInterval is the least time between two resets of a connection's idle timer.
+	idleTimerInterval = 10 * time.Second
 	// closeDelay lets a member read the last refusal, which a TCP reset could otherwise discard.
 	closeDelay = 500 * time.Millisecond
 )

@@ -74,9 +74,10 @@ func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *
 	}
 	bucketBits := uint32(bits.Len(uint(len(bucketFrames) / 2)))
 
-	for _, conn := range s.members.listConnections() {
+	sendToEach(s.members.listConnections(), func(conn *connection) {
 		subscription := &conn.subscription
 		subscription.mutex.Lock()
+		defer subscription.mutex.Unlock()
 		if request := subscription.request; request != nil {
 			if subscription.nextRound == 0 {
 				subscription.nextRound = decided.PreviousRound + 1
@@ -89,8 +90,7 @@ func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *
 			}
 			s.startCatchUpLocked(ctx, conn, decided.Round)
 		}
-		subscription.mutex.Unlock()
-	}
+	})
 }
 
 func (s *Shard) startCatchUpLocked(ctx context.Context, conn *connection, decidedRound uint64) {

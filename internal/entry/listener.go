@@ -6,24 +6,25 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"hushmarket.example/hush/internal/connlimit"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/internal/netpoll"
 	"hushmarket.example/hush/internal/notify"
 )
 
 // acceptConnections serves members until ctx ends, and then closes listener.
 func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
-	listener = netutil.LimitListener(listener, maxConnectionCount)
 	s.workers.Go(func() {
 		<-ctx.Done()
 		listener.Close()
 	})
 	s.workers.Go(func() { s.joins.serveQueue(ctx) })
 	anonymous := connlimit.NewTable(maxAnonymousCount) // The connections that are not in the memberTable.
+	connectionSlots := semaphore.NewWeighted(maxConnectionCount)
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -32,26 +33,38 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 			}
 			continue
 		}
-		if !anonymous.AddConnection(raw) {
+		if connectionSlots.Acquire(ctx, 1) != nil {
 			raw.Close()
+			return
+		}
+		socket := newMemberSocket(raw)
+		if !anonymous.AddConnection(socket) {
+			socket.Close()
+			connectionSlots.Release(1)
 			continue
 		}
 		s.workers.Go(func() {
-			defer anonymous.RemoveConnection(raw)
-			defer context.AfterFunc(ctx, func() { raw.Close() })()
-			s.serveConnection(ctx, raw, func() { anonymous.RemoveConnection(raw) })
+			defer connectionSlots.Release(1)
+			defer anonymous.RemoveConnection(socket)
+			defer context.AfterFunc(ctx, func() { socket.Close() })()
+			s.serveConnection(ctx, socket, func() { anonymous.RemoveConnection(socket) })
 		})
 	}
 }
 
-func (s *Shard) serveConnection(ctx context.Context, raw net.Conn, onRegistered func()) {
-	_ = raw.SetDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
-	link, err := memberlink.NewServer(ctx, raw, s.env.Certificate)
+func newMemberSocket(raw net.Conn) *netpoll.Socket {
+	return netpoll.NewSocket(raw, maxWriteBacklogSize, writeTimeout)
+}
+
+// serveConnection returns once socket is closed.
+func (s *Shard) serveConnection(ctx context.Context, socket *netpoll.Socket, onRegistered func()) {
+	_ = socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
+	link, err := memberlink.NewServer(ctx, socket, s.env.Certificate)
 	if err != nil {
 		return
 	}
-	conn := newConnection(link)
-	hello, err := s.authenticateMember(ctx, link, conn, raw.RemoteAddr())
+	conn := &connection{socket: socket, link: link}
+	hello, err := s.authenticateMember(ctx, link, conn, socket.RemoteAddr())
 	if err == nil {
 		if err = s.registerMember(conn, hello); err == nil {
 			onRegistered()
@@ -67,7 +80,7 @@ func (s *Shard) serveConnection(ctx context.Context, raw net.Conn, onRegistered 
 	} else {
 		conn.closeImmediately()
 	}
-	conn.waitUntilDrained()
+	<-socket.Closed()
 }
 
 // authenticateMember answers join requests until a valid Hello arrives, and then sets conn.member.
@@ -94,28 +107,48 @@ func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, c
 	return nil, errFrameRate
 }
 
-// readRequests handles an authenticated member's frames. No handler blocks, so a Ping is answered at once.
+// readRequests handles an authenticated member's frames. No handler may block, because s.poller
+// runs those of many members in sequence.
 func (s *Shard) readRequests(ctx context.Context, link *memberlink.Conn, conn *connection) error {
-	limiter := rate.NewLimiter(framesPerSecond, frameBurst)
-	var frame hushpb.ClientFrame
-	for {
-		_ = link.SetReadDeadline(time.Now().Add(idleTimeout)) // It fails only if the read does.
-		if err := link.ReadFrame(&frame); err != nil {
-			return err
+	// One allocation holds the reader's state, because each separate one costs a cache miss per frame.
+	reader := struct {
+		limiter   rate.Limiter
+		frame     hushpb.ClientFrame
+		resetTime time.Time // of idleTimer
+	}{limiter: *rate.NewLimiter(framesPerSecond, frameBurst)}
+	idleTimer := time.AfterFunc(idleTimeout, conn.closeImmediately)
+	defer idleTimer.Stop()
+	return s.poller.Serve(conn.socket, func() error {
+		for {
+			if err := link.ReadFrame(&reader.frame); err != nil {
+				return err
+			}
+			now := time.Now()
+			if !reader.limiter.AllowN(now, 1) {
+				return errFrameRate
+			}
+			if now.Sub(reader.resetTime) > idleTimerInterval {
+				reader.resetTime = now
+				idleTimer.Reset(idleTimeout + idleTimerInterval)
+			}
+			if err := s.handleRequest(ctx, conn, &reader.frame); err != nil {
+				return err
+			}
+			reader.frame.Reset() // An idle connection must not retain its last submission.
 		}
-		if !limiter.Allow() {
-			return errFrameRate
-		}
-		switch request := frame.Frame.(type) {
-		case *hushpb.ClientFrame_Submission:
-			s.receiveSubmission(ctx, conn, request.Submission)
-		case *hushpb.ClientFrame_IndexRequest:
-			s.subscribeToIndex(ctx, conn, request.IndexRequest)
-		case *hushpb.ClientFrame_Ping:
-			conn.sendFrames(&hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: s.env.Clock.Now().UnixNano()}})
-		default:
-			return errInvalidFrame
-		}
-		frame.Reset() // An idle connection must not retain its last submission.
+	})
+}
+
+func (s *Shard) handleRequest(ctx context.Context, conn *connection, frame *hushpb.ClientFrame) error {
+	switch request := frame.Frame.(type) {
+	case *hushpb.ClientFrame_Submission:
+		s.receiveSubmission(ctx, conn, request.Submission)
+	case *hushpb.ClientFrame_IndexRequest:
+		s.subscribeToIndex(ctx, conn, request.IndexRequest)
+	case *hushpb.ClientFrame_Ping:
+		conn.sendFrames(&hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: s.env.Clock.Now().UnixNano()}})
+	default:
+		return errInvalidFrame
 	}
+	return nil
 }

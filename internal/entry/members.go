@@ -132,12 +132,12 @@ func (s *Shard) publishPublicState(ctx context.Context) {
 		topology, current := s.env.Topology(), s.env.Store.Summarize()
 		frames := s.buildPublicStateFrames(sent)
 		sent = current
-		for _, conn := range s.members.listConnections() {
+		sendToEach(s.members.listConnections(), func(conn *connection) {
 			conn.sendFrames(frames...)
 			if !s.ownsMember(topology, conn.member) {
 				conn.closeWhenIdle(errWrongShard)
 			}
-		}
+		})
 		return false
 	})
 }
@@ -145,8 +145,6 @@ func (s *Shard) publishPublicState(ctx context.Context) {
 func (s *Shard) publishSlotDivisor(divisor uint32) {
 	if s.slotDivisor.Swap(divisor) != divisor {
 		frame := &hushpb.ServerFrame{SlotDivisor: divisor}
-		for _, conn := range s.members.listConnections() {
-			conn.sendFrames(frame)
-		}
+		sendToEach(s.members.listConnections(), func(conn *connection) { conn.sendFrames(frame) })
 	}
 }

@@ -47,7 +47,11 @@ type laneResult struct {
 
 func (r *laneResult) sendReplies(recipient replyRecipient) {
 	replies := &hushpb.Replies{Round: r.round}
-	if len(r.replies) > 0 {
+	switch {
+	case len(r.replies) == 0:
+	case recipient.slotCount == 1:
+		replies.Data = r.replies[recipient.firstElement]
+	default:
 		replies.Data = slices.Concat(r.replies[recipient.firstElement:][:recipient.slotCount]...)
 	}
 	recipient.conn.finishSubmission(&hushpb.ServerFrame{Decisions: r.decisions, Replies: replies})
@@ -73,9 +77,7 @@ func (s *Shard) startReplyPass(ctx context.Context, round *liveRound, laneIndex 
 	round.lanes[laneIndex].startOnce.Do(func() {
 		s.workers.Go(func() {
 			if result, err := s.waitForResult(ctx, round, laneIndex); err == nil {
-				for _, recipient := range round.setResult(laneIndex, result) {
-					result.sendReplies(recipient)
-				}
+				sendToEach(round.setResult(laneIndex, result), result.sendReplies)
 			}
 		})
 	})

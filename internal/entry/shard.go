@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/internal/netpoll"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
@@ -36,6 +37,7 @@ type Shard struct {
 	indexes   *indexCache
 	joins     *joinForwarder
 	members   memberTable
+	poller    netpoll.Poller
 	// hasRecovered is true once the state includes everything committed before this replica started.
 	hasRecovered atomic.Bool
 	// isServing is true while this replica accepts members.
@@ -49,6 +51,10 @@ type Shard struct {
 	// queue never blocks a sender, because each submission in it holds at least one of bufferSlots.
 	queue       chan *submission
 	bufferSlots *semaphore.Weighted
+
+	earlyMutex sync.Mutex
+	// earlySubmissions holds, by round, the submissions that enter queue when it opens. releaseEarlySubmissions runs for each key.
+	earlySubmissions map[uint64][]*submission
 
 	roundsMutex sync.Mutex
 	rounds      map[uint64]*liveRound
@@ -69,6 +75,8 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		queue:       make(chan *submission, maxBufferedSlots),
 		bufferSlots: semaphore.NewWeighted(maxBufferedSlots),
 		rounds:      map[uint64]*liveRound{},
+
+		earlySubmissions: map[uint64][]*submission{},
 	}
 	s.slotDivisor.Store(1)
 	var err error

@@ -42,7 +42,7 @@ func newUnstartedShard(t *testing.T) *Shard {
 	slotSize := memberlink.GetSlotSize(network)
 	s := &Shard{
 		env: env, number: 1, slotSize: slotSize, state: entrystate.NewShard(slotSize, network.Schedule.SlotLimit), decisions: newDecisionFeed(env),
-		queue: make(chan *submission, 1), bufferSlots: semaphore.NewWeighted(1),
+		queue: make(chan *submission, 1), bufferSlots: semaphore.NewWeighted(1), earlySubmissions: map[uint64][]*submission{},
 	}
 	s.joins = newJoinForwarder(env)
 	t.Cleanup(s.workers.Wait)
@@ -135,12 +135,13 @@ func TestJoinGetsNoPastDirectory(t *testing.T) {
 
 func TestClosedConnectionHoldsNoEarlySubmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, conn := newUnstartedShard(t), newConnection(newChannelLink(1))
+		s, conn := newUnstartedShard(t), newPipeConnection(t)
 		s.receiveSubmission(t.Context(), conn, &hushpb.Submission{Round: 1, Slots: make([]byte, s.slotSize)})
 		if synctest.Wait(); len(s.queue) != 0 {
 			t.Fatal("the submission did not wait for its round")
 		}
 		conn.closeImmediately()
+		time.Sleep(retryInterval)
 		if synctest.Wait(); len(s.queue) != 1 {
 			t.Error("the submission of a closed connection still waits for its round")
 		}
@@ -199,7 +200,7 @@ func TestRefusedMemberStaysAnonymous(t *testing.T) {
 		network, publicKey := s.env.Network, s.env.Network.IdentityKey(directory.Entry)
 		client, server := net.Pipe()
 		s.workers.Go(func() {
-			s.serveConnection(t.Context(), server, func() { t.Error("a refused connection left the anonymousTable") })
+			s.serveConnection(t.Context(), newMemberSocket(server), func() { t.Error("a refused connection left the anonymousTable") })
 		})
 		link, err := memberlink.NewClient(t.Context(), client, publicKey)
 		if err != nil {

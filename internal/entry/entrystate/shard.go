@@ -52,6 +52,8 @@ type Shard struct {
 	rounds        map[uint64]*shardRound
 	releasedRound uint64
 	suspensions   *SuspensionList
+	// expectedSubmissionCount is the capacity of a new round's maps. It is not replicated state.
+	expectedSubmissionCount int
 }
 
 type shardRound struct {
@@ -160,15 +162,16 @@ func (s *Shard) openRound(plan *hushpb.RoundPlan) {
 			plan:       plan,
 			phase:      PhaseOpen,
 			baseIndex:  s.appliedIndex,
-			admissions: map[memberlink.Digest]Admission{},
-			slotCounts: map[MemberKey]int{},
+			admissions: make(map[memberlink.Digest]Admission, s.expectedSubmissionCount),
+			slotCounts: make(map[MemberKey]int, s.expectedSubmissionCount),
 		}
 	}
 }
 
 func (s *Shard) closeRound(number uint64, phase Phase) {
 	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
-		round.phase = phase
+		// Only an open round reads slotCounts.
+		round.phase, round.slotCounts, s.expectedSubmissionCount = phase, nil, len(round.admissions)
 	}
 }
 
