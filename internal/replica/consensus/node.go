@@ -92,6 +92,8 @@ type Node struct {
 	durableMembership *hushpb.ReplicaMembership
 	applied           position // the last completed Task
 
+	lastAcknowledgement acknowledgement
+
 	election
 	recovery
 	requests
@@ -103,6 +105,9 @@ type peer struct {
 	id          uint64
 	contactTick int
 	isForeign   bool // it belongs to another incarnation
+	sessionID   uint64
+	// lastOmittedIndex is the highest entry that omitProposals has sent without its command.
+	lastOmittedIndex uint64
 }
 
 // NewBootstrapRecord returns the first record of the replica name in a new group.
@@ -210,7 +215,9 @@ func (n *Node) Receive(message *hushpb.ReplicaMessage) {
 		n.peers[message.FromName] = peer{isForeign: true}
 		return
 	}
-	n.peers[message.FromName] = peer{id: message.FromId, contactTick: n.now}
+	n.peers[message.FromName] = peer{
+		id: message.FromId, contactTick: n.now, sessionID: message.SessionId, lastOmittedIndex: n.peers[message.FromName].lastOmittedIndex,
+	}
 	if n.deferredCount >= maxDeferredCount {
 		return
 	}
@@ -224,7 +231,7 @@ func (n *Node) Receive(message *hushpb.ReplicaMessage) {
 		if err != nil || decoded.GetTo() != n.id || message.IncarnationId == 0 {
 			return
 		}
-		n.incarnationID = message.IncarnationId
+		n.incarnationID, decoded.Entries = message.IncarnationId, n.restoreProposals(decoded.Entries)
 		n.receiveRaftMessage(decoded)
 	}
 }

@@ -78,8 +78,10 @@ func (n *Node) deliverMessages(messages ...*raftpb.Message) {
 	for _, message := range messages {
 		if message.GetTo() == n.id {
 			n.stepRaft(message)
-		} else if name := n.resolveName(message.GetTo()); name != "" {
-			n.output.Messages = append(n.output.Messages, encodeRaftMessage(n.newMessage(name), message))
+		} else if name := n.resolveName(message.GetTo()); name != "" && !n.isRepeatedAcknowledgement(message) {
+			envelope := encodeRaftMessage(n.newMessage(name), message)
+			n.omitProposals(envelope, message.GetCommit())
+			n.output.Messages = append(n.output.Messages, envelope)
 		}
 		if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
 			n.resetElectionTimer(n.campaignCount)

@@ -208,3 +208,33 @@ func TestCommitIndexSpreadsWithoutLeader(t *testing.T) {
 	leader.isClockStopped, promoted.isClockStopped = false, false
 	s.runUntil("the group converges", s.isConverged)
 }
+
+func TestProposerDoesNotReceiveItsOwnCommand(t *testing.T) {
+	s, leader, followers := startScenario(1, 3)
+	proposer, receivedSizes := followers[0], map[*host]int{}
+	proposer.process.node.Propose(NewProposalBuffer(make([]byte, 1000)))
+	s.flushOutput(proposer)
+	for range (retryTicks - 1) * stepsPerTick {
+		for _, packet := range s.packets { // Each is delivered in the next step.
+			for _, entry := range packet.message.Entries {
+				receiver := s.findHost(packet.message.ToName)
+				receivedSizes[receiver] += len(entry.Data) - requestHeaderSize
+			}
+		}
+		s.runStep()
+	}
+	actual := []int{receivedSizes[leader], receivedSizes[followers[1]], receivedSizes[proposer], proposer.process.resultCount}
+	if expected := []int{1000, 1000, 0, 1}; !slices.Equal(actual, expected) {
+		t.Errorf("bytes at the leader, the other follower and the proposer, and the result count, are %v, expected %v", actual, expected)
+	}
+}
+
+func TestRemovedProposalIsRetransmittedToItsProposer(t *testing.T) {
+	s, leader, followers := startScenario(1, 3)
+	proposer, previousHash := followers[0].process, leader.process.state.hash
+	s.proposeCommand(followers[0])
+	proposer.node.RemoveProposal(proposer.node.lastProposalID)
+	s.runUntil("the proposer applies the command", func() bool {
+		return proposer.state.hash != previousHash && proposer.state == leader.process.state
+	})
+}
