@@ -3,7 +3,6 @@ package dataflow
 import (
 	"errors"
 
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"hushmarket.example/hush/internal/hushpb"
@@ -11,42 +10,51 @@ import (
 
 var errMalformedPart = errors.New("chunk does not match its header or the part's manifest")
 
-// chunk is one message of a Fetch stream: a length-prefixed FetchResponse, then the elements.
-// It implements transport.BulkMessage.
+// chunk is one frame of a fetch's response: a length-prefixed FetchResponse, then the elements.
 type chunk struct {
 	isOverdue bool
 	manifest  *hushpb.Manifest
 	elements  [][]byte
+	// frame ends with flat, the concatenation of elements. Both are nil unless the chunk was parsed.
+	frame, flat []byte
 }
 
-func (c *chunk) MarshalBuffers() mem.BufferSlice {
+func (c *chunk) encodeHeader() []byte {
 	header := &hushpb.FetchResponse{Overdue: c.isOverdue, Manifest: c.manifest, Lengths: make([]uint32, len(c.elements))}
-	buffers := make(mem.BufferSlice, 1, 1+len(c.elements))
 	for index, element := range c.elements {
-		if header.Lengths[index] = uint32(len(element)); len(element) > 0 {
-			buffers = append(buffers, (*mem.SliceBuffer)(&c.elements[index])) // A pointer needs no allocation.
-		}
+		header.Lengths[index] = uint32(len(element))
 	}
-	buffers[0] = mem.SliceBuffer(protowire.AppendBytes(nil, hushpb.Marshal(header)))
-	return buffers
+	return protowire.AppendBytes(nil, hushpb.Marshal(header))
 }
 
-func (c *chunk) UnmarshalOwned(encoded []byte) error {
-	encodedHeader, headerSize := protowire.ConsumeBytes(encoded)
+// parseChunk returns a chunk that aliases frame.
+func parseChunk(frame []byte) (*chunk, error) {
+	encodedHeader, headerSize := protowire.ConsumeBytes(frame)
 	if headerSize < 0 {
-		return errMalformedPart
+		return nil, errMalformedPart
 	}
 	header, err := hushpb.Unmarshal[hushpb.FetchResponse](encodedHeader)
 	if err != nil || len(header.Lengths) > ChunkSize {
-		return errMalformedPart
+		return nil, errMalformedPart
 	}
-	*c = chunk{isOverdue: header.Overdue, manifest: header.Manifest, elements: make([][]byte, len(header.Lengths))}
-	data := encoded[headerSize:]
+	data := frame[headerSize:]
+	parsed := &chunk{isOverdue: header.Overdue, manifest: header.Manifest, elements: make([][]byte, len(header.Lengths)), frame: frame, flat: data}
 	for index, length := range header.Lengths {
 		if int64(length) > int64(len(data)) {
-			return errMalformedPart
+			return nil, errMalformedPart
 		}
-		c.elements[index], data = data[:length:length], data[length:]
+		parsed.elements[index], data = data[:length:length], data[length:]
 	}
-	return nil
+	if len(data) > 0 {
+		return nil, errMalformedPart
+	}
+	return parsed, nil
+}
+
+// CountChunks returns the number of chunks in a part of elementCount elements.
+func CountChunks(elementCount int) int { return (elementCount + ChunkSize - 1) / ChunkSize }
+
+// SliceChunk returns the elements of chunk index, and none if there is no such chunk.
+func SliceChunk[T any](elements []T, index int) []T {
+	return elements[min(index*ChunkSize, len(elements)):min((index+1)*ChunkSize, len(elements))]
 }

@@ -2,6 +2,7 @@ package dataflow
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 
@@ -13,20 +14,23 @@ import (
 func TestInterleavedAttemptsDeliverEachChunkOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var collected collector
-		target := &download{consumer: &collected}
-		var progress [3]int
-		for _, attempt := range rapid.SliceOfN(rapid.IntRange(0, 2), 0, 200).Draw(t, "schedule") {
-			if err := target.acceptChunk(progress[attempt], [][]byte{{byte(progress[attempt])}}); err != nil {
+		target := &download{sink: &collected, maxElementCount: math.MaxUint32, endInputWait: func() {}}
+		const chunkCount = 20
+		if err := target.acceptManifest(&hushpb.Manifest{ElementCount: chunkCount * ChunkSize}); err != nil {
+			t.Fatal(err)
+		}
+		expected := make([][]byte, chunkCount*ChunkSize)
+		for arrival, index := range rapid.SliceOfN(rapid.IntRange(0, chunkCount-1), 0, 200).Draw(t, "schedule") {
+			elements := slices.Repeat([][]byte{{byte(arrival)}}, ChunkSize)
+			if err := target.acceptChunk(index, &chunk{elements: elements}); err != nil {
 				t.Fatal(err)
 			}
-			progress[attempt]++
+			if expected[index*ChunkSize] == nil {
+				copy(expected[index*ChunkSize:], elements)
+			}
 		}
-		var expected []byte
-		for index := range slices.Max(progress[:]) {
-			expected = append(expected, byte(index))
-		}
-		if actual := slices.Concat(collected.Elements...); !bytes.Equal(actual, expected) {
-			t.Fatalf("delivered %v, expected %v", actual, expected)
+		if !slices.EqualFunc(collected.Elements, expected, bytes.Equal) {
+			t.Fatal("the part does not consist of the first arrival of each chunk")
 		}
 	})
 }
@@ -44,14 +48,19 @@ func TestManifestsExposeALostOnion(t *testing.T) {
 	}
 }
 
+func encodeChunk(c *chunk) []byte { return append(c.encodeHeader(), slices.Concat(c.elements...)...) }
+
 func FuzzChunk(f *testing.F) {
-	f.Add((&chunk{manifest: &hushpb.Manifest{ElementCount: 3}, elements: [][]byte{{1}, {}, {2, 3}}}).MarshalBuffers().Materialize())
+	f.Add(encodeChunk(&chunk{manifest: &hushpb.Manifest{ElementCount: 3}, elements: [][]byte{{1}, {}, {2, 3}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var parsed, reparsed chunk
-		if parsed.UnmarshalOwned(encoded) != nil {
+		parsed, err := parseChunk(encoded)
+		if err != nil {
 			return
 		}
-		if err := reparsed.UnmarshalOwned(parsed.MarshalBuffers().Materialize()); err != nil || !slices.EqualFunc(parsed.elements, reparsed.elements, bytes.Equal) {
+		if !bytes.Equal(parsed.flat, slices.Concat(parsed.elements...)) {
+			t.Error("flat is not the concatenation of elements")
+		}
+		if reparsed, err := parseChunk(encodeChunk(parsed)); err != nil || !slices.EqualFunc(parsed.elements, reparsed.elements, bytes.Equal) {
 			t.Errorf("the chunk did not survive a round trip: %v", err)
 		}
 	})

@@ -35,6 +35,7 @@ type Engine struct {
 	// handlers does not change once the node serves.
 	handlers     map[hushpb.Stage]Handler
 	taskDuration *prometheus.HistogramVec
+	taskLatency  *prometheus.HistogramVec
 	hedgeCount   prometheus.Counter
 	// nextSlowHedgeRound is the first round in which an overdue task may be copied.
 	nextSlowHedgeRound atomic.Uint64
@@ -69,15 +70,20 @@ func NewEngine(nodeName string, operator directory.Operator, store *directory.St
 		rounds:   map[[32]byte]*roundState{},
 		taskDuration: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "hush_task_duration_seconds",
-			Help:    "Time from the arrival of a task's last input to its completion.",
+			Help:    "Time from the first byte of a task's last input to its completion.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+		}, []string{"stage"}),
+		taskLatency: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "hush_task_close_to_output_seconds",
+			Help:    "Time from a round's close, by this node's wall clock, to a task's completion.",
+			Buckets: prometheus.ExponentialBuckets(0.025, 1.5, 16),
 		}, []string{"stage"}),
 		hedgeCount: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "hush_fetch_hedges_total",
 			Help: "Fetch attempts after the first, caused by a failed, suspected or slow node.",
 		}),
 	}
-	hushpb.RegisterDataflowServer(server.AllowCallers(operator-1, operator, operator+1), service{engine: engine})
+	server.RegisterBulkHandler(engine.serveFetch, operator-1, operator, operator+1)
 	return engine
 }
 
@@ -170,6 +176,7 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error
 			return
 		}
 		e.taskDuration.WithLabelValues(FormatStage(task.Stage)).Observe(started.measureComputeTime().Seconds())
+		e.taskLatency.WithLabelValues(FormatStage(task.Stage)).Observe(time.Since(e.store.Network.CloseTime(plan.Round)).Seconds())
 	})
 	return started, nil
 }

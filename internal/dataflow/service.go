@@ -3,7 +3,6 @@ package dataflow
 import (
 	"context"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,30 +21,26 @@ func (p Parts) SelectPart(selector *hushpb.Selector) (Part, error) {
 	return p[selector.GetIndex()], nil
 }
 
-// service streams the parts of this node's tasks to other nodes.
-type service struct {
-	hushpb.UnimplementedDataflowServer
-	engine *Engine
-}
-
-func (s service) Fetch(request *hushpb.FetchRequest, stream grpc.ServerStreamingServer[hushpb.FetchResponse]) error {
-	task := Task{s.engine.operator, request.Stage, request.Partition}
+// serveFetch sends one stripe of a part to another node. The round's timeout bounds its wait.
+func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *transport.BulkConn) error {
+	request, err := hushpb.Unmarshal[hushpb.FetchRequest](encoded)
+	if err != nil || request.Stripe >= request.StripeCount || request.StripeCount > maxStripeCount {
+		return status.Errorf(codes.InvalidArgument, "expected a FetchRequest with stripe < stripe_count <= %d", maxStripeCount)
+	}
+	task := Task{e.operator, request.Stage, request.Partition}
 	// A hop's intermediate parts would reveal its permutation to a neighbor.
-	if caller, nodeName := transport.GetCaller(stream.Context()); caller != task.findConsumer() {
+	if caller, nodeName := transport.GetCaller(ctx); caller != task.findConsumer() {
 		return status.Errorf(codes.PermissionDenied, "node %s may not fetch the %s stage", nodeName, FormatStage(task.Stage))
 	}
-	part, err := s.engine.computePart(stream.Context(), request, func() {
-		_ = stream.SendMsg(&chunk{isOverdue: true}) // The next send reports a broken stream.
+	part, err := e.computePart(ctx, request, func() {
+		// A later write reports a broken connection.
+		_ = response.WriteFrame((&chunk{isOverdue: true}).encodeHeader())
+		_ = response.Flush()
 	})
 	if err != nil {
 		return err
 	}
-	stride := countStripes(len(part.Elements)) * ChunkSize
-	for first := int(request.Stripe) * ChunkSize; err == nil && (first == 0 || first < len(part.Elements)); first += stride {
-		err = stream.SendMsg(&chunk{manifest: part.Manifest, elements: part.Elements[first:min(first+ChunkSize, len(part.Elements))]})
-		part.Manifest = nil
-	}
-	return err
+	return writeStripe(response, part, int(request.Stripe), int(request.StripeCount))
 }
 
 // computePart returns the requested part of a task on this node, with a complete manifest.

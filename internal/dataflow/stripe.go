@@ -4,70 +4,93 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/transport"
 )
 
-// One goroutine frames and encrypts all that a gRPC connection sends. So a large part travels as several
-// stripes, each on its own connection: chunk i is in stripe i mod countStripes. Stripe 0 has the manifest,
-// from which the consumer learns of the others.
+// One core encrypts all that a connection sends, and networks limit the rate of one flow. So a part
+// may travel as several stripes, each on its own connection: chunk i is in stripe i mod the stripe count.
 const (
-	// minStripeSize, in elements, is fixed by the protocol.
-	minStripeSize = 16 * ChunkSize
+	// maxStripeCount is the number of stripes of a consumer's only part. Several parts share that number.
+	maxStripeCount = 8
 	// stripeTimeout covers a stalled connection to a node that answers probes on another.
 	stripeTimeout = time.Second
-	// stripeQueueLength is the number of chunks by which a stripe may be ahead of the consumer.
-	stripeQueueLength = 8
+	// cancelDelay lets concurrent fetches fail by themselves, as they do in an aborted round.
+	// Canceling a fetch closes its connection.
+	cancelDelay = 250 * time.Millisecond
 )
 
-func countStripes(elementCount int) int {
-	return min(max(elementCount/minStripeSize, 1), transport.ConnectionsPerNode)
-}
-
-// stripe receives one of the stripes after the first.
-type stripe struct {
-	// chunks is closed after err is set.
-	chunks chan [][]byte
-	err    error
-}
-
-// startStripe receives until ctx ends.
-func startStripe(ctx context.Context, attempt *transport.Attempt, request *hushpb.FetchRequest, index int) *stripe {
-	s := &stripe{chunks: make(chan [][]byte, stripeQueueLength)}
-	request = proto.CloneOf(request)
-	request.Stripe = uint32(index)
-	go func() {
-		defer close(s.chunks)
-		s.err = s.receiveChunks(ctx, attempt, request)
-	}()
-	return s
-}
-
-func (s *stripe) receiveChunks(ctx context.Context, attempt *transport.Attempt, request *hushpb.FetchRequest) error {
-	connection, err := attempt.GetConnection(int(request.Stripe))
-	if err != nil {
-		return err
+// runConcurrently calls run for each index below count, and returns the first error.
+func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	if count == 1 {
+		return run(ctx, 0)
 	}
-	stream, err := hushpb.NewDataflowClient(connection).Fetch(ctx, request)
-	for err == nil {
-		var received chunk
-		if err = stream.RecvMsg(&received); err == nil && !received.isOverdue {
-			select {
-			case s.chunks <- received.elements:
-			case <-ctx.Done():
-				return ctx.Err()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group errgroup.Group
+	for index := range count {
+		group.Go(func() error {
+			err := run(ctx, index)
+			if err != nil {
+				time.AfterFunc(cancelDelay, cancel)
 			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hushpb.FetchRequest, reportOverdue func(), target *download) error {
+	// A stripe is stalled if the node has begun its answer, and then no chunk arrives for stripeTimeout.
+	stallTimer := time.AfterFunc(stripeTimeout, reportOverdue)
+	stallTimer.Stop()
+	defer stallTimer.Stop()
+	readChunk := func(response *transport.BulkConn) (*chunk, error) {
+		for {
+			frame, err := response.ReadFrame(target.sink.allocateFrame)
+			if err != nil {
+				return nil, err
+			}
+			if received, err := parseChunk(frame); err != nil || !received.isOverdue {
+				stallTimer.Reset(stripeTimeout)
+				return received, err
+			}
+			reportOverdue()
 		}
 	}
-	return err
+	stripeCount := int(request.StripeCount)
+	return runConcurrently(ctx, stripeCount, func(ctx context.Context, stripe int) error {
+		// Protobuf merges concatenated messages.
+		encoded := append(hushpb.Marshal(request), hushpb.Marshal(&hushpb.FetchRequest{Stripe: uint32(stripe)})...)
+		return attempt.CallBulk(ctx, encoded, func(response *transport.BulkConn) error {
+			received, err := readChunk(response)
+			if err != nil {
+				return err
+			}
+			if err := target.acceptManifest(received.manifest); err != nil {
+				return err
+			}
+			for index, chunkCount := stripe, CountChunks(int(received.manifest.ElementCount)); index < chunkCount && err == nil; index += stripeCount {
+				if index > stripe {
+					received, err = readChunk(response)
+				}
+				if err == nil {
+					err = target.acceptChunk(index, received)
+				}
+			}
+			return err
+		})
+	})
 }
 
-func (s *stripe) takeChunk(reportOverdue func()) ([][]byte, error) {
-	defer time.AfterFunc(stripeTimeout, reportOverdue).Stop()
-	if elements, isOpen := <-s.chunks; isOpen {
-		return elements, nil
+// writeStripe writes at least one frame, which has the manifest.
+func writeStripe(response *transport.BulkConn, part Part, stripe, stripeCount int) (err error) {
+	for index := stripe; err == nil && (index == stripe || index < CountChunks(len(part.Elements))); index += stripeCount {
+		next := chunk{manifest: part.Manifest, elements: SliceChunk(part.Elements, index)}
+		err = response.WriteFrame(next.encodeHeader(), next.elements...)
+		part.Manifest = nil
 	}
-	return nil, s.err
+	return err
 }

@@ -3,8 +3,8 @@
 // Nothing is pushed. The mailbox tier fetches the exit's output, the exit fetches hop 4's, and so
 // on back to the entry's sealed batches; the entry fetches replies the same way. A node computes a
 // task when it is first asked for it. Because every task is deterministic (invariant I5), any node of the
-// operator can stand in for another: a fetch that stalls starts a copy elsewhere, and resumes at
-// the chunk where it stopped. That one mechanism covers crashes, pauses and slow machines.
+// operator can stand in for another: a fetch that stalls starts a copy elsewhere, and takes each
+// chunk from whichever has it first. That one mechanism covers crashes, pauses and slow machines.
 package dataflow
 
 import (
@@ -152,6 +152,8 @@ func (t Task) listNodes(topology *directory.Topology, plan *hushpb.RoundPlan, ca
 		return replicas
 	}
 	// Consecutive rounds take consecutive workers, which spreads the load when P is below the worker count.
-	workers := transport.RotateNodes(topology.Workers, int((plan.Round*uint64(plan.PartitionCount)+uint64(t.Partition))%(1<<30)))
+	// When P is above it, offset gives each of a worker's partitions a different peer at the adjacent hops.
+	offset := uint64(t.Operator) * (uint64(t.Partition) / uint64(max(len(topology.Workers), 1)))
+	workers := transport.RotateNodes(topology.Workers, int((plan.Round*uint64(plan.PartitionCount)+uint64(t.Partition)+offset)%(1<<30)))
 	return workers[:min(len(workers), maxCandidateCount)]
 }

@@ -249,14 +249,16 @@ func (x *Decision) GetMailboxShards() []uint32 {
 	return nil
 }
 
+// FetchRequest is the request of a bulk call. It asks for a task's output, which the node computes first if need be.
 type FetchRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Plan      *RoundPlan             `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	Stage     Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=hush.v1.Stage" json:"stage,omitempty"`
 	Partition uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Selector  *Selector              `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
-	// Selects the chunks whose index, modulo the part's stripe count, is this.
+	// Selects the chunks whose index, modulo stripe_count, is stripe.
 	Stripe        uint32 `protobuf:"varint,5,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	StripeCount   uint32 `protobuf:"varint,6,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *FetchRequest) GetStripe() uint32 {
 	return 0
 }
 
+func (x *FetchRequest) GetStripeCount() uint32 {
+	if x != nil {
+		return x.StripeCount
+	}
+	return 0
+}
+
 // Selector picks one part of a task's output.
 type Selector struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +394,7 @@ type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The task has had its inputs for too long: the caller should start a copy on another node.
 	Overdue bool `protobuf:"varint,1,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// Set once, before or with the first chunk.
+	// Set in the first frame of a stripe that is not overdue. That frame has no elements if the stripe has none.
 	Manifest *Manifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// The length of each element of the chunk.
 	Lengths       []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
@@ -539,13 +548,14 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\bR\tcommitted\x12%\n" +
-	"\x0emailbox_shards\x18\x04 \x03(\rR\rmailboxShards\"\xc1\x01\n" +
+	"\x0emailbox_shards\x18\x04 \x03(\rR\rmailboxShards\"\xe4\x01\n" +
 	"\fFetchRequest\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12$\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x0e.hush.v1.StageR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\x12-\n" +
 	"\bselector\x18\x04 \x01(\v2\x11.hush.v1.SelectorR\bselector\x12\x16\n" +
-	"\x06stripe\x18\x05 \x01(\rR\x06stripe\"O\n" +
+	"\x06stripe\x18\x05 \x01(\rR\x06stripe\x12!\n" +
+	"\fstripe_count\x18\x06 \x01(\rR\vstripeCount\"O\n" +
 	"\bSelector\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\"r\n" +
@@ -569,9 +579,7 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\rSTAGE_RESULTS\x10\x04\x12\x13\n" +
 	"\x0fSTAGE_UNSHUFFLE\x10\x05\x12\x0e\n" +
 	"\n" +
-	"STAGE_WRAP\x10\x062D\n" +
-	"\bDataflow\x128\n" +
-	"\x05Fetch\x12\x15.hush.v1.FetchRequest\x1a\x16.hush.v1.FetchResponse0\x01B)Z'hushmarket.example/hush/internal/hushpbb\x06proto3"
+	"STAGE_WRAP\x10\x06B)Z'hushmarket.example/hush/internal/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_round_proto_rawDescOnce sync.Once
@@ -602,10 +610,8 @@ var file_hush_v1_round_proto_depIdxs = []int32{
 	4, // 2: hush.v1.FetchRequest.selector:type_name -> hush.v1.Selector
 	6, // 3: hush.v1.FetchResponse.manifest:type_name -> hush.v1.Manifest
 	6, // 4: hush.v1.Manifest.upstream:type_name -> hush.v1.Manifest
-	3, // 5: hush.v1.Dataflow.Fetch:input_type -> hush.v1.FetchRequest
-	5, // 6: hush.v1.Dataflow.Fetch:output_type -> hush.v1.FetchResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
 	5, // [5:5] is the sub-list for extension extendee
 	0, // [0:5] is the sub-list for field type_name
@@ -624,7 +630,7 @@ func file_hush_v1_round_proto_init() {
 			NumEnums:      1,
 			NumMessages:   6,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_hush_v1_round_proto_goTypes,
 		DependencyIndexes: file_hush_v1_round_proto_depIdxs,

@@ -31,11 +31,14 @@ func mixForward(t testing.TB, network *directory.Network, position int, keys *ho
 	testutil.RequireNoError(t, err)
 	input := &boundInput{processor: task}
 	input.ConsumeManifest(&hushpb.Manifest{ElementCount: uint32(len(elements))})
-	for first := 0; first < len(elements); first += dataflow.ChunkSize {
-		testutil.RequireNoError(t, input.ConsumeChunk(first, elements[first:min(first+dataflow.ChunkSize, len(elements))]))
+	var flat []byte
+	for index := range dataflow.CountChunks(len(elements)) {
+		flat = flat[:0]
+		for _, element := range dataflow.SliceChunk(elements, index) {
+			flat = append(flat, element...)
+		}
+		testutil.RequireNoError(t, input.ConsumeChunk(index, dataflow.SliceChunk(elements, index), flat))
 	}
-	_, err = input.waitForDigest()
-	testutil.RequireNoError(t, err)
 	task.routeOutputs(1)
 	shuffled, _ := shuffleParts(task.Output.(dataflow.Parts))
 	if len(shuffled.origins) != len(elements) {

@@ -3,10 +3,7 @@ package mix
 import (
 	"context"
 	"crypto/sha256"
-	"runtime"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -14,8 +11,6 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/sha256batch"
 )
-
-var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // chunkProcessor does a stage's work on the input that another operator sends.
 type chunkProcessor interface {
@@ -32,48 +27,33 @@ type boundInput struct {
 	processor    chunkProcessor
 	manifest     *hushpb.Manifest
 	chunkDigests []byte
-	workers      errgroup.Group
 }
 
 // processInput streams source through processor, and returns once that input is bound.
 func (w *Worker) processInput(ctx context.Context, plan *hushpb.RoundPlan, source dataflow.Task, processor chunkProcessor) (*hushpb.Manifest, error) {
 	input := &boundInput{processor: processor}
-	streamError := w.env.Dataflow.Stream(ctx, plan, source, nil, input)
-	digest, err := input.waitForDigest()
-	if streamError != nil {
-		return nil, streamError
-	}
-	if err != nil {
+	if err := w.env.Dataflow.Stream(ctx, plan, source, input); err != nil {
 		return nil, err
 	}
+	digest := sha256.Sum256(input.chunkDigests)
 	return input.manifest, w.bindInput(ctx, plan, source.Stage == dataflow.Wrap, source.Partition, digest)
 }
 
 func (b *boundInput) ConsumeManifest(manifest *hushpb.Manifest) {
 	b.manifest = manifest
 	b.chunkDigests = make([]byte, (int(manifest.ElementCount)+dataflow.ChunkSize-1)/dataflow.ChunkSize*sha256.Size)
-	b.workers.SetLimit(runtime.GOMAXPROCS(0))
 	b.processor.allocate(int(manifest.ElementCount))
 }
 
-func (b *boundInput) ConsumeChunk(first int, elements [][]byte) error {
+func (b *boundInput) ConsumeChunk(index int, elements [][]byte, flat []byte) error {
 	elementSize := b.processor.getElementSize()
 	for _, element := range elements {
 		if len(element) != elementSize {
 			return status.Errorf(codes.InvalidArgument, "input element has %d bytes, expected %d", len(element), elementSize)
 		}
 	}
-	b.workers.Go(func() error {
-		buffer := chunkBuffers.Get().(*[]byte)
-		defer chunkBuffers.Put(buffer)
-		*buffer = (*buffer)[:0]
-		for _, element := range elements {
-			*buffer = append(*buffer, element...)
-		}
-		*(*[sha256.Size]byte)(b.chunkDigests[first/dataflow.ChunkSize*sha256.Size:]) = hashElements(elements)
-		return b.processor.processChunk(first, elements, *buffer)
-	})
-	return nil
+	*(*[sha256.Size]byte)(b.chunkDigests[index*sha256.Size:]) = hashElements(elements)
+	return b.processor.processChunk(index*dataflow.ChunkSize, elements, flat)
 }
 
 // hashElements returns the digest of a chunk. It hashes each element separately, which vectorizes.
@@ -88,10 +68,4 @@ func hashElements(elements [][]byte) (digest [sha256.Size]byte) {
 	}
 	hash.Sum(digest[:0])
 	return digest
-}
-
-// waitForDigest waits for the chunks, and returns the digest of the whole input.
-func (b *boundInput) waitForDigest() ([sha256.Size]byte, error) {
-	err := b.workers.Wait()
-	return sha256.Sum256(b.chunkDigests), err
 }

@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"bytes"
 	"context"
 	"runtime"
 
@@ -22,8 +23,11 @@ type replyCollector struct {
 func (c *replyCollector) getElementSize() int       { return c.replySize }
 func (c *replyCollector) allocate(elementCount int) { c.replies = make([][]byte, elementCount) }
 
-func (c *replyCollector) processChunk(first int, elements [][]byte, _ []byte) error {
-	copy(c.replies[first:], elements)
+func (c *replyCollector) processChunk(first int, elements [][]byte, flat []byte) error {
+	flat = bytes.Clone(flat)
+	for index := range elements {
+		c.replies[first+index] = flat[index*c.replySize:][:c.replySize]
+	}
 	return nil
 }
 

@@ -11,11 +11,17 @@ import (
 )
 
 // crypto/tls makes one system call, and so sends at least one packet, for each record of 16 KiB. The
-// wrappers here, one below TLS and one above, turn all records of one gRPC write into one call.
+// wrappers here, one below TLS and one above, turn all records of one write into one call.
 //
-//	gRPC ─▶ coalescingConn ─▶ tls.Conn ─▶ recordConn ─▶ socket
+//	gRPC or BulkConn ─▶ coalescingConn ─▶ tls.Conn ─▶ recordConn ─▶ socket
 
-var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func acquireWriteBuffer() *[]byte {
+	buffer := writeBuffers.Get().(*[]byte)
+	*buffer = (*buffer)[:0]
+	return buffer
+}
 
 // recordConn buffers reads. It buffers writes between startBatch and flushBatch.
 type recordConn struct {
@@ -47,15 +53,14 @@ func (c *recordConn) Write(record []byte) (int, error) {
 func (c *recordConn) startBatch() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.batch = recordBuffers.Get().(*[]byte)
-	*c.batch = (*c.batch)[:0]
+	c.batch = acquireWriteBuffer()
 }
 
 func (c *recordConn) flushBatch() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, err := c.Conn.Write(*c.batch)
-	recordBuffers.Put(c.batch)
+	writeBuffers.Put(c.batch)
 	c.batch = nil
 	return err
 }
@@ -81,7 +86,7 @@ func (c *coalescingConn) Write(plaintext []byte) (int, error) {
 }
 
 // Close closes the socket, which interrupts a blocked Write. A TLS closure alert would wait behind that
-// Write, and is not needed because HTTP/2 frames carry their own lengths.
+// Write, and is not needed because HTTP/2 and bulk frames carry their own lengths.
 func (c *coalescingConn) Close() error { return c.records.Close() }
 
 type coalescingCredentials struct {

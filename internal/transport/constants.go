@@ -2,9 +2,6 @@ package transport
 
 import "time"
 
-// ConnectionsPerNode is fixed by the protocol, as the largest number of stripes in one transfer.
-const ConnectionsPerNode = 4
-
 // Local tuning choices. None is part of the protocol.
 const (
 	maxMessageSize       = 64 << 20
@@ -13,9 +10,12 @@ const (
 	connectionWindowSize = 32 << 20
 	readBufferSize       = 64 << 10
 	writeBufferSize      = 128 << 10
+	// maxIdleConnCount bounds the unused bulk connections to one node.
+	maxIdleConnCount = 64
 
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
+	bulkWriteTimeout  = keepaliveInterval + keepaliveTimeout
 	connectTimeout    = 3 * time.Second
 	maxReconnectDelay = 250 * time.Millisecond
 
@@ -29,8 +29,9 @@ const (
 
 	// pollInterval is how often a waiting call looks at the failure detector.
 	pollInterval = 50 * time.Millisecond
-	// retryDelay is the least time between a failed attempt and the next on the same node.
-	retryDelay = 100 * time.Millisecond
+	// These bound the time between a failed attempt and the next on the same node.
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = time.Second
 	// hedgeDelay is how long Call waits for a responsive node before it also asks the next.
 	hedgeDelay = 300 * time.Millisecond
 )

@@ -71,7 +71,7 @@ func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscri
 	start := time.Now()
 	var probeDelay atomic.Int64
 	go func() {
-		for notify.Sleep(ctx, pollInterval) == nil {
+		for notify.Sleep(ctx, max(computePollDelay(), time.Duration(probeDelay.Load())-time.Since(start))) == nil {
 			if time.Since(start) > time.Duration(probeDelay.Load()) && link.probe() {
 				cancel()
 			}
@@ -79,7 +79,7 @@ func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscri
 	}()
 	idleTimer := time.AfterFunc(subscription.IdleTimeout, cancel)
 	defer idleTimer.Stop()
-	stream, err := subscription.Open(ctx, link.connections[0])
+	stream, err := subscription.Open(ctx, link.connection)
 	if err != nil {
 		return err
 	}

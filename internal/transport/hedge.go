@@ -13,6 +13,11 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+var (
+	errNoAnswer  = status.Error(codes.Unavailable, "no node answered")
+	processStart = time.Now()
+)
+
 // IsFinal reports whether err is an answer that every replica would give, so that no retry helps.
 // Handlers return these codes for such answers, and any other error to send the caller elsewhere.
 func IsFinal(err error) bool {
@@ -29,50 +34,52 @@ type Attempt struct {
 	NodeName   string
 	Connection grpc.ClientConnInterface
 
-	link        *link
-	isSlow      atomic.Bool
-	isUnwatched atomic.Bool
-}
-
-// GetConnection returns one of the ConnectionsPerNode connections to the node. Index 0 is Connection.
-func (a *Attempt) GetConnection(index int) (grpc.ClientConnInterface, error) {
-	return a.link.getConnection(index)
+	link   *link
+	isSlow atomic.Bool
 }
 
 // MarkSlow asks Hedge to start another attempt while this one continues.
 func (a *Attempt) MarkSlow() { a.isSlow.Store(true) }
 
-// WatchAfter makes Hedge neither probe nor hedge this attempt until gate ends.
-func (a *Attempt) WatchAfter(gate context.Context) {
-	a.isUnwatched.Store(true)
-	context.AfterFunc(gate, func() { a.isUnwatched.Store(false) })
-}
-
-func (a *Attempt) isHealthy() bool {
-	return a.isUnwatched.Load() || !a.isSlow.Load() && !a.link.probe()
-}
+func (a *Attempt) isHealthy() bool { return !a.isSlow.Load() && !a.link.probe() }
 
 // Call runs a short idempotent call on any of the named replicas, as Hedge does.
 func Call[T any](ctx context.Context, pool *Pool, nodeNames []string, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
-	return Hedge(ctx, pool, nodeNames, func(ctx context.Context, attempt *Attempt) (T, error) {
+	return Hedge(ctx, pool, nodeNames, nil, func(ctx context.Context, attempt *Attempt) (T, error) {
 		defer time.AfterFunc(hedgeDelay, attempt.MarkSlow).Stop()
 		return call(ctx, attempt.Connection)
 	})
+}
+
+// candidate is a node on which a hedged call has no running attempt.
+type candidate struct {
+	nodeName string
+	// retryTime is zero until an attempt on the node has failed.
+	retryTime time.Time
+}
+
+// isReady reports whether an attempt may start. A retry also waits for the node to answer a probe, which
+// all calls share, so that the load on an unreachable node does not grow with the number of calls.
+func (p *Pool) isReady(next candidate) bool {
+	return next.retryTime.IsZero() || time.Now().After(next.retryTime) && !p.isSuspected(next.nodeName)
+}
+
+// computeRetryTime backs off in proportion to a call's age, and so lengthens the call by at most that share.
+func computeRetryTime(callStart time.Time) time.Time {
+	return time.Now().Add(min(max(time.Since(callStart)/4, minRetryDelay), maxRetryDelay))
 }
 
 // Hedge runs an idempotent call on the first of nodeNames that is not suspected. Whenever every
 // running attempt has failed, is marked slow or is on a suspected node, it starts one on the next
 // node, in a cycle. It returns the first success or final error, or an error when ctx ends. Before it
 // returns, it cancels the other attempts and waits for them.
-func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, call func(context.Context, *Attempt) (T, error)) (T, error) {
+//
+// If gate is not nil, Hedge neither probes nor hedges the first attempt until gate is closed or that attempt fails.
+func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-chan struct{}, call func(context.Context, *Attempt) (T, error)) (T, error) {
 	type outcome struct {
 		attempt *Attempt
 		value   T
 		err     error
-	}
-	type candidate struct {
-		nodeName  string
-		notBefore time.Time
 	}
 	var (
 		zero      T
@@ -80,7 +87,8 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, call func
 		running   []*Attempt
 		workers   sync.WaitGroup
 		outcomes  = make(chan outcome, len(nodeNames))
-		lastError = status.Errorf(codes.Unavailable, "no answer from nodes %v", nodeNames)
+		start     = time.Now()
+		lastError = errNoAnswer
 	)
 	if len(nodeNames) == 0 {
 		return zero, lastError
@@ -91,24 +99,26 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, call func
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
 	for startedCount := 0; ; {
-		if !slices.ContainsFunc(running, (*Attempt).isHealthy) && len(queue) > 0 && time.Now().After(queue[0].notBefore) {
-			name := queue[0].nodeName
-			queue = queue[1:]
+		isStalled := len(running) == 0 || gate == nil && !slices.ContainsFunc(running, (*Attempt).isHealthy)
+		if index := slices.IndexFunc(queue, pool.isReady); isStalled && index >= 0 {
+			attempt := &Attempt{NodeName: queue[index].nodeName}
+			queue = slices.Delete(queue, index, index+1)
 			startedCount++
-			link, err := pool.getLink(name)
-			if err != nil {
-				lastError, queue = err, append(queue, candidate{name, time.Now().Add(retryDelay)})
-				continue
+			var err error
+			if attempt.link, err = pool.getLink(attempt.NodeName); err != nil {
+				outcomes <- outcome{attempt, zero, err}
+			} else {
+				attempt.Connection, running = attempt.link.connection, append(running, attempt)
+				workers.Go(func() {
+					value, err := call(ctx, attempt)
+					outcomes <- outcome{attempt, value, err}
+				})
 			}
-			attempt := &Attempt{NodeName: name, Connection: link.connections[0], link: link}
-			running = append(running, attempt)
-			workers.Go(func() {
-				value, err := call(ctx, attempt)
-				outcomes <- outcome{attempt, value, err}
-			})
+		}
+		var poll <-chan time.Time
+		if gate == nil {
+			poll = time.After(computePollDelay())
 		}
 		select {
 		case result := <-outcomes:
@@ -116,16 +126,25 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, call func
 				return result.value, result.err
 			}
 			running = slices.DeleteFunc(running, func(attempt *Attempt) bool { return attempt == result.attempt })
-			queue = append(queue, candidate{result.attempt.NodeName, time.Now().Add(retryDelay)})
+			gate, queue = nil, append(queue, candidate{result.attempt.NodeName, computeRetryTime(start)})
 			if ctx.Err() == nil {
 				lastError = fmt.Errorf("node %s: %w", result.attempt.NodeName, result.err)
 			}
-		case <-ticker.C:
+		case <-gate:
+			gate = nil
+		case <-poll:
 			if startedCount >= len(nodeNames) {
 				pool.reportIsolation(ctx, nodeNames)
 			}
 		case <-ctx.Done():
-			return zero, fmt.Errorf("%w: %w", ctx.Err(), lastError)
+		}
+		if ctx.Err() != nil {
+			return zero, fmt.Errorf("call to nodes %v: %w: %w", nodeNames, ctx.Err(), lastError)
 		}
 	}
+}
+
+// computePollDelay returns 0.5 to 1.5 poll intervals, such that all polls of a process share one wake-up.
+func computePollDelay() time.Duration {
+	return 3*pollInterval/2 - time.Since(processStart)%pollInterval
 }

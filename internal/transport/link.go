@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"sync"
 	"time"
@@ -17,12 +18,15 @@ import (
 // lengthens its timeout after a silence that ended.
 type link struct {
 	address string
-	// connections[0] is always set. The others are guarded by mutex, and are nil until their first use.
-	connections [ConnectionsPerNode]*grpc.ClientConn
-	options     []grpc.DialOption
+	// isLocal is true for a node's link to itself, which is never probed or suspected.
+	isLocal    bool
+	dial       Dialer
+	bulkConfig *tls.Config
+	connection *grpc.ClientConn
 
 	mutex       sync.Mutex
 	isClosed    bool
+	idleConns   []*BulkConn
 	lastRead    time.Time
 	probeStart  time.Time
 	isProbing   bool
@@ -32,27 +36,12 @@ type link struct {
 	longestSilenceEnd time.Time
 }
 
-func (l *link) getConnection(index int) (_ *grpc.ClientConn, err error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isClosed {
-		return nil, net.ErrClosed
-	}
-	if l.connections[index] == nil {
-		l.connections[index], err = grpc.NewClient("passthrough:///"+l.address, l.options...)
-	}
-	return l.connections[index], err
-}
-
 func (l *link) close() {
 	l.mutex.Lock()
 	l.isClosed = true
 	l.mutex.Unlock()
-	for _, connection := range l.connections {
-		if connection != nil {
-			connection.Close()
-		}
-	}
+	l.connection.Close()
+	l.closeIdleConns()
 }
 
 // monitorReads returns a dialer whose connections report their reads to the link. dial may be nil.
@@ -117,7 +106,7 @@ func (l *link) isSuspectedAt(now time.Time) bool {
 // probe starts a health check if one is due, and reports whether the node is suspected now.
 func (l *link) probe() bool {
 	l.mutex.Lock()
-	if !l.isProbing && time.Since(l.probeStart) >= probeInterval && (l.probeFailed || time.Since(l.lastRead) >= probeInterval) {
+	if !l.isLocal && !l.isProbing && time.Since(l.probeStart) >= probeInterval && (l.probeFailed || time.Since(l.lastRead) >= probeInterval) {
 		l.isProbing, l.probeStart = true, time.Now()
 		go l.checkHealth()
 	}
@@ -128,7 +117,7 @@ func (l *link) probe() bool {
 func (l *link) checkHealth() {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	_, err := grpc_health_v1.NewHealthClient(l.connections[0]).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	_, err := grpc_health_v1.NewHealthClient(l.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isBusy := ctx.Err() != nil && time.Since(l.lastRead) < minSuspicionTimeout

@@ -37,7 +37,7 @@ func (p *Pool) Dial(nodeName string) (grpc.ClientConnInterface, error) {
 	if err != nil {
 		return nil, err
 	}
-	return link.connections[0], nil
+	return link.connection, nil
 }
 
 // Close closes every connection.
@@ -69,35 +69,42 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 	}
 	config := NewClientTLSConfig(p.store.Network.IdentityKey(operator), nodeName)
 	config.Certificates = []tls.Certificate{p.certificate}
-	added := &link{address: node.Address}
-	added.options = []grpc.DialOption{
+	added := &link{address: node.Address, isLocal: nodeName == p.NodeName, bulkConfig: config.Clone()}
+	added.dial, added.bulkConfig.NextProtos = added.monitorReads(p.Dialer), []string{bulkProtocol}
+	added.connection, err = grpc.NewClient("passthrough:///"+node.Address,
 		grpc.WithTransportCredentials(newCredentials(config)),
 		grpc.WithNoProxy(),
-		grpc.WithContextDialer(added.monitorReads(p.Dialer)),
+		grpc.WithContextDialer(added.dial),
 		grpc.WithDisableRetry(),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize), grpc.ForceCodecV2(newCodec())),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithReadBufferSize(0), // recordConn has the buffer.
 		grpc.WithWriteBufferSize(writeBufferSize),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: maxReconnectDelay},
+			Backoff:           backoff.Config{BaseDelay: minRetryDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: maxReconnectDelay},
 			MinConnectTimeout: connectTimeout,
 		}),
-	}
-	if _, err := added.getConnection(0); err != nil {
+	)
+	if err != nil {
 		return nil, err
 	}
 	p.links[nodeName] = added
 	return added, nil
 }
 
-// sortByHealth returns nodeNames with the suspected nodes last, and probes those again.
+// isSuspected probes the node again if it is suspected.
+func (p *Pool) isSuspected(nodeName string) bool {
+	link, err := p.getLink(nodeName)
+	return err != nil || link.isSuspected() && link.probe()
+}
+
+// sortByHealth returns nodeNames with the suspected nodes last.
 func (p *Pool) sortByHealth(nodeNames []string) []string {
 	var healthy, suspected []string
 	for _, name := range nodeNames {
-		if link, err := p.getLink(name); err != nil || link.isSuspected() && link.probe() {
+		if p.isSuspected(name) {
 			suspected = append(suspected, name)
 		} else {
 			healthy = append(healthy, name)

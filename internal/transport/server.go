@@ -19,20 +19,23 @@ import (
 	"hushmarket.example/hush/internal/directory"
 )
 
-// Server serves each gRPC service only to the operators that it was registered for.
+// Server serves each gRPC service, and the bulk handler, only to the operators that it was registered for.
 type Server struct {
-	store  *directory.Store
-	server *grpc.Server
+	store       *directory.Store
+	server      *grpc.Server
+	bulkHandler BulkHandler
+	stopBulk    context.CancelFunc
 	// callers maps a service name to its allowed operators. It does not change after Serve.
 	callers map[string][]directory.Operator
 }
 
 // NewServer returns a server that presents certificate and admits the nodes listed in store.
 func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
-	s := &Server{store: store, callers: map[string][]directory.Operator{}}
+	bulkContext, stopBulk := context.WithCancel(context.Background())
+	s := &Server{store: store, stopBulk: stopBulk, callers: map[string][]directory.Operator{}}
+	serveBulk := func(conn net.Conn, authInfo credentials.AuthInfo) { s.serveBulk(bulkContext, conn, authInfo) }
 	s.server = grpc.NewServer(
-		grpc.Creds(newCredentials(newMutualTLSConfig(store.Network, certificate))),
-		grpc.ForceServerCodecV2(newCodec()),
+		grpc.Creds(dispatchingCredentials{newCredentials(newMutualTLSConfig(store.Network, certificate)), serveBulk}),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.StaticStreamWindowSize(streamWindowSize),
@@ -77,18 +80,26 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation
 
 // Serve accepts connections until ctx ends. It then closes listener and waits for the handlers.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	defer s.server.Stop()
-	defer context.AfterFunc(ctx, s.server.Stop)()
+	stop := func() {
+		s.stopBulk()
+		s.server.Stop()
+	}
+	defer stop()
+	defer context.AfterFunc(ctx, stop)()
 	if err := s.server.Serve(listener); ctx.Err() == nil {
 		return err
 	}
 	return nil
 }
 
-func (s *Server) authorizeCall(ctx context.Context, method string) error {
+func parseServiceName(method string) string {
 	serviceName, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
+	return serviceName
+}
+
+func (s *Server) authorizeCall(ctx context.Context, method string) error {
 	operator, nodeName := GetCaller(ctx)
-	if !slices.Contains(s.callers[serviceName], operator) {
+	if !slices.Contains(s.callers[parseServiceName(method)], operator) {
 		return status.Errorf(codes.PermissionDenied, "node %s may not call %s", nodeName, method)
 	}
 	if s.store.Topology(operator).FindNode(nodeName) == nil {

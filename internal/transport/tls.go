@@ -1,4 +1,4 @@
-// Package transport connects nodes with mutual TLS 1.3 and gRPC, and fails over between replicas.
+// Package transport connects nodes with gRPC and bulk calls on mutual TLS 1.3, and fails over between replicas.
 //
 // Each operator's identity key, pinned in the genesis, signs its nodes' certificates. A certificate
 // names one node, and the name determines the operator. Certificates do not expire, so that no
@@ -62,6 +62,8 @@ func NewPublicTLSConfig(certificate tls.Certificate) *tls.Config {
 func newMutualTLSConfig(network *directory.Network, certificate tls.Certificate) *tls.Config {
 	config := NewPublicTLSConfig(certificate)
 	config.ClientAuth = tls.RequireAnyClientCert
+	config.NextProtos = []string{bulkProtocol} // gRPC adds its own.
+	config.DynamicRecordSizingDisabled = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		certificate := state.PeerCertificates[0]
 		operator, err := directory.ParseNodeOperator(certificate.Subject.CommonName)

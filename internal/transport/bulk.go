@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Bulk data bypasses HTTP/2, whose framing costs more than the encryption, and which passes all of a
+// connection's bytes through one goroutine. A bulk connection uses the port and certificates of gRPC, and
+// carries one call at a time: a request frame, and then the frames of the response.
+//
+//	frame = status code (1 byte) || body size (4 bytes) || body
+//
+// A frame whose code is not OK holds an error message, and ends the response.
+const (
+	// bulkProtocol is the ALPN identifier.
+	bulkProtocol    = "hush-bulk/1"
+	frameHeaderSize = 5
+)
+
+// BulkConn is one end of a bulk connection. It is not safe for concurrent use.
+type BulkConn struct {
+	conn net.Conn
+	// unsent is nil if every frame has been flushed.
+	unsent *[]byte
+	header [frameHeaderSize]byte
+	// These describe the current response.
+	hasReadHeader bool
+	remoteError   error
+}
+
+// WriteFrame buffers a frame whose body is prefix, followed by the concatenation of parts.
+func (c *BulkConn) WriteFrame(prefix []byte, parts ...[]byte) error {
+	if c.appendFrame(codes.OK, prefix, parts); len(*c.unsent) < writeBufferSize {
+		return nil
+	}
+	return c.Flush()
+}
+
+func (c *BulkConn) appendFrame(code codes.Code, prefix []byte, parts [][]byte) {
+	if c.unsent == nil {
+		c.unsent = acquireWriteBuffer()
+	}
+	size := len(prefix)
+	for _, part := range parts {
+		size += len(part)
+	}
+	buffer := append(binary.BigEndian.AppendUint32(append(*c.unsent, byte(code)), uint32(size)), prefix...)
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	*c.unsent = buffer
+}
+
+// Flush sends the buffered frames in one system call. After an error, every later write fails.
+func (c *BulkConn) Flush() error {
+	if c.unsent == nil {
+		return nil
+	}
+	_ = c.conn.SetWriteDeadline(time.Now().Add(bulkWriteTimeout)) // It fails only if the write does.
+	_, err := c.conn.Write(*c.unsent)
+	writeBuffers.Put(c.unsent)
+	c.unsent = nil
+	return err
+}
+
+// ReadFrame returns the next frame's body, in a buffer from allocate, or the error that the peer sent.
+func (c *BulkConn) ReadFrame(allocate func(size int) []byte) ([]byte, error) {
+	if _, err := io.ReadFull(c.conn, c.header[:]); err != nil {
+		return nil, err
+	}
+	c.hasReadHeader = true
+	code, size := codes.Code(c.header[0]), binary.BigEndian.Uint32(c.header[1:])
+	if size > maxMessageSize {
+		return nil, fmt.Errorf("bulk frame has %d bytes, the limit is %d", size, maxMessageSize)
+	}
+	body := allocate(int(size))
+	if _, err := io.ReadFull(c.conn, body); err != nil {
+		return nil, err
+	}
+	if code != codes.OK {
+		c.remoteError = status.Error(code, string(body))
+		return nil, c.remoteError
+	}
+	return body, nil
+}

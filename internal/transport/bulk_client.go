@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+)
+
+// CallBulk sends request to the node's BulkHandler, on a connection that no other call is using.
+// readResponse must return nil only after it has read the whole response.
+func (a *Attempt) CallBulk(ctx context.Context, request []byte, readResponse func(*BulkConn) error) error {
+	if idle := a.link.takeIdleConn(); idle != nil {
+		if err := a.link.callBulk(ctx, idle, request, readResponse); idle.hasReadHeader || ctx.Err() != nil {
+			return err
+		}
+		a.link.closeIdleConns() // The node may have restarted since their last use.
+	}
+	dialed, err := a.link.dialBulk(ctx)
+	if err != nil {
+		return err
+	}
+	return a.link.callBulk(ctx, dialed, request, readResponse)
+}
+
+// callBulk closes conn or makes it idle.
+func (l *link) callBulk(ctx context.Context, conn *BulkConn, request []byte, readResponse func(*BulkConn) error) error {
+	stopCancellation := context.AfterFunc(ctx, func() { conn.conn.Close() })
+	conn.hasReadHeader, conn.remoteError = false, nil
+	err := conn.WriteFrame(request)
+	if err == nil {
+		err = conn.Flush()
+	}
+	if err == nil {
+		err = readResponse(conn)
+	}
+	isReusable := stopCancellation() && (err == nil || conn.remoteError != nil)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isReusable && !l.isClosed && len(l.idleConns) < maxIdleConnCount {
+		l.idleConns = append(l.idleConns, conn)
+	} else {
+		conn.conn.Close()
+	}
+	return err
+}
+
+func (l *link) dialBulk(ctx context.Context) (*BulkConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := l.dial(ctx, l.address)
+	if err != nil {
+		return nil, err
+	}
+	records := newRecordConn(socket)
+	secured := tls.Client(records, l.bulkConfig)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return &BulkConn{conn: &coalescingConn{Conn: secured, records: records}}, nil
+}
+
+// takeIdleConn returns the most recently used connection, or nil.
+func (l *link) takeIdleConn() (conn *BulkConn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if last := len(l.idleConns) - 1; last >= 0 {
+		conn, l.idleConns = l.idleConns[last], l.idleConns[:last]
+	}
+	return conn
+}
+
+func (l *link) closeIdleConns() {
+	for idle := l.takeIdleConn(); idle != nil; idle = l.takeIdleConn() {
+		idle.conn.Close()
+	}
+}
