@@ -30,13 +30,18 @@ func GetSlotSize(network *directory.Network) int {
 // EncodeSlots returns the value of Submission.slots. onions holds one onion for each tag.
 func EncodeSlots(tags []franking.SignedTag, onions []byte) []byte {
 	onionSize := len(onions) / len(tags)
-	encoded := make([]byte, 0, len(tags)*SlotHeaderSize+len(onions))
+	encoded := make([]byte, len(tags)*SlotHeaderSize+len(onions))
 	for index := range tags {
-		encoded = append(encoded, tags[index].Tag[:]...)
-		encoded = append(encoded, tags[index].Signature[:]...)
-		encoded = append(encoded, onions[index*onionSize:][:onionSize]...)
+		copy(EncodeSlotHeader(encoded[index*(SlotHeaderSize+onionSize):], &tags[index]), onions[index*onionSize:][:onionSize])
 	}
 	return encoded
+}
+
+// EncodeSlotHeader writes tag to the start of slot, and returns the rest, which is for the onion.
+func EncodeSlotHeader(slot []byte, tag *franking.SignedTag) []byte {
+	copy(slot, tag.Tag[:])
+	copy(slot[franking.TagSize:], tag.Signature[:])
+	return slot[SlotHeaderSize:]
 }
 
 // HashSubmission returns the digest that a Receipt proves.

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 )
@@ -87,12 +85,9 @@ func (s *Session) serveConnection(ctx context.Context, connection *connection) e
 		DirectorySerials: s.store.Summarize().DirectorySerials,
 	}}})
 
-	for isAttached := false; ; isAttached = true {
+	isAttached := false
+	return connection.serveFrames(&s.config.Shared.poller, func(frame *hushpb.ServerFrame) error {
 		if err := s.dispatcher.waitForCapacity(ctx); err != nil {
-			return err
-		}
-		frame, err := connection.readFrame()
-		if err != nil {
 			return err
 		}
 		if frame.PublicState != nil {
@@ -107,32 +102,28 @@ func (s *Session) serveConnection(ctx context.Context, connection *connection) e
 			return errors.New("the entry must send a Welcome in its first frame, and in no other")
 		}
 		if !isAttached {
+			isAttached = true
 			s.attachConnection(connection, frame.Welcome, helloSentAt)
 		}
-		if err := s.handleFrame(connection, frame); err != nil {
-			return err
-		}
-	}
+		return s.handleFrame(connection, frame)
+	})
 }
 
 // attachConnection makes connection the session's, and resubmits the same bytes for every round that
 // has no outcome. The shard returns the same receipts, and the replies.
 func (s *Session) attachConnection(connection *connection, welcome *hushpb.Welcome, helloSentAt instant) {
-	s.sendFrames(func() (frames []proto.Message) {
-		s.connection = connection
-		s.clock.addSample(welcome.UnixNs, helloSentAt, readMonotonic())
-		connection.clockSamplesLeft = initialClockSampleCount
-		s.expireSubmissions()
-		for _, pending := range slices.Clone(s.pending) {
-			if pending.shardNumber != 0 && pending.shardNumber != connection.shardNumber {
-				s.finishSubmissions(OutcomeUnknown, func(round uint64) bool { return round == pending.round })
-				continue
-			}
-			pending.isDelayedByFailover = true
-			frames = append(frames, pending.startAttempt(connection))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connection = connection
+	s.clock.addSample(welcome.UnixNs, helloSentAt, readMonotonic())
+	connection.clockSamplesLeft = initialClockSampleCount
+	s.expireSubmissions()
+	for _, pending := range slices.Clone(s.pending) {
+		if pending.isDelayedByFailover = true; pending.shardNumber != 0 && pending.shardNumber != connection.shardNumber {
+			s.finishSubmissions(OutcomeUnknown, func(round uint64) bool { return round == pending.round })
 		}
-		return frames
-	})
+	}
+	s.sendSubmissions(s.pending...)
 }
 
 // detachConnection reports whether the session had a connection.
@@ -142,33 +133,10 @@ func (s *Session) detachConnection(cause error) bool {
 	if errors.Is(cause, errUnresponsive) {
 		s.suspicionTimeout = min(2*s.suspicionTimeout, ioTimeout)
 	}
+	s.expireSubmissions()
 	wasAttached := s.connection != nil
 	s.connection = nil
 	return wasAttached
-}
-
-// sendFrames calls update under mutex. If there is a connection, it sends the frames that update
-// returns, together with a Ping and an IndexRequest if those are due.
-func (s *Session) sendFrames(update func() []proto.Message) {
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
-	s.mutex.Lock()
-	frames := update()
-	connection := s.connection
-	if connection == nil {
-		s.mutex.Unlock()
-		return
-	}
-	if connection.clockSamplesLeft > 0 || readMonotonic()-s.clock.sampledAt > clockSampleInterval {
-		connection.clockSamplesLeft = max(connection.clockSamplesLeft-1, 0)
-		frames = append([]proto.Message{connection.startPing()}, frames...)
-	}
-	if request := s.updateSubscription(connection); request != nil {
-		frames = append(frames, &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_IndexRequest{IndexRequest: request}})
-	}
-	s.updateFailureDetector(connection)
-	s.mutex.Unlock()
-	connection.sendFrames(frames...)
 }
 
 // updateFailureDetector tells connection which answers are outstanding. The caller holds mutex.

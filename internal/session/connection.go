@@ -12,10 +12,12 @@ import (
 
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/internal/netpoll"
 )
 
 var (
 	errUnresponsive = errors.New("the entry replica does not respond")
+	framePool       = sync.Pool{New: func() any { return new(hushpb.ServerFrame) }}
 	pingFrame       = &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Ping{Ping: new(hushpb.Ping)}}
 )
 
@@ -26,7 +28,7 @@ type trafficCounter struct{ sentBytes, receivedBytes atomic.Uint64 }
 
 // socket counts the bytes of a TCP connection, and records when they last arrived.
 type socket struct {
-	net.Conn
+	*netpoll.Socket
 	traffic *trafficCounter
 	// activity is the instant of this socket's last read, and replicaActivity that of any socket of
 	// the process to the same address.
@@ -35,18 +37,20 @@ type socket struct {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	size, err := s.Conn.Read(buffer)
+	size, err := s.Socket.Read(buffer)
 	if size > 0 {
 		now := readMonotonic()
 		s.traffic.receivedBytes.Add(uint64(size))
 		s.activity.Store(int64(now))
-		s.replicaActivity.Store(int64(now))
+		if now-instant(s.replicaActivity.Load()) > time.Millisecond { // Stores from all cores would contend.
+			s.replicaActivity.Store(int64(now))
+		}
 	}
 	return size, err
 }
 
 func (s *socket) Write(buffer []byte) (int, error) {
-	size, err := s.Conn.Write(buffer)
+	size, err := s.Socket.Write(buffer)
 	s.traffic.sentBytes.Add(uint64(size))
 	return size, err
 }
@@ -75,13 +79,12 @@ type connection struct {
 	failure error
 }
 
-// sendFrames writes frames. A failure closes the link, and so surfaces in readFrame.
+// sendFrames never blocks. A failure closes the link, and so reaches its reader.
 func (c *connection) sendFrames(frames ...proto.Message) {
 	if len(frames) == 0 {
 		return
 	}
-	err := errors.Join(c.link.SetWriteDeadline(time.Now().Add(ioTimeout)), c.link.WriteFrame(frames...))
-	if err != nil {
+	if err := c.link.WriteFrame(frames...); err != nil {
 		c.close(err)
 	}
 }
@@ -93,6 +96,21 @@ func (c *connection) readFrame() (*hushpb.ServerFrame, error) {
 		return nil, c.failure
 	}
 	return frame, nil
+}
+
+// serveFrames calls handleFrame for each frame, until that or the link fails, and returns the cause.
+func (c *connection) serveFrames(poller *netpoll.Poller, handleFrame func(*hushpb.ServerFrame) error) error {
+	c.close(poller.Serve(c.socket.Socket, func() (err error) {
+		frame := framePool.Get().(*hushpb.ServerFrame)
+		defer framePool.Put(frame)
+		for err == nil {
+			if err = c.link.ReadFrame(frame); err == nil {
+				err = handleFrame(frame)
+			}
+		}
+		return err
+	}))
+	return c.failure
 }
 
 // close keeps the cause of its first call.

@@ -33,16 +33,23 @@ const (
 	initialClockSampleCount = 3
 	clockSampleInterval     = 30 * time.Second
 
-	minFillAllowance = 20 * time.Millisecond
-	minSendAllowance = 25 * time.Millisecond
+	minFillAllowance    = 6 * time.Millisecond
+	initialFillDuration = 20 * time.Millisecond
+	minSendAllowance    = 10 * time.Millisecond
 	// sendSpread is the fraction of a round over which members' submissions are spread.
 	sendSpread = 0.3
+	// stallThreshold is the lateness of a send from which its fill has presumably not run either.
+	stallThreshold = 5 * time.Millisecond
 
-	// A batch of onions is built when it has buildBatchSize of them, or after buildLinger.
-	buildBatchSize = 32
-	buildLinger    = 2 * time.Millisecond
+	preparationTick = 16 * time.Millisecond
+	sendTick        = 2 * time.Millisecond
+	maxBatchSize    = 64
 
 	maxQueuedCallCount = 4096
+	// typicalCallCount covers a round's receipt, decision and two indexes.
+	typicalCallCount = 4
+	// maxBacklogSize bounds the bytes that wait behind a blocked write.
+	maxBacklogSize = 4 << 20
 	// cacheGenerationSize is half of the capacity of a documentCache, in bytes.
 	cacheGenerationSize = 4 << 20
 )

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/internal/netpoll"
 	"hushmarket.example/hush/internal/notify"
 )
 
@@ -88,7 +89,7 @@ func (d *dialer) dialAddress(ctx context.Context, address string) (*connection, 
 	if err != nil {
 		return nil, err
 	}
-	socket := &socket{Conn: raw, traffic: d.traffic, replicaActivity: d.shared.getReplicaActivity(address)}
+	socket := &socket{Socket: netpoll.NewSocket(raw, maxBacklogSize, ioTimeout), traffic: d.traffic, replicaActivity: d.shared.getReplicaActivity(address)}
 	link, err := memberlink.NewClient(ctx, socket, d.entryKey)
 	if err != nil {
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)

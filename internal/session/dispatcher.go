@@ -7,25 +7,62 @@ import (
 	"hushmarket.example/hush/internal/notify"
 )
 
-// dispatcher runs Handler calls in order on one goroutine. The queue is bounded because the reader
-// waits for capacity before each frame, and the scheduler asks for slots only when there is capacity.
+// dispatcher runs Handler calls in order, on a goroutine that exists only while there are any. The queue
+// is bounded because the reader waits for capacity before each frame, and a fill needs capacity too.
 type dispatcher struct {
-	wake     chan struct{} // capacity 1
-	dequeued notify.Signal
+	// cancelRun is called after a call fails. It is set only while the dispatcher is idle.
+	cancelRun context.CancelFunc
+	// changed is broadcast when calls shrinks or isRunning becomes false.
+	changed notify.Signal
 
-	mutex sync.Mutex
-	calls []func() error
+	mutex     sync.Mutex
+	calls     []func() error
+	isRunning bool
+	// err is the first error of a call. No call runs after it.
+	err error
 }
 
 // enqueueCall never blocks.
 func (d *dispatcher) enqueueCall(call func() error) {
+	d.deferCall(call)
+	d.flushCalls()
+}
+
+// deferCall queues a call that is not worth a wake-up of its own. It runs with the next flush.
+func (d *dispatcher) deferCall(call func() error) {
 	d.mutex.Lock()
-	d.calls = append(d.calls, call)
-	d.mutex.Unlock()
-	select {
-	case d.wake <- struct{}{}:
-	default:
+	defer d.mutex.Unlock()
+	if d.calls == nil {
+		d.calls = make([]func() error, 0, typicalCallCount)
 	}
+	d.calls = append(d.calls, call)
+}
+
+func (d *dispatcher) flushCalls() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.calls) > 0 && !d.isRunning {
+		d.isRunning = true
+		go d.runCalls()
+	}
+}
+
+func (d *dispatcher) runCalls() {
+	for calls := d.takeCalls(); len(calls) > 0; calls = d.takeCalls() {
+		for index := 0; index < len(calls) && d.err == nil; index++ {
+			if d.err = calls[index](); d.err != nil {
+				d.cancelRun()
+			}
+		}
+	}
+}
+
+func (d *dispatcher) takeCalls() (calls []func() error) {
+	defer d.changed.Broadcast()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	calls, d.calls, d.isRunning = d.calls, nil, len(d.calls) > 0
+	return calls
 }
 
 func (d *dispatcher) hasCapacity() bool {
@@ -38,34 +75,17 @@ func (d *dispatcher) waitForCapacity(ctx context.Context) error {
 	if d.hasCapacity() {
 		return nil
 	}
-	return d.dequeued.WaitUntil(ctx, d.hasCapacity)
+	d.flushCalls()
+	return d.changed.WaitUntil(ctx, d.hasCapacity)
 }
 
-// dispatchCalls returns the first error of a call, or nil when ctx ends.
-func (d *dispatcher) dispatchCalls(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-d.wake:
-			if err := d.drainCalls(); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// drainCalls runs the calls that are queued now.
+// drainCalls waits for all queued calls, and returns the first error of any call.
 func (d *dispatcher) drainCalls() error {
-	d.mutex.Lock()
-	calls := d.calls
-	d.calls = nil
-	d.mutex.Unlock()
-	d.dequeued.Broadcast()
-	for _, call := range calls {
-		if err := call(); err != nil {
-			return err
-		}
-	}
-	return nil
+	d.flushCalls()
+	_ = d.changed.WaitUntil(context.Background(), func() bool { // That context never ends.
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return !d.isRunning
+	})
+	return d.err
 }

@@ -13,6 +13,7 @@ import (
 // not on the goroutine that submits, so its running time never changes when a submission is sent.
 // It may call any method of the Session except Run. An error ends Session.Run.
 //
+// A decision, or the receipt of a round that held only cover, may be reported up to a round late.
 // Decisions and indexes are shared between sessions and must not be modified.
 type Handler interface {
 	// FillSlots returns at most slotCount slots for round, which runs under keys. The session adds

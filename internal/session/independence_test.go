@@ -1,8 +1,6 @@
 package session
 
 import (
-	"context"
-	"sync"
 	"testing"
 	"time"
 
@@ -17,34 +15,29 @@ func TestSlotsAreCountedIndependentlyOfTheFill(t *testing.T) {
 	entry := startFakeEntry(t)
 	store := directory.NewStore(entry.network)
 	testutil.RequireNoError(t, store.Merge(entry.documents))
+	disabled := newBatcher(sendTick, func([]*draft) {})
+	shared := &Shared{preparations: disabled, fills: disabled, sends: disabled}
 	session := &Session{
-		store: store, network: entry.network, status: Status{State: StateOnline},
-		schedule: newSchedule(directory.Schedule{ForegroundSlots: 2}, false), timing: newTiming(entry.network.RoundInterval),
+		config: Config{Shared: shared}, store: store, network: entry.network, status: Status{State: StateOnline},
+		schedule: newSchedule(directory.Schedule{ForegroundSlots: 2}, false), timing: newTiming(entry.network.RoundInterval, &shared.fillDuration),
 	}
 	session.clock.addSample(time.Now().UnixNano(), readMonotonic(), readMonotonic())
-
-	var idle, busy plan
-	nodetest.WaitUntil(t, "two plans of one future round are made", func() bool {
-		session.lastScheduledRound = entry.network.RoundAt(time.Now()) + directory.MaxUndecidedRounds
-		session.timing.fillDuration = 0
-		idle, _ = session.planRound()
-		session.timing.fillDuration = delayEstimate(50 * time.Millisecond)
-		busy, _ = session.planRound()
-		return idle.startAt > readMonotonic()
-	})
-	if busy.fillAt >= idle.fillAt || busy.startAt != idle.startAt || busy.buildAt != idle.buildAt {
-		t.Fatalf("the plans are %+v and %+v, expected only fillAt to differ", idle, busy)
+	scheduleAfter := func(round uint64, fillDuration time.Duration) *draft {
+		session.lastScheduledRound, session.timing.fillDuration = round, delayEstimate(fillDuration)
+		session.scheduleRound(nil)
+		return session.draft
 	}
 
-	var building sync.WaitGroup
-	defer building.Wait()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	busy.fillAt, busy.buildAt = busy.fillAt+time.Hour, busy.buildAt+time.Hour
-	building.Go(func() { session.buildSubmission(ctx, busy) })
-	nodetest.WaitUntil(t, "the slots are counted before fillAt", func() bool {
-		session.mutex.Lock()
-		defer session.mutex.Unlock()
-		return session.lastScheduledRound == busy.round
+	var idle, busy *draft
+	nodetest.WaitUntil(t, "two drafts of one future round are made", func() bool {
+		round := entry.network.RoundAt(time.Now()) + directory.MaxUndecidedRounds
+		idle, busy = scheduleAfter(round, 0), scheduleAfter(round, 50*time.Millisecond)
+		return idle.round == busy.round && busy.fillAt > readMonotonic()
 	})
+	if busy.fillAt >= idle.fillAt || busy.sendAt != idle.sendAt {
+		t.Errorf("the plans are %+v and %+v, expected an earlier fillAt and the same sendAt", idle.plan, busy.plan)
+	}
+	if len(idle.slots) != 2 || len(busy.slots) != 2 {
+		t.Errorf("the drafts have %d and %d slots before any fill, expected 2", len(idle.slots), len(busy.slots))
+	}
 }

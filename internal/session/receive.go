@@ -89,7 +89,9 @@ func (s *Session) handleWelcome(welcome *hushpb.Welcome) error {
 		status.State, status.Cause = StateOnline, ""
 		status.IsCatchingUp, status.SyncRound = s.schedule.catchUpRoundsLeft > 0, s.lastDecidedRound
 	})
-	s.stateChanged.Broadcast()
+	if s.draft == nil {
+		s.scheduleRound(nil)
+	}
 	return nil
 }
 
@@ -114,14 +116,17 @@ func (s *Session) handleReceipt(proof *hushpb.Receipt) error {
 	s.sampleAnswerDelay(pending)
 	s.suspicionTimeout -= (s.suspicionTimeout - minSuspicionTimeout) / 8
 	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt, Proof: proof}
-	s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleReceipt(receipt) })
+	s.dispatcher.deferCall(func() error { return s.config.Handler.HandleReceipt(receipt) })
+	if pending.filledCount > 0 {
+		s.dispatcher.flushCalls()
+	}
 	return nil
 }
 
 func (s *Session) sampleAnswerDelay(answered *submission) {
 	if !answered.isDelayedByFailover {
 		// The send lead is bounded, so a larger sample would only lengthen the decay.
-		s.timing.answerDelay.addSample(min(readMonotonic()-answered.buildAt, s.clock.estimateRoundTrip()+s.network.RoundInterval))
+		s.timing.answerDelay.addSample(min(readMonotonic()-answered.sendAt, s.clock.estimateRoundTrip()+s.network.RoundInterval))
 	}
 }
 
@@ -158,7 +163,7 @@ func (s *Session) handleDecision(signed *hushpb.Signed) error {
 	}
 	if decision.Round > s.lastDecidedRound {
 		s.lastDecidedRound = decision.Round
-		s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleDecision(decision) })
+		s.dispatcher.deferCall(func() error { return s.config.Handler.HandleDecision(decision) })
 	}
 	s.finishSubmissions(OutcomeAborted, func(round uint64) bool {
 		wasSkipped := decision.PreviousRound < round && round < decision.Round
@@ -169,14 +174,14 @@ func (s *Session) handleDecision(signed *hushpb.Signed) error {
 
 func (s *Session) handleReplies(replies *hushpb.Replies) {
 	pending, layout := s.findSubmission(replies.Round), s.network.OnionLayout
-	if pending == nil || len(pending.replyKeys) == 0 || len(replies.Data) != pending.slotCount*layout.ReplySize() {
+	if pending == nil || pending.filledCount == 0 || len(replies.Data) != pending.slotCount*layout.ReplySize() {
 		s.finishSubmissions(OutcomeUnknown, func(round uint64) bool { return round == replies.Round })
 		return
 	}
 	s.pending = slices.DeleteFunc(s.pending, func(other *submission) bool { return other == pending })
 	s.dispatcher.enqueueCall(func() error {
-		results := make([]onion.Result, len(pending.replyKeys))
-		for index, keys := range pending.replyKeys {
+		results := make([]onion.Result, pending.filledCount)
+		for index, keys := range pending.replyKeys[:pending.filledCount] {
 			if result, err := layout.OpenReply(keys, replies.Data[index*layout.ReplySize():][:layout.ReplySize()]); err == nil {
 				results[index] = result
 			}

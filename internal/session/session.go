@@ -10,8 +10,9 @@
 //     is told of every gap in an index.
 //   - The local wall clock is never used.
 //
-// Three goroutines run for each session. One connects and reads (connect.go, receive.go), one
-// submits (submit.go), and one calls the Handler (dispatcher.go).
+// The goroutine that calls Run keeps the connection (connect.go). Frames are read (receive.go) and
+// slots are sent (draft.go) on goroutines that all sessions of a process share. The Handler runs on
+// a goroutine of its own (dispatcher.go).
 package session
 
 import (
@@ -24,7 +25,6 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/notify"
 )
 
 // Config describes a session.
@@ -53,16 +53,11 @@ type Session struct {
 	certificate *hushpb.Signed
 	traffic     trafficCounter
 	dispatcher  dispatcher
-	// stateChanged is broadcast when the session comes online.
-	stateChanged notify.Signal
 
-	// sendMutex is held from choosing frames until they are written, so that a connection carries each
-	// submission once and in round order. It is locked before mutex.
-	sendMutex sync.Mutex
-
-	// mutex guards the fields below. It is never held during I/O or a Handler call.
-	mutex  sync.Mutex
-	status Status
+	// mutex guards the fields below. It is never held during blocking I/O or a Handler call.
+	mutex     sync.Mutex
+	isRunning bool
+	status    Status
 	// connection is nil until a Welcome, and again after a failure.
 	connection *connection
 	clock      entryClock
@@ -70,6 +65,8 @@ type Session struct {
 	timing     timing
 	// suspicionTimeout is at least minSuspicionTimeout.
 	suspicionTimeout time.Duration
+	// draft is not nil while the session is online.
+	draft *draft
 	// pending holds the submissions without an outcome, ascending by round.
 	pending            []*submission
 	lastScheduledRound uint64
@@ -98,10 +95,9 @@ func New(config Config) (*Session, error) {
 		network:          store.Network,
 		memberKey:        [32]byte(config.MemberKey.Public().(ed25519.PublicKey)),
 		certificate:      certificate,
-		dispatcher:       dispatcher{wake: make(chan struct{}, 1)},
 		status:           Status{SlotDivisor: 1},
 		schedule:         newSchedule(store.Network.Schedule, config.IsBackground),
-		timing:           newTiming(store.Network.RoundInterval),
+		timing:           newTiming(store.Network.RoundInterval, &config.Shared.fillDuration),
 		suspicionTimeout: minSuspicionTimeout,
 		lastFilledRound:  config.LastFilledRound,
 		nextIndexRound:   max(config.NextIndexRound, config.Membership.JoinRound, 1),
@@ -115,18 +111,16 @@ func New(config Config) (*Session, error) {
 // call outlives it. Unless the Handler failed, it may be called again after it returns.
 func (s *Session) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.mutex.Lock()
+	s.isRunning, s.dispatcher.cancelRun = true, cancel
+	s.mutex.Unlock()
 	s.setState(StateConnecting, "")
-	var running sync.WaitGroup
-	running.Go(func() { s.maintainConnection(ctx) })
-	running.Go(func() { s.runSchedule(ctx) })
-	err := s.dispatcher.dispatchCalls(ctx)
-	cancel()
-	running.Wait()
-	if err != nil {
-		return err
-	}
+	s.maintainConnection(ctx)
 
 	s.mutex.Lock()
+	s.isRunning = false
+	s.discardDraft()
 	s.finishSubmissions(OutcomeUnknown, func(uint64) bool { return true })
 	s.mutex.Unlock()
 	s.setState(StateOffline, "")

@@ -11,20 +11,26 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/netpoll"
 )
 
 var errOtherNetwork = errors.New("this process is already connected to another network")
 
-// Shared holds what the sessions of one process share: a directory.Store, verified documents and
-// the onion builder. It binds to the network of its first use, and needs no closing.
+// Shared holds what the sessions of one process share: a directory.Store, verified documents, the
+// poller and the batches. It binds to the network of its first use, and needs no closing. A Handler
+// that is maxQueuedCallCount calls behind delays the incoming frames of all these sessions.
 type Shared struct {
-	builder      builder
+	preparations, fills, sends *batcher
+
+	poller       netpoll.Poller
 	receiptRoots documentCache[*hushpb.ReceiptRoot]
 	decisions    documentCache[*hushpb.Decision]
 	indexes      documentCache[*bucketIndex]
 	// replicaActivity maps an address to the *atomic.Int64 instant at which any session last read from it.
 	replicaActivity sync.Map
-	skipsCatchUp    atomic.Bool
+	// fillDuration is the newest timing.fillDuration of any session.
+	fillDuration atomic.Int64
+	skipsCatchUp atomic.Bool
 
 	mutex sync.Mutex
 	store *directory.Store
@@ -33,7 +39,13 @@ type Shared struct {
 }
 
 // NewShared returns an empty Shared.
-func NewShared() *Shared { return new(Shared) }
+func NewShared() *Shared {
+	return &Shared{
+		preparations: newBatcher(preparationTick, prepareDrafts),
+		fills:        newBatcher(sendTick, requestFills),
+		sends:        newBatcher(sendTick, sendDrafts),
+	}
+}
 
 // SkipCatchUp sets whether the sessions that come online from now on omit the catch-up burst. It is
 // off by default, because the burst is how a returning member reads a backlog. A load generator turns

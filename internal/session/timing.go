@@ -1,48 +1,64 @@
 package session
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
+
+// plan says when the steps of one round's submission start. fillAt depends on the Handler's past work,
+// so nothing that the entry can observe is decided at that instant (I10).
+type plan struct {
+	round                     uint64
+	prepareAt, fillAt, sendAt instant
+}
 
 // timing schedules the steps of a submission as late in the round as is safe, so that the previous
 // round's index arrives before the Handler fills this round's slots:
 //
-//	count slots ──▶ fill ──fill allowance──▶ build, sign, send ──send lead──▶ close
+//	count slots ──▶ prepare ──▶ fill ──fill allowance──▶ sign, seal, send ──send lead──▶ close
 //
 // The send lead, which the entry can observe, adapts only to measurements that are the same for real
 // slots and cover. The Handler's speed moves only the start of the fill.
 type timing struct {
 	roundInterval time.Duration
-	// spreadOffset is this session's random share of sendSpread.
-	spreadOffset time.Duration
-	// answerDelay runs from the planned start of the build to the receipt or the refusal.
+	// spreadPosition is this session's share of the spread, from 0 to 1.
+	spreadPosition float64
+	// answerDelay runs from plan.sendAt to the receipt or the refusal.
 	answerDelay delayEstimate
-	// queueDelay runs from the planned start of the fill to the call of FillSlots.
+	// queueDelay runs from plan.fillAt to the call of FillSlots.
 	queueDelay delayEstimate
-	// fillDuration is the running time of the FillSlots calls that returned slots.
-	fillDuration delayEstimate
+	// fillDuration is the running time of the FillSlots calls that returned slots. Until the first, it
+	// is 0 and sharedFillDuration applies.
+	fillDuration       delayEstimate
+	sharedFillDuration *atomic.Int64
 }
 
-func newTiming(roundInterval time.Duration) timing {
-	return timing{
-		roundInterval: roundInterval,
-		spreadOffset:  time.Duration(rand.Float64() * sendSpread * float64(roundInterval)),
-		answerDelay:   delayEstimate(roundInterval / 10),
-		fillDuration:  delayEstimate(minFillAllowance / 2),
-	}
+func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) timing {
+	return timing{roundInterval: roundInterval, spreadPosition: rand.Float64(), answerDelay: delayEstimate(roundInterval / 10), sharedFillDuration: sharedFillDuration}
 }
 
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
-	delay := min(max(time.Duration(t.answerDelay)*5/4, roundTrip), roundTrip+t.roundInterval)
-	return t.spreadOffset + minSendAllowance + delay
+	minLead := minSendAllowance + min(max(time.Duration(t.answerDelay), roundTrip), roundTrip+t.roundInterval)
+	return minLead + time.Duration(t.spreadPosition*sendSpread*float64(t.roundInterval))
 }
 
-func (t *timing) computeFillAllowance() time.Duration {
-	return min(minFillAllowance+time.Duration(t.queueDelay+t.fillDuration)*5/4, t.getMaxFillAllowance())
+// planSteps prepares at a random instant, so that a process with many sessions does that work evenly.
+func (t *timing) planSteps(round uint64, now, sendAt instant) plan {
+	allowance := min(minFillAllowance+time.Duration(t.queueDelay+t.getFillDuration())*5/4, t.roundInterval*3/4)
+	return plan{round: round, prepareAt: sendAt - t.roundInterval/4 - rand.N(t.roundInterval*2/3), fillAt: max(sendAt-allowance, now), sendAt: sendAt}
 }
 
-func (t *timing) getMaxFillAllowance() time.Duration { return t.roundInterval * 3 / 4 }
+func (t *timing) getFillDuration() delayEstimate {
+	return cmp.Or(t.fillDuration, delayEstimate(t.sharedFillDuration.Load()), delayEstimate(initialFillDuration))
+}
+
+func (t *timing) addFillDuration(sample time.Duration) {
+	t.fillDuration = t.getFillDuration()
+	t.fillDuration.addSample(sample)
+	t.sharedFillDuration.Store(int64(t.fillDuration))
+}
 
 // delayEstimate follows the recent maximum of a delay.
 type delayEstimate time.Duration
@@ -55,12 +71,14 @@ const (
 	maxSlowDecayExcess   = 100 * time.Millisecond
 )
 
-// addSample decays slowly toward a smaller sample. A larger one at most doubles the estimate (plus a
-// constant), so that one leader election does not make the following rounds early.
+const maxEstimateStep = 20 * time.Millisecond
+
+// addSample decays slowly toward a smaller sample. A larger one at most doubles the estimate (plus
+// maxEstimateStep), so that one leader election does not make the following rounds early.
 func (e *delayEstimate) addSample(sample time.Duration) {
 	estimate := time.Duration(*e)
 	if sample > estimate {
-		*e = delayEstimate(min(sample, 2*(estimate+minSendAllowance)))
+		*e = delayEstimate(min(sample, 2*estimate+maxEstimateStep))
 	} else if estimate > min(maxSlowDecayEstimate, 4*sample+maxSlowDecayExcess) {
 		*e = delayEstimate(estimate - (estimate-sample)/2)
 	} else {

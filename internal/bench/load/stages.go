@@ -29,9 +29,13 @@ func (t *roundTimes) computeAge(round uint64, now time.Duration) time.Duration {
 // stageTracker remembers a member's indexes and fills, which are too many to record as events.
 type stageTracker struct {
 	lastIndexRound, lastOutcomeRound uint64
-	// isIndexLate is keyed by round modulo trackedRoundCount.
-	isIndexLate           [trackedRoundCount]bool
+	// timelyRounds holds the recent rounds that were filled after the previous round's index.
+	timelyRounds          [8]uint64
 	indexTimes, fillTimes roundTimes
+}
+
+func (t *stageTracker) findTimelyRound(round uint64) *uint64 {
+	return &t.timelyRounds[round%uint64(len(t.timelyRounds))]
 }
 
 func (m *member) handleIndex(lastRound uint64) {
@@ -44,11 +48,13 @@ func (m *member) handleIndex(lastRound uint64) {
 
 func (m *member) handleFill(round uint64) {
 	m.stages.fillTimes.setTime(round, m.generator.History.ReadClock())
-	m.stages.isIndexLate[round%trackedRoundCount] = m.presence == workload.PresenceForeground && m.stages.lastIndexRound+1 < round
+	if m.stages.lastIndexRound+1 >= round {
+		*m.stages.findTimelyRound(round) = round
+	}
 }
 
 func (m *member) handleReceipt(round uint64, slotCount int, latency time.Duration) {
-	m.recordReceipt(round, slotCount, latency, m.stages.isIndexLate[round%trackedRoundCount])
+	m.recordReceipt(round, slotCount, latency, m.presence == workload.PresenceForeground && *m.stages.findTimelyRound(round) != round)
 }
 
 func (m *member) handleOutcome(round uint64, kind string) {
