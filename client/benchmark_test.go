@@ -53,6 +53,31 @@ func BenchmarkIdleRound(b *testing.B) {
 	}
 }
 
+// BenchmarkMessage is both clients' work for one direct message. Answers step the ratchet; a series does not.
+func BenchmarkMessage(b *testing.B) {
+	for _, name := range []string{"Series", "Answers"} {
+		b.Run(name, func(b *testing.B) {
+			s, sender, recipient, id, _ := newSingleSlotPair(b)
+			var chainDuration time.Duration
+			for _, m := range s.members {
+				m.trace = Trace{}
+				m.buildTrailer = func(slot session.Slot) []byte {
+					defer func(start time.Time) { chainDuration += time.Since(start) }(time.Now())
+					return s.chain.BuildTrailer(m.getPrivateKey(), s.round, slot.Seed, slot.Content)
+				}
+			}
+			for b.Loop() {
+				sender.sendText(id, strings.Repeat("x", 120))
+				if s.runRounds(2); name == "Answers" {
+					sender, recipient = recipient, sender
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed()-chainDuration)/float64(b.N), "ns/op")
+			expectEqual(b, "message count", len(recipient.listTexts(id)), b.N)
+		})
+	}
+}
+
 // BenchmarkMemory reports the heap of an unconnected in-memory client with 4 contacts.
 func BenchmarkMemory(b *testing.B) {
 	for b.Loop() {

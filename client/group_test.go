@@ -166,9 +166,9 @@ func TestBackgroundMemberPostsAndReads(t *testing.T) {
 	background.slotCount = 1
 	s.runRounds(100)
 	background.sendText(id, "from the background")
-	s.runRounds(5 * 64)
+	s.runRounds(5 * int(s.network.Schedule.BackgroundRounds))
 	s.expectTexts(admin, id, "from the background")
 	admin.sendText(id, "to the background")
-	s.runRounds(1400)
+	s.runRounds(int(s.network.CountRounds(1400 * time.Second)))
 	s.expectTexts(background, id, "from the background", "to the background")
 }

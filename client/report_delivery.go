@@ -19,6 +19,8 @@ const (
 	maxBackoffExponent = 7
 	// A probe follows the previous one after a random part of a quarter of the report's age, up to maxProbeInterval.
 	maxProbeInterval = time.Hour
+	// minResolutionProbeInterval replaces a smaller quarter once there is a verdict: a resolution takes a moderator.
+	minResolutionProbeInterval = 8 * time.Second
 	// lateProbeSpread spreads the probes for resolutions that fell due while the client was
 	// offline. In the catch-up burst, the exit could link them with each other and with the member's reads.
 	lateProbeSpread = 64 * time.Second
@@ -77,26 +79,35 @@ func findCompletionRound(network *directory.Network, acknowledgements []Acknowle
 	return lastRound, lastRound-firstRound < network.CountRounds(directory.MessageLifetime)
 }
 
-func (c *Client) appendReportFlow(flows []flow) []flow {
-	if len(c.openReports) == 0 {
-		return flows
+func (r *reportRecord) isProbeDue(round uint64) bool {
+	return r.Submitted != nil && !r.isProbing && (round >= r.NextProbeRound || r.probedRound < r.requestedProbeRound)
+}
+
+// appendReportFlows makes the wait for a verdict interactive, and the wait for a resolution bulk work.
+func (c *Client) appendReportFlows(flows []flow, round uint64) []flow {
+	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return !report.hasVerdict() }) {
+		flows = append(flows, flow{false, 0, &c.scheduler.verdictServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, false) }})
 	}
-	return append(flows, flow{isBulk: true, servedRound: &c.scheduler.reportServedRound, startTask: func(plan *roundPlan) *task {
-		for _, hasVerdict := range []bool{false, true} {
-			for _, report := range c.openReports {
-				if report.hasVerdict() != hasVerdict {
-					continue
-				}
-				if started := c.startProbe(report, plan.round); started != nil {
-					return started
-				}
-				if started := c.startReportWrite(report, plan); started != nil {
-					return started
-				}
-			}
+	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return report.hasVerdict() && report.isProbeDue(round) }) {
+		flows = append(flows, flow{true, 0, &c.scheduler.resolutionServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, true) }})
+	}
+	return flows
+}
+
+// startReportTask serves the oldest of the reports with, or without, a verdict.
+func (c *Client) startReportTask(plan *roundPlan, hasVerdict bool) *task {
+	for _, report := range c.openReports {
+		if report.hasVerdict() != hasVerdict {
+			continue
 		}
-		return nil
-	}})
+		if started := c.startProbe(report, plan.round); started != nil {
+			return started
+		}
+		if started := c.startReportWrite(report, plan); started != nil {
+			return started
+		}
+	}
+	return nil
 }
 
 func (c *Client) startReportWrite(report *reportRecord, plan *roundPlan) *task {
@@ -148,7 +159,8 @@ func (c *Client) completeAttempt(report *reportRecord) {
 	}
 	report.SubmittedRound = lastRound
 	report.ResendRound = lastRound + c.network.CountRoundsCeil(verdictTimeout)<<min(attempt.Number, maxBackoffExponent)
-	report.NextProbeRound = reportwire.ComputeAnswerRound(c.network, lastRound) + rand.N[uint64](2)
+	// The exit sees the answer arrive in that round, so a probe in it links nothing more to the report.
+	report.NextProbeRound = reportwire.ComputeAnswerRound(c.network, lastRound)
 	if report.Submitted == nil {
 		report.Submitted = attempt
 		c.saveReport(report)
@@ -156,13 +168,10 @@ func (c *Client) completeAttempt(report *reportRecord) {
 }
 
 func (c *Client) startProbe(report *reportRecord, round uint64) *task {
-	if report.Submitted == nil || report.isProbing {
-		return nil
-	}
 	if spread := c.network.CountRoundsCeil(lateProbeSpread); report.hasVerdict() && !c.isBackground && round > report.NextProbeRound+spread {
 		report.NextProbeRound = round + rand.N(spread)
 	}
-	if round < report.NextProbeRound && report.probedRound >= report.requestedProbeRound {
+	if !report.isProbeDue(round) {
 		return nil
 	}
 	report.isProbing = true
@@ -191,6 +200,9 @@ func (c *Client) finishProbe(report *reportRecord, round uint64, result *onion.R
 	// A mailbox whose records have all expired starts again at index 0.
 	report.NextAnswerIndex, report.probedRound = min(report.NextAnswerIndex, result.RecordCount), round
 	interval := min((round-min(round, report.SubmittedRound))/4, c.network.CountRounds(maxProbeInterval))
+	if report.hasVerdict() {
+		interval = max(interval, c.network.CountRounds(minResolutionProbeInterval))
+	}
 	report.NextProbeRound = round + 1 + interval/2 + rand.N(interval/2+2)
 	if report.hasVerdict() && !report.Answer.IsFinal() && !report.IsOverdue && round > report.Answer.DueRound {
 		report.IsOverdue = true

@@ -13,10 +13,10 @@ import (
 
 // The session decides how many slots a round has (I10). This file decides what goes in them.
 //
-// Work is divided into flows: the reads of one channel, the writes of one conversation, or the
-// reports. Flows take turns, the one that has waited longest first, so a long message or a flooding
-// contact delays a short message by one turn. Interactive flows precede bulk flows, except that bulk
-// flows get one slot after maxStarvedRounds rounds without any.
+// Work is divided into flows: the reads of one channel, the writes of one conversation, the reports
+// that await a verdict, or those that await a resolution. Flows take turns, the one that has waited
+// longest first, so a long message or a flooding contact delays a short message by one turn.
+// Interactive flows precede bulk flows, except that these get one slot after waiting for maxStarvedRounds.
 const maxStarvedRounds = 3
 
 // task is the use of one slot.
@@ -48,17 +48,18 @@ type roundPlan struct {
 
 type scheduler struct {
 	// tasks holds the tasks of the rounds that have no outcome yet.
-	tasks             map[uint64][]*task
-	starvedRoundCount int
-	reportServedRound uint64
+	tasks                                     map[uint64][]*task
+	starvedRoundCount                         int
+	verdictServedRound, resolutionServedRound uint64
 	// receiptRound and replyRound are the newest rounds with a receipt, and with an authentic reply.
 	receiptRound, replyRound uint64
 }
 
 func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount int) []session.Slot {
 	c.progress.FilledRound = round
-	flows := c.appendReportFlow(c.appendWriteFlows(c.appendReadFlows(nil)))
+	flows := c.appendReportFlows(c.appendWriteFlows(c.appendReadFlows(nil)), round)
 	if len(flows) == 0 {
+		c.scheduler.starvedRoundCount = 0
 		return nil
 	}
 	slices.SortStableFunc(flows, func(a, b flow) int {
@@ -67,7 +68,8 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 	plan := &roundPlan{round: round, keys: keys, firstOrdinal: rand.N(channel.OrdinalCount)}
 	isBulkServed := c.scheduler.starvedRoundCount >= maxStarvedRounds && plan.serveFlows(flows, true, min(slotCount, 1))
 	plan.serveFlows(flows, false, slotCount)
-	if c.scheduler.starvedRoundCount++; isBulkServed || len(plan.tasks) < slotCount {
+	hasBulkFlow := slices.ContainsFunc(flows, func(candidate flow) bool { return candidate.isBulk })
+	if c.scheduler.starvedRoundCount++; !hasBulkFlow || isBulkServed || len(plan.tasks) < slotCount {
 		c.scheduler.starvedRoundCount = 0
 	}
 	plan.serveFlows(flows, true, slotCount)

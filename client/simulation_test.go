@@ -142,7 +142,9 @@ func (s *simulation) restartMember(m *member) {
 func (s *simulation) runRound() {
 	s.round++
 	slots, faults, hints := map[*member][]session.Slot{}, map[*member]fault{}, map[uint32][][]byte{}
-	online := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m.isOffline || m.isBackground && s.round%64 != 0 })
+	online := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool {
+		return m.isOffline || m.isBackground && s.round%s.network.Schedule.BackgroundRounds != 0
+	})
 	for _, m := range online {
 		slots[m], _ = sessionHandler{m.Client}.FillSlots(s.round, s.keys, m.slotCount)
 		if len(slots[m]) > m.slotCount {
@@ -213,7 +215,8 @@ func (s *simulation) appendRecord(write onion.Operation, trailer []byte) {
 		for _, stored := range records {
 			bodies = append(bodies, stored.Body)
 		}
-		opened := testutil.RequireValue(reportwire.Open(s.network, []sealbox.KeyPair{s.moderationKey}, write.Address[:], testutil.RequireValue(reportwire.Reassemble(bodies))))
+		findKeys := func(uint64) []sealbox.KeyPair { return []sealbox.KeyPair{s.moderationKey} }
+		opened := reportwire.OpenRecords(s.network, findKeys, []*hushpb.ReportRecord{{Address: write.Address[:], Bodies: bodies}})[0]
 		s.intake = append(s.intake, receivedReport{opened, s.round})
 	}
 }

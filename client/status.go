@@ -18,7 +18,7 @@ func (c *Client) GetStatus() Status {
 // GetTraffic returns the totals since the client was opened.
 func (c *Client) GetTraffic() Traffic { return Traffic(c.session.Traffic()) }
 
-// SetBackground selects the background schedule, with one slot in 64 rounds, or the foreground
+// SetBackground selects the background schedule, with one slot in 64 s, or the foreground
 // schedule, which is the default. The entry sees which one a member uses.
 func (c *Client) SetBackground(isBackground bool) {
 	_ = c.runTransaction(func() error { // A stopped client has no schedule.

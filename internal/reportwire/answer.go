@@ -18,8 +18,9 @@ import (
 const (
 	// ReviewPeriod is the time from a report's round to its due date.
 	ReviewPeriod = 72 * time.Hour
-	// answerDelay exceeds the time in which a round commits and moderation answers its reports.
-	answerDelay = 2 * time.Second
+	// answerDelay runs from the close of a report's round to the opening of its answer's round, by
+	// which the mailbox tier must hold the answer.
+	answerDelay = time.Second
 
 	// The plaintext is signature || payload size (1 byte) || payload || zeros.
 	answerHeaderSize = ed25519.SignatureSize + 1
@@ -134,5 +135,5 @@ func VerifyAnswer(network *directory.Network, report []byte, signed *hushpb.Sign
 // ComputeAnswerRound returns the first round in which the verdict on a report that was completed in
 // reportRound can be read, whatever the verdict. A backlog or an outage postpones it.
 func ComputeAnswerRound(network *directory.Network, reportRound uint64) uint64 {
-	return reportRound + network.CountRoundsCeil(answerDelay)
+	return reportRound + 1 + network.CountRoundsCeil(answerDelay)
 }

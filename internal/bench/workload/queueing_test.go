@@ -1,79 +1,156 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"hushmarket.example/hush/internal/testutil"
 )
 
-// BenchmarkSlotQueueing computes the send-to-read latency that the slot schedule alone causes: servers,
+// These benchmarks compute the send-to-read latency that the slot schedule alone causes: servers,
 // network and cryptography take no time. It is the roofline of docs/performance.md. Use -benchtime 1x.
+
+// queuedOperation is a write or a read that waits for one of a member's slots.
+type queuedOperation struct {
+	Send
+	isWrite bool
+	// readyAt is the first round that could hold the write, or the round that stored the record to read.
+	readyAt time.Duration
+	// servedAt is the last round in which the member wrote, or read, this conversation.
+	servedAt *time.Duration
+}
+
+// slotSchedule gives each slot to the member's operation with the least computeRank.
+type slotSchedule struct {
+	slotCount   int
+	interval    time.Duration
+	computeRank func(queuedOperation) time.Duration
+}
+
+// rankByTurns is the client's order.
+func rankByTurns(o queuedOperation) time.Duration {
+	if o.isWrite {
+		return max(o.readyAt, *o.servedAt) + 1
+	}
+	return max(o.readyAt, *o.servedAt)
+}
+
 func BenchmarkSlotQueueing(b *testing.B) {
-	for _, name := range []string{"quarter-burst", "full-rate"} {
-		text, err := os.ReadFile("../../../workloads/" + name + ".toml")
-		if err != nil {
-			b.Fatal(err)
-		}
+	for _, name := range []string{"quarter-burst", "full-rate", "burst"} {
 		for _, skew := range []string{"0.5", "0.0"} {
-			load, err := Parse(string(text), "members.sender_skew="+skew, "members.recipient_skew="+skew)
-			if err != nil {
-				b.Fatal(err)
-			}
-			plan, err := load.BuildPlan(Slice{Count: 2})
-			if err != nil {
-				b.Fatal(err)
-			}
-			for _, schedule := range []struct {
-				slotCount int
-				interval  time.Duration
-			}{{1, time.Second}, {2, time.Second}, {3, time.Second}, {4, time.Second}, {1, time.Second / 2}, {4, 2 * time.Second}} {
-				b.Run(fmt.Sprintf("%s/skew=%s/%d_per_%v", name, skew, schedule.slotCount, schedule.interval), func(b *testing.B) {
-					var latencies []time.Duration
-					for b.Loop() {
-						latencies = simulateSlots(plan, schedule.slotCount, schedule.interval)
-					}
-					b.ReportMetric(latencies[len(latencies)/2].Seconds(), "p50-s")
-					b.ReportMetric(latencies[len(latencies)*99/100].Seconds(), "p99-s")
-					unqueuedCount, _ := slices.BinarySearch(latencies, 2*schedule.interval+1)
-					b.ReportMetric(100-100*float64(unqueuedCount)/float64(len(latencies)), "queued-%")
-				})
+			plan := loadPlan(name, "members.sender_skew="+skew, "members.recipient_skew="+skew)
+			for _, schedule := range []slotSchedule{
+				{2, time.Second, rankByTurns}, {3, time.Second, rankByTurns}, {1, time.Second / 2, rankByTurns}, {2, time.Second / 2, rankByTurns},
+			} {
+				b.Run(fmt.Sprintf("%s/skew=%s/%d_per_%v", name, skew, schedule.slotCount, schedule.interval), func(b *testing.B) { schedule.reportLatencies(b, plan) })
 			}
 		}
 	}
 }
 
-// simulateSlots returns the sorted latencies between members within their slot rate. Each member has one
-// FIFO queue of writes and reads, and a write can be read in the next round.
-func simulateSlots(plan *Plan, slotCount int, interval time.Duration) (latencies []time.Duration) {
-	offeredCounts := make([]int, len(plan.Members))
-	for _, send := range plan.Sends {
-		offeredCounts[send.Sender]++
-		offeredCounts[send.Recipient]++
+func BenchmarkSlotOrder(b *testing.B) {
+	for _, name := range []string{"quarter-burst", "full-rate", "burst"} {
+		plan := loadPlan(name)
+		for order, computeRank := range map[string]func(queuedOperation) time.Duration{
+			"turns":     rankByTurns,
+			"arrival":   func(queuedOperation) time.Duration { return 0 },
+			"send_time": func(o queuedOperation) time.Duration { return o.At }, // A reader cannot know it.
+			"group_reads_last": func(o queuedOperation) time.Duration {
+				if !o.isWrite && o.Group != NoGroup {
+					return rankByTurns(o) + time.Hour
+				}
+				return rankByTurns(o)
+			},
+		} {
+			b.Run(name+"/"+order, func(b *testing.B) { slotSchedule{1, time.Second / 2, computeRank}.reportLatencies(b, plan) })
+		}
 	}
-	capacity := slotCount * int((plan.Workload.Warmup+plan.Workload.SumDurations())/interval)
-	queues, unsent := make([][]Send, len(plan.Members)), plan.Sends
-	for now, readCount := -plan.Workload.Warmup, 0; readCount < len(plan.Sends); now += interval {
+}
+
+func loadPlan(name string, overrides ...string) *Plan {
+	text := testutil.RequireValue(os.ReadFile("../../../workloads/" + name + ".toml"))
+	return testutil.RequireValue(testutil.RequireValue(Parse(string(text), overrides...)).BuildPlan(Slice{Count: 1}))
+}
+
+func (s slotSchedule) reportLatencies(b *testing.B, plan *Plan) {
+	var latencies []time.Duration
+	for b.Loop() {
+		latencies = s.simulateSlots(plan)
+	}
+	for name, permille := range map[string]int{"p50-s": 500, "p99-s": 990, "p99.9-s": 999} {
+		b.ReportMetric(latencies[len(latencies)*permille/1000].Seconds(), name)
+	}
+	unqueuedCount, _ := slices.BinarySearch(latencies, 2*s.interval+1)
+	b.ReportMetric(100-100*float64(unqueuedCount)/float64(len(latencies)), "queued-%")
+}
+
+// listReaders includes the author of a post.
+func listReaders(plan *Plan, send Send) []int {
+	if send.Group == NoGroup {
+		return []int{send.Recipient}
+	}
+	return plan.Groups[send.Group]
+}
+
+// simulateSlots returns the sorted latencies between members within their slot rate. A write can be read in the next round.
+func (s slotSchedule) simulateSlots(plan *Plan) (latencies []time.Duration) {
+	offeredCounts, remainingCount := make([]int, len(plan.Members)), 0
+	for _, send := range plan.Sends {
+		for _, member := range append([]int{send.Sender}, listReaders(plan, send)...) {
+			offeredCounts[member]++
+			remainingCount++
+		}
+	}
+	start := -plan.Workload.Warmup
+	capacity := s.slotCount * int((plan.Workload.SumDurations()-start)/s.interval)
+	type flow struct {
+		member, peer, group int
+		isWrite             bool
+	}
+	queues, servedAt := make([][]queuedOperation, len(plan.Members)), map[flow]*time.Duration{}
+	enqueueOperation := func(member int, send Send, isWrite bool, now time.Duration) {
+		key := flow{member, 0, send.Group, isWrite}
+		if send.Group == NoGroup {
+			key.peer = send.Sender + send.Recipient - member
+		}
+		if servedAt[key] == nil {
+			servedAt[key] = new(start)
+		}
+		queues[member] = append(queues[member], queuedOperation{send, isWrite, now, servedAt[key]})
+	}
+	for now, unsent := start, plan.Sends; remainingCount > 0; now += s.interval {
 		for ; len(unsent) > 0 && unsent[0].At <= now; unsent = unsent[1:] {
-			queues[unsent[0].Sender] = append(queues[unsent[0].Sender], unsent[0])
+			enqueueOperation(unsent[0].Sender, unsent[0], true, now)
 		}
 		var written []Send
-		for member, queue := range queues {
-			servedCount := min(len(queue), slotCount)
-			for _, send := range queue[:servedCount] {
-				if send.Sender == member {
-					written = append(written, send)
-				} else if readCount++; send.At >= 0 && max(offeredCounts[send.Sender], offeredCounts[member]) <= capacity {
-					latencies = append(latencies, now-send.At)
+		for member := range queues {
+			for range min(len(queues[member]), s.slotCount) {
+				next := s.takeOperation(&queues[member])
+				if *next.servedAt, remainingCount = now, remainingCount-1; next.isWrite {
+					written = append(written, next.Send)
+				} else if next.At >= 0 && next.Sender != member && max(offeredCounts[next.Sender], offeredCounts[member]) <= capacity {
+					latencies = append(latencies, now-next.At)
 				}
 			}
-			queues[member] = queue[servedCount:]
 		}
 		for _, send := range written {
-			queues[send.Recipient] = append(queues[send.Recipient], send)
+			for _, reader := range listReaders(plan, send) {
+				enqueueOperation(reader, send, false, now)
+			}
 		}
 	}
 	slices.Sort(latencies)
 	return latencies
+}
+
+// takeOperation removes the first operation with the least rank.
+func (s slotSchedule) takeOperation(queue *[]queuedOperation) queuedOperation {
+	next := slices.MinFunc(*queue, func(a, b queuedOperation) int { return cmp.Compare(s.computeRank(a), s.computeRank(b)) })
+	index := slices.Index(*queue, next)
+	*queue = slices.Delete(*queue, index, index+1)
+	return next
 }

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"maps"
+	"testing"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
+)
+
+// newSingleSlotPair returns two members on the default schedule, who are contacts and share a group.
+func newSingleSlotPair(t tester) (s *simulation, alice, bob *member, contactID, groupID string) {
+	s = newSimulation(t)
+	alice, bob = s.addMember("Alice"), s.addMember("Bob")
+	alice.slotCount, bob.slotCount = 1, 1
+	return s, alice, bob, testutil.RequireValue(Introduce(alice.Client, bob.Client)), testutil.RequireValue(IntroduceGroup("Group", alice.Client, []*Client{bob.Client}))
+}
+
+func (s *simulation) expectOperations(m *member, writeCount, readCount int) {
+	s.t.Helper()
+	expected := map[onion.OperationKind]int{onion.OperationWrite: writeCount, onion.OperationRead: readCount}
+	maps.DeleteFunc(expected, func(_ onion.OperationKind, count int) bool { return count == 0 })
+	if !maps.Equal(m.operationCount, expected) {
+		s.t.Fatalf("%s used the slots %v, expected %v", m.profile.Name, m.operationCount, expected)
+	}
+	clear(m.operationCount)
+}
+
+func TestMessageCostsOneWriteAndOneRead(t *testing.T) {
+	s, alice, bob, contactID, groupID := newSingleSlotPair(t)
+	// An author reads its own posts too, because a channel's records are consumed in order.
+	for id, authorReadCount := range map[string]int{contactID: 0, groupID: 6} {
+		for messageCount := 1; messageCount <= 3; messageCount++ {
+			for range messageCount {
+				alice.sendText(id, "text")
+			}
+			expectEqual(t, "round count", s.runUntilIdle(), messageCount+1)
+		}
+		s.runRounds(100)
+		s.expectOperations(alice, 6, authorReadCount)
+		s.expectOperations(bob, 0, 6)
+	}
+}
+
+func TestOlderReadPrecedesNewerWrite(t *testing.T) {
+	s, alice, bob, contactID, _ := newSingleSlotPair(t)
+	alice.sendText(contactID, "older")
+	s.runRound()
+	bob.sendText(contactID, "newer")
+	s.runRound()
+	s.expectOperations(bob, 0, 1)
+}
+
+func TestBulkWorkWaitsForMaxStarvedRounds(t *testing.T) {
+	s, alice, bob, contactID, groupID := newSingleSlotPair(t)
+	for range 20 {
+		bob.sendText(contactID, "text")
+	}
+	s.runRounds(5) // These rounds do not count, because no bulk work waits.
+	alice.sendText(groupID, "post")
+	s.runUntil(func() bool { return bob.GetStatus().PendingReadCount > 0 })
+	expectEqual(t, "round count", s.runUntil(func() bool { return len(bob.listTexts(groupID)) == 1 }), maxStarvedRounds+1)
+}
+
+func TestBusyReporterGetsEveryOtherSlotUntilTheVerdict(t *testing.T) {
+	s, _, bob, contactID, _ := newSingleSlotPair(t)
+	for range 30 {
+		bob.sendText(contactID, "text")
+	}
+	report := testutil.RequireValue(bob.SubmitEncodedReport(make([]byte, 640), ""))
+	expectEqual(t, "rounds to write 2 fragments", s.runUntil(func() bool { return len(s.intake) == 1 }), 3)
+	s.runRounds(int(reportwire.ComputeAnswerRound(s.network, s.round) - s.round - 1))
+	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
+	s.runRound()
+	expectEqual(t, "state", testutil.RequireValue(bob.GetReport(report.ID)).State, ReportVerified)
+	s.expectOperations(bob, 5, 1)
+	s.runRounds(8)
+	s.expectOperations(bob, 8, 0)
+}
