@@ -93,7 +93,9 @@ const (
 
 // Calls to other operators on behalf of members.
 const (
-	maxConcurrentJoinCalls = 2
+	maxConcurrentJoinCalls = 4
+	// joinCallInterval is the least time between two calls that are not full.
+	joinCallInterval = 50 * time.Millisecond
 	// Each of joinSourceCount classes of source addresses has its own limit on refused joins.
 	joinSourceCount       = 1024
 	refusedJoinsPerSecond = 2

@@ -5,9 +5,9 @@ import (
 	"hash/maphash"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -49,8 +49,8 @@ func (s *Shard) answerJoin(ctx context.Context, conn *connection, source net.Add
 	return min(allowance, invite.MaxRequestsPerFrame), err
 }
 
-// joinForwarder passes sealed join requests to moderation. The requests that arrive during its
-// maxConcurrentJoinCalls calls share the next one. Invites bound the requests that succeed, so only
+// joinForwarder passes sealed join requests to moderation. Those that arrive within
+// joinCallInterval of one call share the next one. Invites bound the requests that succeed, so only
 // refused ones count against their source: a meeting behind one address can join at once.
 type joinForwarder struct {
 	env *role.Environment
@@ -107,32 +107,36 @@ func (f *joinForwarder) forwardJoins(ctx context.Context, source net.Addr, seale
 
 // serveQueue makes the calls to moderation until ctx ends.
 func (f *joinForwarder) serveQueue(ctx context.Context) {
-	var callers sync.WaitGroup
-	for range maxConcurrentJoinCalls {
-		callers.Go(func() {
-			for {
-				select {
-				case first := <-f.queue:
-					f.certifyBatch(ctx, first)
-				case <-ctx.Done():
-					return
-				}
-			}
-		})
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentJoinCalls)
+	for ctx.Err() == nil {
+		if batch := f.collectBatch(ctx); len(batch) > 0 {
+			calls.Go(func() error { f.certifyBatch(ctx, batch); return nil })
+		}
 	}
-	callers.Wait()
+	_ = calls.Wait()
 }
 
-// certifyBatch answers first, and the frames that are waiting behind it, with one call.
-func (f *joinForwarder) certifyBatch(ctx context.Context, first pendingJoins) {
-	batch, sealedRequests := []pendingJoins{first}, slices.Clone(first.sealedRequests)
-	for isDrained := false; !isDrained && len(sealedRequests) <= invite.MaxRequestsPerCall-invite.MaxRequestsPerFrame; {
+// collectBatch returns when a call is full, or when joinCallInterval has passed and it is not empty.
+func (f *joinForwarder) collectBatch(ctx context.Context) (batch []pendingJoins) {
+	interval, hasElapsed, requestCount := time.After(joinCallInterval), false, 0
+	for requestCount == 0 || !hasElapsed && requestCount+invite.MaxRequestsPerFrame <= invite.MaxRequestsPerCall {
 		select {
-		case next := <-f.queue:
-			batch, sealedRequests = append(batch, next), append(sealedRequests, next.sealedRequests...)
-		default:
-			isDrained = true
+		case pending := <-f.queue:
+			batch, requestCount = append(batch, pending), requestCount+len(pending.sealedRequests)
+		case <-interval:
+			hasElapsed = true
+		case <-ctx.Done():
+			return batch
 		}
+	}
+	return batch
+}
+
+func (f *joinForwarder) certifyBatch(ctx context.Context, batch []pendingJoins) {
+	var sealedRequests [][]byte
+	for _, pending := range batch {
+		sealedRequests = append(sealedRequests, pending.sealedRequests...)
 	}
 	response, err := callControl(ctx, f.env, directory.Moderation, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
 		return hushpb.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: sealedRequests})
