@@ -52,29 +52,74 @@ func (v Verifier) VerifyMessage(round uint64, seed Seed, content, trailer []byte
 // error exactly when [Verifier.VerifyReport] returns VerdictRejected, so anyone
 // can use it to show that a rejection was false.
 func (v Verifier) VerifyChain(report Report) error {
-	_, _, err := v.openReport(report)
+	if _, err := parseReportableContent(report.Content); err != nil {
+		return err
+	}
+	_, err := v.openTrailer(report, nil)
 	return err
 }
 
 // VerifyReport decides a report. envelopeKey must be the entry's key for
 // report.Round: any other key turns a genuine report into VerdictEntryFault.
 func (v Verifier) VerifyReport(report Report, envelopeKey [32]byte) Outcome {
-	content, opened, err := v.openReport(report)
-	if err != nil {
-		return Outcome{Verdict: VerdictRejected}
-	}
-	messageID := sha256.Sum256(slices.Concat(
-		[]byte(labelMessageID), v.Network[:], encodeRound(report.Round), opened.tag[:], opened.envelope[:]))
-	signedTag, ok := openEnvelope(v.Network, envelopeKey, report.Round, opened.tag, opened.envelope)
-	outcome := Outcome{Verdict: VerdictEntryFault, MessageID: messageID, Content: content, Commitments: opened.commitments}
-	if ok && signedTag.Verify(v.Network) {
-		outcome.Verdict, outcome.Sender = VerdictVerified, signedTag.MemberKey
-	}
-	return outcome
+	return VerifyReports(v.Network, []ReportInput{{report, v.HopKeys, envelopeKey}})[0]
 }
 
-// openedTrailer is an initial trailer that was recovered from a valid chain.
+// ReportInput holds a report and the keys of its round.
+type ReportInput struct {
+	Report      Report
+	HopKeys     [HopCount][32]byte
+	EnvelopeKey [32]byte
+}
+
+// VerifyReports returns [Verifier.VerifyReport] of each input. Pass many inputs
+// in one call: the signatures of eight can cost as little as those of one.
+func VerifyReports(network [32]byte, inputs []ReportInput) []Outcome {
+	outcomes, contents := make([]Outcome, len(inputs)), make([]Content, len(inputs))
+	var trailers []*openedTrailer
+	for i, input := range inputs {
+		outcomes[i].Verdict = VerdictRejected
+		var err error
+		if contents[i], err = parseReportableContent(input.Report.Content); err != nil {
+			continue
+		}
+		if opened, err := (Verifier{network, input.HopKeys}).unmaskTrailer(input.Report, nil); err == nil {
+			opened.inputIndex, trailers = i, append(trailers, opened)
+		}
+	}
+	// The last signature covers all others, so a forgery costs only that verification.
+	trailers = selectSigned(trailers, HopCount, HopCount)
+	trailers = selectSigned(trailers, 1, HopCount-1)
+
+	var tags []SignedTag
+	var tagOutcomes []*Outcome
+	for _, opened := range trailers {
+		i := opened.inputIndex
+		messageID := sha256.Sum256(slices.Concat(
+			[]byte(labelMessageID), network[:], encodeRound(opened.round), opened.tag[:], opened.envelope[:]))
+		outcomes[i] = Outcome{Verdict: VerdictEntryFault, MessageID: messageID, Content: contents[i], Commitments: opened.commitments}
+		if tag, ok := openEnvelope(network, inputs[i].EnvelopeKey, opened.round, opened.tag, opened.envelope); ok {
+			tags, tagOutcomes = append(tags, tag), append(tagOutcomes, &outcomes[i])
+		}
+	}
+	valid := make([]bool, len(tags))
+	VerifyTags(network, tags, valid)
+	for i, outcome := range tagOutcomes {
+		if valid[i] {
+			outcome.Verdict, outcome.Sender = VerdictVerified, tags[i].MemberKey
+		}
+	}
+	return outcomes
+}
+
+// openedTrailer is an unmasked trailer. It proves nothing until selectSigned
+// has accepted every position.
 type openedTrailer struct {
+	verifier   Verifier
+	layout     Layout
+	round      uint64
+	inputIndex int // Set by VerifyReports.
+
 	tag           [TagSize]byte
 	envelope      [EnvelopeSize]byte
 	senderBinding []byte // Empty for a report.
@@ -82,25 +127,47 @@ type openedTrailer struct {
 	commitments   [HopCount]Commitment
 }
 
-func (v Verifier) openReport(report Report) (Content, openedTrailer, error) {
-	content, err := ParseContent(report.Content)
-	if err != nil {
-		return Content{}, openedTrailer{}, err
+func parseReportableContent(encoded []byte) (Content, error) {
+	content, err := ParseContent(encoded)
+	if err == nil && content.Kind == KindControl {
+		return Content{}, fmt.Errorf("%w: kind %s is not reportable", ErrInvalidContent, content.Kind)
 	}
-	if content.Kind == KindControl {
-		return Content{}, openedTrailer{}, fmt.Errorf("%w: kind %s is not reportable", ErrInvalidContent, content.Kind)
-	}
-	opened, err := v.openTrailer(report, nil)
-	return content, opened, err
+	return content, err
 }
 
-// openTrailer is the one chain verification, shared by recipients and
-// moderation. maskedBinding, which may be empty, is unmasked with the chain.
-// All symmetric checks precede the signature verification.
-func (v Verifier) openTrailer(report Report, maskedBinding []byte) (openedTrailer, error) {
+// selectSigned removes the trailers that have an invalid signature at any of
+// the positions from firstPosition to lastPosition.
+func selectSigned(trailers []*openedTrailer, firstPosition, lastPosition int) (signed []*openedTrailer) {
+	count := lastPosition - firstPosition + 1
+	valid := make([]bool, len(trailers)*count)
+	verifySignatures(valid, func(i int) ([32]byte, []byte, [SignatureSize]byte) {
+		t, position := trailers[i/count], firstPosition+i%count
+		commitment := t.commitments[position-1]
+		return t.verifier.HopKeys[position-1], encodeCommitmentStatement(t.layout, t.verifier.Network, position, t.round, commitment.Root), commitment.Signature
+	})
+	for i, t := range trailers {
+		if !slices.Contains(valid[i*count:][:count], false) {
+			signed = append(signed, t)
+		}
+	}
+	return signed
+}
+
+// openTrailer verifies one chain.
+func (v Verifier) openTrailer(report Report, maskedBinding []byte) (*openedTrailer, error) {
+	opened, err := v.unmaskTrailer(report, maskedBinding)
+	if err == nil && selectSigned([]*openedTrailer{opened}, 1, HopCount) == nil {
+		return nil, fmt.Errorf("%w: a hop's signature is invalid", ErrInvalidChain)
+	}
+	return opened, err
+}
+
+// unmaskTrailer runs the symmetric checks, for recipients and moderation alike.
+// maskedBinding, which may be empty, is unmasked with the chain.
+func (v Verifier) unmaskTrailer(report Report, maskedBinding []byte) (*openedTrailer, error) {
 	layout, ok := inferLayout(len(report.Chain))
 	if !ok {
-		return openedTrailer{}, fmt.Errorf("%w: no layout has a chain of %d bytes", ErrInvalidChain, len(report.Chain))
+		return nil, fmt.Errorf("%w: no layout has a chain of %d bytes", ErrInvalidChain, len(report.Chain))
 	}
 
 	maskSeeds := report.Seed.DeriveMaskSeeds(report.Round)
@@ -112,7 +179,7 @@ func (v Verifier) openTrailer(report Report, maskedBinding []byte) (openedTraile
 		commitment := trailer[start:end]
 		leafIndex, path := int(commitment[SignatureSize]), commitment[commitmentHeaderSize:]
 		if commitments[position-1].Root, ok = merkle.ComputeRoot(leafIndex, trailer[:start], path); !ok {
-			return openedTrailer{}, fmt.Errorf("%w: leaf index of position %d is out of range", ErrInvalidChain, position)
+			return nil, fmt.Errorf("%w: leaf index of position %d is out of range", ErrInvalidChain, position)
 		}
 		commitments[position-1].Signature = [SignatureSize]byte(commitment)
 		trailer = slices.Delete(trailer, start, end)
@@ -120,16 +187,12 @@ func (v Verifier) openTrailer(report Report, maskedBinding []byte) (openedTraile
 
 	tag := report.Seed.ComputeTag(report.Round, report.Content)
 	if !hmac.Equal(tag[:], trailer[:TagSize]) {
-		return openedTrailer{}, fmt.Errorf("%w: tag does not match the content", ErrInvalidChain)
+		return nil, fmt.Errorf("%w: tag does not match the content", ErrInvalidChain)
 	}
-	var valid [HopCount]bool
-	verifySignatures(valid[:], func(i int) ([32]byte, []byte, [SignatureSize]byte) {
-		return v.HopKeys[i], encodeCommitmentStatement(layout, v.Network, i+1, report.Round, commitments[i].Root), commitments[i].Signature
-	})
-	if i := slices.Index(valid[:], false); i >= 0 {
-		return openedTrailer{}, fmt.Errorf("%w: signature of position %d is invalid", ErrInvalidChain, i+1)
-	}
-	return openedTrailer{
+	return &openedTrailer{
+		verifier:      v,
+		layout:        layout,
+		round:         report.Round,
 		tag:           tag,
 		envelope:      [EnvelopeSize]byte(trailer[TagSize:]),
 		senderBinding: trailer[TagSize+EnvelopeSize:],

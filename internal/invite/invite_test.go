@@ -31,7 +31,7 @@ func TestParseCode(t *testing.T) {
 
 func TestCodesSpreadOverActiveReplicas(t *testing.T) {
 	const shardCount, codeCount = 7, 900
-	network, document := moderationtest.NewNetwork(512), &hushpb.Topology{Operator: directory.Entry, Version: 1, Control: []string{"hop1-1"}, PartitionCount: 1}
+	network, document := moderationtest.NewNetwork(512), &hushpb.Topology{Operator: directory.Entry, Version: 1, Control: []string{"hop1-1"}, Workers: []string{"hop1-1"}, PartitionCount: 1}
 	shardOfAddress := map[string]uint32{}
 	for number := uint32(1); number <= shardCount; number++ {
 		shard := &hushpb.Shard{Number: number, Draining: number == shardCount}

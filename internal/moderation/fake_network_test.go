@@ -21,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/moderation/moderationtest"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/parallel"
 	"hushmarket.example/hush/internal/reportwire"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
@@ -43,7 +44,7 @@ func startFakeNetwork(t testing.TB) *fakeNetwork {
 	n.mailbox.answers = map[[32]byte][]*hushpb.AnswerRecord{}
 	n.testCluster = startCluster(t, nodetest.Options{BuildRoles: n.buildRoles})
 	n.chain = frankingtest.NewChain()
-	n.chain.Network = n.Network.ID
+	n.chain.Network, n.chain.Layout = n.Network.ID, n.Network.FrankingLayout
 	for _, hop := range slices.Backward(directory.Hops) {
 		copy(n.chain.EnvelopeKey[:], n.publishKeys(hop))
 	}
@@ -130,18 +131,17 @@ type sealedReport struct {
 	record *hushpb.ReportRecord
 }
 
-func (n *fakeNetwork) sealReports(reports ...[]byte) (sealed []sealedReport) {
-	recipient := n.waitForDirectory()
-	for _, report := range reports {
-		filing := reportwire.Filing{Secret: reportwire.NewSecret(), Category: reportwire.CategoryThreat, Report: report}
-		writes, err := filing.Seal(n.Network, recipient)
-		testutil.RequireNoError(n.t, err)
+func (n *fakeNetwork) sealReports(reports ...[]byte) []sealedReport {
+	recipient, sealed := n.waitForDirectory(), make([]sealedReport, len(reports))
+	parallel.RunTasks(len(reports), func(index int) {
+		filing := reportwire.Filing{Secret: reportwire.NewSecret(), Category: reportwire.CategoryThreat, Report: reports[index]}
+		writes := testutil.RequireValue(filing.Seal(n.Network, recipient))
 		record := &hushpb.ReportRecord{Address: writes[0].Address[:]}
 		for _, write := range writes {
 			record.Bodies = append(record.Bodies, write.Body)
 		}
-		sealed = append(sealed, sealedReport{filing, record})
-	}
+		sealed[index] = sealedReport{filing, record}
+	})
 	return sealed
 }
 

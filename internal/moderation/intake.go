@@ -1,9 +1,9 @@
 package moderation
 
-// Each mailbox shard has one follower, with two stages that overlap. The first decides a batch of
-// reports on all cores. The second commits the previous batch's cases and then writes its answers. Only
-// after both may the shard's cursor advance. The mailbox streams complete reports, so no state is kept
-// for incomplete ones, and a forged report is replicated only as a count.
+// Each mailbox shard has one follower. It decides one batch of reports at a time, on all cores. Meanwhile
+// up to maxPendingBatches earlier batches each commit their cases and then write their answers, in any
+// order. Only after all of that may the shard's cursor advance. The mailbox streams complete reports, so
+// no state is kept for incomplete ones, and a forged report is replicated only as a count.
 
 import (
 	"context"
@@ -19,7 +19,6 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/state"
-	"hushmarket.example/hush/internal/parallel"
 	"hushmarket.example/hush/internal/reportwire"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
@@ -28,6 +27,8 @@ import (
 const (
 	// maxBatchSize reports of the largest size fit in one Raft command.
 	maxBatchSize = 1024
+	// maxPendingBatches lets replication, apply and the mailbox each work on a batch of their own.
+	maxPendingBatches = 4
 	// cursorInterval bounds the work that a new leader repeats.
 	cursorInterval = time.Second
 	// intakeIdleRounds is the number of silent rounds after which another shard replica is tried.
@@ -65,8 +66,7 @@ type shardFollower struct {
 	cursor  *hushpb.IntakeCursor
 	counts  map[uint64]*hushpb.IntakeInterval
 	savedAt time.Time
-	// answering runs the second stage, which owns counts until it is waited for. After it fails, the
-	// stream is opened again from cursor.
+	// answering runs the pending batches. If one fails, the stream is opened again from cursor.
 	answering *errgroup.Group
 }
 
@@ -87,6 +87,7 @@ func (f *shardFollower) openStream(ctx context.Context, connection grpc.ClientCo
 		f.env.Logger.Warn("reports could not be answered and will be decided again", "shard", f.shard, "error", err)
 	}
 	f.answering = new(errgroup.Group)
+	f.answering.SetLimit(maxPendingBatches)
 	if err := f.readState(func(view *state.View) { f.cursor = view.GetCursor(f.shard) }); err != nil {
 		return nil, err
 	}
@@ -111,43 +112,39 @@ func (f *shardFollower) decideBatch(ctx context.Context, records []*hushpb.Repor
 	if err != nil {
 		return err
 	}
-	reports := make([]decidedReport, len(records))
-	parallel.RunTasks(len(records), func(index int) { reports[index] = f.decideRecord(verifier, records[index]) })
-	command, err := f.buildFileCommand(reports)
-	if err != nil {
-		return err
-	}
-	if err := f.answering.Wait(); err != nil {
-		return err
-	}
-	f.answering.Go(func() error { return f.answerBatch(ctx, records, reports, command) })
-	return nil
-}
-
-func (f *shardFollower) answerBatch(ctx context.Context, records []*hushpb.ReportRecord, reports []decidedReport, command *hushpb.ModerationCommand) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	if command != nil {
-		if err := f.proposeCommand(ctx, command); err != nil {
-			return err
-		}
-	}
-	// All verdicts of a batch leave in one call, so that their timing does not depend on their values.
-	var answers []*hushpb.AnswerRecord
-	for index := range reports {
-		if answer := reports[index].sealedAnswer; answer != nil {
-			answers = append(answers, answer)
-		}
-	}
-	if err := f.writeAnswers(ctx, answers); err != nil {
-		return err
-	}
+	reports := mapChunks(records, func(chunk []*hushpb.ReportRecord) []*decidedReport { return f.decideRecords(verifier, chunk) })
 	for index, record := range records {
 		if f.counts[record.Round] == nil {
 			f.counts[record.Round] = state.NewIntakeInterval(convertRoundToUnixMs(f.env.Network, record.Round))
 		}
 		f.counts[record.Round].Counts[reports[index].Verdict]++
-		f.metrics.reports[reports[index].Verdict].Inc()
+	}
+	f.answering.Go(func() error { return f.answerBatch(ctx, reports) })
+	return nil
+}
+
+func (m *Moderation) answerBatch(ctx context.Context, reports []*decidedReport) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	command, err := m.buildFileCommand(reports)
+	if command != nil {
+		err = m.proposeCommand(ctx, command)
+	}
+	if err != nil {
+		return err
+	}
+	// All verdicts of a batch leave in one call, so that their timing does not depend on their values.
+	var answers []*hushpb.AnswerRecord
+	for _, report := range reports {
+		if report.sealedAnswer != nil {
+			answers = append(answers, report.sealedAnswer)
+		}
+	}
+	if err := m.writeAnswers(ctx, answers); err != nil {
+		return err
+	}
+	for _, report := range reports {
+		m.metrics.reports[report.Verdict].Inc()
 	}
 	return nil
 }
@@ -155,37 +152,54 @@ func (f *shardFollower) answerBatch(ctx context.Context, records []*hushpb.Repor
 // decidedReport is the result of one record. It is zero if the record could not be decrypted.
 type decidedReport struct {
 	finding
-	opened       reportwire.Opened
+	opened       *reportwire.Opened
 	answer       *hushpb.ReportAnswer
 	sealedAnswer *hushpb.AnswerRecord
 }
 
-func (m *Moderation) decideRecord(verifier verifier, record *hushpb.ReportRecord) decidedReport {
-	opened, err := verifier.openRecord(record)
-	if err != nil {
-		return decidedReport{}
+// decideRecords runs each kind of curve operation once for all of records.
+func (m *Moderation) decideRecords(verifier verifier, records []*hushpb.ReportRecord) []*decidedReport {
+	network, reports := m.env.Network, make([]*decidedReport, len(records))
+	var answerable []*decidedReport
+	var written []writtenReport
+	for index, opened := range reportwire.OpenRecords(network, verifier.findSealingKeys, records) {
+		if reports[index] = (&decidedReport{opened: opened}); opened != nil {
+			answerable, written = append(answerable, reports[index]), append(written, writtenReport{opened.Report, records[index].Round})
+		}
 	}
-	found := verifier.decideReport(opened.Report, record.Round)
-	answer := &hushpb.ReportAnswer{ReportHash: reportwire.HashReport(opened.Report), ReportRound: record.Round, Verdict: uint32(found.Verdict)}
-	answer.DueRound = reportwire.ComputeDueRound(m.env.Network, found.Verdict, record.Round)
-	sealedAnswer := reportwire.SealAnswer(m.env.Network, opened.AnswerSecret, m.signDocument(answer))
-	sealedAnswer.VisibleRound = reportwire.ComputeAnswerRound(m.env.Network, record.Round)
-	return decidedReport{found, opened, answer, sealedAnswer}
+	answers := make([]*hushpb.ReportAnswer, len(written))
+	for index, found := range verifier.decideReports(written) {
+		answers[index] = &hushpb.ReportAnswer{
+			ReportHash:  reportwire.HashReport(written[index].encoded),
+			ReportRound: written[index].round,
+			Verdict:     uint32(found.Verdict),
+			DueRound:    reportwire.ComputeDueRound(network, found.Verdict, written[index].round),
+		}
+		answerable[index].finding, answerable[index].answer = found, answers[index]
+	}
+	for index, signed := range directory.SignBatch(network, m.env.IdentityKey, answers) {
+		report := answerable[index]
+		report.sealedAnswer = reportwire.SealAnswer(network, report.opened.AnswerSecret, signed)
+		report.sealedAnswer.VisibleRound = reportwire.ComputeAnswerRound(network, report.answer.ReportRound)
+	}
+	return reports
 }
 
 // buildFileCommand returns the command for those of reports that open or join a case, or nil if none does.
-func (m *Moderation) buildFileCommand(reports []decidedReport) (*hushpb.ModerationCommand, error) {
-	command, isInCommand := new(hushpb.ModerationCommand_FileReports), map[string]bool{}
-	if err := m.readState(func(view *state.View) {
-		for index := range reports {
-			if report := &reports[index]; report.opensCase() {
-				id := report.formatCaseID()
-				command.Reports = append(command.Reports, report.buildFiledReport(m.env.Network, !isInCommand[id] && !view.HasCase(id)))
-				isInCommand[id] = true
-			}
-		}
-	}); err != nil || len(command.Reports) == 0 {
+func (m *Moderation) buildFileCommand(reports []*decidedReport) (*hushpb.ModerationCommand, error) {
+	reports = slices.DeleteFunc(slices.Clone(reports), func(report *decidedReport) bool { return !report.opensCase() })
+	caseIDs := make([]string, len(reports))
+	for index, report := range reports {
+		caseIDs[index] = report.formatCaseID()
+	}
+	var hasEvidence map[string]bool
+	if err := m.readState(func(view *state.View) { hasEvidence = view.FindExistingCases(caseIDs) }); err != nil || len(reports) == 0 {
 		return nil, err
+	}
+	command := new(hushpb.ModerationCommand_FileReports)
+	for index, id := range caseIDs {
+		command.Reports = append(command.Reports, reports[index].buildFiledReport(m.env.Network, !hasEvidence[id]))
+		hasEvidence[id] = true
 	}
 	return &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_FileReports_{FileReports: command}}, nil
 }

@@ -9,7 +9,6 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/moderation/keyring"
-	"hushmarket.example/hush/internal/reportwire"
 	"hushmarket.example/hush/internal/sealbox"
 )
 
@@ -48,25 +47,85 @@ func (v verifier) findSealingKeys(epoch uint64) []sealbox.KeyPair {
 	return v.keys.DeriveKeys(epoch).Sealing
 }
 
-func (v verifier) openRecord(record *hushpb.ReportRecord) (reportwire.Opened, error) {
-	box, err := reportwire.Reassemble(record.Bodies)
-	if err != nil {
-		return reportwire.Opened{}, err
-	}
-	epoch, _ := sealbox.ParseEpoch(box)
-	return reportwire.Open(v.store.Network, v.findSealingKeys(epoch), record.Address, box)
+// writtenReport is an encoded report, and the round in which it was written.
+type writtenReport struct {
+	encoded []byte
+	round   uint64
 }
 
-// decideReport decides an encoded report that was written in reportRound.
+// verification is the progress of one report through the keys of its epoch.
+type verification struct {
+	report      franking.Report
+	directories []*directory.Directory
+	keys        keyring.EpochKeys
+	// best is verified if some directory and envelope key gave that, entry_fault if only the chain was
+	// valid, and else rejected.
+	best finding
+}
+
 func (v verifier) decideReport(encoded []byte, reportRound uint64) finding {
-	report, err := franking.ParseReport(encoded)
-	if err != nil {
-		return newBareFinding(franking.VerdictRejected)
+	return v.decideReports([]writtenReport{{encoded, reportRound}})[0]
+}
+
+func (v verifier) decideReports(written []writtenReport) []finding {
+	verifications := make([]*verification, len(written)) // nil for a report that does not parse
+	for index := range written {
+		if report, err := franking.ParseReport(written[index].encoded); err == nil {
+			verifications[index] = v.startVerification(report)
+		}
 	}
-	network, directories := v.store.Network, v.store.ListDirectories(report.Round)
+	for attempt := 0; v.verifyUnderKeys(verifications, attempt); {
+		attempt++
+	}
+	findings := slices.Repeat([]finding{newBareFinding(franking.VerdictRejected)}, len(written))
+	for index, verified := range verifications {
+		if verified != nil {
+			findings[index] = v.concludeVerification(verified, written[index].round)
+		}
+	}
+	return findings
+}
+
+// startVerification derives no key for an epoch without a directory.
+func (v verifier) startVerification(report franking.Report) *verification {
+	started := &verification{report: report, directories: v.store.ListDirectories(report.Round), best: newBareFinding(franking.VerdictRejected)}
+	if len(started.directories) > 0 {
+		started.keys = v.keys.DeriveKeys(v.store.Network.EpochOf(report.Round))
+	}
+	return started
+}
+
+// verifyUnderKeys tries each unverified report under its pair number attempt of a directory and an
+// envelope key, and reports whether any had such a pair. An epoch has one pair unless keys were lost.
+func (v verifier) verifyUnderKeys(verifications []*verification, attempt int) bool {
+	var inputs []franking.ReportInput
+	var tried []*verification
+	for _, pending := range verifications {
+		if pending != nil && pending.best.Verdict != franking.VerdictVerified && attempt < len(pending.directories)*len(pending.keys.Envelope) {
+			tried, inputs = append(tried, pending), append(inputs, franking.ReportInput{
+				Report:      pending.report,
+				HopKeys:     pending.directories[attempt%len(pending.directories)].FrankingKeys,
+				EnvelopeKey: pending.keys.Envelope[attempt/len(pending.directories)],
+			})
+		}
+	}
+	if len(inputs) == 0 {
+		return false
+	}
+	for index, outcome := range franking.VerifyReports(v.store.Network.ID, inputs) {
+		if pending := tried[index]; outcome.Verdict != franking.VerdictRejected {
+			pending.best = finding{outcome, pending.report.Round, pending.directories[attempt%len(pending.directories)]}
+		}
+	}
+	return true
+}
+
+// concludeVerification accounts for the report window, and for missing keys and directories.
+func (v verifier) concludeVerification(verified *verification, reportRound uint64) finding {
+	network, report, found := v.store.Network, verified.report, verified.best
 	isExpired := reportRound > report.Round && reportRound-report.Round > network.CountRounds(directory.ReportWindow)
 	switch {
-	case len(directories) > 0:
+	case len(verified.directories) > 0:
 	case isExpired:
 		return newBareFinding(franking.VerdictExpired)
 	case reportRound+network.CountRounds(directory.MessageLifetime) < v.currentRound:
@@ -75,40 +134,21 @@ func (v verifier) decideReport(encoded []byte, reportRound uint64) finding {
 		return newBareFinding(franking.VerdictRejected)
 	}
 
-	keys := v.keys.DeriveKeys(network.EpochOf(report.Round))
-	found := v.verifyUnderAnyKey(report, directories, keys.Envelope)
+	if len(verified.keys.Envelope) == 0 && slices.ContainsFunc(verified.directories, func(d *directory.Directory) bool {
+		return franking.Verifier{Network: network.ID, HopKeys: d.FrankingKeys}.VerifyChain(report) == nil
+	}) {
+		found = newBareFinding(franking.VerdictEntryFault)
+	}
 	switch {
 	case found.Verdict == franking.VerdictRejected:
 	case isExpired:
 		return newBareFinding(franking.VerdictExpired)
 	case found.Verdict == franking.VerdictEntryFault &&
-		slices.ContainsFunc(directories, func(d *directory.Directory) bool { return keys.FindIndex(d.ModerationKey) < 0 }):
+		slices.ContainsFunc(verified.directories, func(d *directory.Directory) bool { return verified.keys.FindIndex(d.ModerationKey) < 0 }):
 		// The entry may have used the envelope key of any directory of the epoch, and one is missing.
 		return newBareFinding(franking.VerdictUnavailable)
 	}
 	return found
-}
-
-// verifyUnderAnyKey returns verified if some directory and envelope key give that, entry_fault if
-// only the chain is valid, and else rejected.
-func (v verifier) verifyUnderAnyKey(report franking.Report, directories []*directory.Directory, envelopeKeys [][32]byte) finding {
-	best := newBareFinding(franking.VerdictRejected)
-	for _, candidate := range directories {
-		chain := franking.Verifier{Network: v.store.Network.ID, HopKeys: candidate.FrankingKeys}
-		if len(envelopeKeys) == 0 && chain.VerifyChain(report) == nil {
-			return newBareFinding(franking.VerdictEntryFault)
-		}
-		for _, envelopeKey := range envelopeKeys {
-			outcome := chain.VerifyReport(report, envelopeKey)
-			if outcome.Verdict == franking.VerdictRejected {
-				break
-			}
-			if best = (finding{outcome, report.Round, candidate}); best.Verdict == franking.VerdictVerified {
-				return best
-			}
-		}
-	}
-	return best
 }
 
 func newBareFinding(verdict franking.Verdict) finding {

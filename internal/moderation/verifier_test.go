@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
 	"hushmarket.example/hush/internal/directory"
@@ -68,6 +70,45 @@ func TestDecideReport(t *testing.T) {
 			t.Errorf("%s: verdict is %v with sender %x, expected %v", name, found.Verdict, found.Sender, test.expected)
 		}
 	}
+}
+
+func TestReportsOfOneBatchDoNotAffectEachOther(t *testing.T) {
+	store := directory.NewStore(moderationtest.NewNetwork(512))
+	ratchets := []*hushpb.Ratchet{keyring.GenerateRatchet(), keyring.GenerateRatchet()}
+	type sample struct {
+		report  []byte
+		verdict franking.Verdict
+		sender  [32]byte
+	}
+	samples := []sample{{verdict: franking.VerdictRejected}}
+	for index, ratchet := range ratchets {
+		chain := issueDirectory(t, store, byte(index+1), ratchet)
+		sender, memberKey := frankingtest.NewMember()
+		genuine, faulty := moderationtest.BuildReport(chain, sender, 1, "text"), *chain
+		faulty.EnvelopeKey[0] ^= 1
+		samples = append(samples,
+			sample{genuine, franking.VerdictVerified, memberKey},
+			sample{report: bytes.Replace(genuine, []byte("text"), []byte("next"), 1), verdict: franking.VerdictRejected},
+			sample{report: moderationtest.BuildReport(&faulty, sender, 1, "text"), verdict: franking.VerdictEntryFault})
+		for hopIndex := range franking.HopCount {
+			forged := *chain
+			forged.PrivateKeys[hopIndex][9] ^= 1
+			samples = append(samples, sample{report: moderationtest.BuildReport(&forged, sender, 1, "text"), verdict: franking.VerdictRejected})
+		}
+	}
+	decider := verifier{store, keyring.NewCache(ratchets), 1}
+	rapid.Check(t, func(t *rapid.T) {
+		sampleIndexes := rapid.SliceOfN(rapid.IntRange(0, len(samples)-1), 0, chunkSize).Draw(t, "sampleIndexes")
+		var written []writtenReport
+		for _, sampleIndex := range sampleIndexes {
+			written = append(written, writtenReport{samples[sampleIndex].report, 1})
+		}
+		for index, found := range decider.decideReports(written) {
+			if expected := samples[sampleIndexes[index]]; found.Verdict != expected.verdict || found.Sender != expected.sender {
+				t.Fatalf("report %d has verdict %v and sender %x, expected %v and %x", index, found.Verdict, found.Sender, expected.verdict, expected.sender)
+			}
+		}
+	})
 }
 
 func FuzzDecideReport(f *testing.F) {

@@ -3,7 +3,7 @@
 //  1. The reporter calls [Filing.Seal] and performs the writes, in any order and any rounds.
 //     [VerifyAcknowledgement] checks the mailbox's signature on each.
 //  2. The mailbox uses [CountFragments] to hand complete reports to moderation.
-//  3. Moderation calls [Reassemble], [Open] and [SealAnswer].
+//  3. Moderation calls [OpenRecords] and [SealAnswer].
 //  4. The reporter reads [AnswerSecret.DeriveAddress] and calls [OpenAnswer] on each record.
 //
 // Sealing is deterministic, so a third party who is given a Filing can repeat steps 1 and 4.
@@ -14,7 +14,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -39,9 +38,6 @@ const (
 	labelEphemeral    = "hush/v1/report-ephemeral\x00"
 	labelAnswerSecret = "hush/v1/answer-secret\x00"
 )
-
-// ErrMalformed means that records are not the fragments of one sealed report. It cannot be answered.
-var ErrMalformed = errors.New("sealed report is malformed")
 
 // Secret is the reporter's randomness for one report, kept across all of its attempts.
 type Secret [32]byte
@@ -124,16 +120,16 @@ func CountFragments(body []byte) int {
 	return int(body[2])
 }
 
-// Reassemble returns the sealed box whose fragments are bodies, which may be in any order.
-func Reassemble(bodies [][]byte) ([]byte, error) {
+// reassembleBox returns the sealed box whose fragments are bodies, in any order, or nil.
+func reassembleBox(bodies [][]byte) []byte {
 	chunks := make([][]byte, len(bodies))
 	for _, body := range bodies {
 		if CountFragments(body) != len(bodies) || chunks[body[1]] != nil {
-			return nil, ErrMalformed
+			return nil
 		}
 		chunks[body[1]] = body[fragmentHeaderSize:]
 	}
-	return slices.Concat(chunks...), nil
+	return slices.Concat(chunks...)
 }
 
 // Opened is what moderation learns from a Filing. Report is not yet parsed or verified.
@@ -143,17 +139,28 @@ type Opened struct {
 	Report       []byte
 }
 
-// Open decrypts the box that was written to address. keys are moderation's keys for sealbox.ParseEpoch(box).
-func Open(network *directory.Network, keys []sealbox.KeyPair, address, box []byte) (Opened, error) {
-	plaintext, err := sealbox.Open(keys, encodeContext(network, address), box)
-	if err != nil || len(plaintext) < plaintextHeaderSize {
-		return Opened{}, ErrMalformed
+// OpenRecords reassembles and decrypts records. The result is nil for a malformed one, which cannot be answered.
+func OpenRecords(network *directory.Network, findKeys sealbox.KeyFinder, records []*hushpb.ReportRecord) []*Opened {
+	contexts, boxes := make([][]byte, len(records)), make([][]byte, len(records))
+	for index, record := range records {
+		contexts[index], boxes[index] = encodeContext(network, record.Address), reassembleBox(record.Bodies)
+	}
+	opened := make([]*Opened, len(records))
+	for index, plaintext := range sealbox.OpenBatch(findKeys, contexts, boxes) {
+		opened[index] = parsePlaintext(plaintext)
+	}
+	return opened
+}
+
+func parsePlaintext(plaintext []byte) *Opened {
+	if len(plaintext) < plaintextHeaderSize {
+		return nil
 	}
 	category, reportSize := Category(plaintext[categoryOffset]), int(binary.BigEndian.Uint16(plaintext[categoryOffset+1:]))
 	if !category.IsValid() || reportSize > len(plaintext)-plaintextHeaderSize {
-		return Opened{}, ErrMalformed
+		return nil
 	}
-	return Opened{AnswerSecret(plaintext), category, plaintext[plaintextHeaderSize:][:reportSize:reportSize]}, nil
+	return &Opened{AnswerSecret(plaintext), category, plaintext[plaintextHeaderSize:][:reportSize:reportSize]}
 }
 
 func computeFragmentCount(bodySize, reportSize int) int {

@@ -23,16 +23,13 @@ var (
 	testRecipient, testKeys = moderationtest.NewRecipient(1)
 )
 
-func openWrites(network *directory.Network, writes []onion.Operation) (Opened, error) {
+func openWrites(network *directory.Network, writes []onion.Operation) *Opened {
 	var bodies [][]byte
 	for _, write := range writes {
 		bodies = append(bodies, write.Body)
 	}
-	box, err := Reassemble(bodies)
-	if err != nil {
-		return Opened{}, err
-	}
-	return Open(network, testKeys, writes[0].Address[:], box)
+	record := &hushpb.ReportRecord{Address: writes[0].Address[:], Bodies: bodies}
+	return OpenRecords(network, func(uint64) []sealbox.KeyPair { return testKeys }, []*hushpb.ReportRecord{{}, record})[1]
 }
 
 func TestFilingOpensInAnyFragmentOrder(t *testing.T) {
@@ -49,9 +46,9 @@ func TestFilingOpensInAnyFragmentOrder(t *testing.T) {
 				t.Fatalf("one of %d fragments has %d bytes and the count %d", len(writes), len(write.Body), CountFragments(write.Body))
 			}
 		}
-		opened, err := openWrites(network, rapid.Permutation(writes).Draw(t, "order"))
-		if err != nil || !bytes.Equal(opened.Report, report) || opened.Category != CategoryThreat || opened.AnswerSecret != filing.Secret.DeriveAnswerSecret() {
-			t.Fatalf("opened %d of %d bytes, category %v, error %v", len(opened.Report), len(report), opened.Category, err)
+		opened := openWrites(network, rapid.Permutation(writes).Draw(t, "order"))
+		if opened == nil || !bytes.Equal(opened.Report, report) || opened.Category != CategoryThreat || opened.AnswerSecret != filing.Secret.DeriveAnswerSecret() {
+			t.Fatalf("a report of %d bytes opened as %+v", len(report), opened)
 		}
 	})
 }
@@ -76,7 +73,7 @@ func TestSealIsDeterministicAndAttemptsAreUnlinkable(t *testing.T) {
 		"a spliced fragment":  slices.Concat(first[:1], second[1:]),
 		"another address":     moved,
 	} {
-		if _, err := openWrites(testNetwork, writes); err == nil {
+		if openWrites(testNetwork, writes) != nil {
 			t.Errorf("opened a report with %s", name)
 		}
 	}
@@ -145,19 +142,16 @@ func FuzzReassemble(f *testing.F) {
 	f.Add([]byte("\x01\x01\x02second\x01\x00\x02first."))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		bodies := slices.Collect(slices.Chunk(data, 9))
-		if box, err := Reassemble(bodies); err == nil && len(box) != len(data)-len(bodies)*fragmentHeaderSize {
+		if box := reassembleBox(bodies); box != nil && len(box) != len(data)-len(bodies)*fragmentHeaderSize {
 			t.Fatalf("%d fragments of %d bytes in all gave a box of %d bytes", len(bodies), len(data), len(box))
 		}
 	})
 }
 
-// FuzzOpen seals its input, because any member can produce an authentic box.
-func FuzzOpen(f *testing.F) {
+func FuzzParsePlaintext(f *testing.F) {
 	f.Add(append(make([]byte, categoryOffset), "\x01\x00\x03abc\x00"...))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
-		box, _ := sealbox.Seal(testRecipient, [32]byte{1}, encodeContext(testNetwork, nil), plaintext)
-		opened, err := Open(testNetwork, testKeys, nil, box)
-		if err == nil && (!opened.Category.IsValid() || !bytes.HasPrefix(plaintext[plaintextHeaderSize:], opened.Report)) {
+		if opened := parsePlaintext(plaintext); opened != nil && (!opened.Category.IsValid() || !bytes.HasPrefix(plaintext[plaintextHeaderSize:], opened.Report)) {
 			t.Fatalf("Open = %+v", opened)
 		}
 	})

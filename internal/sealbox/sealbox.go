@@ -27,9 +27,6 @@ const (
 	labelKey   = "hush/v1/sealbox\x00"
 )
 
-// ErrInvalid means that a box is malformed, altered, or sealed to another key or context.
-var ErrInvalid = errors.New("sealed box is invalid")
-
 // KeyPair is an X25519 key pair.
 type KeyPair struct {
 	Public  [32]byte
@@ -53,23 +50,6 @@ func Seal(recipient *directory.Directory, ephemeralSecret [32]byte, context, pla
 	}
 	symmetric.Seal(key, context, box[headerSize:])
 	return box, nil
-}
-
-// ParseEpoch returns the epoch of the key to which box claims to be sealed.
-func ParseEpoch(box []byte) (uint64, error) {
-	if len(box) < Overhead {
-		return 0, ErrInvalid
-	}
-	return binary.BigEndian.Uint64(box), nil
-}
-
-// Open decrypts box with the first of recipients that fits. It does not modify box.
-func Open(recipients []KeyPair, context, box []byte) ([]byte, error) {
-	plaintext := OpenBatch(func(uint64) []KeyPair { return recipients }, [][]byte{context}, [][]byte{box})[0]
-	if plaintext == nil {
-		return nil, ErrInvalid
-	}
-	return plaintext, nil
 }
 
 // KeyFinder returns the keys that may open a box of epoch. The sender chooses epoch.

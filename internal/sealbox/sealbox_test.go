@@ -48,9 +48,11 @@ func FuzzOpen(f *testing.F) {
 		f.Add("context", altered)
 	}
 	f.Fuzz(func(t *testing.T, context string, box []byte) {
-		plaintext, err := sealbox.Open(slices.Concat(otherKeys, keys), []byte(context), box)
-		if isGenuine := context == "context" && bytes.Equal(box, genuine); isGenuine != (err == nil) || isGenuine != (string(plaintext) == "plaintext") {
-			t.Fatalf("Open = %q, %v; the box is genuine: %t", plaintext, err, isGenuine)
+		findKeys := func(uint64) []sealbox.KeyPair { return slices.Concat(otherKeys, keys) }
+		plaintexts := sealbox.OpenBatch(findKeys, [][]byte{[]byte(context), []byte("context")}, [][]byte{box, genuine})
+		isGenuine := context == "context" && bytes.Equal(box, genuine)
+		if isGenuine != (plaintexts[0] != nil) || isGenuine != (string(plaintexts[0]) == "plaintext") || string(plaintexts[1]) != "plaintext" {
+			t.Fatalf("OpenBatch = %q; the first box is genuine: %t", plaintexts, isGenuine)
 		}
 	})
 }

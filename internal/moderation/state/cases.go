@@ -50,8 +50,18 @@ func parseUrgency(urgency []byte) (state hushpb.CaseState, dueUnixMs uint64) {
 	return hushpb.CaseState(urgency[0]), binary.BigEndian.Uint64(urgency[2:])
 }
 
-// HasCase reports whether a case exists.
-func (v *View) HasCase(id string) bool { return v.getBytes(caseIDTable.buildKey([]byte(id))) != nil }
+// FindExistingCases reports for each of ids whether its case exists.
+func (v *View) FindExistingCases(ids []string) map[string]bool {
+	keys, exists := make([][]byte, len(ids)), make(map[string]bool, len(ids))
+	for index, id := range ids {
+		keys[index] = caseIDTable.buildKey([]byte(id))
+	}
+	v.prefetchKeys(slices.Clone(keys))
+	for index, id := range ids {
+		exists[id] = v.getBytes(keys[index]) != nil
+	}
+	return exists
+}
 
 func (v *View) findCase(id string) *hushpb.Case {
 	if key := v.getBytes(caseIDTable.buildKey([]byte(id))); key != nil {
