@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 
+	"hushmarket.example/hush/internal/sha256batch"
 	"hushmarket.example/hush/internal/symmetric"
 )
 
@@ -34,9 +35,17 @@ func (s Seed) DeriveCommitmentKey(round uint64) [32]byte {
 
 // DeriveMaskSeeds returns the mask seed of each position in round.
 func (s Seed) DeriveMaskSeeds(round uint64) (maskSeeds [HopCount]MaskSeed) {
+	batch := sha256batch.AcquireBatch()
+	defer batch.Release()
+	var keys, macs [HopCount][32]byte
+	for i := range keys {
+		keys[i] = s
+		batch.AddMessage([]byte(labelMaskSeed), encodeRound(round), []byte{byte(i + 1)})
+	}
+	batch.SetKeys(keys[:])
+	batch.ComputeMACs(macs[:])
 	for i := range maskSeeds {
-		sum := symmetric.ComputeMAC(s[:], []byte(labelMaskSeed), encodeRound(round), []byte{byte(i + 1)})
-		maskSeeds[i] = MaskSeed(sum[:])
+		maskSeeds[i] = MaskSeed(macs[i][:])
 	}
 	return maskSeeds
 }

@@ -1,13 +1,14 @@
 // Package aes128 implements AES-128 in CTR and GCM modes for keys that are used once.
 //
 // For a message of onion size, crypto/cipher spends most of its time allocating
-// and filling key schedules. On amd64 with VAES and AVX-512, this package keeps
+// and filling key schedules. On amd64 with AES-NI and AVX2, this package keeps
 // them in registers. Elsewhere it calls crypto/cipher, with identical results.
 //
 // A destination must start at the same address as its source, or not overlap it.
 package aes128
 
-//go:generate go run -C ../asmgen . -out ../aes128/kernels_amd64.s aes128
+//go:generate go run -C ../asmgen . -out ../aes128/avx512_amd64.s aes-avx512
+//go:generate go run -C ../asmgen . -out ../aes128/aesni_amd64.s aes-aesni
 
 import (
 	"crypto/aes"
@@ -26,7 +27,21 @@ const (
 	maxKernelLength = 1 << 20
 )
 
-func canUseKernels(length int) bool { return useVAES && length > 0 && length <= maxKernelLength }
+// A backend is an implementation. A processor that supports one supports those before it.
+type backend int
+
+const (
+	libraryBackend backend = iota
+	aesniBackend
+	avx512Backend
+)
+
+// activeBackend is changed only by tests.
+var activeBackend = detectBackend()
+
+func canUseKernels(length int) bool {
+	return activeBackend != libraryBackend && length > 0 && length <= maxKernelLength
+}
 
 // XORKeyStream XORs buffer in place with the CTR keystream of key and iv.
 func XORKeyStream(key, iv [16]byte, buffer []byte) {

@@ -14,8 +14,19 @@ func generateBytes(source *rand.ChaCha8, length int) []byte {
 	return buffer
 }
 
-// checkModes compares both modes with crypto/cipher, and checks that they write no byte past their output.
+func runOnEachBackend(test func()) {
+	defer func() { activeBackend = detectBackend() }()
+	for activeBackend = range detectBackend() + 1 {
+		test()
+	}
+}
+
 func checkModes(t *testing.T, key, iv [16]byte, plaintext []byte) {
+	runOnEachBackend(func() { checkActiveBackend(t, key, iv, plaintext) })
+}
+
+// checkActiveBackend compares both modes with crypto/cipher, and checks that they write no byte past their output.
+func checkActiveBackend(t *testing.T, key, iv [16]byte, plaintext []byte) {
 	t.Helper()
 	length, nonce := len(plaintext), [12]byte(iv[:])
 	original := append(bytes.Clone(plaintext), bytes.Repeat([]byte{0xa5}, 128)...)
@@ -23,18 +34,18 @@ func checkModes(t *testing.T, key, iv [16]byte, plaintext []byte) {
 	XORKeyStream(key, iv, actual[:length])
 	cipher.NewCTR(newBlock(key), iv[:]).XORKeyStream(expected, plaintext)
 	if !bytes.Equal(actual, expected) {
-		t.Fatalf("length %d, iv %x: CTR output differs from crypto/cipher", length, iv)
+		t.Fatalf("backend %d, length %d, iv %x: CTR output differs from crypto/cipher", activeBackend, length, iv)
 	}
 
 	copy(actual, original)
 	Seal(key, nonce, actual, actual[:length])
 	sealed := newGCM(key).Seal(expected[:0], nonce[:], plaintext, nil)
 	if !bytes.Equal(actual, expected) {
-		t.Fatalf("length %d: GCM output differs from crypto/cipher", length)
+		t.Fatalf("backend %d, length %d: GCM output differs from crypto/cipher", activeBackend, length)
 	}
 	opened := bytes.Repeat([]byte{0xa5}, len(original))
 	if !Open(key, nonce, opened, sealed) || !bytes.Equal(opened, original) {
-		t.Fatalf("length %d: Open did not return the plaintext", length)
+		t.Fatalf("backend %d, length %d: Open did not return the plaintext", activeBackend, length)
 	}
 }
 
@@ -60,7 +71,9 @@ func TestCounterCarries(t *testing.T) {
 	}
 }
 
-func TestOpenRejectsAlteredInput(t *testing.T) {
+func TestOpenRejectsAlteredInput(t *testing.T) { runOnEachBackend(func() { checkAlteredInputs(t) }) }
+
+func checkAlteredInputs(t *testing.T) {
 	key, nonce := [16]byte{1}, [12]byte{2}
 	plaintext := bytes.Repeat([]byte{3}, 150)
 	sealed := make([]byte, len(plaintext)+TagSize)

@@ -3,7 +3,6 @@ package main
 import (
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
-	"github.com/mmcloughlin/avo/reg"
 )
 
 // The formulas and their variable names are those of RFC 8032, section 5.1.4.
@@ -28,113 +27,78 @@ const (
 	affineSize = cachedZ2
 )
 
-var cachedIdentity = [cachedSize]uint64{1, 1, 0, 2}
+var affineIdentity = [affineSize][storedLimbCount]uint64{cachedYPlusX: {1}, cachedYMinusX: {1}}
 
-func generateDoublePoint() {
-	beginFieldKernel("doublePoint", "func(p *byte, count int)", 7)
-	p, count := addressParameter("p", pointSize), Load(Param("count"), GP64())
+func emitDoublePoint() {
+	p, count := addressElements("p", pointSize), Load(Param("count"), GP64())
 	Label("loop")
-	a := spill(square(p[pointX]))
-	sum := carry(add(p[pointX], p[pointY]))
-	b := spill(square(p[pointY]))
+	x, y := readElement(p[pointX]), readElement(p[pointY])
+	a := spill(square(x))
+	sum := carry(add(x, y))
+	b := spill(square(y))
 	sumSquared := spill(square(sum))
-	zz := square(p[pointZ])
+	zz := square(readElement(p[pointZ]))
 	h, g := spillSumAndDifference(a, b)
 	e := spill(carry(subtract(h, sumSquared)))
 	f := spill(carry(add(add(zz, zz), g)))
-	y := multiply(g, h)
-	x := multiply(e, f)
-	store(p[pointY], carry(y))
+	y = multiply(g, h)
+	x = multiply(e, f)
+	writeElement(p[pointY], y)
 	z := multiply(f, g)
-	store(p[pointX], carry(x))
-	store(p[pointZ], carry(z))
+	writeElement(p[pointX], x)
+	writeElement(p[pointZ], z)
 	DECQ(count)
 	JNZ(LabelRef("loop"))
-	store(p[pointT], carry(multiply(e, h))) // doubling does not read T
-	endKernel()
+	writeElement(p[pointT], multiply(e, h)) // doubling does not read T
 }
 
-func generateAddPoint(name string, addendSize int) {
-	beginFieldKernel(name, "func(p *byte, q *byte)", 9)
-	p, q := addressParameter("p", pointSize), addressParameter("q", addendSize)
-	yPlusX, yMinusX := spillSumAndDifference(p[pointY], p[pointX])
-	var d element
+func emitAddPoint(addendSize int) {
+	p, q := addressElements("p", pointSize), addressElements("q", addendSize)
+	yPlusX, yMinusX := spillSumAndDifference(readElement(p[pointY]), readElement(p[pointX]))
+	d := readElement(p[pointZ])
 	if addendSize == affineSize {
-		d = spill(add(p[pointZ], p[pointZ]))
+		d = spill(add(d, d))
 	} else {
-		d = spill(multiply(p[pointZ], q[cachedZ2]))
+		d = spill(multiply(d, readElement(q[cachedZ2])))
 	}
-	c := spill(multiply(p[pointT], q[cachedT2D]))
-	a := spill(multiply(yMinusX, q[cachedYMinusX]))
-	b := multiply(yPlusX, q[cachedYPlusX])
+	c := spill(multiply(readElement(p[pointT]), field.unpack(addressElement(q[cachedT2D], negatedBound))))
+	a := spill(multiply(yMinusX, readElement(q[cachedYMinusX])))
+	b := multiply(yPlusX, readElement(q[cachedYPlusX]))
 	g, f := spillSumAndDifference(d, c)
 	h, e := spillSumAndDifference(b, a)
 	z := multiply(f, g)
 	y := multiply(g, h)
-	store(p[pointZ], carry(z))
+	writeElement(p[pointZ], z)
 	x := multiply(e, f)
-	store(p[pointY], carry(y))
+	writeElement(p[pointY], y)
 	t := multiply(e, h)
-	store(p[pointX], carry(x))
-	store(p[pointT], carry(t))
-	endKernel()
+	writeElement(p[pointX], x)
+	writeElement(p[pointT], t)
 }
 
-// loadDigits returns the absolute values and the signs of the digits parameter.
-func loadDigits() (magnitudes Op, isNegative reg.Register) {
-	digits := emit(VPMOVSXBQ, loadPointer("digits"))
-	isNegative = K()
-	VPMOVQ2M(digits, isNegative)
-	return emit(VPABSQ, digits), isNegative
-}
-
-// applySign passes the affine fields from readField to writeField, and negates
-// the point in the lanes that are set in isNegative.
-func applySign(isNegative reg.Register, readField func(field int) element, writeField func(field int, e element)) {
-	yPlusX, yMinusX := readField(cachedYPlusX), readField(cachedYMinusX)
-	writeField(cachedYPlusX, blend(isNegative, yMinusX, yPlusX))
-	writeField(cachedYMinusX, blend(isNegative, yPlusX, yMinusX))
-	t2d := readField(cachedT2D)
-	writeField(cachedT2D, blend(isNegative, carry(negate(t2d)), t2d))
-}
-
-// generateSelectAffinePoint loads one limb of all 16 multiples into two
-// registers, and selects every lane's multiple with one permutation.
-func generateSelectAffinePoint() {
-	beginFieldKernel("selectAffinePoint", "func(result *byte, multiples *byte, digits *byte, laneMask uint8)", 0)
-	result, multiples := addressParameter("result", affineSize), addressParameter("multiples", 2*affineSize)
-	magnitudes, isNegative := loadDigits()
-	isNonzero, laneMask := K(), K()
-	VPTESTMQ(magnitudes, magnitudes, isNonzero)
-	KMOVB(Load(Param("laneMask"), GP32()), laneMask)
-	indexes := emit(VPSUBQ_BCST, declareConstant(1), magnitudes)
-	applySign(isNegative, func(field int) element {
-		selected := load(multiples[field])
-		for i, limb := range selected.limbs {
-			VPERMT2Q(multiples[affineSize+field].limbs[i], indexes, limb)
+// emitSelectAffinePoint works on stored limbs. Negating a point swaps Y+X with Y-X, and negates 2dT.
+func emitSelectAffinePoint() {
+	result, multiples := addressElements("result", affineSize), loadPointer("multiples")
+	digits := addressLanes("digits", 1)
+	indexes := emit(VPSUBQ, broadcastConstant(1), emit(VPABSB, emit(VPMOVZXBQ, digits)))
+	isZero, isNegative := field.newMask(indexes), field.newMask(emit(VPMOVSXBQ, digits))
+	isWritten := field.newMask(emit(VPMOVSXBQ, addressLanes("lanes", 1)))
+	lookUp := field.newLookup(indexes)
+	for i := range storedLimbCount {
+		var selected [affineSize]Op
+		for j := range selected {
+			low := multiples.Offset(j*elementSize + i*storedLimbSize)
+			selected[j] = field.blendVectors(isZero, broadcastConstant(affineIdentity[j][i]), lookUp(low, low.Offset(affineSize*elementSize)))
 		}
-		return blend(isNonzero, selected, newSmallElement(cachedIdentity[field]))
-	}, func(field int, e element) {
-		store(result[field], blend(laneMask, e, result[field]))
-	})
-	endKernel()
-}
-
-func generateSelectCachedPoint() {
-	const multipleCount = 8
-	beginFieldKernel("selectCachedPoint", "func(result *byte, multiples *byte, digits *byte)", 0)
-	result, multiples := addressParameter("result", cachedSize), addressParameter("multiples", multipleCount*cachedSize)
-	magnitudes, isNegative := loadDigits()
-	selectField := func(field int) element {
-		selected := newSmallElement(cachedIdentity[field])
-		for i := range multipleCount {
-			isMatch := K()
-			VPCMPEQQ_BCST(declareConstant(uint64(i+1)), magnitudes, isMatch)
-			selected = blend(isMatch, multiples[i*cachedSize+field], selected)
+		negated := [affineSize]Op{
+			cachedYPlusX:  selected[cachedYMinusX],
+			cachedYMinusX: selected[cachedYPlusX],
+			// A limb of 2p is between storedBound and negatedBound.
+			cachedT2D: emit(VPSUBQ, selected[cachedT2D], broadcastConstant(2*computePrimeLimb(i, storedLimbBits))),
 		}
-		return selected
+		for j := range selected {
+			destination := result[j].Offset(i * storedLimbSize)
+			VMOVUPS(field.blendVectors(isWritten, field.blendVectors(isNegative, negated[j], selected[j]), destination), destination)
+		}
 	}
-	applySign(isNegative, selectField, func(field int, e element) { store(result[field], e) })
-	store(result[cachedZ2], selectField(cachedZ2))
-	endKernel()
 }

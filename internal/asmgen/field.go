@@ -6,40 +6,71 @@ import (
 
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
-	"github.com/mmcloughlin/avo/reg"
 )
 
+// The layout of curvebatch.element, which is the same for every backend: eight lanes in radix 2^51.
 const (
-	limbCount   = 5
-	limbBits    = 51
-	limbMask    = 1<<limbBits - 1
-	vectorSize  = 64
-	elementSize = limbCount * vectorSize
+	laneCount       = 8
+	storedLimbCount = 5
+	storedLimbBits  = 51
+	storedLimbSize  = 8 * laneCount
+	elementSize     = storedLimbCount * storedLimbSize
 
-	// multiplierBound is the largest operand that IFMA does not truncate.
-	multiplierBound = 1<<52 - 1
-	// reducedBound holds for every limb that a kernel reads from or writes to
-	// its arguments. It is what carry yields for arbitrary 64-bit limbs.
-	reducedBound = limbMask + 19<<(64-limbBits)
-	// subtract adds p<<biasShift, so that no limb underflows.
-	biasShift   = 9
-	biasLowLimb = (limbMask - 18) << biasShift
-	biasLimb    = limbMask << biasShift
+	// storedBound holds for every limb that a kernel reads from or writes to its
+	// arguments, except for the t2d field of an addend, which has negatedBound.
+	storedBound  = 1<<storedLimbBits - 1 + 19<<(64-storedLimbBits)
+	negatedBound = 2 * (1<<storedLimbBits - 1)
 )
 
-// An element is eight values of GF(2^255-19), one per 64-bit lane, in radix 2^51.
+// A limb is a vector register or a memory operand, with one value per 64-bit lane.
 //
 // Every operation derives its result's bound from its operands' bounds, and
 // generation panics if a limb could overflow, underflow or be truncated. So
-// the limb bounds are proved for all inputs each time the assembly is generated.
-type element struct {
-	limbs [limbCount]Op // ZMM registers or memory operands
-	bound uint64        // inclusive upper bound of every limb
+// the bounds are proved for all inputs each time the assembly is generated.
+type limb struct {
+	operand Op
+	bound   uint64 // inclusive
 }
 
-func requireBound(e element, limit uint64) {
-	if e.bound > limit {
-		panic(fmt.Sprintf("limb bound %#x exceeds limit %#x", e.bound, limit))
+// An element is one value of GF(p), p = 2^255-19, per lane, in the radix of the backend.
+type element []limb
+
+// A fieldBackend emits the operations that depend on the instruction set.
+type fieldBackend interface {
+	// getLimbWidths returns the radix, in bits.
+	getLimbWidths() []int
+	// getProductBound bounds limb index of the results of multiply and square.
+	getProductBound(index int) uint64
+	// canHoldElements reports whether several elements fit in the registers.
+	canHoldElements() bool
+	// loadConstants runs at the start of a kernel.
+	loadConstants()
+
+	// unpack and pack convert from and to the stored radix.
+	unpack(stored element) element
+	pack(e element) element
+
+	// carry makes a sum of a few products a valid operand of a multiplication.
+	carry(e element) element
+	multiply(a, b element) element // b may have fewer limbs than a
+	square(a element) element
+
+	// newMask selects the lanes of vector that are negative.
+	newMask(vector Op) Op
+	// blendVectors returns a in the lanes of mask, and b in the others. It loads
+	// both in full: the timing of a masked load could depend on the mask.
+	blendVectors(mask, a, b Op) Op
+	// newLookup returns a function that gives each lane the value at its index
+	// among the 16 lanes of two stored limbs. It reads all 16.
+	newLookup(indexes Op) func(low, high Mem) Op
+}
+
+// field is the backend for which kernels are being generated.
+var field fieldBackend
+
+func requireBound(l limb, limit uint64) {
+	if l.bound > limit {
+		panic(fmt.Sprintf("limb bound %#x exceeds limit %#x", l.bound, limit))
 	}
 }
 
@@ -53,219 +84,113 @@ func addBounds(a, factor, b uint64) uint64 {
 	return sum
 }
 
-// boundHighProduct bounds what VPMADD52HUQ adds for operands up to a and b.
-func boundHighProduct(a, b uint64) uint64 {
-	high, low := bits.Mul64(a, b)
-	return high<<12 | low>>52
+func newConstantLimb(value uint64) limb { return limb{broadcastConstant(value), value} }
+func loadLimb(l limb) limb              { return limb{loadVector(l.operand), l.bound} }
+func spillLimb(l limb) limb             { return limb{spillVector(l.operand), l.bound} }
+
+func addLimbs(a, b limb) limb {
+	return limb{emit(VPADDQ, b.operand, loadVector(a.operand)), addBounds(a.bound, 1, b.bound)}
 }
 
-func mapLimbs(bound uint64, computeLimb func(i int) Op) element {
-	e := element{bound: bound}
-	for i := range e.limbs {
-		e.limbs[i] = computeLimb(i)
+// computePrimeLimb returns limb index of p, which has width bits.
+func computePrimeLimb(index, width int) uint64 {
+	if index == 0 {
+		return 1<<width - 19
+	}
+	return 1<<width - 1
+}
+
+// mapLimbs builds an element: in registers if the backend has enough, and otherwise on the stack.
+func mapLimbs(computeLimb func(i int) limb) element {
+	e := make(element, len(field.getLimbWidths()))
+	for i := range e {
+		if e[i] = computeLimb(i); !field.canHoldElements() {
+			e[i] = spillLimb(e[i])
+		}
 	}
 	return e
 }
 
-// addressElement refers to the reduced element at address. It emits nothing.
-func addressElement(address Mem) element {
-	return mapLimbs(reducedBound, func(i int) Op { return address.Offset(i * vectorSize) })
-}
-
-// addressParameter refers to the count elements that a pointer parameter points to.
-func addressParameter(name string, count int) []element {
-	base := Load(Param(name), GP64())
-	elements := make([]element, count)
-	for i := range elements {
-		elements[i] = addressElement(Mem{Base: base, Disp: i * elementSize})
-	}
-	return elements
-}
-
-// load returns e in registers.
+// load returns e in registers, if the backend has enough.
 func load(e element) element {
-	if !IsMem(e.limbs[0]) {
+	if !field.canHoldElements() {
 		return e
 	}
-	return mapLimbs(e.bound, func(i int) Op { return emit(VMOVDQU64, e.limbs[i]) })
+	loaded := make(element, len(e))
+	for i := range e {
+		loaded[i] = loadLimb(e[i])
+	}
+	return loaded
 }
 
-// store overwrites destination, whose bound e must satisfy.
+// spill returns e in memory. The register allocator of avo never spills.
+func spill(e element) element { return mapLimbs(func(i int) limb { return spillLimb(e[i]) }) }
+
+// store overwrites destination, whose bounds e must satisfy.
 func store(destination, e element) {
-	requireBound(e, destination.bound)
-	for i, limb := range load(e).limbs {
-		VMOVDQU64(limb, destination.limbs[i])
+	for i := range e {
+		requireBound(e[i], destination[i].bound)
+		VMOVUPS(loadVector(e[i].operand), destination[i].operand)
 	}
 }
 
-// spill moves e to the stack. The register allocator of avo never does.
-func spill(e element) element {
-	slot := addressElement(spillSlots[0])
-	slot.bound, spillSlots = e.bound, spillSlots[1:]
-	store(slot, e)
-	return slot
-}
-
-// blend returns a in the lanes that are set in mask, and b in the others.
-// Both are loaded in full: a masked load's timing could depend on the mask.
-func blend(mask reg.Register, a, b element) element {
-	a = load(a)
-	return mapLimbs(max(a.bound, b.bound), func(i int) Op {
-		limb := emit(VMOVDQU64, b.limbs[i])
-		VPBLENDMQ(a.limbs[i], limb, mask, limb)
-		return limb
-	})
-}
-
-func add(a, b element) element {
-	a = load(a)
-	return mapLimbs(addBounds(a.bound, 1, b.bound), func(i int) Op { return emit(VPADDQ, b.limbs[i], a.limbs[i]) })
-}
-
-func subtract(a, b element) element {
-	requireBound(b, biasLowLimb)
-	a = load(a)
-	bias := [limbCount]uint64{biasLowLimb, biasLimb, biasLimb, biasLimb, biasLimb}
-	return mapLimbs(addBounds(a.bound, 1, biasLimb), func(i int) Op {
-		return emit(VPSUBQ, b.limbs[i], emit(VPADDQ_BCST, declareConstant(bias[i]), a.limbs[i]))
-	})
-}
-
-func negate(e element) element {
-	zero := newZeroVector()
-	return subtract(mapLimbs(0, func(int) Op { return zero }), e)
-}
-
-// carry moves the top 13 bits of every limb to the next limb, all in parallel.
-// Those of the last limb wrap around, because 2^255 = 19.
-func carry(e element) element {
-	e = load(e)
-	carries := mapLimbs(0, func(i int) Op { return emit(VPSRLQ, U8(limbBits), e.limbs[i]) })
-	return mapLimbs(reducedBound, func(i int) Op {
-		limb := emit(VPANDQ, maskVector, e.limbs[i])
-		if i == 0 {
-			VPMADD52LUQ(nineteenVector, carries.limbs[limbCount-1], limb)
-		} else {
-			VPADDQ(carries.limbs[i-1], limb, limb)
-		}
-		return limb
-	})
-}
-
-// A product accumulates the ten columns of a schoolbook multiplication.
-//
-// IFMA splits a limb product at bit 52 and the radix is 2^51, so a high half
-// counts twice in the next column. Horner's rule applies that factor: add the
-// high halves, double every column, add the low halves.
-type product struct {
-	a, b    element
-	columns [2 * limbCount]Op // nil while zero
-	bounds  [2 * limbCount]uint64
-}
-
-type half int
-
-const (
-	lowHalf half = iota
-	highHalf
-)
-
-func newProduct(a, b element) *product {
-	requireBound(a, multiplierBound)
-	requireBound(b, multiplierBound)
-	return &product{a: a, b: b}
-}
-
-// addTerms adds one half of a[i]*b[j] for every index pair that isIncluded accepts.
-func (p *product) addTerms(h half, isIncluded func(i, j int) bool) {
-	instruction, bound := VPMADD52LUQ, uint64(multiplierBound)
-	if h == highHalf {
-		instruction, bound = VPMADD52HUQ, boundHighProduct(p.a.bound, p.b.bound)
+// addressElement refers to the stored element at address. It emits nothing.
+func addressElement(address Mem, bound uint64) element {
+	stored := make(element, storedLimbCount)
+	for i := range stored {
+		stored[i] = limb{address.Offset(i * storedLimbSize), bound}
 	}
-	for i := range limbCount {
-		for j := limbCount - 1; j >= 0; j-- {
-			if !isIncluded(i, j) {
-				continue
-			}
-			k := i + j + int(h)
-			if p.columns[k] == nil {
-				p.columns[k] = newZeroVector()
-			}
-			instruction(p.b.limbs[j], p.a.limbs[i], p.columns[k])
-			p.bounds[k] = addBounds(p.bounds[k], 1, bound)
-		}
-	}
+	return stored
 }
 
-func (p *product) doubleColumns() {
-	for k, column := range p.columns {
-		if column != nil {
-			VPSLLQ(U8(1), column, column)
-			p.bounds[k] = addBounds(0, 2, p.bounds[k])
-		}
-	}
-}
+// readElement returns the stored element at address. The result may alias that memory.
+func readElement(address Mem) element { return field.unpack(addressElement(address, storedBound)) }
 
-// foldColumns adds 19 times the upper five columns to the lower five.
-func (p *product) foldColumns() element {
-	var e element
-	for i := range e.limbs {
-		e.limbs[i] = p.columns[i]
-		if upper := p.columns[i+limbCount]; upper != nil {
-			VPADDQ(emit(VPMULLQ, nineteenVector, upper), e.limbs[i], e.limbs[i])
-		}
-		e.bound = max(e.bound, addBounds(p.bounds[i], 19, p.bounds[i+limbCount]))
-	}
-	return e
-}
-
-func multiplyTerms(a, b element, isIncluded func(i, j int) bool) element {
-	p := newProduct(load(a), load(b))
-	p.addTerms(highHalf, isIncluded)
-	p.doubleColumns()
-	p.addTerms(lowHalf, isIncluded)
-	return p.foldColumns()
-}
-
-// multiply returns a*b without carrying, so that sums of products need one carry only.
-func multiply(a, b element) element {
-	return multiplyTerms(a, b, func(_, _ int) bool { return true })
-}
-
-// multiplySmall returns a*factor without carrying.
-func multiplySmall(a element, factor uint64) element {
-	b := element{limbs: [limbCount]Op{broadcastConstant(factor)}, bound: factor}
-	return multiplyTerms(a, b, func(_, j int) bool { return j == 0 })
-}
-
-// square returns a*a without carrying. Off-diagonal terms are computed once and doubled.
-func square(a element) element {
-	isDiagonal := func(i, j int) bool { return i == j }
-	isAboveDiagonal := func(i, j int) bool { return i < j }
-	a = load(a)
-	p := newProduct(a, a)
-	p.addTerms(highHalf, isAboveDiagonal)
-	p.doubleColumns()
-	p.addTerms(highHalf, isDiagonal)
-	p.addTerms(lowHalf, isAboveDiagonal)
-	p.doubleColumns()
-	p.addTerms(lowHalf, isDiagonal)
-	return p.foldColumns()
-}
+func writeElement(address Mem, e element) { store(addressElement(address, storedBound), field.pack(e)) }
 
 func newSmallElement(value uint64) element {
-	return mapLimbs(value, func(i int) Op {
-		if i == 0 {
-			return broadcastConstant(value)
+	return mapLimbs(func(i int) limb {
+		if i > 0 {
+			return newConstantLimb(0)
 		}
-		return newZeroVector()
+		return newConstantLimb(value)
 	})
 }
+
+// newLoopVariable returns a copy of initial, in which any product can be stored.
+func newLoopVariable(initial element) element {
+	return mapLimbs(func(i int) limb {
+		requireBound(initial[i], field.getProductBound(i))
+		return limb{emit(VMOVUPS, initial[i].operand), field.getProductBound(i)}
+	})
+}
+
+func blend(mask Op, a, b element) element {
+	return mapLimbs(func(i int) limb {
+		return limb{field.blendVectors(mask, a[i].operand, b[i].operand), max(a[i].bound, b[i].bound)}
+	})
+}
+
+func add(a, b element) element { return mapLimbs(func(i int) limb { return addLimbs(a[i], b[i]) }) }
+
+// subtract adds the smallest multiple of p with which no limb underflows.
+func subtract(a, b element) element {
+	widths, multiple := field.getLimbWidths(), uint64(0)
+	for i, width := range widths {
+		multiple = max(multiple, b[i].bound/computePrimeLimb(i, width)+1)
+	}
+	return mapLimbs(func(i int) limb {
+		biased := addLimbs(newConstantLimb(addBounds(0, multiple, computePrimeLimb(i, widths[i]))), a[i])
+		return limb{emit(VPSUBQ, b[i].operand, biased.operand), biased.bound}
+	})
+}
+
+func carry(e element) element       { return field.carry(e) }
+func multiply(a, b element) element { return field.multiply(a, b) }
+func square(a element) element      { return field.square(a) }
 
 // spillSumAndDifference returns a+b and a-b, carried, on the stack.
 func spillSumAndDifference(a, b element) (sum, difference element) {
 	a, b = load(a), load(b)
 	return spill(carry(add(a, b))), spill(carry(subtract(a, b)))
 }
-
-func newZeroVector() Op { return emit(VPXORQ, maskVector, maskVector) }

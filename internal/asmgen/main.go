@@ -1,83 +1,52 @@
-// Command asmgen generates the AVX-512 assembly of one package. Run it through go generate.
+// Command asmgen generates one assembly file, named by its argument. Run it through go generate.
 //
 // No kernel branches on secret data or derives an address from it.
 package main
 
 import (
 	"flag"
-	"fmt"
 	"log"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
 
 	. "github.com/mmcloughlin/avo/build"
-	. "github.com/mmcloughlin/avo/operand"
 )
+
+var targets = map[string]struct {
+	vectorSize int
+	generate   func()
+}{
+	"curve-ifma":    {64, func() { generateCurveKernels(new(ifmaField), "IFMA") }},
+	"curve-avx2":    {32, func() { generateCurveKernels(avx2Field{}, "AVX2") }},
+	"sha256-avx512": {64, sha256Variant.generateCompressBlocks},
+	"sha256-shani":  {16, func() { generateHasSHANI(); generateCompressBlocksSHANI() }},
+	"sha512-avx512": {64, sha512Variant.generateCompressBlocks},
+	"aes-avx512":    {64, func() { generateAESKernels("AVX512") }},
+	"aes-aesni":     {16, func() { generateAESKernels("AESNI") }},
+}
+
+// avx512Pattern matches what avo emits without warning although only AVX-512 has it:
+// an instruction form, listed in a "Requires" comment, or a register above 15.
+var avx512Pattern = regexp.MustCompile(`AVX512\w+|\b[XY](1[6-9]|[23]\d)\b`)
 
 func main() {
 	flag.Parse()
+	target, ok := targets[flag.Arg(0)]
+	if !ok {
+		log.Fatalf("asmgen: target is %q, expected one of %q", flag.Arg(0), slices.Sorted(maps.Keys(targets)))
+	}
 	ConstraintExpr("amd64,!purego")
-	switch flag.Arg(0) {
-	case "curvebatch":
-		generateCurveKernels()
-	case "sha256batch":
-		generateCompressBlocks()
-	case "aes128":
-		generateXORKeyStream()
-		generateComputeGHASH()
-	default:
-		log.Fatalf("asmgen: package argument is %q, expected curvebatch, sha256batch or aes128", flag.Arg(0))
-	}
+	vectorSize = target.vectorSize
+	target.generate()
 	Generate()
-}
 
-func endKernel() {
-	VZEROUPPER()
-	RET()
-}
-
-var constants = map[uint64]Mem{}
-
-func declareConstant(value uint64) Mem {
-	if _, ok := constants[value]; !ok {
-		constants[value] = ConstData(fmt.Sprintf("constant%x", value), U64(value))
+	assembly, err := os.ReadFile(flag.Lookup("out").Value.String())
+	if err != nil {
+		log.Fatalf("asmgen: reading the -out file: %v", err)
 	}
-	return constants[value]
-}
-
-func broadcastConstant(value uint64) Op { return emit(VPBROADCASTQ, declareConstant(value)) }
-
-// emit emits instruction with a new register as its destination, and returns that register.
-func emit(instruction func(...Op), sources ...Op) Op {
-	destination := ZMM()
-	instruction(append(sources, destination)...)
-	return destination
-}
-
-// declareVector declares a 64-byte constant.
-func declareVector(name string, computeByte func(index int) int) Mem {
-	address := GLOBL(name, RODATA|NOPTR)
-	for offset := 0; offset < vectorSize; offset += 8 {
-		var word U64
-		for i := range 8 {
-			word |= U64(byte(computeByte(offset+i))) << (8 * i)
-		}
-		DATA(offset, word)
+	if match := avx512Pattern.Find(assembly); match != nil && vectorSize < 64 {
+		log.Fatalf("asmgen: target %s uses %s, which requires AVX-512", flag.Arg(0), match)
 	}
-	return address
 }
-
-// Truth tables of VPTERNLOG.
-const (
-	logicXOR      = 0x96
-	logicChoose   = 0xca // a ? b : c
-	logicMajority = 0xe8
-)
-
-// applyLogic returns a bitwise function of three operands.
-func applyLogic(truthTable U8, a, b, c Op) Op {
-	result := emit(VMOVDQA64, a)
-	VPTERNLOGD(truthTable, c, b, result)
-	return result
-}
-
-// loadPointer returns the memory that a pointer parameter points to.
-func loadPointer(name string) Mem { return Mem{Base: Load(Param(name), GP64())} }

@@ -57,3 +57,11 @@ func BenchmarkVerify(b *testing.B) {
 		Verify(valid[:size], batch.publicKeys[:size], batch.messages[:size], batch.signatures[:size])
 	})
 }
+
+func BenchmarkVerifyUncachedKeys(b *testing.B) {
+	batch, valid := generateSignedBatch(chunkSize), make([]bool, chunkSize)
+	runBatchBenchmarks(b, func(size int) {
+		clear(keyCache.tables)
+		Verify(valid[:size], batch.publicKeys[:size], batch.messages[:size], batch.signatures[:size])
+	})
+}

@@ -1,15 +1,18 @@
 // Package curvebatch computes X25519 and Ed25519 over batches of independent inputs.
 //
-// On amd64 with AVX-512 IFMA it processes eight inputs at once, one per vector
-// lane, and shares one field inversion among up to 128 inputs. Elsewhere, with
-// the purego build tag, or with GODEBUG=cpu.avx512f=off, it calls libraries.
-// The results are identical, and no input affects another input's result.
+// On amd64 with AVX-512 IFMA or AVX2 it processes eight inputs at once, one per
+// vector lane, and shares one field inversion among up to 128 inputs. Elsewhere,
+// and with the purego build tag, it calls libraries. GODEBUG=cpu.avx512f=off
+// selects AVX2, and adding cpu.avx2=off selects the libraries. The results are
+// identical, and no input affects another input's result.
 //
 // X25519, X25519Fixed and Sign are constant-time in their secret inputs. All
 // functions are safe for concurrent use, and panic if their slices differ in length.
 package curvebatch
 
-//go:generate go run -C ../asmgen . -out ../curvebatch/kernels_amd64.s curvebatch
+//go:generate go run -C ../asmgen . -out ../curvebatch/curve_ifma_amd64.s curve-ifma
+//go:generate go run -C ../asmgen . -out ../curvebatch/curve_avx2_amd64.s curve-avx2
+//go:generate go run -C ../asmgen . -out ../curvebatch/sha512_avx512_amd64.s sha512-avx512
 
 import (
 	"crypto/ed25519"
@@ -21,11 +24,30 @@ import (
 	"github.com/hdevalence/ed25519consensus"
 )
 
+// A backend is an implementation. A processor that supports one supports those before it.
+type backend int
+
+const (
+	libraryBackend backend = iota
+	avx2Backend
+	ifmaBackend
+)
+
+// activeBackend is changed only by tests.
+var activeBackend = detectBackend()
+
+// minAVX2Count is the smallest batch for which eight AVX2 lanes are faster than the libraries.
+const minAVX2Count = 5
+
+func canUseKernels(itemCount int) bool {
+	return activeBackend == ifmaBackend || activeBackend == avx2Backend && itemCount >= minAVX2Count
+}
+
 // X25519 sets outputs[i] to the RFC 7748 function of scalars[i] and points[i].
 // A low-order point gives an all-zero output, which the caller must check for.
 func X25519(outputs, scalars, points [][32]byte) {
 	requireEqualLengths(len(outputs), len(scalars), len(points))
-	if !useIFMA {
+	if !canUseKernels(len(outputs)) {
 		for i := range outputs {
 			x25519.Shared((*x25519.Key)(&outputs[i]), (*x25519.Key)(&scalars[i]), (*x25519.Key)(&points[i]))
 		}
@@ -42,13 +64,13 @@ func X25519(outputs, scalars, points [][32]byte) {
 // It is immutable and occupies up to 100 KB.
 type FixedPoint struct {
 	u     [32]byte
-	table *fixedTable // nil without IFMA, and for a point on the twist
+	table *fixedTable // nil for libraryBackend, and for a point on the twist
 }
 
 // NewFixedPoint prepares the point with coordinate u. It accepts every u that X25519 does.
 func NewFixedPoint(u [32]byte) *FixedPoint {
 	p := &FixedPoint{u: u}
-	if useIFMA {
+	if activeBackend != libraryBackend {
 		p.table = newMontgomeryTable(&u)
 	}
 	return p
@@ -69,7 +91,8 @@ func DerivePublicKey(privateKey [32]byte) [32]byte {
 // X25519Fixed is X25519 for prepared points. It is fastest when equal points are adjacent.
 func X25519Fixed(outputs, scalars [][32]byte, points []*FixedPoint) {
 	requireEqualLengths(len(outputs), len(scalars), len(points))
-	if useIFMA {
+	useKernels := canUseKernels(len(outputs))
+	if useKernels {
 		w := acquireWorkspace()
 		defer w.release()
 		for start, end := range splitRange(len(outputs), chunkSize) {
@@ -78,7 +101,7 @@ func X25519Fixed(outputs, scalars [][32]byte, points []*FixedPoint) {
 	}
 	for i, p := range points {
 		switch {
-		case p.table != nil: // computed above
+		case useKernels && p.table != nil: // computed above
 		case p == BasePoint():
 			x25519.KeyGen((*x25519.Key)(&outputs[i]), (*x25519.Key)(&scalars[i]))
 		default:
@@ -90,7 +113,7 @@ func X25519Fixed(outputs, scalars [][32]byte, points []*FixedPoint) {
 // Sign sets signatures[i] to ed25519.Sign(keys[i], messages[i]).
 func Sign(signatures [][ed25519.SignatureSize]byte, keys []ed25519.PrivateKey, messages [][]byte) {
 	requireEqualLengths(len(signatures), len(keys), len(messages))
-	if !useIFMA {
+	if !canUseKernels(len(signatures)) {
 		for i := range signatures {
 			copy(signatures[i][:], ed25519.Sign(keys[i], messages[i]))
 		}
@@ -106,9 +129,12 @@ func Sign(signatures [][ed25519.SignatureSize]byte, keys []ed25519.PrivateKey, m
 // Verify sets valid[i] to whether signatures[i] is a signature of messages[i]
 // under keys[i] by the rules of ZIP 215: S must be canonical, A and R may be any
 // encodings of curve points, and the equation is multiplied by the cofactor.
+//
+// Verify caches a table of 2 KB for each of up to 65,536 keys, which makes later
+// signatures under a key cheaper to check. Its time reveals whether a key was cached.
 func Verify(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte, signatures [][ed25519.SignatureSize]byte) {
 	requireEqualLengths(len(valid), len(keys), len(messages), len(signatures))
-	if !useIFMA {
+	if !canUseKernels(len(valid)) {
 		for start, end := range splitRange(len(valid), chunkSize) {
 			verifyWithLibrary(valid[start:end], keys[start:end], messages[start:end], signatures[start:end])
 		}
@@ -116,8 +142,8 @@ func Verify(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte,
 	}
 	w := acquireWorkspace()
 	defer w.release()
-	for start, end := range splitRange(len(valid), laneCount) {
-		w.verifyVector(valid[start:end], keys[start:end], messages[start:end], signatures[start:end])
+	for start, end := range splitRange(len(valid), chunkSize) {
+		w.verifyChunk(valid[start:end], keys[start:end], messages[start:end], signatures[start:end])
 	}
 }
 

@@ -3,9 +3,11 @@ package curvebatch
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"encoding/hex"
 	"math/big"
 	"slices"
+	"sync"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -25,30 +27,43 @@ func (b *signedBatch) appendItem(publicKey, message, signature []byte) {
 	b.signatures = append(b.signatures, [64]byte(signature))
 }
 
-// generateSignedBatch signs with crypto/ed25519.
+// generateSignedBatch signs with crypto/ed25519. The messages of the first chunk have
+// equal lengths, as the SHA-512 kernel requires, and the others do not.
 func generateSignedBatch(size int) *signedBatch {
 	b := new(signedBatch)
 	for i, seed := range generateValues(5, size) {
-		key, message := ed25519.NewKeyFromSeed(seed[:]), bytes.Repeat(seed[:1], i%200)
+		key, message := ed25519.NewKeyFromSeed(seed[:]), bytes.Repeat(seed[:], 3)
+		if i >= chunkSize {
+			message = bytes.Repeat(seed[:1], i%200)
+		}
 		b.privateKeys = append(b.privateKeys, key)
 		b.appendItem(key[32:], message, ed25519.Sign(key, message))
 	}
 	return b
 }
 
-// checkVerify compares Verify with ed25519consensus, and counts the valid signatures.
+// checkVerify compares Verify of every backend with ed25519consensus, first with an
+// empty key cache and then with a filled one. It counts the valid signatures.
 func checkVerify(t *testing.T, b *signedBatch) (validCount int) {
 	t.Helper()
-	valid := make([]bool, len(b.messages))
-	Verify(valid, b.publicKeys, b.messages, b.signatures)
-	for i := range valid {
-		if expected := ed25519consensus.Verify(b.publicKeys[i][:], b.messages[i], b.signatures[i][:]); valid[i] != expected {
-			t.Fatalf("index %d, key %x, signature %x: valid = %t, expected %t", i, b.publicKeys[i], b.signatures[i], valid[i], expected)
-		}
-		if valid[i] {
+	expected := make([]bool, len(b.messages))
+	for i := range expected {
+		if expected[i] = ed25519consensus.Verify(b.publicKeys[i][:], b.messages[i], b.signatures[i][:]); expected[i] {
 			validCount++
 		}
 	}
+	runOnEachBackend(t, func(t *testing.T) {
+		for pass := range 2 {
+			valid := make([]bool, len(expected))
+			Verify(valid, b.publicKeys, b.messages, b.signatures)
+			for i := range valid {
+				if valid[i] != expected[i] {
+					t.Fatalf("pass %d, index %d, key %x, signature %x: valid = %t, expected %t",
+						pass, i, b.publicKeys[i], b.signatures[i], valid[i], expected[i])
+				}
+			}
+		}
+	})
 	return validCount
 }
 
@@ -75,13 +90,26 @@ func listTorsionPoints(t *testing.T) []*edwards25519.Point {
 func TestSignAndVerifyMatchLibraries(t *testing.T) {
 	for _, size := range batchSizes {
 		b := generateSignedBatch(size)
-		signatures := make([][64]byte, size)
-		Sign(signatures, b.privateKeys, b.messages)
-		if !slices.Equal(signatures, b.signatures) {
-			t.Errorf("batch size %d: signatures differ from crypto/ed25519", size)
-		}
+		runOnEachBackend(t, func(t *testing.T) {
+			signatures := make([][64]byte, size)
+			Sign(signatures, b.privateKeys, b.messages)
+			if !slices.Equal(signatures, b.signatures) {
+				t.Errorf("batch size %d: signatures differ from crypto/ed25519", size)
+			}
+		})
 		requireValidCount(t, b, size)
 	}
+}
+
+func TestSignSingleMessages(t *testing.T) {
+	b, signature := generateSignedBatch(300), make([][64]byte, 1)
+	runOnEachBackend(t, func(t *testing.T) {
+		for i, expected := range b.signatures {
+			if Sign(signature, b.privateKeys[i:i+1], b.messages[i:i+1]); signature[0] != expected {
+				t.Fatalf("index %d: signature = %x, expected %x", i, signature[0], expected)
+			}
+		}
+	})
 }
 
 func TestVerifyRejectsEveryBitFlip(t *testing.T) {
@@ -117,6 +145,12 @@ func TestVerifyAcceptsZIP215Vectors(t *testing.T) {
 	requireValidCount(t, b, 196)
 }
 
+func hashToScalar(parts ...[]byte) (s edwards25519.Scalar) {
+	digest := sha512.Sum512(slices.Concat(parts...))
+	_, _ = s.SetUniformBytes(digest[:]) // fails only on a wrong length
+	return s
+}
+
 func TestVerifyAcceptsMixedOrderPoints(t *testing.T) {
 	b := new(signedBatch)
 	message := []byte("message")
@@ -136,24 +170,45 @@ func TestVerifyAcceptsMixedOrderPoints(t *testing.T) {
 }
 
 func TestVerifyRejectsNonCanonicalS(t *testing.T) {
-	groupOrder, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 	b := generateSignedBatch(15)
 	b.appendItem(make([]byte, 32), nil, make([]byte, 64)) // valid with S = 0
 	requireValidCount(t, b, 16)
 	for i := range b.signatures {
 		s := b.signatures[i][32:]
 		slices.Reverse(s)
-		sum := encodeInteger(new(big.Int).Add(new(big.Int).SetBytes(s), groupOrder))
+		sum := encodeInteger(new(big.Int).Add(new(big.Int).SetBytes(s), referenceGroupOrder))
 		copy(s, sum[:])
 	}
 	requireValidCount(t, b, 0)
+}
+
+func TestVerifyDuringConcurrentEviction(t *testing.T) {
+	defer func(original *combCache) { keyCache = original }(keyCache)
+	keyCache = &combCache{capacity: 20, tables: map[[32]byte]*combTable{}}
+	b, expected := generateSignedBatch(50), slices.Repeat([]bool{true, false}, 25)
+	for i := 1; i < len(expected); i += 2 {
+		b.messages[i][0]++
+	}
+	var group sync.WaitGroup
+	for range 16 {
+		group.Go(func() {
+			valid := make([]bool, len(expected))
+			if Verify(valid, b.publicKeys, b.messages, b.signatures); !slices.Equal(valid, expected) {
+				t.Errorf("valid = %v, expected %v", valid, expected)
+			}
+		})
+	}
+	group.Wait()
+	if len(keyCache.tables) > keyCache.capacity {
+		t.Errorf("the cache holds %d tables, above its capacity of %d", len(keyCache.tables), keyCache.capacity)
+	}
 }
 
 func FuzzVerify(f *testing.F) {
 	f.Add([]byte{}, []byte{})
 	f.Add(make([]byte, 32), make([]byte, 64))
 	f.Fuzz(func(t *testing.T, keyPrefix, signaturePrefix []byte) {
-		b := generateSignedBatch(2)
+		b := generateSignedBatch(minAVX2Count)
 		copy(b.publicKeys[0][:], keyPrefix)
 		copy(b.signatures[0][:], signaturePrefix)
 		checkVerify(t, b)

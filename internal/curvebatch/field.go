@@ -26,6 +26,17 @@ func broadcastElement(encoding *[32]byte) (e element) {
 	return e
 }
 
+// A laneValue holds the limbs of one lane of an element.
+type laneValue [5]uint64
+
+func (e *element) getLane(lane int) laneValue {
+	return laneValue{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
+}
+
+func (e *element) setLane(lane int, value *laneValue) {
+	e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane] = value[0], value[1], value[2], value[3], value[4]
+}
+
 // decodeLane sets one lane. It ignores bit 255 and accepts values of p and above.
 func (e *element) decodeLane(lane int, encoding *[32]byte) {
 	e[0][lane] = binary.LittleEndian.Uint64(encoding[0:]) & limbMask

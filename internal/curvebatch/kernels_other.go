@@ -2,18 +2,18 @@
 
 package curvebatch
 
-const (
-	useIFMA      = false
-	noKernelText = "curvebatch: kernel called although useIFMA is false"
-)
+const noKernelText = "curvebatch: kernel called although activeBackend is libraryBackend"
 
-func addElements(_, _, _ *element)                                         { panic(noKernelText) }
-func subtractElements(_, _, _ *element)                                    { panic(noKernelText) }
-func multiplyElements(_, _, _ *element)                                    { panic(noKernelText) }
-func squareElement(_, _ *element, _ int)                                   { panic(noKernelText) }
-func runLadder(_, _, _ *element, _ *[4]vector)                             { panic(noKernelText) }
-func doublePoint(*point, int)                                              { panic(noKernelText) }
-func addAffinePoint(*point, *affinePoint)                                  { panic(noKernelText) }
-func addCachedPoint(*point, *cachedPoint)                                  { panic(noKernelText) }
-func selectAffinePoint(*affinePoint, *[2]affinePoint, *digitVector, uint8) { panic(noKernelText) }
-func selectCachedPoint(*cachedPoint, *[8]cachedPoint, *digitVector)        { panic(noKernelText) }
+func detectBackend() backend { return libraryBackend }
+
+func addElements(_, _, _ *element)                                           { panic(noKernelText) }
+func subtractElements(_, _, _ *element)                                      { panic(noKernelText) }
+func multiplyElements(_, _, _ *element)                                      { panic(noKernelText) }
+func squareElement(_, _ *element, _ int)                                     { panic(noKernelText) }
+func runLadder(_, _, _ *element, _ *[4]vector)                               { panic(noKernelText) }
+func doublePoint(_ *point, _ int)                                            { panic(noKernelText) }
+func addAffinePoint(_ *point, _ *affinePoint)                                { panic(noKernelText) }
+func addCachedPoint(_ *point, _ *cachedPoint)                                { panic(noKernelText) }
+func selectAffinePoint(_ *affinePoint, _ *[2]affinePoint, _, _ *digitVector) { panic(noKernelText) }
+
+func compressBlocksAVX512(*[8]vector, *[laneCount][64]byte, *byte, int) { panic(noKernelText) }

@@ -1,10 +1,8 @@
 package curvebatch
 
 const (
-	fixedWindowBits     = 5
-	fixedWindowCount    = 52 // 255 bits and a carry
-	variableWindowBits  = 4
-	variableWindowCount = 64 // 253 bits and a carry
+	windowBits  = 5
+	windowCount = 52 // 255 bits and a carry
 )
 
 // A digitVector is one digit of each lane's scalar: byte i is lane i's, as an int8.
@@ -13,7 +11,7 @@ type digitVector uint64
 // recodeScalars writes each scalar in radix 2^windowBits, least significant digit first,
 // with digits in [-2^(windowBits-1), 2^(windowBits-1)). It is constant-time, and
 // processes all lanes at once in the bytes of a uint64.
-func recodeScalars(digits []digitVector, scalars [][32]byte, windowBits uint) {
+func recodeScalars(digits *[windowCount]digitVector, scalars [][32]byte) {
 	const ones, signBits uint64 = 0x0101010101010101, 0x8080808080808080
 	var columns [33]uint64 // byte i of columns[j] is scalars[i][j]
 	for lane := len(scalars) - 1; lane >= 0; lane-- {
@@ -33,7 +31,7 @@ func recodeScalars(digits []digitVector, scalars [][32]byte, windowBits uint) {
 }
 
 // A fixedTable of point P holds j * 32^i * P in lane j-1 of window i, for j in [1, 16].
-type fixedTable [fixedWindowCount][2]affinePoint
+type fixedTable [windowCount][2]affinePoint
 
 // newFixedTable builds the table of p, whose lanes must all be equal.
 func newFixedTable(p *point) *fixedTable {
@@ -49,11 +47,11 @@ func newFixedTable(p *point) *fixedTable {
 	table := new(fixedTable)
 	var z, scratch [vectorsPerChunk]element
 	for half := range multiples {
-		for start, end := range splitRange(fixedWindowCount, vectorsPerChunk) {
+		for start, end := range splitRange(windowCount, vectorsPerChunk) {
 			for i := range end - start {
 				cached.setPoint(&multiples[half])
 				table[start+i][half], z[i] = cached.affinePoint, multiples[half].z
-				doublePoint(&multiples[half], fixedWindowBits)
+				doublePoint(&multiples[half], windowBits)
 			}
 			invertElements(z[:end-start], scratch[:])
 			for i := range end - start {
@@ -67,38 +65,55 @@ func newFixedTable(p *point) *fixedTable {
 	return table
 }
 
-// A tableSelection assigns a table to the lanes in laneMask.
+// A tableSelection assigns a table to some lanes.
 type tableSelection struct {
-	table    *fixedTable
-	laneMask uint8
+	table *fixedTable
+	lanes digitVector // -1 in those lanes, and 0 in the others
 }
+
+func selectLane(lane int) digitVector { return 0xff << (8 * lane) }
 
 // addFixedMultiples adds scalars[lane] times the point of that lane's table to
 // w.sum. The scalars must be below 2^255. It is constant-time in the scalars.
 func (w *workspace) addFixedMultiples(scalars [][32]byte, selections ...tableSelection) {
-	recodeScalars(w.digits[:fixedWindowCount], scalars, fixedWindowBits)
-	for i := range fixedWindowCount {
-		for _, selection := range selections {
-			selectAffinePoint(&w.addend.affinePoint, &selection.table[i], &w.digits[i], selection.laneMask)
+	recodeScalars(&w.digits, scalars)
+	for i := range windowCount {
+		for j := range selections {
+			selectAffinePoint(&w.addend.affinePoint, &selections[j].table[i], &w.digits[i], &selections[j].lanes)
 		}
 		addAffinePoint(&w.sum, &w.addend.affinePoint)
 	}
 }
 
-// multiplySum multiplies each lane of w.sum by its scalar, which must be below 2^253.
-func (w *workspace) multiplySum(scalars [][32]byte) {
-	w.multiples[0].setPoint(&w.sum)
-	for i := 1; i < len(w.multiples); i++ {
-		addCachedPoint(&w.sum, &w.multiples[0])
-		w.multiples[i].setPoint(&w.sum)
-	}
-	recodeScalars(w.digits[:], scalars, variableWindowBits)
+func (w *workspace) addBaseMultiples(scalars [][32]byte) {
+	w.addFixedMultiples(scalars, tableSelection{table: BasePoint().table, lanes: ^digitVector(0)})
+}
+
+// multiplyBase sets each lane of w.sum to its scalar times the generator. A single
+// scalar's windows are divided among the lanes, which takes 10 additions instead of 52.
+func (w *workspace) multiplyBase(scalars [][32]byte) {
 	w.sum = identityPoint
-	for i := variableWindowCount - 1; i >= 0; i-- {
-		selectCachedPoint(&w.addend, &w.multiples, &w.digits[i])
-		addCachedPoint(&w.sum, &w.addend)
-		if i > 0 {
-			doublePoint(&w.sum, variableWindowBits)
+	if len(scalars) > 1 {
+		w.addBaseMultiples(scalars)
+		return
+	}
+	recodeScalars(&w.digits, scalars)
+	table := BasePoint().table
+	for start, end := range splitRange(windowCount, laneCount) {
+		w.addend.affinePoint = affinePoint{yPlusX: oneElement, yMinusX: oneElement}
+		for lane := range end - start {
+			digits, lanes := w.digits[start+lane]<<(8*lane), selectLane(lane)
+			selectAffinePoint(&w.addend.affinePoint, &table[start+lane], &digits, &lanes)
 		}
+		addAffinePoint(&w.sum, &w.addend.affinePoint)
+	}
+	for distance := laneCount / 2; distance > 0; distance /= 2 {
+		w.addend.setPoint(&w.sum)
+		for _, e := range []*element{&w.addend.yPlusX, &w.addend.yMinusX, &w.addend.t2d, &w.addend.z2} {
+			for i := range e {
+				copy(e[i][:distance], e[i][distance:])
+			}
+		}
+		addCachedPoint(&w.sum, &w.addend)
 	}
 }

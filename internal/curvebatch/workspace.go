@@ -1,10 +1,6 @@
 package curvebatch
 
-import (
-	"sync"
-
-	"filippo.io/edwards25519"
-)
+import "sync"
 
 const (
 	// chunkSize is the number of inputs that share one inversion.
@@ -17,15 +13,16 @@ const (
 // line. Alignment affects speed only.
 type workspace struct {
 	// Results are the fractions x/z and y/z until divideByZ is called.
-	x, y, z   [vectorsPerChunk]element
-	scratch   [vectorsPerChunk]element
-	sum       point
-	addend    cachedPoint
-	multiples [8]cachedPoint
-	swapBits  [4]vector
-	digits    [variableWindowCount]digitVector
+	x, y, z  [vectorsPerChunk]element
+	scratch  [vectorsPerChunk]element
+	sum      point
+	addend   cachedPoint
+	hasher   laneHasher
+	swapBits [4]vector
+	digits   [windowCount]digitVector
 
-	secretScalars, nonces [chunkSize]edwards25519.Scalar
+	secretScalars, nonces [chunkSize]scalar
+	noncePrefixes         [laneCount][32]byte
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}

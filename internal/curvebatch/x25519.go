@@ -63,7 +63,7 @@ func (w *workspace) computeX25519Fixed(outputs, scalars [][32]byte, points []*Fi
 			if lane == 0 || p != points[start+lane-1] {
 				selections = append(selections, tableSelection{table: p.table})
 			}
-			selections[len(selections)-1].laneMask |= 1 << lane
+			selections[len(selections)-1].lanes |= selectLane(lane)
 		}
 		w.sum = identityPoint
 		w.addFixedMultiples(clamped[:end-start], selections...)

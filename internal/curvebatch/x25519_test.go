@@ -59,30 +59,34 @@ func computeReferenceX25519(t testing.TB, scalar, u [32]byte) [32]byte {
 	return [32]byte(output)
 }
 
-// checkX25519 compares both implementations with crypto/ecdh, and counts the zero outputs.
+// checkX25519 compares both functions of every backend with crypto/ecdh, and counts the zero outputs.
 func checkX25519(t *testing.T, scalars, points [][32]byte) (zeroCount int) {
 	t.Helper()
-	fixedPoints := make([]*FixedPoint, len(points))
-	prepared := map[[32]byte]*FixedPoint{{9}: BasePoint()}
-	for i, u := range points {
-		if prepared[u] == nil {
-			prepared[u] = NewFixedPoint(u)
-		}
-		fixedPoints[i] = prepared[u]
-	}
-	outputs, fixedOutputs := generateValues(0, len(points)), generateValues(0, len(points))
-	X25519(outputs, scalars, points)
-	X25519Fixed(fixedOutputs, scalars, fixedPoints)
+	expected := make([][32]byte, len(points))
 	for i := range points {
-		expected := computeReferenceX25519(t, scalars[i], points[i])
-		if outputs[i] != expected || fixedOutputs[i] != expected {
-			t.Fatalf("index %d, scalar %x, point %x: X25519 = %x, X25519Fixed = %x, expected %x",
-				i, scalars[i], points[i], outputs[i], fixedOutputs[i], expected)
-		}
-		if expected == [32]byte{} {
+		if expected[i] = computeReferenceX25519(t, scalars[i], points[i]); expected[i] == [32]byte{} {
 			zeroCount++
 		}
 	}
+	runOnEachBackend(t, func(t *testing.T) {
+		fixedPoints := make([]*FixedPoint, len(points))
+		prepared := map[[32]byte]*FixedPoint{{9}: BasePoint()}
+		for i, u := range points {
+			if prepared[u] == nil {
+				prepared[u] = NewFixedPoint(u)
+			}
+			fixedPoints[i] = prepared[u]
+		}
+		outputs, fixedOutputs := generateValues(0, len(points)), generateValues(0, len(points))
+		X25519(outputs, scalars, points)
+		X25519Fixed(fixedOutputs, scalars, fixedPoints)
+		for i := range points {
+			if outputs[i] != expected[i] || fixedOutputs[i] != expected[i] {
+				t.Fatalf("index %d, scalar %x, point %x: X25519 = %x, X25519Fixed = %x, expected %x",
+					i, scalars[i], points[i], outputs[i], fixedOutputs[i], expected[i])
+			}
+		}
+	})
 	return zeroCount
 }
 
@@ -131,7 +135,7 @@ func TestX25519EdgeScalarsAndRepeatedPoints(t *testing.T) {
 func FuzzX25519(f *testing.F) {
 	f.Add([]byte{1}, []byte{9})
 	f.Fuzz(func(t *testing.T, scalar, u []byte) {
-		scalars, points := make([][32]byte, 1), make([][32]byte, 1)
+		scalars, points := make([][32]byte, minAVX2Count), make([][32]byte, minAVX2Count)
 		copy(scalars[0][:], scalar)
 		copy(points[0][:], u)
 		checkX25519(t, scalars, points)

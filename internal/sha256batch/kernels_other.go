@@ -2,8 +2,9 @@
 
 package sha256batch
 
-const useAVX512 = false
+const noKernelText = "sha256batch: kernel called although useAVX512 and useSHANI are false"
 
-func compressBlocks(*laneStates, *byte, int) {
-	panic("sha256batch: kernel called although useAVX512 is false")
-}
+var useAVX512, useSHANI bool
+
+func compressBlocksAVX512(*uint32, *[32]byte, *byte, int) { panic(noKernelText) }
+func compressBlocksSHANI(*uint32, *[32]byte, *byte, int)  { panic(noKernelText) }

@@ -1,10 +1,11 @@
 // Package sha256batch computes SHA-256 and HMAC-SHA256 of many messages of equal length.
 //
-// On amd64 with AVX-512 it hashes 16 messages at once. Elsewhere, and for small
-// batches, it calls crypto/sha256, with identical results.
+// On amd64 it hashes 16 messages at once with AVX-512, or two with SHA-NI.
+// Elsewhere it calls crypto/sha256, with identical results.
 package sha256batch
 
-//go:generate go run -C ../asmgen . -out ../sha256batch/kernels_amd64.s sha256batch
+//go:generate go run -C ../asmgen . -out ../sha256batch/avx512_amd64.s sha256-avx512
+//go:generate go run -C ../asmgen . -out ../sha256batch/shani_amd64.s sha256-shani
 
 import (
 	"crypto/sha256"
@@ -17,27 +18,17 @@ import (
 const (
 	// LaneCount is the number of messages that are hashed at once.
 	LaneCount = 16
-	// minVectorCount is the smallest batch for which the kernel is faster than crypto/sha256.
-	minVectorCount = 5
 
 	blockSize = sha256.BlockSize
 	innerPad  = 0x3636363636363636
 	outerPad  = 0x5c5c5c5c5c5c5c5c
 )
 
-// A laneStates is the hash state of 16 messages, indexed by word and then by lane.
-type laneStates [8][LaneCount]uint32
-
-var initialStates = func() (states laneStates) {
-	for i, word := range []uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19} {
-		states[i] = [LaneCount]uint32(slices.Repeat([]uint32{word}, LaneCount))
-	}
-	return states
-}()
-
 // A Batch collects messages until ComputeHashes or ComputeMACs consumes them.
 // It allocates only to grow. It is not safe for concurrent use.
 type Batch struct {
+	group group
+
 	// Message i starts at byte i*computePaddedSize(messageSize) of buffer.
 	// Every byte up to the capacity that belongs to no message is zero.
 	buffer                    []byte
@@ -57,6 +48,7 @@ func AcquireBatch() *Batch { return batchPool.Get().(*Batch) }
 func (b *Batch) Release() {
 	b.clearMessages()
 	b.SetKeys(nil)
+	b.group = group{}
 	batchPool.Put(b)
 }
 
@@ -79,7 +71,7 @@ func (b *Batch) AddMessage(parts ...[]byte) {
 func (b *Batch) ComputeHashes(digests [][32]byte) {
 	b.requireMessageCount(len(digests))
 	if canUseKernel(len(digests)) {
-		b.finishHashes(digests, nil)
+		b.finishHashes(digests, false)
 		return
 	}
 	for i := range digests {
@@ -110,9 +102,12 @@ func (b *Batch) SetKeys(keys [][32]byte) {
 	clear(b.outerStates)
 	b.keys, b.innerStates, b.outerStates = append(b.keys[:0], keys...), b.innerStates[:0], b.outerStates[:0]
 	if canUseKernel(len(keys)) {
-		for group := range slices.Chunk(keys, LaneCount) {
-			b.innerStates = append(b.innerStates, compressKeyBlocks(group, innerPad))
-			b.outerStates = append(b.outerStates, compressKeyBlocks(group, outerPad))
+		for groupKeys := range slices.Chunk(keys, LaneCount) {
+			b.group.count = len(groupKeys)
+			b.group.compressKeyBlocks(groupKeys, innerPad)
+			b.innerStates = append(b.innerStates, b.group.states)
+			b.group.compressKeyBlocks(groupKeys, outerPad)
+			b.outerStates = append(b.outerStates, b.group.states)
 		}
 	}
 }
@@ -122,11 +117,7 @@ func (b *Batch) ComputeMACs(macs [][32]byte) {
 	b.requireMessageCount(len(macs))
 	b.requireMessageCount(len(b.keys))
 	if canUseKernel(len(macs)) {
-		b.finishHashes(macs, b.innerStates)
-		for i := range macs {
-			b.AddMessage(macs[i][:])
-		}
-		b.finishHashes(macs, b.outerStates)
+		b.finishHashes(macs, true)
 		return
 	}
 	for i := range macs {
@@ -148,7 +139,10 @@ func ComputeMAC(key []byte, parts ...[]byte) [32]byte {
 
 func hashWithKeyBlock(key []byte, pad uint64, parts ...[]byte) (digest [32]byte) {
 	var block [blockSize]byte
-	fillKeyBlock(&block, key, pad)
+	copy(block[:], key)
+	for i := 0; i < blockSize; i += 8 {
+		binary.LittleEndian.PutUint64(block[i:i+8], binary.LittleEndian.Uint64(block[i:i+8])^pad)
+	}
 	hash := sha256.New()
 	hash.Write(block[:])
 	for _, part := range parts {
@@ -158,50 +152,28 @@ func hashWithKeyBlock(key []byte, pad uint64, parts ...[]byte) (digest [32]byte)
 	return digest
 }
 
-// fillKeyBlock sets block, which must be zero, to key XOR pad.
-func fillKeyBlock(block *[blockSize]byte, key []byte, pad uint64) {
-	copy(block[:], key)
-	for i := 0; i < blockSize; i += 8 {
-		binary.LittleEndian.PutUint64(block[i:i+8], binary.LittleEndian.Uint64(block[i:i+8])^pad)
-	}
-}
-
-func compressKeyBlocks(keys [][32]byte, pad uint64) laneStates {
-	var blocks [LaneCount][blockSize]byte
-	for i := range keys {
-		fillKeyBlock(&blocks[i], keys[i][:], pad)
-	}
-	states := initialStates
-	compressBlocks(&states, &blocks[0][0], blockSize)
-	return states
-}
-
-// finishHashes pads and hashes the messages with the kernel. If keyStates is
-// not nil, each hash continues from there.
-func (b *Batch) finishHashes(digests [][32]byte, keyStates []laneStates) {
+// finishHashes pads the messages, and computes their hashes or HMACs with a kernel.
+func (b *Batch) finishHashes(digests [][32]byte, isMAC bool) {
 	stride, hashedSize := computePaddedSize(b.messageSize), b.messageSize
-	if keyStates != nil {
+	if isMAC {
 		hashedSize += blockSize
 	}
+	for i := range digests {
+		b.buffer[i*stride+b.messageSize] = 0x80
+		binary.BigEndian.PutUint64(b.buffer[(i+1)*stride-8:], 8*uint64(hashedSize))
+	}
 	groupCount := (len(digests) + LaneCount - 1) / LaneCount
-	b.buffer = slices.Grow(b.buffer, groupCount*LaneCount*stride-len(b.buffer)) // the kernel reads unused lanes too
-	for group := range groupCount {
-		messages := b.buffer[group*LaneCount*stride : (group+1)*LaneCount*stride]
-		outputs := digests[group*LaneCount : min((group+1)*LaneCount, len(digests))]
-		for lane := range outputs {
-			messages[lane*stride+b.messageSize] = 0x80
-			binary.BigEndian.PutUint64(messages[(lane+1)*stride-8:], 8*uint64(hashedSize))
+	b.buffer = slices.Grow(b.buffer, groupCount*LaneCount*stride-len(b.buffer))
+	for i := range groupCount {
+		b.group.count = min(LaneCount, len(digests)-i*LaneCount)
+		messages := b.buffer[i*LaneCount*stride : (i+1)*LaneCount*stride]
+		if isMAC {
+			b.group.compressBlocks(&b.innerStates[i], messages)
+			b.group.compressDigests(&b.outerStates[i])
+		} else {
+			b.group.compressBlocks(b.group.getInitialStates(), messages)
 		}
-		states := initialStates
-		if keyStates != nil {
-			states = keyStates[group]
-		}
-		compressBlocks(&states, &messages[0], stride)
-		for lane := range outputs {
-			for i := range states {
-				binary.BigEndian.PutUint32(outputs[lane][4*i:], states[i][lane])
-			}
-		}
+		copy(digests[i*LaneCount:], b.group.digests[:])
 	}
 	b.clearMessages()
 }
@@ -220,8 +192,6 @@ func (b *Batch) requireMessageCount(expected int) {
 		panic(fmt.Sprintf("sha256batch: batch holds %d messages, expected %d", b.messageCount, expected))
 	}
 }
-
-func canUseKernel(messageCount int) bool { return useAVX512 && messageCount >= minVectorCount }
 
 // computePaddedSize adds the byte 0x80 and the 8-byte length, and rounds up to whole blocks.
 func computePaddedSize(messageSize int) int {

@@ -5,16 +5,27 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
-// One Batch serves all sizes, so bytes left over from an earlier use would change a digest.
 func TestBatchMatchesStandardLibrary(t *testing.T) {
+	supportsAVX512, supportsSHANI := useAVX512, useSHANI
+	defer func() { useAVX512, useSHANI = supportsAVX512, supportsSHANI }()
+	for _, useAVX512 = range slices.Compact([]bool{false, supportsAVX512}) {
+		for _, useSHANI = range slices.Compact([]bool{false, supportsSHANI}) {
+			t.Run(fmt.Sprintf("avx512=%t/shani=%t", useAVX512, useSHANI), compareWithStandardLibrary)
+		}
+	}
+}
+
+// One Batch serves all sizes, so bytes left over from an earlier use would change a digest.
+func compareWithStandardLibrary(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{1})
 	batch := AcquireBatch()
 	defer batch.Release()
 	for _, size := range append([]int{3300}, rand.New(source).Perm(260)...) {
-		for _, count := range []int{50, 0, 1, minVectorCount - 1, minVectorCount, 15, 16, 17} {
+		for _, count := range []int{50, 0, 1, minAVX512Count - 1, minAVX512Count, 15, 16, 17} {
 			keys, messages := make([][32]byte, count), make([][]byte, count)
 			for i := range count {
 				messages[i] = make([]byte, size)
@@ -55,7 +66,7 @@ func TestAddMessagePanicsOnUnequalLengths(t *testing.T) {
 
 func BenchmarkComputeHashes(b *testing.B) {
 	for _, size := range []int{65, 500, 3200} {
-		for _, count := range []int{minVectorCount - 1, minVectorCount, 128} {
+		for _, count := range []int{minAVX512Count - 1, minAVX512Count, 128} {
 			b.Run(fmt.Sprintf("size=%d/count=%d", size, count), func(b *testing.B) {
 				var batch Batch
 				message, digests := make([]byte, size), make([][32]byte, count)
