@@ -216,7 +216,7 @@ func (s *simulation) appendRecord(write onion.Operation, trailer []byte) {
 			bodies = append(bodies, stored.Body)
 		}
 		findKeys := func(uint64) []sealbox.KeyPair { return []sealbox.KeyPair{s.moderationKey} }
-		opened := reportwire.OpenRecords(s.network, findKeys, []*hushpb.ReportRecord{{Address: write.Address[:], Bodies: bodies}})[0]
+		opened := *reportwire.OpenRecords(s.network, findKeys, []*hushpb.ReportRecord{{Address: write.Address[:], Bodies: bodies}})[0]
 		s.intake = append(s.intake, receivedReport{opened, s.round})
 	}
 }
