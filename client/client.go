@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
@@ -46,7 +45,7 @@ type Client struct {
 	progress      progressRecord
 	conversations map[identifier]*conversationRecord
 	links         map[identifier]*linkRecord
-	readers       []*reader
+	readers       readerTable
 	outbox        []*outboxEntry  // In order of Number.
 	openReports   []*reportRecord // Those without a final answer.
 	requestCount  int
@@ -54,7 +53,6 @@ type Client struct {
 	nextExpiryMs int64
 
 	scheduler       scheduler
-	matcher         channel.Matcher
 	sessionStatus   session.Status
 	publishedStatus Status
 	isBackground    bool
@@ -164,7 +162,7 @@ func openClient(options Options, mayCreate bool, initialize func(*Client, *sessi
 func newClient(options Options, backend store.Store, initialize func(*Client, *session.Shared) error) (*Client, error) {
 	c := &Client{
 		store: backend, getLocalTime: time.Now, sessionStatus: session.Status{State: session.StateOffline},
-		conversations: map[identifier]*conversationRecord{}, links: map[identifier]*linkRecord{}, dirtyRecords: map[record]bool{},
+		conversations: map[identifier]*conversationRecord{}, links: map[identifier]*linkRecord{},
 	}
 	if options.getLocalTime != nil {
 		c.getLocalTime = options.getLocalTime

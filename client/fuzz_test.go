@@ -27,7 +27,7 @@ func FuzzLink(f *testing.F) {
 			} else {
 				expectError(t, err, ErrInvalidArgument)
 			}
-			expectEqual(t, "remaining state", len(m.outbox)+len(m.readers)+len(m.listKeys(tableConversations.buildKey())), 0)
+			expectEqual(t, "remaining state", len(m.outbox)+len(m.readers.listAll())+len(m.listKeys(tableConversations.buildKey())), 0)
 		}
 		m.events = nil
 	})

@@ -190,7 +190,7 @@ func (c *Client) canPost(conversation *conversationRecord, round uint64) bool {
 // releaseRetiredChannels erases the keys of the retired channels that have been read to their end.
 func (c *Client) releaseRetiredChannels() {
 	var changed []*conversationRecord
-	for _, r := range c.readers {
+	for _, r := range c.readers.broadcast.list {
 		if r.kind != channelGroup {
 			continue
 		}

@@ -47,30 +47,23 @@ func (c *Client) applyBroadcastIndex(index session.Index) {
 
 // matchHints gives the readers their hints of the rounds after previousRound.
 func (c *Client) matchHints(index session.Index, previousRound uint64) {
+	readers := c.readers.selectIndex(index.IsBroadcast)
 	for _, hints := range index.Rounds {
 		if hints.Round <= previousRound {
 			continue
 		}
-		for _, r := range c.readers {
-			if r.isBroadcast() != index.IsBroadcast {
-				continue
+		readers.matcher.Match(hints.Round, hints.Hints, func(keyIndex int, isDaily bool) {
+			if r := readers.list[keyIndex]; isDaily || r.kind == channelContact {
+				c.updateCursor(r, channel.FindPeriod(c.network, hints.Round, isDaily), func(cursor *channel.Cursor) { cursor.AddHint(hints.Round) })
 			}
-			c.matcher.Match(r.hintKey, hints.Round, hints.Hints, func(isDaily bool) {
-				if isDaily || r.kind == channelContact {
-					c.updateCursor(r, channel.FindPeriod(c.network, hints.Round, isDaily), func(cursor *channel.Cursor) { cursor.AddHint(hints.Round) })
-				}
-			})
-		}
+		})
 	}
 }
 
 // probeBroadcastChannels replaces the broadcast hints up to lastRound, which the client did not stream, with probes.
 func (c *Client) probeBroadcastChannels(lastRound uint64) {
 	firstRound := c.progress.BroadcastRound + 1
-	for _, r := range c.readers {
-		if !r.isBroadcast() {
-			continue
-		}
+	for _, r := range c.readers.broadcast.list {
 		c.probeChannel(r, firstRound, lastRound)
 		if conversation := c.conversations[r.ownerID]; firstRound < c.getFirstLiveRound(lastRound) {
 			conversation.Group.MayBeStale = true

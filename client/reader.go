@@ -33,7 +33,6 @@ func (w watch) isBroadcast() bool { return w.kind == channelSnapshot || w.kind =
 type reader struct {
 	watch
 	ownerID identifier
-	hintKey channel.HintKey
 	// cursors holds exactly the cursors with pending reads, oldest period first. Records are consumed
 	// from the first only, so every reader of a channel sees them in the same order.
 	cursors []*channel.Cursor
@@ -44,19 +43,18 @@ type reader struct {
 
 // setWatches makes the owner's readers match watches.
 func (c *Client) setWatches(ownerID identifier, watches ...watch) {
-	c.readers = slices.DeleteFunc(c.readers, func(r *reader) bool {
-		if r.ownerID != ownerID || slices.Contains(watches, r.watch) {
-			return false
+	for _, r := range c.readers.listAll() {
+		if r.ownerID == ownerID && !slices.Contains(watches, r.watch) {
+			c.readers.removeReader(r)
+			c.deletePrefix(tableCursors.buildKey(r.ownerID[:], r.key[:]))
+			c.deletePrefix(tableIdleCursors.buildKey(r.ownerID[:], r.key[:]))
 		}
-		r.cursors = nil
-		c.deletePrefix(tableCursors.buildKey(r.ownerID[:], r.key[:]))
-		c.deletePrefix(tableIdleCursors.buildKey(r.ownerID[:], r.key[:]))
-		return true
-	})
+	}
 	for _, w := range watches {
 		if c.findReader(ownerID, w.key) == nil {
-			cursors := listValues[channel.Cursor](c, tableCursors.buildKey(ownerID[:], w.key[:]))
-			c.readers = append(c.readers, &reader{watch: w, ownerID: ownerID, hintKey: w.key.DeriveHintKey(), cursors: cursors})
+			r := &reader{watch: w, ownerID: ownerID}
+			c.readers.addReader(r)
+			c.readers.setCursors(r, listValues[channel.Cursor](c, tableCursors.buildKey(ownerID[:], w.key[:])))
 		}
 	}
 	if len(watches) == 0 {
@@ -77,7 +75,7 @@ func (c *Client) updateReaders(conversation *conversationRecord) {
 }
 
 func (c *Client) findReader(ownerID identifier, key channel.Key) *reader {
-	for _, r := range c.readers {
+	for _, r := range c.readers.listAll() {
 		if r.ownerID == ownerID && r.key == key {
 			return r
 		}
@@ -96,14 +94,14 @@ func (c *Client) updateCursor(r *reader, period channel.Period, change func(*cha
 	})
 	pendingKey, idleKey := r.buildCursorKey(tableCursors, period), r.buildCursorKey(tableIdleCursors, period)
 	if !isPending {
-		r.cursors = slices.Insert(r.cursors, index, cmp.Or(findTransient[channel.Cursor](c, idleKey), &channel.Cursor{Period: period}))
+		c.readers.setCursors(r, slices.Insert(r.cursors, index, cmp.Or(findTransient[channel.Cursor](c, idleKey), &channel.Cursor{Period: period})))
 	}
 	cursor := r.cursors[index]
 	change(cursor)
 	if cursor.CountPending() > 0 {
 		c.store.Put(pendingKey, store.Encode(cursor))
 	} else {
-		r.cursors = slices.Delete(r.cursors, index, index+1)
+		c.readers.setCursors(r, slices.Delete(r.cursors, index, index+1))
 		c.store.Delete(pendingKey)
 		putTransient(c, idleKey, period.LastRound, cursor)
 	}
@@ -133,8 +131,8 @@ func (c *Client) isPaused(r *reader) bool {
 // among the probes of a catch-up.
 func (c *Client) appendReadFlows(flows []flow) []flow {
 	var unpinned []flow
-	for _, r := range c.readers {
-		if len(r.cursors) == 0 || c.isPaused(r) {
+	for _, r := range c.readers.pending {
+		if c.isPaused(r) {
 			continue
 		}
 		reads := flow{r.kind != channelContact, r.cursors[0].OldestRound, &r.servedRound, func(plan *roundPlan) *task { return c.startRead(r, plan.round) }}
@@ -193,13 +191,7 @@ func (c *Client) consumeRecords(r *reader) {
 
 // resumeReaders processes the records that waited for an index.
 func (c *Client) resumeReaders() {
-	var pending []*reader // A record can change c.readers.
-	for _, r := range c.readers {
-		if len(r.cursors) > 0 {
-			pending = append(pending, r)
-		}
-	}
-	for _, r := range pending {
+	for _, r := range slices.Clone(c.readers.pending) { // A record can change the table.
 		c.consumeRecords(r)
 	}
 }

@@ -114,7 +114,9 @@ func (c *Client) finishRound(round uint64, results []onion.Result) {
 		}
 		started.handleResult(result)
 	}
-	delete(c.scheduler.tasks, round)
+	if delete(c.scheduler.tasks, round); len(c.scheduler.tasks) == 0 {
+		c.scheduler.tasks = nil // An idle round then reads no map.
+	}
 }
 
 // getCurrentRound returns the newest round that the mailbox tier is known to have reached.

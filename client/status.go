@@ -70,9 +70,8 @@ func (c *Client) isFlushed() bool {
 
 // hasReadThrough reports whether every record for this member from round or earlier has been processed.
 func (c *Client) hasReadThrough(round uint64) bool {
-	return c.progress.IndexRound >= round && !slices.ContainsFunc(c.readers, func(r *reader) bool {
-		return r.isBroadcast() && c.progress.BroadcastRound < round || r.hasPendingRecord(round) && !c.isPaused(r)
-	})
+	return c.progress.IndexRound >= round && (c.progress.BroadcastRound >= round || len(c.readers.broadcast.list) == 0) &&
+		!slices.ContainsFunc(c.readers.pending, func(r *reader) bool { return r.hasPendingRecord(round) && !c.isPaused(r) })
 }
 
 func (c *Client) computeStatus() Status {
@@ -80,7 +79,7 @@ func (c *Client) computeStatus() Status {
 		State: c.sessionStatus.State.String(), Cause: c.sessionStatus.Cause, CompletedReadCount: c.readCount, OutboxSize: len(c.outbox),
 		IsBackground: c.isBackground, IsBoosted: c.sessionStatus.IsBoosted, IsOverloaded: c.sessionStatus.SlotDivisor > 1,
 	}
-	for _, r := range c.readers {
+	for _, r := range c.readers.pending {
 		for _, cursor := range r.cursors {
 			status.PendingReadCount += cursor.CountPending()
 		}

@@ -88,7 +88,12 @@ func (id identifier) String() string {
 type record interface{ getKey() []byte }
 
 // saveRecord stores r as it is at the end of the transaction.
-func (c *Client) saveRecord(r record) { c.dirtyRecords[r] = true }
+func (c *Client) saveRecord(r record) {
+	if c.dirtyRecords == nil {
+		c.dirtyRecords = map[record]bool{}
+	}
+	c.dirtyRecords[r] = true
+}
 
 func (c *Client) deleteRecord(r record) {
 	delete(c.dirtyRecords, r)

@@ -57,7 +57,7 @@ func (c *Client) commitRecords() {
 		for dirty := range c.dirtyRecords {
 			c.store.Put(dirty.getKey(), store.Encode(dirty))
 		}
-		clear(c.dirtyRecords)
+		c.dirtyRecords = nil
 	}
 	if err := c.store.Commit(); err != nil {
 		c.stopClient(fmt.Errorf("the profile's store failed, and must be opened again: %w", err))

@@ -52,7 +52,18 @@ func TestHintsCountWrites(t *testing.T) {
 			}
 		}
 		slices.SortFunc(hints, bytes.Compare)
-		new(Matcher).Match(key, round, slices.Concat(slices.CompactFunc(hints, bytes.Equal)...), func(isDaily bool) { expected[isDaily]-- })
+		var matcher Matcher
+		matcher.AppendKey(Key{2}.DeriveHintKey())
+		matcher.AppendKey(Key{3}.DeriveHintKey())
+		matcher.AppendKey(key)
+		matcher.Match(round, nil, nil)
+		matcher.DeleteKey(0)
+		matcher.Match(round+windowRounds-rapid.Uint64Max(3*windowRounds).Draw(t, "offset"), nil, nil)
+		matcher.Match(round, slices.Concat(slices.CompactFunc(hints, bytes.Equal)...), func(keyIndex int, isDaily bool) {
+			if expected[isDaily]--; keyIndex != 1 {
+				t.Fatalf("the key index is %d, expected 1", keyIndex)
+			}
+		})
 		if expected[false] != 0 || expected[true] != 0 {
 			t.Fatalf("the match counts differ from the write counts by %v", expected)
 		}

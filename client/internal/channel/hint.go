@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"slices"
 
 	"hushmarket.example/hush/internal/symmetric"
 	"hushmarket.example/hush/onion"
@@ -49,15 +50,46 @@ func (k HintKey) ComputeHint(round uint64, ordinal int, isDaily bool) [onion.Hin
 	return hint
 }
 
-// Matcher searches the hints of a round for those of a channel. It holds only a buffer.
-type Matcher struct{ stream keystream }
+// windowRounds is the number of rounds whose keystreams a Matcher computes at a time.
+const windowRounds = 16
 
-// Match calls handleMatch for each of round's sorted, concatenated hints that belongs to key. A foreign
-// hint matches with probability 2^-29.
-func (m *Matcher) Match(key HintKey, round uint64, hints []byte, handleMatch func(isDaily bool)) {
-	key.fillKeystream(&m.stream, round)
-	for offset := 0; offset < len(m.stream); offset += onion.HintSize {
-		expected := binary.BigEndian.Uint32(m.stream[offset:])
+// Matcher searches indexes for the hints of a list of channels. The zero value has no channels.
+type Matcher struct {
+	keys []HintKey
+	// streams is empty, or holds the keystreams of the windowRounds rounds from firstRound, by round and
+	// then by key. A round thus reads adjacent bytes, and no AES key schedule.
+	streams    []keystream
+	firstRound uint64
+}
+
+// AppendKey adds a channel to the end of the list.
+func (m *Matcher) AppendKey(key HintKey) { m.keys, m.streams = append(m.keys, key), nil }
+
+// DeleteKey removes the channel at index.
+func (m *Matcher) DeleteKey(index int) {
+	m.keys, m.streams = slices.Delete(m.keys, index, index+1), nil
+}
+
+// Match calls handleMatch for each of round's sorted, concatenated hints that belongs to a channel. A
+// foreign hint matches a given channel with probability 2^-29.
+func (m *Matcher) Match(round uint64, hints []byte, handleMatch func(keyIndex int, isDaily bool)) {
+	keyCount := len(m.keys)
+	if len(m.streams) == 0 || round-m.firstRound >= windowRounds { // An earlier round wraps around.
+		m.firstRound, m.streams = round, slices.Grow(m.streams[:0], windowRounds*keyCount)[:windowRounds*keyCount]
+		for keyIndex, key := range m.keys {
+			for offset := range windowRounds {
+				key.fillKeystream(&m.streams[offset*keyCount+keyIndex], round+uint64(offset))
+			}
+		}
+	}
+	for keyIndex, stream := range m.streams[int(round-m.firstRound)*keyCount:][:keyCount] {
+		stream.findHints(hints, func(isDaily bool) { handleMatch(keyIndex, isDaily) })
+	}
+}
+
+func (s *keystream) findHints(hints []byte, handleMatch func(isDaily bool)) {
+	for offset := 0; offset < len(s); offset += onion.HintSize {
+		expected := binary.BigEndian.Uint32(s[offset:])
 		for rest := skipLesserHints(hints, expected&^dailyFlag); len(rest) > 0; rest = rest[onion.HintSize:] {
 			difference := binary.BigEndian.Uint32(rest) ^ expected
 			if difference > dailyFlag {
