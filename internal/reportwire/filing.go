@@ -72,7 +72,7 @@ func (f Filing) Seal(network *directory.Network, recipient *directory.Directory)
 			f.Category, len(f.Report), franking.MaxReportSize)
 	}
 	bodySize := network.OnionLayout.RecordBodySize
-	chunkSize, count := bodySize-fragmentHeaderSize, computeFragmentCount(bodySize, len(f.Report))
+	chunkSize, count := bodySize-fragmentHeaderSize, ComputeFragmentCount(bodySize, len(f.Report))
 	answerSecret := f.Secret.DeriveAnswerSecret()
 	plaintext := make([]byte, count*chunkSize-sealbox.Overhead)
 	copy(plaintext, answerSecret[:])
@@ -114,7 +114,7 @@ func VerifyAcknowledgement(network *directory.Network, write onion.Operation, ro
 // is not a fragment.
 func CountFragments(body []byte) int {
 	if len(body) <= fragmentHeaderSize || body[0] != formatVersion || body[1] >= body[2] ||
-		int(body[2]) > computeFragmentCount(len(body), franking.MaxReportSize) {
+		int(body[2]) > ComputeFragmentCount(len(body), franking.MaxReportSize) {
 		return 0
 	}
 	return int(body[2])
@@ -163,7 +163,8 @@ func parsePlaintext(plaintext []byte) *Opened {
 	return &Opened{AnswerSecret(plaintext), category, plaintext[plaintextHeaderSize:][:reportSize:reportSize]}
 }
 
-func computeFragmentCount(bodySize, reportSize int) int {
+// ComputeFragmentCount returns the number of writes that carry a report of reportSize bytes.
+func ComputeFragmentCount(bodySize, reportSize int) int {
 	chunkSize := bodySize - fragmentHeaderSize
 	return (sealbox.Overhead + plaintextHeaderSize + reportSize + chunkSize - 1) / chunkSize
 }

@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/reportwire"
 )
 
 const (
@@ -14,7 +15,8 @@ const (
 )
 
 type message struct {
-	sender int
+	sender, size int
+	isPost       bool
 	// readAt parallels recipients.
 	recipients                       []int
 	readAt                           []time.Duration
@@ -26,6 +28,8 @@ func (s *sliceState) addSend(event history.Event) {
 	s.Messages["sent"]++
 	s.messages[event.Message] = &message{
 		sender:        event.Member,
+		size:          int(event.Size),
+		isPost:        event.Group != 0,
 		recipients:    event.Recipients,
 		readAt:        slices.Repeat([]time.Duration{never}, len(event.Recipients)),
 		fragmentCount: 1,
@@ -70,12 +74,22 @@ func (s *sliceState) sampleStages(message *message, read history.Event) {
 	addStage(CloseToIndex, closedAt, indexAt)
 }
 
-// classifyMembers marks the online members whose fragments to write and to read outnumber their slots.
+// classifyMembers marks the online members whose writes and reads outnumber their slots. An author reads
+// its own posts. A report needs its fragments, which hold the text and the trailer, and one probe.
 func (s *sliceState) classifyMembers() {
 	for _, message := range s.messages {
 		s.getMember(message.sender).offeredSlotCount += message.fragmentCount
 		for _, recipient := range message.recipients {
 			s.getMember(recipient).offeredSlotCount += message.fragmentCount
+		}
+		if message.isPost {
+			s.getMember(message.sender).offeredSlotCount += message.fragmentCount
+		}
+	}
+	layout := s.network.OnionLayout
+	for _, report := range s.reports {
+		if message := s.messages[report.message]; message != nil {
+			s.getMember(report.reporter).offeredSlotCount += reportwire.ComputeFragmentCount(layout.RecordBodySize, message.size+layout.TrailerSize) + 1
 		}
 	}
 	slotCount := int(s.network.Parameters.ForegroundSlots) * int(s.network.CountRounds(s.workload.Warmup+s.duration))

@@ -9,6 +9,7 @@ import (
 
 type report struct {
 	reporter            int
+	message             uint64
 	kind                string
 	filedAt, answeredAt time.Duration
 }

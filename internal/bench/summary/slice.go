@@ -76,7 +76,7 @@ func (s *sliceState) AddEvent(event history.Event) {
 	case history.TypeAttempt, history.TypeState, history.TypeRead:
 		s.addMessageEvent(event)
 	case history.TypeReport:
-		s.reports[event.Report] = &report{reporter: event.Member, kind: event.Kind, filedAt: event.Time, answeredAt: never}
+		s.reports[event.Report] = &report{reporter: event.Member, message: event.Message, kind: event.Kind, filedAt: event.Time, answeredAt: never}
 	case history.TypeVerdict:
 		s.addVerdict(event)
 	case history.TypeReceipt:

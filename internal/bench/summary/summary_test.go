@@ -64,7 +64,7 @@ func TestFiguresOfMergedSlices(t *testing.T) {
 			{Time: time.Second, Type: history.TypeReference, CPU: 50 * time.Microsecond},
 		})...)
 	var overSlotRate []history.Event
-	for number := range uint64(21) { // 10 rounds have 20 slots
+	for number := range uint64(21) { // 10 s have 20 slots
 		overSlotRate = append(overSlotRate, buildDelivery(number+10, 2, 0, 7*time.Second)...)
 	}
 	summary, err := SummarizeFiles(first, writeHistory(t, 1, 2, overSlotRate...))
@@ -86,6 +86,20 @@ func TestFiguresOfMergedSlices(t *testing.T) {
 	}
 	if _, err := SummarizeFiles(first, first); err == nil {
 		t.Error("one slice was accepted twice")
+	}
+}
+
+func TestOwnPostsAndReportsAreOfferedLoad(t *testing.T) {
+	// Member 1 has 20 slots. A post takes 2 of them, and the report 3.
+	for postCount, expected := range map[uint64]int{8: 0, 9: 1} {
+		events := []history.Event{{Type: history.TypeSend, Member: 2, Message: 1, Size: 120}}
+		for number := range postCount {
+			events = append(events, history.Event{Type: history.TypeSend, Member: 1, Message: number + 2, Group: 1, Recipients: []int{2}})
+		}
+		events = append(events, history.Event{Type: history.TypeReport, Member: 1, Report: 1, Message: 1, Kind: history.ReportSampled})
+		if count := testutil.RequireValue(SummarizeFiles(writeHistory(t, 0, 1, events...))).Members["over_slot_rate"]; count != expected {
+			t.Errorf("with %d posts, %d members are over their slot rate, expected %d", postCount, count, expected)
+		}
 	}
 }
 
