@@ -34,10 +34,12 @@ func TestMessageCostsOneWriteAndOneRead(t *testing.T) {
 	// An author reads its own posts too, because a channel's records are consumed in order.
 	for id, authorReadCount := range map[string]int{contactID: 0, groupID: 6} {
 		for messageCount := 1; messageCount <= 3; messageCount++ {
+			expectedCount := len(bob.listTexts(id)) + messageCount
 			for range messageCount {
 				alice.sendText(id, "text")
 			}
-			expectEqual(t, "round count", s.runUntilIdle(), messageCount+1)
+			expectEqual(t, "round count", s.runUntil(func() bool { return len(bob.listTexts(id)) == expectedCount }), messageCount+1)
+			s.runUntilIdle()
 		}
 		s.runRounds(100)
 		s.expectOperations(alice, 6, authorReadCount)
