@@ -61,7 +61,7 @@ It needs one file descriptor for every 16 onions. See docs/performance.md.`,
 	set.IntVar(&size.OnionCount, "onions", 200_000, "number of onions in a round, a multiple of 16")
 	set.IntVar(&size.WriteCount, "writes", 8000, "number of writes in a round; each is also read, and the other onions are cover")
 	set.IntVar(&roundCount, "rounds", 3, "number of rounds")
-	set.DurationVar(&load.Cluster.RoundInterval, "round-interval", 4*time.Second, "time in which a round's onions must be admitted")
+	set.DurationVar((*time.Duration)(&load.Cluster.RoundInterval), "round-interval", 4*time.Second, "time in which a round's onions must be admitted")
 	set.IntVar(&load.Cluster.EntryShards, "entry-shards", 1, "number of entry shards")
 	set.IntVar(&load.Cluster.MailboxShards, "mailbox-shards", 1, "number of mailbox shards")
 	set.Uint32Var(&load.Cluster.Partitions, "partitions", 1, "number of partitions of each hop")

@@ -130,7 +130,7 @@ func (r *runner) prepareMembers(ctx context.Context) error {
 			return err
 		}
 	}
-	rampDuration, rampEnd := r.Plan.Workload.Warmup/rampDivisor, r.WarmupStart
+	rampDuration, rampEnd := time.Duration(r.Plan.Workload.Warmup)/rampDivisor, r.WarmupStart
 	if rampEnd.IsZero() {
 		rampEnd = time.Now().Add(rampDuration)
 	} else if delay := time.Since(rampEnd); delay > 0 {
@@ -157,7 +157,7 @@ func (r *runner) runStages(ctx context.Context) error {
 	if err := r.prepareMembers(ctx); err != nil {
 		return err
 	}
-	start := time.Now().Add(r.Plan.Workload.Warmup)
+	start := time.Now().Add(time.Duration(r.Plan.Workload.Warmup))
 	r.start.Store(&start)
 	r.writer.RecordEventAt(start, history.Event{Type: history.TypeStart})
 
@@ -172,7 +172,7 @@ func (r *runner) runStages(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	drainContext, cancel := context.WithTimeout(ctx, r.Plan.Workload.DrainTimeout)
+	drainContext, cancel := context.WithTimeout(ctx, time.Duration(r.Plan.Workload.DrainTimeout))
 	defer cancel()
 	r.generator.Drain(drainContext)
 	return ctx.Err()

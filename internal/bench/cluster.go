@@ -37,7 +37,7 @@ func StartCluster(ctx context.Context, rootDirectory string, load *workload.Work
 func describeNetwork(load *workload.Workload) provision.TestNetwork {
 	parameters := directory.NewDefaultParameters()
 	proto.Merge(parameters, &hushpb.Parameters{ // Merge skips the fields that are zero.
-		RoundIntervalMs: uint32(load.Cluster.RoundInterval.Milliseconds()),
+		RoundIntervalMs: uint32(time.Duration(load.Cluster.RoundInterval).Milliseconds()),
 		MaxRoundSize:    load.Cluster.MaxRoundSize,
 		RecordBodySize:  load.Cluster.RecordBodySize,
 		RecordsPerReply: load.Cluster.RecordsPerReply,

@@ -43,7 +43,7 @@ type NodeConfig struct {
 
 func parseNodeConfig(data []byte) (*NodeConfig, error) {
 	config := &NodeConfig{AdminAddress: DefaultAdminAddress}
-	if err := decodeTOML(data, config); err != nil {
+	if err := DecodeTOML(data, config); err != nil {
 		return nil, err
 	}
 	return config, config.validate()

@@ -21,8 +21,8 @@ func newTextReader(data []byte) *transform.Reader {
 	return transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
 }
 
-// decodeTOML refuses unknown keys, and gives the line of each error.
-func decodeTOML(data []byte, target any) error {
+// DecodeTOML refuses unknown keys, and gives the line of each error.
+func DecodeTOML(data []byte, target any) error {
 	err := toml.NewDecoder(newTextReader(data)).DisallowUnknownFields().Decode(target)
 	if unknown, found := errors.AsType[*toml.StrictMissingError](err); found {
 		var problems []error

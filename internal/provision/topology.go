@@ -54,7 +54,7 @@ func encodeTopology(t *hushpb.Topology) ([]byte, error) {
 
 func parseTopology(data []byte) (*hushpb.Topology, error) {
 	var file topologyFile
-	if err := decodeTOML(data, &file); err != nil {
+	if err := DecodeTOML(data, &file); err != nil {
 		return nil, err
 	}
 	operator, err := directory.ParseOperator(file.Operator)

@@ -101,7 +101,7 @@ func (s *Schedule) Run(ctx context.Context, start time.Time, writer *history.Wri
 	var running sync.WaitGroup
 	for _, fault := range s.faults {
 		running.Go(func() {
-			if notify.Sleep(ctx, time.Until(start.Add(fault.At))) == nil {
+			if notify.Sleep(ctx, time.Until(start.Add(time.Duration(fault.At)))) == nil {
 				fault.runSteps(ctx)
 				fault.recordRecovery(time.Now())
 			}

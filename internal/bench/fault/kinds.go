@@ -97,7 +97,7 @@ func newImpairmentKind(draw func(*injection) impairment.Impairment, laterSteps .
 }
 
 func waitForDuration(ctx context.Context, fault *injection, _ string) error {
-	_ = notify.Sleep(ctx, fault.Duration) // An interruption only shortens the fault.
+	_ = notify.Sleep(ctx, time.Duration(fault.Duration)) // An interruption only shortens the fault.
 	return nil
 }
 
@@ -107,7 +107,7 @@ func waitForExit(context.Context, *injection, string) error {
 }
 
 func throttleNode(ctx context.Context, fault *injection, nodeName string) error {
-	for start := time.Now(); time.Since(start) < fault.Duration && ctx.Err() == nil; time.Sleep(slowRunTime) {
+	for start := time.Now(); time.Since(start) < time.Duration(fault.Duration) && ctx.Err() == nil; time.Sleep(slowRunTime) {
 		err := fault.cluster.PauseNode(nodeName)
 		time.Sleep(slowPauseTime)
 		if err = errors.Join(err, fault.cluster.ResumeNode(nodeName)); err != nil {
@@ -124,7 +124,7 @@ func skewClock(ctx context.Context, fault *injection, nodeName string) error {
 	}
 	defer time.Sleep(clockPropagationDelay)
 	return errors.Join(
-		fault.cluster.SetClockOffset(offset+fault.ClockOffset, nodeName),
+		fault.cluster.SetClockOffset(offset+time.Duration(fault.ClockOffset), nodeName),
 		waitForDuration(ctx, fault, nodeName),
 		fault.cluster.SetClockOffset(offset, nodeName))
 }

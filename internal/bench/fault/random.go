@@ -72,7 +72,7 @@ func (s *Schedule) runRandomFaults(ctx context.Context, start time.Time) {
 			}
 		})
 	}
-	if interval := settings.OutageInterval; interval > 0 {
+	if interval := time.Duration(settings.OutageInterval); interval > 0 {
 		startSequence(interval/2, interval*3/2, func(random *rand.Rand) { s.runOutage(ctx, random) })
 	}
 	if len(s.randomKinds) == 0 {
@@ -83,7 +83,7 @@ func (s *Schedule) runRandomFaults(ctx context.Context, start time.Time) {
 		setsPerSequence = len(s.replicaSets)
 	}
 	for sets := range slices.Chunk(s.replicaSets, setsPerSequence) {
-		startSequence(settings.Gap, settings.Gap, func(random *rand.Rand) { s.runNodeFault(ctx, random, drawElement(random, sets)) })
+		startSequence(time.Duration(settings.Gap), time.Duration(settings.Gap), func(random *rand.Rand) { s.runNodeFault(ctx, random, drawElement(random, sets)) })
 	}
 }
 
@@ -95,7 +95,7 @@ func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Durati
 func (s *Schedule) runNodeFault(ctx context.Context, random *rand.Rand, set *replicaSet) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	fault := s.drawFault(random, s.randomKinds, s.load.RandomFaults.MaxDuration)
+	fault := s.drawFault(random, s.randomKinds, time.Duration(s.load.RandomFaults.MaxDuration))
 	fault.nodeNames = []string{drawElement(random, set.nodeNames)}
 	if group := drawElement(random, set.groups); random.IntN(3) > 0 {
 		if status, _ := s.cluster.GetNodeStatus(ctx, fault.nodeNames[0]); status.Detail != nil && status.Detail.FindReplica(group).Leader != "" {
@@ -123,8 +123,8 @@ func (s *Schedule) runOutage(ctx context.Context, random *rand.Rand) {
 func (s *Schedule) drawFault(random *rand.Rand, kindNames []string, maxDuration time.Duration) *injection {
 	return &injection{Schedule: s, seed: random.Uint64(), Fault: workload.Fault{
 		Kind:        drawElement(random, kindNames),
-		Duration:    drawDuration(random, maxDuration/20, maxDuration),
-		ClockOffset: drawElement(random, clockOffsets) * time.Duration(1-2*random.IntN(2)),
+		Duration:    workload.Duration(drawDuration(random, maxDuration/20, maxDuration)),
+		ClockOffset: workload.Duration(drawElement(random, clockOffsets)) * workload.Duration(1-2*random.IntN(2)),
 	}}
 }
 

@@ -51,7 +51,7 @@ func (g *Generator) generateFlood(ctx context.Context, start time.Time) error {
 	rate := flood.Rate * float64(len(g.flooders)) / float64(flood.Members)
 	random, reportCount := load.NewRandom("flood content", g.Plan.Slice.Index), 0
 	scheduleRandom := load.NewRandom("flood schedule", g.Plan.Slice.Index)
-	for at := range workload.DrawArrivals(scheduleRandom, rate, -load.Warmup, load.SumDurations()) {
+	for at := range workload.DrawArrivals(scheduleRandom, rate, -time.Duration(load.Warmup), load.SumDurations()) {
 		scheduled, scheduledKind := start.Add(at), kinds.DrawValue(scheduleRandom)
 		err := notify.Sleep(ctx, time.Until(scheduled))
 		if err != nil {
@@ -59,7 +59,7 @@ func (g *Generator) generateFlood(ctx context.Context, start time.Time) error {
 		}
 		source, kind := g.evidence.takeEvidence(random, scheduledKind)
 		for ; kind == "" && at >= 0; source, kind = g.evidence.takeEvidence(random, scheduledKind) {
-			if notify.Sleep(ctx, pollInterval) != nil || time.Since(scheduled) > load.DrainTimeout {
+			if notify.Sleep(ctx, pollInterval) != nil || time.Since(scheduled) > time.Duration(load.DrainTimeout) {
 				return cmp.Or(ctx.Err(), errors.New("the flood cannot start: no unreported message has been read"))
 			}
 		}

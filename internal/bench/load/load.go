@@ -124,10 +124,10 @@ func (g *Generator) boostMembers(ctx context.Context, start time.Time) error {
 		}
 		for _, member := range g.members {
 			if member.presence == workload.PresenceForeground && random.Float64() < phase.BoostedShare {
-				member.boostClient(phase.Duration)
+				member.boostClient(time.Duration(phase.Duration))
 			}
 		}
-		start = start.Add(phase.Duration)
+		start = start.Add(time.Duration(phase.Duration))
 	}
 	return nil
 }
@@ -191,7 +191,7 @@ func (g *Generator) Drain(ctx context.Context) {
 func (g *Generator) boostBackloggedMembers(minOutstandingCount int64) {
 	for _, member := range g.members {
 		if member.presence != workload.PresenceOffline && member.outstandingCount.Load() >= minOutstandingCount {
-			member.boostClient(g.Plan.Workload.DrainTimeout)
+			member.boostClient(time.Duration(g.Plan.Workload.DrainTimeout))
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (o Options) Validate() error {
 // DescribeCluster returns the argument of bench.StartCluster for the experiment.
 func (o Options) DescribeCluster() *workload.Workload {
 	return &workload.Workload{
-		Cluster: workload.Cluster{RoundInterval: o.RoundInterval},
+		Cluster: workload.Cluster{RoundInterval: workload.Duration(o.RoundInterval)},
 		Members: workload.Members{Count: o.BucketCount * membersPerBucket},
 	}
 }

@@ -92,7 +92,7 @@ func (s *sliceState) classifyMembers() {
 			s.getMember(report.reporter).offeredSlotCount += reportwire.ComputeFragmentCount(layout.RecordBodySize, message.size+layout.TrailerSize) + 1
 		}
 	}
-	slotCount := int(s.network.Parameters.ForegroundSlots) * int(s.network.CountRounds(s.workload.Warmup+s.duration))
+	slotCount := int(s.network.Parameters.ForegroundSlots) * int(s.network.CountRounds(time.Duration(s.workload.Warmup)+s.duration))
 	for _, member := range s.members {
 		if member.presence == workload.PresenceForeground && member.offeredSlotCount > slotCount {
 			member.isOverSlotRate = true

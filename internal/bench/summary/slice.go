@@ -60,7 +60,7 @@ func (s *sliceState) AddEvent(event history.Event) {
 		s.start, s.sliceStarts = event.Time, append(s.sliceStarts, s.origin.Add(event.Time))
 	}
 	event.Time -= s.start // Events of the set-up get very negative times.
-	isAfterSetup := event.Time >= -s.workload.Warmup
+	isAfterSetup := event.Time >= -time.Duration(s.workload.Warmup)
 	switch event.Type {
 	case history.TypeMember:
 		member := s.getMember(event.Member)

@@ -105,9 +105,9 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 	for range groupCount {
 		p.Groups = append(p.Groups, slices.Clone(p.random.Perm(foregroundCount)[:w.Groups.Size]))
 	}
-	start, end := -w.Warmup, time.Duration(0)
+	start, end := -time.Duration(w.Warmup), time.Duration(0)
 	for _, phase := range w.Phases {
-		end += phase.Duration
+		end += time.Duration(phase.Duration)
 		for at := range DrawArrivals(p.random, phase.Rate*(1-w.Groups.DeliveryShare)*p.senderShare, start, end) {
 			p.addDirectMessage(at)
 		}

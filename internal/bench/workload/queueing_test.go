@@ -105,7 +105,7 @@ func (s slotSchedule) simulateSlots(plan *Plan) (latencies []time.Duration) {
 			remainingCount++
 		}
 	}
-	start := -plan.Workload.Warmup
+	start := -time.Duration(plan.Workload.Warmup)
 	capacity := s.slotCount * int((plan.Workload.SumDurations()-start)/s.interval)
 	type flow struct {
 		member, peer, group int

@@ -8,9 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/BurntSushi/toml"
+	"github.com/pelletier/go-toml/v2"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/provision"
 )
 
 // Version is the version of the workload format.
@@ -19,15 +20,28 @@ const Version = 1
 // maxMessageCount bounds the memory of a plan.
 const maxMessageCount = 100_000_000
 
+// Duration is a time.Duration that a file writes as a string, such as "1m30s".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}
+
 // Workload is a validated workload file.
 type Workload struct {
 	Version int    `toml:"version"`
 	Name    string `toml:"name"`
 	Seed    uint64 `toml:"seed"`
 	// Warmup precedes the first phase, at its rate. Its answers are checked but not timed.
-	Warmup              time.Duration `toml:"warmup"`
-	DrainTimeout        time.Duration `toml:"drain_timeout"`
-	AllowFailedMessages bool          `toml:"allow_failed_messages"`
+	Warmup              Duration `toml:"warmup"`
+	DrainTimeout        Duration `toml:"drain_timeout"`
+	AllowFailedMessages bool     `toml:"allow_failed_messages"`
 
 	Cluster Cluster `toml:"cluster"`
 	Members Members `toml:"members"`
@@ -43,18 +57,18 @@ type Workload struct {
 
 // Cluster describes the cluster that a run starts for itself. A zero value means the default.
 type Cluster struct {
-	EntryShards     int           `toml:"entry_shards"`
-	MailboxShards   int           `toml:"mailbox_shards"`
-	Partitions      uint32        `toml:"partitions"`
-	RoundCapacity   uint32        `toml:"round_capacity"`
-	RoundInterval   time.Duration `toml:"round_interval"`
-	MaxRoundSize    uint32        `toml:"max_round_size"`
-	RecordBodySize  uint32        `toml:"record_body_size"`
-	RecordsPerReply uint32        `toml:"records_per_reply"`
-	CommitmentBatch uint32        `toml:"commitment_batch"`
-	ForegroundSlots uint32        `toml:"foreground_slots"`
-	EpochRounds     uint64        `toml:"epoch_rounds"`
-	OnionKeyRounds  uint64        `toml:"onion_key_rounds"`
+	EntryShards     int      `toml:"entry_shards"`
+	MailboxShards   int      `toml:"mailbox_shards"`
+	Partitions      uint32   `toml:"partitions"`
+	RoundCapacity   uint32   `toml:"round_capacity"`
+	RoundInterval   Duration `toml:"round_interval"`
+	MaxRoundSize    uint32   `toml:"max_round_size"`
+	RecordBodySize  uint32   `toml:"record_body_size"`
+	RecordsPerReply uint32   `toml:"records_per_reply"`
+	CommitmentBatch uint32   `toml:"commitment_batch"`
+	ForegroundSlots uint32   `toml:"foreground_slots"`
+	EpochRounds     uint64   `toml:"epoch_rounds"`
+	OnionKeyRounds  uint64   `toml:"onion_key_rounds"`
 }
 
 // Members describes the population.
@@ -80,7 +94,7 @@ type Groups struct {
 
 // Phase is one step of the rate schedule.
 type Phase struct {
-	Duration time.Duration `toml:"duration"`
+	Duration Duration `toml:"duration"`
 	// Rate is in deliveries per second, over all slices.
 	Rate float64 `toml:"rate"`
 	// BoostedShare is the share of the foreground members who ask for the per-member slot limit.
@@ -111,14 +125,14 @@ type Flood struct {
 // Fault is one element of the fault schedule. Package fault validates Kind and Target.
 type Fault struct {
 	// At is measured from the start of the first phase.
-	At       time.Duration `toml:"at"`
-	Kind     string        `toml:"kind"`
-	Target   string        `toml:"target"`
-	Duration time.Duration `toml:"duration"`
+	At       Duration `toml:"at"`
+	Kind     string   `toml:"kind"`
+	Target   string   `toml:"target"`
+	Duration Duration `toml:"duration"`
 	// Peers is a pattern of the nodes from which a partial_partition cuts the target off. It defaults to a random half.
 	Peers string `toml:"peers"`
 	// ClockOffset is used by the kind clock_skew.
-	ClockOffset time.Duration `toml:"clock_offset"`
+	ClockOffset Duration `toml:"clock_offset"`
 }
 
 // RandomFaults describes the faults that are drawn from the seed, throughout the phases.
@@ -128,12 +142,12 @@ type RandomFaults struct {
 	// Nodes is a pattern of node names. Only the replica sets with a matching node get faults.
 	Nodes string `toml:"nodes"`
 	// IsSequential allows only one such fault at a time in the whole cluster.
-	IsSequential bool          `toml:"sequential"`
-	MaxDuration  time.Duration `toml:"max_duration"`
+	IsSequential bool     `toml:"sequential"`
+	MaxDuration  Duration `toml:"max_duration"`
 	// Gap is the least time between a recovery and the next fault.
-	Gap time.Duration `toml:"gap"`
+	Gap Duration `toml:"gap"`
 	// OutageInterval, if not 0, is the mean time between faults of a whole replica set, operator or cluster.
-	OutageInterval time.Duration `toml:"outage_interval"`
+	OutageInterval Duration `toml:"outage_interval"`
 	// RestartingMembers keep their profiles on disk, and lose their memory again and again.
 	RestartingMembers int `toml:"restarting_members"`
 }
@@ -142,18 +156,14 @@ type RandomFaults struct {
 // "members.count = 10", whose keys replace those of the file.
 func Parse(text string, overrides ...string) (*Workload, error) {
 	workload := &Workload{
-		Warmup:       5 * time.Second,
-		DrainTimeout: 2 * time.Minute,
+		Warmup:       Duration(5 * time.Second),
+		DrainTimeout: Duration(2 * time.Minute),
 		Members:      Members{OnlineShare: 1, Contacts: 2},
-		RandomFaults: RandomFaults{Nodes: "*", MaxDuration: 5 * time.Second},
+		RandomFaults: RandomFaults{Nodes: "*", MaxDuration: Duration(5 * time.Second)},
 	}
 	for _, document := range append([]string{text}, overrides...) {
-		metadata, err := toml.Decode(document, workload)
-		if err != nil {
+		if err := provision.DecodeTOML([]byte(document), workload); err != nil {
 			return nil, err
-		}
-		if unknown := metadata.Undecoded(); len(unknown) > 0 {
-			return nil, fmt.Errorf("unknown key %s", unknown[0])
 		}
 	}
 	if len(workload.Sizes) == 0 {
@@ -171,7 +181,7 @@ func (w *Workload) Encode() (string, error) {
 // SumDurations returns the length of the measured period.
 func (w *Workload) SumDurations() (total time.Duration) {
 	for _, phase := range w.Phases {
-		total += phase.Duration
+		total += time.Duration(phase.Duration)
 	}
 	return total
 }
@@ -187,9 +197,12 @@ func (w *Workload) validate() error {
 		require(minimum <= value && value <= maximum, "%s is %v, expected %v to %v", key, value, minimum, maximum)
 	}
 	const maxSeconds, maxCount = 86_400, 10_000_000
+	requireDuration := func(key string, value Duration, minSeconds float64) {
+		requireRange(key+" in seconds", time.Duration(value).Seconds(), minSeconds, maxSeconds)
+	}
 	require(w.Version == Version, "version is %d, expected %d", w.Version, Version)
-	requireRange("warmup in seconds", w.Warmup.Seconds(), 0, maxSeconds)
-	requireRange("drain_timeout in seconds", w.DrainTimeout.Seconds(), 1, maxSeconds)
+	requireDuration("warmup", w.Warmup, 0)
+	requireDuration("drain_timeout", w.DrainTimeout, 1)
 	requireRange("members.count", float64(w.Members.Count), 2, maxCount)
 	requireRange("members.online_share", w.Members.OnlineShare, 0, 1)
 	requireRange("members.background_share", w.Members.BackgroundShare, 0, 1)
@@ -206,10 +219,10 @@ func (w *Workload) validate() error {
 	require(len(w.Phases) > 0, "at least one [[phase]] is required")
 	var messageCount float64
 	for _, phase := range w.Phases {
-		requireRange("phase.duration in seconds", phase.Duration.Seconds(), 0.001, maxSeconds)
+		requireDuration("phase.duration", phase.Duration, 0.001)
 		requireRange("phase.rate", phase.Rate, 0, maxCount)
 		requireRange("phase.boosted_share", phase.BoostedShare, 0, 1)
-		messageCount += phase.Rate * (phase.Duration + w.Warmup).Seconds()
+		messageCount += phase.Rate * time.Duration(phase.Duration+w.Warmup).Seconds()
 	}
 	requireRange("the message count", messageCount, 0, maxMessageCount)
 	for _, size := range w.Sizes {
@@ -225,12 +238,12 @@ func (w *Workload) validate() error {
 	requireRange("flood.rate", w.Flood.Rate, 0, maxCount)
 	require(w.Flood.Rate == 0 || (w.Flood.Members > 0 && slices.Max(weights) > 0), "flood.rate requires flood.members, and one of genuine, forged, altered and replayed")
 	for _, fault := range w.Faults {
-		requireRange("fault.at in seconds", fault.At.Seconds(), 0, maxSeconds)
-		requireRange("fault.duration in seconds", fault.Duration.Seconds(), 0, maxSeconds)
+		requireDuration("fault.at", fault.At, 0)
+		requireDuration("fault.duration", fault.Duration, 0)
 	}
-	requireRange("random_faults.max_duration in seconds", w.RandomFaults.MaxDuration.Seconds(), 0.001, maxSeconds)
-	requireRange("random_faults.gap in seconds", w.RandomFaults.Gap.Seconds(), 0, maxSeconds)
-	requireRange("random_faults.outage_interval in seconds", w.RandomFaults.OutageInterval.Seconds(), 0, maxSeconds)
+	requireDuration("random_faults.max_duration", w.RandomFaults.MaxDuration, 0.001)
+	requireDuration("random_faults.gap", w.RandomFaults.Gap, 0)
+	requireDuration("random_faults.outage_interval", w.RandomFaults.OutageInterval, 0)
 	requireRange("random_faults.restarting_members", float64(w.RandomFaults.RestartingMembers), 0, 64)
 	return errors.Join(problems...)
 }

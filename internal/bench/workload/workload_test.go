@@ -81,7 +81,8 @@ func TestPlanDependsOnlyOnTheSeed(t *testing.T) {
 
 func TestErrorsNameTheKey(t *testing.T) {
 	for override, expected := range map[string]string{
-		"members.cuont = 5":                   "unknown key members.cuont",
+		"members.cuont = 5":                   `unknown key "members.cuont"`,
+		`warmup = "5"`:                        "missing unit",
 		"members.online_share = nan":          "members.online_share is NaN",
 		"version = 2":                         "version is 2",
 		"flood.rate = 5":                      "flood.rate requires",
