@@ -2,6 +2,7 @@ package dataflow
 
 import (
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,7 +16,7 @@ type chunk struct {
 	isOverdue bool
 	manifest  *hushpb.Manifest
 	elements  [][]byte
-	// frame ends with flat, the concatenation of elements. Both are nil unless the chunk was parsed.
+	// frame ends with flat, the concatenation of elements. Both are nil unless the chunk was parsed or generated.
 	frame, flat []byte
 }
 
@@ -49,6 +50,24 @@ func parseChunk(frame []byte) (*chunk, error) {
 		return nil, errMalformedPart
 	}
 	return parsed, nil
+}
+
+func (p Part) countElements() int {
+	if p.Generator != nil {
+		return p.Generator.ElementCount
+	}
+	return len(p.Elements)
+}
+
+// getChunk returns an empty chunk for an index past the end.
+func (p Part) getChunk(index int, allocateFrame func(size int) []byte) (*chunk, error) {
+	first, end := index*ChunkSize, min((index+1)*ChunkSize, p.countElements())
+	if p.Generator == nil || first >= end {
+		return &chunk{elements: SliceChunk(p.Elements, index)}, nil
+	}
+	frame := allocateFrame((end - first) * p.Generator.ElementSize)
+	elements := slices.AppendSeq(make([][]byte, 0, end-first), slices.Chunk(frame, p.Generator.ElementSize))
+	return &chunk{elements: elements, frame: frame, flat: frame}, p.Generator.WriteElements(first, end, frame)
 }
 
 // CountChunks returns the number of chunks in a part of elementCount elements.

@@ -1,7 +1,6 @@
 package dataflow
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,56 +69,49 @@ func (c *collector) receiveChunk(index int, received *chunk) {
 	copy(SliceChunk(c.Elements, index), received.elements)
 }
 
-// frameBuffers holds the frames that no Consumer is using. Only a dispatcher's frames enter it, and no
-// Part ever refers to those, so neither a hedged copy nor a slow reader can see a recycled buffer.
+// frameBuffers holds buffers that one goroutine fills, processes and releases. No Part ever refers to
+// them, so neither a hedged copy nor a slow reader can see a recycled buffer.
 var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// dispatcher is the sink that runs a Consumer on all cores.
-type dispatcher struct {
-	consumer Consumer
-	queue    chan func() error
-	workers  errgroup.Group
-}
-
-func newDispatcher(consumer Consumer) *dispatcher {
-	return &dispatcher{consumer: consumer, queue: make(chan func() error, runtime.GOMAXPROCS(0))}
-}
-
-func (d *dispatcher) allocateFrame(size int) []byte {
+func acquireFrame(size int) []byte {
 	return slices.Grow((*frameBuffers.Get().(*[]byte))[:0], size)[:size]
 }
 
-func (d *dispatcher) receiveManifest(manifest *hushpb.Manifest) {
-	d.consumer.ConsumeManifest(manifest)
-	for range min(cap(d.queue), CountChunks(int(manifest.ElementCount))) {
-		d.workers.Go(func() (err error) {
-			for consumeChunk := range d.queue {
-				if err == nil {
-					err = consumeChunk()
-				}
-			}
-			return err
-		})
+func releaseFrame(frame []byte) {
+	if frame != nil {
+		frameBuffers.Put(&frame)
 	}
 }
 
+// dispatcher is the sink that runs a Consumer. A stripe's goroutine consumes its own chunks, which are in
+// its core's cache, unless a core without a stripe is idle.
+type dispatcher struct {
+	consumer     Consumer
+	extraWorkers errgroup.Group
+	chunkErrors  []error
+}
+
+func (d *dispatcher) allocateFrame(size int) []byte { return acquireFrame(size) }
+
+func (d *dispatcher) receiveManifest(manifest *hushpb.Manifest) {
+	d.chunkErrors = make([]error, CountChunks(int(manifest.ElementCount)))
+	d.consumer.ConsumeManifest(manifest)
+}
+
 func (d *dispatcher) receiveChunk(index int, received *chunk) {
-	d.queue <- func() error {
+	consumeChunk := func() error {
 		frame, flat := received.frame, received.flat
-		if frame == nil { // The part is local.
-			frame = d.allocateFrame(0)
+		if frame == nil {
+			frame = acquireFrame(0)
 			for _, element := range received.elements {
 				frame = append(frame, element...)
 			}
 			flat = frame
 		}
-		defer frameBuffers.Put(&frame)
+		defer releaseFrame(frame)
 		return d.consumer.ConsumeChunk(index, received.elements, flat)
 	}
-}
-
-// waitForWorkers returns the consumer's error. No chunk may arrive after the call.
-func (d *dispatcher) waitForWorkers() error {
-	close(d.queue)
-	return d.workers.Wait()
+	if !d.extraWorkers.TryGo(consumeChunk) {
+		d.chunkErrors[index] = consumeChunk()
+	}
 }

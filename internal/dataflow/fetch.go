@@ -3,11 +3,13 @@ package dataflow
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/parallel"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -28,9 +30,10 @@ type Consumer interface {
 
 // Stream passes the first part of a task's output to consumer, from any node that can run the task.
 func (e *Engine) Stream(ctx context.Context, plan *hushpb.RoundPlan, task Task, consumer Consumer) error {
-	target := newDispatcher(consumer)
+	target := &dispatcher{consumer: consumer}
+	target.extraWorkers.SetLimit(max(runtime.GOMAXPROCS(0)-maxStripeCount, 0))
 	err := e.fetchPart(ctx, plan, task, nil, maxStripeCount, nil, target)
-	return cmp.Or(target.waitForWorkers(), err)
+	return cmp.Or(target.extraWorkers.Wait(), cmp.Or(target.chunkErrors...), err)
 }
 
 // Fetch returns one part of a task's output, from any node that can run the task.
@@ -110,9 +113,16 @@ func (e *Engine) fetchLocal(ctx context.Context, request *hushpb.FetchRequest, r
 	if err != nil {
 		return err
 	}
-	err = target.acceptManifest(part.Manifest)
-	for index := 0; index < CountChunks(len(part.Elements)) && err == nil; index++ {
-		err = target.acceptChunk(index, &chunk{elements: SliceChunk(part.Elements, index)})
+	if err := target.acceptManifest(part.Manifest); err != nil {
+		return err
 	}
-	return err
+	chunkErrors := make([]error, CountChunks(part.countElements()))
+	parallel.RunTasks(len(chunkErrors), func(index int) {
+		next, err := part.getChunk(index, target.sink.allocateFrame)
+		if err == nil {
+			err = target.acceptChunk(index, next)
+		}
+		chunkErrors[index] = err
+	})
+	return cmp.Or(chunkErrors...)
 }

@@ -55,7 +55,7 @@ func (e *Engine) computePart(ctx context.Context, request *hushpb.FetchRequest, 
 	}
 	part, err := output.SelectPart(request.Selector)
 	part.Manifest = &hushpb.Manifest{
-		ElementCount: uint32(len(part.Elements)),
+		ElementCount: uint32(part.countElements()),
 		InputCount:   part.Manifest.GetInputCount(),
 		OutputCount:  part.Manifest.GetOutputCount(),
 		DroppedCount: part.Manifest.GetDroppedCount(),

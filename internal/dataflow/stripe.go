@@ -86,11 +86,17 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 }
 
 // writeStripe writes at least one frame, which has the manifest.
-func writeStripe(response *transport.BulkConn, part Part, stripe, stripeCount int) (err error) {
-	for index := stripe; err == nil && (index == stripe || index < CountChunks(len(part.Elements))); index += stripeCount {
-		next := chunk{manifest: part.Manifest, elements: SliceChunk(part.Elements, index)}
-		err = response.WriteFrame(next.encodeHeader(), next.elements...)
-		part.Manifest = nil
+func writeStripe(response *transport.BulkConn, part Part, stripe, stripeCount int) error {
+	for index := stripe; index == stripe || index < CountChunks(part.countElements()); index += stripeCount {
+		next, err := part.getChunk(index, acquireFrame)
+		if err != nil {
+			return err
+		}
+		next.manifest, part.Manifest = part.Manifest, nil
+		if err := response.WriteFrame(next.encodeHeader(), next.elements...); err != nil {
+			return err
+		}
+		releaseFrame(next.frame)
 	}
-	return err
+	return nil
 }

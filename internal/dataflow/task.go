@@ -56,6 +56,16 @@ type Part struct {
 	// Manifest may be nil. The engine sets element_count in the copy that it sends.
 	Manifest *hushpb.Manifest
 	Elements [][]byte
+	// Generator, if not nil, replaces Elements in a task's output. A fetched part always has Elements.
+	Generator *Generator
+}
+
+// Generator computes a part's elements as they are sent, so that they are never stored.
+type Generator struct {
+	ElementCount, ElementSize int
+	// WriteElements overwrites all of output with elements first to end-1. It is called concurrently,
+	// and again for each fetch, and must always write the same bytes.
+	WriteElements func(first, end int, output []byte) error
 }
 
 // Output is the result of a task. The engine keeps it in memory until the round is finished.

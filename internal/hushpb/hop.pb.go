@@ -99,7 +99,9 @@ func (x *Binding) GetInputDigest() []byte {
 }
 
 type BindResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node name of the group's leader, which commits a binding one round trip sooner than a follower.
+	Leader        string `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +134,13 @@ func (x *BindResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BindResponse.ProtoReflect.Descriptor instead.
 func (*BindResponse) Descriptor() ([]byte, []int) {
 	return file_hush_v1_hop_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BindResponse) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
 }
 
 type GetRoundKeysRequest struct {
@@ -515,8 +524,9 @@ const file_hush_v1_hop_proto_rawDesc = "" +
 	"\n" +
 	"reply_pass\x18\x03 \x01(\bR\treplyPass\x12\x1c\n" +
 	"\tpartition\x18\x04 \x01(\rR\tpartition\x12!\n" +
-	"\finput_digest\x18\x05 \x01(\fR\vinputDigest\"\x0e\n" +
-	"\fBindResponse\"+\n" +
+	"\finput_digest\x18\x05 \x01(\fR\vinputDigest\"&\n" +
+	"\fBindResponse\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"+\n" +
 	"\x13GetRoundKeysRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\"p\n" +
 	"\tRoundKeys\x12\x1b\n" +

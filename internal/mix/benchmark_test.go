@@ -25,9 +25,11 @@ const (
 	benchmarkPosition = 3
 )
 
+var benchmarkPlan = &hushpb.RoundPlan{Round: benchmarkRound, PartitionCount: 1}
+
 // mixForward is one hop's forward work without its network: hash, peel, commit, mask and shuffle.
 func mixForward(t testing.TB, network *directory.Network, position int, keys *hopKeys, elements [][]byte) [][]byte {
-	task, err := newPeelTask(network, position, benchmarkRound, keys)
+	task, err := newPeelTask(network, position, benchmarkPlan, keys)
 	testutil.RequireNoError(t, err)
 	input := &boundInput{processor: task}
 	input.ConsumeManifest(&hushpb.Manifest{ElementCount: uint32(len(elements))})
@@ -39,8 +41,8 @@ func mixForward(t testing.TB, network *directory.Network, position int, keys *ho
 		}
 		testutil.RequireNoError(t, input.ConsumeChunk(index, dataflow.SliceChunk(elements, index), flat))
 	}
-	task.routeOutputs(1)
-	shuffled, _ := shuffleParts(task.Output.(dataflow.Parts))
+	task.routeOutputs()
+	shuffled, _ := shuffleParts(task.Output.(dataflow.Parts), 1)
 	if len(shuffled.origins) != len(elements) {
 		t.Fatalf("position %d output %d of %d onions", position, len(shuffled.origins), len(elements))
 	}

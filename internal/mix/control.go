@@ -85,7 +85,7 @@ func (c *Control) Bind(ctx context.Context, binding *hushpb.Binding) (*hushpb.Bi
 		c.env.Logger.Warn("refused an input", "round", binding.Round, "reply_pass", binding.ReplyPass, "reason", string(refusal))
 		return nil, status.Errorf(codes.FailedPrecondition, "round %d: %s", binding.Round, refusal)
 	}
-	return &hushpb.BindResponse{}, nil
+	return &hushpb.BindResponse{Leader: c.group.Status().Leader}, nil
 }
 
 // GetRoundKeys implements hushpb.HopControlServer.

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/parallel"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/onion"
 )
@@ -19,15 +20,15 @@ import (
 // extractOperations is the exit's processChunk. Each output is: input index, operation, and for a
 // write, its trailer. Cover ends here. The exit does not shuffle, because its operator also runs the
 // mailbox tier, and it need not drop duplicates, because every operation is idempotent.
-func (t *peelTask) extractOperations(first, count int, input []byte) error {
+func (t *peelTask) extractOperations(first int, layers onion.Layers, input []byte, scratch *chunkScratch) error {
 	layout, inputStride := t.network.OnionLayout, t.getElementSize()
 	operationSize, trailerOffset := layout.OperationSize(), layout.OnionSize(t.position)
-	layers, operations := t.layers.Slice(first, first+count), make([]byte, count*operationSize)
+	operations := resizeBuffer(&scratch.operations, len(layers.Valid)*operationSize)
 	if err := t.peeler.PeelOnions(layers, input, inputStride, operations, operationSize); err != nil {
 		return err
 	}
 	// Every input is a leaf. In trees of writes only, a sender's leaf indexes would count the other writes.
-	trailers := make([]byte, count*layout.TrailerSize)
+	trailers := resizeBuffer(&scratch.trailers, len(layers.Valid)*layout.TrailerSize)
 	if err := t.committer.CommitAndMask(layers.MaskSeeds, input[trailerOffset:], inputStride, trailers, layout.TrailerSize); err != nil {
 		return err
 	}
@@ -43,15 +44,16 @@ func (t *peelTask) extractOperations(first, count int, input []byte) error {
 		}
 		element := binary.BigEndian.AppendUint32(make([]byte, 0, dataflow.InputIndexSize+operationSize+len(trailer)), uint32(first+index))
 		t.outputs[first+index] = append(append(element, encoded...), trailer...)
+		t.destinations[first+index] = uint16(dataflow.AddressPartitionOf(operation.Address))
 	}
 	return nil
 }
 
 // operationOutput gives each mailbox shard the operations on its addresses.
 type operationOutput struct {
-	layout   onion.Layout
-	manifest *hushpb.Manifest
-	elements [][]byte
+	manifest          *hushpb.Manifest
+	elements          [][]byte
+	addressPartitions []uint16
 }
 
 func (o operationOutput) SelectPart(selector *hushpb.Selector) (dataflow.Part, error) {
@@ -60,15 +62,8 @@ func (o operationOutput) SelectPart(selector *hushpb.Selector) (dataflow.Part, e
 		return dataflow.Part{}, status.Errorf(codes.InvalidArgument, "address_partitions must have %d bytes", len(partitions))
 	}
 	part := dataflow.Part{Manifest: o.manifest}
-	for _, element := range o.elements {
-		if element == nil {
-			continue
-		}
-		operation, err := o.layout.ParseOperation(element[dataflow.InputIndexSize:][:o.layout.OperationSize()])
-		if err != nil {
-			return dataflow.Part{}, err
-		}
-		if partitions.Contains(dataflow.AddressPartitionOf(operation.Address)) {
+	for index, element := range o.elements {
+		if element != nil && partitions.Contains(int(o.addressPartitions[index])) {
 			part.Elements = append(part.Elements, element)
 		}
 	}
@@ -90,20 +85,20 @@ func (w *Worker) runExitWrap(ctx context.Context, plan *hushpb.RoundPlan, partit
 		return nil, err
 	}
 	peeled := forward.(*peelTask)
-	results, digest, err := collectResults(parts, len(peeled.outputs))
+	results, err := collectResults(parts, len(peeled.outputs))
 	if err != nil {
 		return nil, err
 	}
-	if err := w.bindInput(ctx, plan, true, partition, digest); err != nil {
+	if err := w.bindInput(ctx, plan, true, partition, hashResults(results)); err != nil {
 		return nil, err
 	}
-	return peeled.sealResults(partition, results)
+	return peeled.sealResults(partition, results), nil
 }
 
-func (t *peelTask) sealResults(partition uint32, results [][]byte) (dataflow.Parts, error) {
-	hasReply := func(index int) bool { return t.layers.Valid[index] }
+func (t *peelTask) sealResults(partition uint32, results [][]byte) dataflow.Parts {
+	hasReply := func(index int) bool { return t.isValid[index] }
 	return t.buildReplies(partition, hasReply, func(first, end int, output []byte) error {
-		return t.network.OnionLayout.SealReplies(t.layers.ReplyKeys[first:end], results[first:end], output)
+		return t.network.OnionLayout.SealReplies(t.replyKeys[first:end], results[first:end], output)
 	})
 }
 
@@ -128,20 +123,32 @@ func (w *Worker) listResultTasks(ctx context.Context, round uint64) ([]dataflow.
 	return tasks, nil
 }
 
-// collectResults puts the results in input order, and hashes them for the reply binding.
-func collectResults(parts []dataflow.Part, inputCount int) (results [][]byte, digest [sha256.Size]byte, err error) {
-	results = make([][]byte, inputCount)
-	hash := sha256.New()
-	var length [4]byte
+// collectResults puts the results in input order.
+func collectResults(parts []dataflow.Part, inputCount int) ([][]byte, error) {
+	results := make([][]byte, inputCount)
 	for _, part := range parts {
 		for _, element := range part.Elements {
 			if len(element) < dataflow.InputIndexSize || int64(binary.BigEndian.Uint32(element)) >= int64(inputCount) {
-				return nil, digest, status.Errorf(codes.InvalidArgument, "a result has no input index below %d", inputCount)
+				return nil, status.Errorf(codes.InvalidArgument, "a result has no input index below %d", inputCount)
 			}
 			results[binary.BigEndian.Uint32(element)] = element[dataflow.InputIndexSize:]
-			hash.Write(binary.BigEndian.AppendUint32(length[:0], uint32(len(element))))
-			hash.Write(element)
 		}
 	}
-	return results, [sha256.Size]byte(hash.Sum(nil)), nil
+	return results, nil
+}
+
+// hashResults returns the digest for the exit's reply binding.
+func hashResults(results [][]byte) [sha256.Size]byte {
+	chunkCount := dataflow.CountChunks(len(results))
+	chunkDigests := make([]byte, chunkCount*sha256.Size)
+	parallel.RunTasks(chunkCount, func(index int) {
+		hash := sha256.New()
+		var length [4]byte
+		for _, result := range dataflow.SliceChunk(results, index) {
+			hash.Write(binary.BigEndian.AppendUint32(length[:0], uint32(len(result))))
+			hash.Write(result)
+		}
+		hash.Sum(chunkDigests[:index*sha256.Size])
+	})
+	return sha256.Sum256(chunkDigests)
 }

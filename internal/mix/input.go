@@ -41,7 +41,7 @@ func (w *Worker) processInput(ctx context.Context, plan *hushpb.RoundPlan, sourc
 
 func (b *boundInput) ConsumeManifest(manifest *hushpb.Manifest) {
 	b.manifest = manifest
-	b.chunkDigests = make([]byte, (int(manifest.ElementCount)+dataflow.ChunkSize-1)/dataflow.ChunkSize*sha256.Size)
+	b.chunkDigests = make([]byte, dataflow.CountChunks(int(manifest.ElementCount))*sha256.Size)
 	b.processor.allocate(int(manifest.ElementCount))
 }
 

@@ -26,7 +26,7 @@ func TestExitCommitmentIsIndependentOfOtherOperations(t *testing.T) {
 		elements = mixForward(t, network, position, &keys[position-1], elements)
 	}
 	extractSecondWrite := func() []byte {
-		task, err := newPeelTask(network, onion.HopCount, benchmarkRound, &keys[onion.HopCount-1])
+		task, err := newPeelTask(network, onion.HopCount, benchmarkPlan, &keys[onion.HopCount-1])
 		testutil.RequireNoError(t, err)
 		task.allocate(len(elements))
 		testutil.RequireNoError(t, task.processChunk(0, elements, slices.Concat(elements...)))

@@ -140,7 +140,7 @@ func TestRolledBackHopDoesNotBindARoundAgain(t *testing.T) {
 	bindRound := func(round uint64, digest string, timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		return requestBinding(ctx, chain.getEnvironment("hop2-1"), &hushpb.Binding{Round: round, InputDigest: []byte(digest)})
+		return (&Worker{env: chain.getEnvironment("hop2-1")}).requestBinding(ctx, &hushpb.Binding{Round: round, InputDigest: []byte(digest)})
 	}
 	round := chain.planRound(1).Round
 	testutil.RequireNoError(t, bindRound(round, "first", time.Minute))

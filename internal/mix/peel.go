@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"slices"
+	"sync"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/dataflow"
@@ -28,17 +30,36 @@ type peelTask struct {
 	// Output is set by routeOutputs.
 	dataflow.Output
 
-	network   *directory.Network
-	position  int
-	round     uint64
-	keys      *hopKeys
-	peeler    *onion.Peeler
-	committer *franking.Committer
-	sortPRF   cipher.Block
+	network        *directory.Network
+	position       int
+	round          uint64
+	partitionCount uint32
+	keys           *hopKeys
+	peeler         *onion.Peeler
+	committer      *franking.Committer
+	sortPRF        cipher.Block
 
-	layers onion.Layers
+	isValid   []bool
+	replyKeys []onion.ReplyKey
 	// outputs[i] is nil if input i goes no further.
 	outputs [][]byte
+	// destinations[i] is the output partition of outputs[i], or at the exit its address partition.
+	destinations []uint16
+}
+
+// chunkScratch holds what only one call of processChunk needs.
+type chunkScratch struct {
+	encs                 [dataflow.ChunkSize][onion.EncSize]byte
+	maskSeeds            [dataflow.ChunkSize]franking.MaskSeed
+	tags                 [dataflow.ChunkSize]franking.SignedTag
+	operations, trailers []byte
+}
+
+var chunkScratches = sync.Pool{New: func() any { return new(chunkScratch) }}
+
+func resizeBuffer(buffer *[]byte, size int) []byte {
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	return *buffer
 }
 
 func (w *Worker) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
@@ -46,7 +67,7 @@ func (w *Worker) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition 
 	if err != nil {
 		return nil, err
 	}
-	task, err := newPeelTask(w.env.Network, int(w.env.Operator), plan.Round, keys)
+	task, err := newPeelTask(w.env.Network, int(w.env.Operator), plan, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +79,7 @@ func (w *Worker) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition 
 	if err != nil {
 		return nil, err
 	}
-	manifest := task.routeOutputs(plan.PartitionCount)
+	manifest := task.routeOutputs()
 	if w.env.Operator != directory.Entry {
 		manifest.Upstream = upstream
 	}
@@ -67,7 +88,8 @@ func (w *Worker) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition 
 	return task, nil
 }
 
-func newPeelTask(network *directory.Network, position int, round uint64, keys *hopKeys) (*peelTask, error) {
+func newPeelTask(network *directory.Network, position int, plan *hushpb.RoundPlan, keys *hopKeys) (*peelTask, error) {
+	round := plan.Round
 	peeler, peelerError := onion.NewPeeler(onion.PeelerConfig{
 		Layout: network.OnionLayout, Network: network.ID, Position: position, Round: round,
 		DirectoryDigest: keys.directoryDigest, PrivateKey: keys.onionKey,
@@ -78,7 +100,10 @@ func newPeelTask(network *directory.Network, position int, round uint64, keys *h
 	})
 	sortKey := keys.deriveRoundKey("sort", round)
 	sortPRF, prfError := aes.NewCipher(sortKey[:])
-	task := &peelTask{network: network, position: position, round: round, keys: keys, peeler: peeler, committer: committer, sortPRF: sortPRF}
+	task := &peelTask{
+		network: network, position: position, round: round, partitionCount: plan.PartitionCount,
+		keys: keys, peeler: peeler, committer: committer, sortPRF: sortPRF,
+	}
 	return task, errors.Join(peelerError, committerError, prfError)
 }
 
@@ -90,15 +115,18 @@ func (t *peelTask) getElementSize() int {
 }
 
 func (t *peelTask) allocate(elementCount int) {
-	t.layers, t.outputs = onion.NewLayers(elementCount), make([][]byte, elementCount)
+	t.isValid, t.replyKeys = make([]bool, elementCount), make([]onion.ReplyKey, elementCount)
+	t.outputs, t.destinations = make([][]byte, elementCount), make([]uint16, elementCount)
 }
 
 // processChunk turns each input into: sort key, inner onion, trailer.
 func (t *peelTask) processChunk(first int, elements [][]byte, input []byte) error {
+	scratch, count, inputStride := chunkScratches.Get().(*chunkScratch), len(elements), t.getElementSize()
+	defer chunkScratches.Put(scratch)
+	layers := onion.Layers{Valid: t.isValid[first:][:count], ReplyKeys: t.replyKeys[first:][:count], Encs: scratch.encs[:count], MaskSeeds: scratch.maskSeeds[:count]}
 	if t.position == onion.HopCount {
-		return t.extractOperations(first, len(elements), input)
+		return t.extractOperations(first, layers, input, scratch)
 	}
-	layers, inputStride := t.layers.Slice(first, first+len(elements)), t.getElementSize()
 	trailerOffset := sortKeySize + t.network.OnionLayout.OnionSize(t.position+1)
 	outputStride := trailerOffset + t.network.FrankingLayout.TrailerSizeAfter(t.position)
 	output := make([]byte, len(elements)*outputStride)
@@ -110,7 +138,7 @@ func (t *peelTask) processChunk(first int, elements [][]byte, input []byte) erro
 	if err := t.peeler.PeelOnions(layers, onions, inputStride, output[sortKeySize:], outputStride); err != nil {
 		return err
 	}
-	trailers, trailerStride, err := t.getTrailers(layers, input)
+	trailers, trailerStride, err := t.getTrailers(layers, input, scratch)
 	if err != nil {
 		return err
 	}
@@ -121,19 +149,19 @@ func (t *peelTask) processChunk(first int, elements [][]byte, input []byte) erro
 		if isValid {
 			element := output[index*outputStride:][:outputStride]
 			t.computeSortKey(element[:sortKeySize], &layers.Encs[index])
-			t.outputs[first+index] = element
+			t.outputs[first+index], t.destinations[first+index] = element, findOutputPartition(element, t.partitionCount)
 		}
 	}
 	return nil
 }
 
 // getTrailers returns the trailers to which this hop commits. The entry creates them.
-func (t *peelTask) getTrailers(layers onion.Layers, input []byte) (trailers []byte, stride int, err error) {
+func (t *peelTask) getTrailers(layers onion.Layers, input []byte, scratch *chunkScratch) (trailers []byte, stride int, err error) {
 	inputStride := t.getElementSize()
 	if t.position > 1 {
 		return input[t.network.OnionLayout.OnionSize(t.position):], inputStride, nil
 	}
-	tags := make([]franking.SignedTag, len(layers.Valid))
+	tags := scratch.tags[:len(layers.Valid)]
 	for index := range tags {
 		tag, element := &tags[index], input[index*inputStride:]
 		tag.Round = t.round
@@ -141,7 +169,7 @@ func (t *peelTask) getTrailers(layers onion.Layers, input []byte) (trailers []by
 		element = element[copy(tag.Tag[:], element):]
 		copy(tag.Signature[:], element)
 	}
-	trailers = make([]byte, len(tags)*franking.InitialTrailerSize)
+	trailers = resizeBuffer(&scratch.trailers, len(tags)*franking.InitialTrailerSize)
 	err = franking.BuildInitialTrailers(t.network.ID, t.keys.envelopeKey, tags, layers.MaskSeeds, trailers, franking.InitialTrailerSize)
 	return trailers, franking.InitialTrailerSize, err
 }
@@ -155,15 +183,15 @@ func (t *peelTask) computeSortKey(sortKey []byte, enc *[onion.EncSize]byte) {
 
 // findOutputPartition maps an exchange element to a partition by its sort key, which no sender
 // can predict. Copies of one onion have one sort key, and so meet in one partition.
-func findOutputPartition(element []byte, partitionCount uint32) uint64 {
+func findOutputPartition(element []byte, partitionCount uint32) uint16 {
 	partition, _ := bits.Mul64(binary.BigEndian.Uint64(element), uint64(partitionCount))
-	return partition
+	return uint16(partition)
 }
 
 // routeOutputs divides the outputs among their consumers, and returns the manifest of every part.
-func (t *peelTask) routeOutputs(partitionCount uint32) *hushpb.Manifest {
+func (t *peelTask) routeOutputs() *hushpb.Manifest {
 	manifest := &hushpb.Manifest{InputCount: uint32(len(t.outputs))}
-	for _, isValid := range t.layers.Valid {
+	for _, isValid := range t.isValid {
 		if isValid {
 			manifest.OutputCount++
 		} else {
@@ -171,16 +199,16 @@ func (t *peelTask) routeOutputs(partitionCount uint32) *hushpb.Manifest {
 		}
 	}
 	if t.position == onion.HopCount {
-		t.Output = operationOutput{t.network.OnionLayout, manifest, t.outputs}
+		t.Output = operationOutput{manifest, t.outputs, t.destinations}
 		return manifest
 	}
-	parts := make(dataflow.Parts, partitionCount)
+	parts := make(dataflow.Parts, t.partitionCount)
 	for index := range parts {
 		parts[index] = dataflow.Part{Manifest: manifest, Elements: make([][]byte, 0, len(t.outputs)/len(parts))}
 	}
-	for _, element := range t.outputs {
+	for index, element := range t.outputs {
 		if element != nil {
-			part := &parts[findOutputPartition(element, partitionCount)]
+			part := &parts[t.destinations[index]]
 			part.Elements = append(part.Elements, element)
 		}
 	}

@@ -3,9 +3,7 @@ package mix
 import (
 	"bytes"
 	"context"
-	"runtime"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -58,49 +56,41 @@ func (w *Worker) runWrap(ctx context.Context, plan *hushpb.RoundPlan, partition 
 	if err != nil {
 		return nil, err
 	}
-	return forward.(*peelTask).wrapReplies(partition, parts)
+	return forward.(*peelTask).wrapReplies(partition, parts), nil
 }
 
 // wrapReplies adds this hop's layer to the replies, which parts holds in the order of the exchange.
-func (t *peelTask) wrapReplies(partition uint32, parts []dataflow.Part) (dataflow.Parts, error) {
+func (t *peelTask) wrapReplies(partition uint32, parts []dataflow.Part) dataflow.Parts {
 	inner, nextIndexes := make([][]byte, len(t.outputs)), make([]int, len(parts))
 	for index, element := range t.outputs {
 		if element != nil {
-			source := findOutputPartition(element, uint32(len(parts)))
+			source := t.destinations[index]
 			inner[index] = parts[source].Elements[nextIndexes[source]]
 			nextIndexes[source]++
 		}
 	}
 	layout := t.network.OnionLayout
-	hasReply := func(index int) bool { return len(inner[index]) > 0 }
+	hasReply := func(index int) bool { return len(inner[index]) == layout.ReplySize() }
 	return t.buildReplies(partition, hasReply, func(first, end int, output []byte) error {
 		for index, reply := range inner[first:end] {
 			copy(output[index*layout.ReplySize():], reply)
 		}
-		return layout.WrapReplies(t.layers.ReplyKeys[first:end], output)
+		return layout.WrapReplies(t.replyKeys[first:end], output)
 	})
 }
 
-// buildReplies returns exactly one reply for each input. It calls encryptChunk, in parallel, to write
+// buildReplies returns a part with exactly one reply for each input. It calls encryptChunk to write
 // the replies of inputs first to end-1, and replaces those of inputs without a reply by filler.
-func (t *peelTask) buildReplies(partition uint32, hasReply func(index int) bool, encryptChunk func(first, end int, output []byte) error) (dataflow.Parts, error) {
-	replies, replySize := make([][]byte, len(t.outputs)), t.network.OnionLayout.ReplySize()
-	fillerKey := t.keys.deriveRoundKey("filler", t.round)
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for first := 0; first < len(replies); first += dataflow.ChunkSize {
-		workers.Go(func() error {
-			end := min(first+dataflow.ChunkSize, len(replies))
-			output := make([]byte, (end-first)*replySize)
-			err := encryptChunk(first, end, output)
-			for index := first; index < end; index++ {
-				replies[index] = output[(index-first)*replySize:][:replySize]
-				if !hasReply(index) {
-					onion.FillReply(fillerKey, uint64(partition)<<32|uint64(index), replies[index])
-				}
+func (t *peelTask) buildReplies(partition uint32, hasReply func(index int) bool, encryptChunk func(first, end int, output []byte) error) dataflow.Parts {
+	replySize, fillerKey := t.network.OnionLayout.ReplySize(), t.keys.deriveRoundKey("filler", t.round)
+	writeReplies := func(first, end int, output []byte) error {
+		err := encryptChunk(first, end, output)
+		for index := first; index < end; index++ {
+			if !hasReply(index) {
+				onion.FillReply(fillerKey, uint64(partition)<<32|uint64(index), output[(index-first)*replySize:][:replySize])
 			}
-			return err
-		})
+		}
+		return err
 	}
-	return dataflow.Parts{{Elements: replies}}, workers.Wait()
+	return dataflow.Parts{{Generator: &dataflow.Generator{ElementCount: len(t.outputs), ElementSize: replySize, WriteElements: writeReplies}}}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"hushmarket.example/hush/internal/dataflow"
@@ -38,7 +39,7 @@ func (w *Worker) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, partiti
 	if err := dataflow.VerifyManifests(parts); err != nil {
 		return nil, err
 	}
-	task, duplicateCount := shuffleParts(parts)
+	task, duplicateCount := shuffleParts(parts, plan.PartitionCount)
 	w.droppedCount.WithLabelValues("duplicate").Add(float64(duplicateCount))
 	// Each Peel task's counts go into exactly one output partition's manifest.
 	manifest := &hushpb.Manifest{OutputCount: uint32(len(task.origins)), DroppedCount: uint32(duplicateCount)}
@@ -59,7 +60,7 @@ func deriveCountMask(keys *hopKeys, round uint64, partition uint32) uint32 {
 }
 
 // shuffleParts sorts the onions by sort key, and keeps the first of each set of duplicates.
-func shuffleParts(parts []dataflow.Part) (task *shuffleTask, duplicateCount int) {
+func shuffleParts(parts []dataflow.Part, partitionCount uint32) (task *shuffleTask, duplicateCount int) {
 	task = new(shuffleTask)
 	inputCount := 0
 	for _, part := range parts {
@@ -72,12 +73,7 @@ func shuffleParts(parts []dataflow.Part) (task *shuffleTask, duplicateCount int)
 			task.origins = append(task.origins, origin{binary.BigEndian.Uint64(element), binary.BigEndian.Uint64(element[8:]), uint32(partIndex), uint32(index)})
 		}
 	}
-	slices.SortFunc(task.origins, func(a, b origin) int {
-		if a.sortKeyHigh != b.sortKeyHigh {
-			return cmp.Compare(a.sortKeyHigh, b.sortKeyHigh)
-		}
-		return cmp.Or(cmp.Compare(a.sortKeyLow, b.sortKeyLow), cmp.Compare(a.part, b.part), cmp.Compare(a.index, b.index))
-	})
+	task.origins = sortOrigins(task.origins, partitionCount)
 	task.origins = slices.CompactFunc(task.origins, func(a, b origin) bool {
 		return a.sortKeyHigh == b.sortKeyHigh && a.sortKeyLow == b.sortKeyLow
 	})
@@ -87,6 +83,44 @@ func shuffleParts(parts []dataflow.Part) (task *shuffleTask, duplicateCount int)
 	}
 	task.Parts = dataflow.Parts{{Elements: outputs}}
 	return task, inputCount - len(outputs)
+}
+
+func compareOrigins(a, b origin) int {
+	if a.sortKeyHigh != b.sortKeyHigh {
+		return cmp.Compare(a.sortKeyHigh, b.sortKeyHigh)
+	}
+	return cmp.Or(cmp.Compare(a.sortKeyLow, b.sortKeyLow), cmp.Compare(a.part, b.part), cmp.Compare(a.index, b.index))
+}
+
+// sortOrigins is a bucket sort of one of partitionCount output partitions. Sort keys are uniform in
+// the partition's range, so it takes linear time, and copies of one onion cost at most a comparison sort.
+func sortOrigins(origins []origin, partitionCount uint32) []origin {
+	offsets := make([]int32, len(origins))
+	findBucket := func(o origin) uint64 {
+		bucket, _ := bits.Mul64(o.sortKeyHigh*uint64(partitionCount), uint64(len(offsets)))
+		return bucket
+	}
+	for _, o := range origins {
+		offsets[findBucket(o)]++
+	}
+	var start int32
+	for bucket, size := range offsets {
+		offsets[bucket], start = start, start+size
+	}
+	sorted := make([]origin, len(origins))
+	for _, o := range origins {
+		offset := &offsets[findBucket(o)]
+		sorted[*offset] = o
+		*offset++
+	}
+	start = 0
+	for _, end := range offsets {
+		if end-start > 1 {
+			slices.SortFunc(sorted[start:end], compareOrigins)
+		}
+		start = end
+	}
+	return sorted
 }
 
 // unshuffleReplies returns each reply to its origin. A dropped duplicate gets an empty element.

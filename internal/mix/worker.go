@@ -11,9 +11,11 @@
 package mix
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -25,6 +27,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
 )
 
 // Worker runs one hop's stages on one node.
@@ -33,6 +36,8 @@ type Worker struct {
 	env          *role.Environment
 	onionCount   prometheus.Counter
 	droppedCount *prometheus.CounterVec
+	// controlLeader is the leader that the last BindResponse named, or nil.
+	controlLeader atomic.Pointer[string]
 }
 
 // NewWorker registers the hop's stages.
@@ -62,24 +67,28 @@ func NewWorker(env *role.Environment) *Worker {
 func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyPass bool, partition uint32, inputDigest [sha256.Size]byte) error {
 	planDigest := dataflow.HashPlan(plan)
 	binding := &hushpb.Binding{Round: plan.Round, PlanDigest: planDigest[:], ReplyPass: isReplyPass, Partition: partition, InputDigest: inputDigest[:]}
-	return requestBinding(ctx, w.env, binding)
+	return w.requestBinding(ctx, binding)
 }
 
 // requestBinding fails with a final error once every control replica has started too late to add
 // binding, so that the round aborts before its timeout.
-func requestBinding(ctx context.Context, env *role.Environment, binding *hushpb.Binding) error {
+func (w *Worker) requestBinding(ctx context.Context, binding *hushpb.Binding) error {
 	var mutex sync.Mutex
 	lateReplicas := map[grpc.ClientConnInterface]bool{}
-	_, err := role.CallPreferredControl(ctx, env, env.Operator, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.BindResponse, error) {
+	replicas := transport.PreferNode(w.env.Topology().Control, *cmp.Or(w.controlLeader.Load(), &w.env.NodeName))
+	response, err := transport.Call(ctx, w.env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.BindResponse, error) {
 		response, err := hushpb.NewHopControlClient(connection).Bind(ctx, binding)
 		if status.Code(err) == codeStartedAfterRound {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if lateReplicas[connection] = true; len(lateReplicas) >= len(env.Topology().Control) {
+			if lateReplicas[connection] = true; len(lateReplicas) >= len(replicas) {
 				err = status.Errorf(codes.Aborted, "round %d closed before any control replica of this hop started", binding.Round)
 			}
 		}
 		return response, err
 	})
+	if err == nil {
+		w.controlLeader.Store(&response.Leader)
+	}
 	return err
 }

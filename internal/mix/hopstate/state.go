@@ -6,6 +6,7 @@ package hopstate
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -36,6 +37,7 @@ type State struct {
 	mutex        sync.Mutex
 	appliedIndex uint64
 	// Invariant: state holds no binding, and no key, that serves only rounds below state.Floor.
+	// state.Bindings is sorted by compareBindingKeys, and those of one round have one plan digest.
 	state *hushpb.HopState
 }
 
@@ -80,19 +82,22 @@ func (s *State) bindInput(binding *hushpb.Binding) string {
 	}
 	refusal, isBound := s.compareBinding(binding)
 	if !isBound {
-		s.state.Bindings = append(s.state.Bindings, binding)
+		index, _ := slices.BinarySearchFunc(s.state.Bindings, binding, compareBindingKeys)
+		s.state.Bindings = slices.Insert(s.state.Bindings, index, binding)
 	}
 	return refusal
 }
 
 // compareBinding reports whether existing bindings already decide binding, and if so, how.
 func (s *State) compareBinding(binding *hushpb.Binding) (refusal string, isBound bool) {
-	for _, held := range s.state.Bindings {
+	// If the round has bindings, one is adjacent to index.
+	index, _ := slices.BinarySearchFunc(s.state.Bindings, binding, compareBindingKeys)
+	for _, held := range s.state.Bindings[max(index-1, 0):min(index+1, len(s.state.Bindings))] {
 		switch {
 		case held.Round != binding.Round:
 		case !bytes.Equal(held.PlanDigest, binding.PlanDigest):
 			return refusalDifferentPlan, true
-		case held.ReplyPass != binding.ReplyPass || held.Partition != binding.Partition:
+		case compareBindingKeys(held, binding) != 0:
 		case !bytes.Equal(held.InputDigest, binding.InputDigest):
 			return refusalDifferentInput, true
 		default:
@@ -100,6 +105,17 @@ func (s *State) compareBinding(binding *hushpb.Binding) (refusal string, isBound
 		}
 	}
 	return "", false
+}
+
+// compareBindingKeys orders bindings by round, pass and partition.
+func compareBindingKeys(a, b *hushpb.Binding) int {
+	getPass := func(binding *hushpb.Binding) int {
+		if binding.ReplyPass {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(a.Round, b.Round), getPass(a)-getPass(b), cmp.Compare(a.Partition, b.Partition))
 }
 
 // IsBound reports whether a held binding equals binding or conflicts with it.
