@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
@@ -87,6 +88,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	if err != nil {
 		return nil, err
 	}
+	hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation), suspensionService{Shard: s})
 	env.Dataflow.RegisterStage(dataflow.Sealed, s.computeSealed)
 	return s, nil
 }

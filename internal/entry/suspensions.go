@@ -34,6 +34,19 @@ func (s *Shard) followSuspensions(ctx context.Context) {
 	})
 }
 
+type suspensionService struct {
+	hushpb.UnimplementedEntrySuspensionsServer
+	*Shard
+}
+
+// GetHeldSuspensions implements hushpb.EntrySuspensionsServer.
+func (s suspensionService) GetHeldSuspensions(ctx context.Context, _ *hushpb.GetHeldSuspensionsRequest) (*hushpb.GetHeldSuspensionsResponse, error) {
+	if err := s.group.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return &hushpb.GetHeldSuspensionsResponse{List: s.state.GetSuspensions().Signed}, nil
+}
+
 // enforceSuspensions passes on warnings, and ends the connections of suspended members.
 func (s *Shard) enforceSuspensions(ctx context.Context) {
 	enforced := new(entrystate.SuspensionList)

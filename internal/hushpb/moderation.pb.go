@@ -71,8 +71,10 @@ func (x *MemberCertificate) GetMemberKey() []byte {
 type SuspensionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time of the last change in Unix milliseconds. The highest version wins.
-	Version       uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Standings     []*MemberStanding `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
+	Version   uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Standings []*MemberStanding `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
+	// The entry only stores these, so that a rollback of moderation revives nothing.
+	Revocations   []*Revocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,149 @@ func (x *SuspensionList) GetStandings() []*MemberStanding {
 	return nil
 }
 
+func (x *SuspensionList) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+// Revocation stands for a revoked invite or moderator credential.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the invite's ID or of the token's hash.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// When the invite expires, and the revocation leaves the list. 0 for a credential.
+	ExpiresUnixMs uint64 `protobuf:"varint,2,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Revocation) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Revocation) GetExpiresUnixMs() uint64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
+}
+
+type GetHeldSuspensionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHeldSuspensionsRequest) Reset() {
+	*x = GetHeldSuspensionsRequest{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHeldSuspensionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHeldSuspensionsRequest) ProtoMessage() {}
+
+func (x *GetHeldSuspensionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHeldSuspensionsRequest.ProtoReflect.Descriptor instead.
+func (*GetHeldSuspensionsRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{3}
+}
+
+type GetHeldSuspensionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest signed SuspensionList that the shard has committed, if any.
+	List          *Signed `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHeldSuspensionsResponse) Reset() {
+	*x = GetHeldSuspensionsResponse{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHeldSuspensionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHeldSuspensionsResponse) ProtoMessage() {}
+
+func (x *GetHeldSuspensionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHeldSuspensionsResponse.ProtoReflect.Descriptor instead.
+func (*GetHeldSuspensionsResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetHeldSuspensionsResponse) GetList() *Signed {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
 // MemberStanding is one member's sanctions. Two standings merge by their times, so the entry's copy
 // of the list repairs a rollback of moderation.
 type MemberStanding struct {
@@ -137,7 +282,7 @@ type MemberStanding struct {
 
 func (x *MemberStanding) Reset() {
 	*x = MemberStanding{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	mi := &file_hush_v1_moderation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +294,7 @@ func (x *MemberStanding) String() string {
 func (*MemberStanding) ProtoMessage() {}
 
 func (x *MemberStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	mi := &file_hush_v1_moderation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +307,7 @@ func (x *MemberStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStanding.ProtoReflect.Descriptor instead.
 func (*MemberStanding) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberStanding) GetMemberKey() []byte {
@@ -203,7 +348,7 @@ type PublishKeysRequest struct {
 
 func (x *PublishKeysRequest) Reset() {
 	*x = PublishKeysRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +360,7 @@ func (x *PublishKeysRequest) String() string {
 func (*PublishKeysRequest) ProtoMessage() {}
 
 func (x *PublishKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +373,7 @@ func (x *PublishKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishKeysRequest.ProtoReflect.Descriptor instead.
 func (*PublishKeysRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PublishKeysRequest) GetKeys() *Signed {
@@ -248,7 +393,7 @@ type PublishKeysResponse struct {
 
 func (x *PublishKeysResponse) Reset() {
 	*x = PublishKeysResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +405,7 @@ func (x *PublishKeysResponse) String() string {
 func (*PublishKeysResponse) ProtoMessage() {}
 
 func (x *PublishKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +418,7 @@ func (x *PublishKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishKeysResponse.ProtoReflect.Descriptor instead.
 func (*PublishKeysResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PublishKeysResponse) GetEnvelopeKey() []byte {
@@ -292,7 +437,7 @@ type CertifyRequest struct {
 
 func (x *CertifyRequest) Reset() {
 	*x = CertifyRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +449,7 @@ func (x *CertifyRequest) String() string {
 func (*CertifyRequest) ProtoMessage() {}
 
 func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +462,7 @@ func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyRequest.ProtoReflect.Descriptor instead.
 func (*CertifyRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CertifyRequest) GetSealedRequests() [][]byte {
@@ -337,7 +482,7 @@ type CertifyResponse struct {
 
 func (x *CertifyResponse) Reset() {
 	*x = CertifyResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +494,7 @@ func (x *CertifyResponse) String() string {
 func (*CertifyResponse) ProtoMessage() {}
 
 func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +507,7 @@ func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyResponse.ProtoReflect.Descriptor instead.
 func (*CertifyResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CertifyResponse) GetResults() []*JoinResult {
@@ -385,7 +530,7 @@ type JoinResult struct {
 
 func (x *JoinResult) Reset() {
 	*x = JoinResult{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +542,7 @@ func (x *JoinResult) String() string {
 func (*JoinResult) ProtoMessage() {}
 
 func (x *JoinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +555,7 @@ func (x *JoinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResult.ProtoReflect.Descriptor instead.
 func (*JoinResult) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinResult) GetCertificate() *Signed {
@@ -444,7 +589,7 @@ type WatchSuspensionsRequest struct {
 
 func (x *WatchSuspensionsRequest) Reset() {
 	*x = WatchSuspensionsRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +601,7 @@ func (x *WatchSuspensionsRequest) String() string {
 func (*WatchSuspensionsRequest) ProtoMessage() {}
 
 func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +614,7 @@ func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchSuspensionsRequest) GetHeldList() *Signed {
@@ -489,7 +634,7 @@ type WatchSuspensionsResponse struct {
 
 func (x *WatchSuspensionsResponse) Reset() {
 	*x = WatchSuspensionsResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +646,7 @@ func (x *WatchSuspensionsResponse) String() string {
 func (*WatchSuspensionsResponse) ProtoMessage() {}
 
 func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +659,7 @@ func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchSuspensionsResponse) GetList() *Signed {
@@ -531,10 +676,18 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x18hush/v1/moderation.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"2\n" +
 	"\x11MemberCertificate\x12\x1d\n" +
 	"\n" +
-	"member_key\x18\x01 \x01(\fR\tmemberKey\"a\n" +
+	"member_key\x18\x01 \x01(\fR\tmemberKey\"\x98\x01\n" +
 	"\x0eSuspensionList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
-	"\tstandings\x18\x02 \x03(\v2\x17.hush.v1.MemberStandingR\tstandings\"\x9b\x01\n" +
+	"\tstandings\x18\x02 \x03(\v2\x17.hush.v1.MemberStandingR\tstandings\x125\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x13.hush.v1.RevocationR\vrevocations\"L\n" +
+	"\n" +
+	"Revocation\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x04R\rexpiresUnixMs\"\x1b\n" +
+	"\x19GetHeldSuspensionsRequest\"A\n" +
+	"\x1aGetHeldSuspensionsResponse\x12#\n" +
+	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\"\x9b\x01\n" +
 	"\x0eMemberStanding\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1c\n" +
@@ -557,7 +710,9 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x17WatchSuspensionsRequest\x12,\n" +
 	"\theld_list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bheldList\"?\n" +
 	"\x18WatchSuspensionsResponse\x12#\n" +
-	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list2_\n" +
+	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list2q\n" +
+	"\x10EntrySuspensions\x12]\n" +
+	"\x12GetHeldSuspensions\x12\".hush.v1.GetHeldSuspensionsRequest\x1a#.hush.v1.GetHeldSuspensionsResponse2_\n" +
 	"\x13ModerationDirectory\x12H\n" +
 	"\vPublishKeys\x12\x1b.hush.v1.PublishKeysRequest\x1a\x1c.hush.v1.PublishKeysResponse2\xac\x01\n" +
 	"\x11ModerationMembers\x12<\n" +
@@ -576,38 +731,45 @@ func file_hush_v1_moderation_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_proto_rawDescData
 }
 
-var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_hush_v1_moderation_proto_goTypes = []any{
-	(*MemberCertificate)(nil),        // 0: hush.v1.MemberCertificate
-	(*SuspensionList)(nil),           // 1: hush.v1.SuspensionList
-	(*MemberStanding)(nil),           // 2: hush.v1.MemberStanding
-	(*PublishKeysRequest)(nil),       // 3: hush.v1.PublishKeysRequest
-	(*PublishKeysResponse)(nil),      // 4: hush.v1.PublishKeysResponse
-	(*CertifyRequest)(nil),           // 5: hush.v1.CertifyRequest
-	(*CertifyResponse)(nil),          // 6: hush.v1.CertifyResponse
-	(*JoinResult)(nil),               // 7: hush.v1.JoinResult
-	(*WatchSuspensionsRequest)(nil),  // 8: hush.v1.WatchSuspensionsRequest
-	(*WatchSuspensionsResponse)(nil), // 9: hush.v1.WatchSuspensionsResponse
-	(*Signed)(nil),                   // 10: hush.v1.Signed
+	(*MemberCertificate)(nil),          // 0: hush.v1.MemberCertificate
+	(*SuspensionList)(nil),             // 1: hush.v1.SuspensionList
+	(*Revocation)(nil),                 // 2: hush.v1.Revocation
+	(*GetHeldSuspensionsRequest)(nil),  // 3: hush.v1.GetHeldSuspensionsRequest
+	(*GetHeldSuspensionsResponse)(nil), // 4: hush.v1.GetHeldSuspensionsResponse
+	(*MemberStanding)(nil),             // 5: hush.v1.MemberStanding
+	(*PublishKeysRequest)(nil),         // 6: hush.v1.PublishKeysRequest
+	(*PublishKeysResponse)(nil),        // 7: hush.v1.PublishKeysResponse
+	(*CertifyRequest)(nil),             // 8: hush.v1.CertifyRequest
+	(*CertifyResponse)(nil),            // 9: hush.v1.CertifyResponse
+	(*JoinResult)(nil),                 // 10: hush.v1.JoinResult
+	(*WatchSuspensionsRequest)(nil),    // 11: hush.v1.WatchSuspensionsRequest
+	(*WatchSuspensionsResponse)(nil),   // 12: hush.v1.WatchSuspensionsResponse
+	(*Signed)(nil),                     // 13: hush.v1.Signed
 }
 var file_hush_v1_moderation_proto_depIdxs = []int32{
-	2,  // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
-	10, // 1: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
-	7,  // 2: hush.v1.CertifyResponse.results:type_name -> hush.v1.JoinResult
-	10, // 3: hush.v1.JoinResult.certificate:type_name -> hush.v1.Signed
-	10, // 4: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
-	10, // 5: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
-	3,  // 6: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
-	5,  // 7: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
-	8,  // 8: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
-	4,  // 9: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
-	6,  // 10: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
-	9,  // 11: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	5,  // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
+	2,  // 1: hush.v1.SuspensionList.revocations:type_name -> hush.v1.Revocation
+	13, // 2: hush.v1.GetHeldSuspensionsResponse.list:type_name -> hush.v1.Signed
+	13, // 3: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
+	10, // 4: hush.v1.CertifyResponse.results:type_name -> hush.v1.JoinResult
+	13, // 5: hush.v1.JoinResult.certificate:type_name -> hush.v1.Signed
+	13, // 6: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
+	13, // 7: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
+	3,  // 8: hush.v1.EntrySuspensions.GetHeldSuspensions:input_type -> hush.v1.GetHeldSuspensionsRequest
+	6,  // 9: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
+	8,  // 10: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
+	11, // 11: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
+	4,  // 12: hush.v1.EntrySuspensions.GetHeldSuspensions:output_type -> hush.v1.GetHeldSuspensionsResponse
+	7,  // 13: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
+	9,  // 14: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
+	12, // 15: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_proto_init() }
@@ -622,9 +784,9 @@ func file_hush_v1_moderation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_proto_rawDesc), len(file_hush_v1_moderation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_hush_v1_moderation_proto_goTypes,
 		DependencyIndexes: file_hush_v1_moderation_proto_depIdxs,

@@ -19,6 +19,112 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	EntrySuspensions_GetHeldSuspensions_FullMethodName = "/hush.v1.EntrySuspensions/GetHeldSuspensions"
+)
+
+// EntrySuspensionsClient is the client API for EntrySuspensions service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// EntrySuspensions is served by each entry shard replica to moderation.
+type EntrySuspensionsClient interface {
+	GetHeldSuspensions(ctx context.Context, in *GetHeldSuspensionsRequest, opts ...grpc.CallOption) (*GetHeldSuspensionsResponse, error)
+}
+
+type entrySuspensionsClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewEntrySuspensionsClient(cc grpc.ClientConnInterface) EntrySuspensionsClient {
+	return &entrySuspensionsClient{cc}
+}
+
+func (c *entrySuspensionsClient) GetHeldSuspensions(ctx context.Context, in *GetHeldSuspensionsRequest, opts ...grpc.CallOption) (*GetHeldSuspensionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetHeldSuspensionsResponse)
+	err := c.cc.Invoke(ctx, EntrySuspensions_GetHeldSuspensions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// EntrySuspensionsServer is the server API for EntrySuspensions service.
+// All implementations must embed UnimplementedEntrySuspensionsServer
+// for forward compatibility.
+//
+// EntrySuspensions is served by each entry shard replica to moderation.
+type EntrySuspensionsServer interface {
+	GetHeldSuspensions(context.Context, *GetHeldSuspensionsRequest) (*GetHeldSuspensionsResponse, error)
+	mustEmbedUnimplementedEntrySuspensionsServer()
+}
+
+// UnimplementedEntrySuspensionsServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedEntrySuspensionsServer struct{}
+
+func (UnimplementedEntrySuspensionsServer) GetHeldSuspensions(context.Context, *GetHeldSuspensionsRequest) (*GetHeldSuspensionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetHeldSuspensions not implemented")
+}
+func (UnimplementedEntrySuspensionsServer) mustEmbedUnimplementedEntrySuspensionsServer() {}
+func (UnimplementedEntrySuspensionsServer) testEmbeddedByValue()                          {}
+
+// UnsafeEntrySuspensionsServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to EntrySuspensionsServer will
+// result in compilation errors.
+type UnsafeEntrySuspensionsServer interface {
+	mustEmbedUnimplementedEntrySuspensionsServer()
+}
+
+func RegisterEntrySuspensionsServer(s grpc.ServiceRegistrar, srv EntrySuspensionsServer) {
+	// If the following call panics, it indicates UnimplementedEntrySuspensionsServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&EntrySuspensions_ServiceDesc, srv)
+}
+
+func _EntrySuspensions_GetHeldSuspensions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetHeldSuspensionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EntrySuspensionsServer).GetHeldSuspensions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EntrySuspensions_GetHeldSuspensions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EntrySuspensionsServer).GetHeldSuspensions(ctx, req.(*GetHeldSuspensionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// EntrySuspensions_ServiceDesc is the grpc.ServiceDesc for EntrySuspensions service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var EntrySuspensions_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "hush.v1.EntrySuspensions",
+	HandlerType: (*EntrySuspensionsServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetHeldSuspensions",
+			Handler:    _EntrySuspensions_GetHeldSuspensions_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "hush/v1/moderation.proto",
+}
+
+const (
 	ModerationDirectory_PublishKeys_FullMethodName = "/hush.v1.ModerationDirectory/PublishKeys"
 )
 

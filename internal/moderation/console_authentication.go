@@ -51,6 +51,9 @@ func (m *Moderation) authenticateCall(ctx context.Context, request any, info *gr
 		return nil, err
 	}
 	if adminToken := modclient.DeriveAdminToken(m.env.IdentityKey); !hmac.Equal(origin.token, adminToken[:]) {
+		if err := m.waitForRevocations(ctx); err != nil {
+			return nil, err
+		}
 		if err := m.readState(func(view *state.View) { origin.moderator = view.FindModerator(hashToken(origin.token)) }); err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -34,6 +35,7 @@ type fakeNetwork struct {
 	*testCluster
 	chain   *frankingtest.Chain
 	mailbox fakeMailbox
+	entry   fakeEntry
 	// initialDisks holds copies of moderation's disks from before its first start.
 	initialDisks string
 	environments sync.Map
@@ -54,6 +56,8 @@ func startFakeNetwork(t testing.TB) *fakeNetwork {
 func (n *fakeNetwork) buildRoles(env *role.Environment) ([]role.Role, error) {
 	_, isRestart := n.environments.Swap(env.NodeName, env)
 	switch env.Operator {
+	case directory.Entry:
+		hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation), &n.entry)
 	case directory.Mailbox:
 		hushpb.RegisterMailboxIntakeServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
 		hushpb.RegisterMailboxAnswersServer(env.Server.AllowCallers(directory.Moderation), &n.mailbox)
@@ -78,8 +82,8 @@ func (n *fakeNetwork) getEnvironment(operator directory.Operator) *role.Environm
 	return env.(*role.Environment)
 }
 
-func callModeration[T any](n *fakeNetwork, caller directory.Operator, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
-	return transport.Call(n.ctx, n.getEnvironment(caller).Pool, n.ListNodes(directory.Moderation), call)
+func callModeration[T any](ctx context.Context, n *fakeNetwork, caller directory.Operator, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
+	return transport.Call(ctx, n.getEnvironment(caller).Pool, n.ListNodes(directory.Moderation), call)
 }
 
 func (n *fakeNetwork) buildPublishRequest(hop directory.Operator, epoch uint64) *hushpb.PublishKeysRequest {
@@ -87,7 +91,7 @@ func (n *fakeNetwork) buildPublishRequest(hop directory.Operator, epoch uint64) 
 }
 
 func (n *fakeNetwork) publishKeys(hop directory.Operator) (envelopeKey []byte) {
-	response, err := callModeration(n, hop, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.PublishKeysResponse, error) {
+	response, err := callModeration(n.ctx, n, hop, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.PublishKeysResponse, error) {
 		return hushpb.NewModerationDirectoryClient(connection).PublishKeys(ctx, n.buildPublishRequest(hop, 0))
 	})
 	testutil.RequireNoError(n.t, err)
@@ -108,12 +112,12 @@ func (n *fakeNetwork) waitForDirectory() (newest *directory.Directory) {
 }
 
 // certifyMember sends a request after an invalid one, in the same call.
-func (n *fakeNetwork) certifyMember(recipient *directory.Directory, secret invite.Secret, memberKey ed25519.PrivateKey) (*hushpb.JoinResult, error) {
+func (n *fakeNetwork) certifyMember(ctx context.Context, recipient *directory.Directory, secret invite.Secret, memberKey ed25519.PrivateKey) (*hushpb.JoinResult, error) {
 	sealed, err := invite.SealRequest(n.Network, recipient, secret, memberKey)
 	if err != nil {
 		return nil, err
 	}
-	response, err := callModeration(n, directory.Entry, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
+	response, err := callModeration(ctx, n, directory.Entry, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.CertifyResponse, error) {
 		return hushpb.NewModerationMembersClient(connection).Certify(ctx, &hushpb.CertifyRequest{SealedRequests: [][]byte{sealed[1:], sealed}})
 	})
 	if err != nil {
@@ -152,6 +156,19 @@ func (n *fakeNetwork) waitForAnswer(report sealedReport, index int) reportwire.A
 	answer, err := reportwire.OpenAnswer(n.Network, report.Secret.DeriveAnswerSecret(), report.Report, n.mailbox.listAnswers(report)[index].Body)
 	testutil.RequireNoError(n.t, err)
 	return answer
+}
+
+// fakeEntry holds no suspension list.
+type fakeEntry struct {
+	hushpb.UnimplementedEntrySuspensionsServer
+	isDown atomic.Bool
+}
+
+func (e *fakeEntry) GetHeldSuspensions(context.Context, *hushpb.GetHeldSuspensionsRequest) (*hushpb.GetHeldSuspensionsResponse, error) {
+	if e.isDown.Load() {
+		return nil, errors.New("the entry is down")
+	}
+	return &hushpb.GetHeldSuspensionsResponse{}, nil
 }
 
 type fakeMailbox struct {

@@ -25,6 +25,9 @@ func (s *memberService) Certify(ctx context.Context, request *hushpb.CertifyRequ
 	if err := checkLimit("the number of join requests", len(request.SealedRequests), invite.MaxRequestsPerCall); err != nil {
 		return nil, err
 	}
+	if err := s.waitForRevocations(ctx); err != nil {
+		return nil, err
+	}
 	verifier, err := s.loadVerifier(ctx)
 	if err != nil {
 		return nil, err

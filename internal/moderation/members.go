@@ -28,14 +28,10 @@ type memberService struct {
 // WatchSuspensions implements hushpb.ModerationMembersServer. Each response follows a read barrier,
 // so a replica that is partitioned from its group falls silent and the caller moves to another.
 func (s *memberService) WatchSuspensions(request *hushpb.WatchSuspensionsRequest, stream grpc.ServerStreamingServer[hushpb.WatchSuspensionsResponse]) error {
-	ctx, held := stream.Context(), new(hushpb.SuspensionList)
-	if request.HeldList != nil {
-		if err := s.env.Network.Verify(directory.Moderation, request.HeldList, held); err != nil {
-			return status.Error(codes.InvalidArgument, err.Error())
-		}
-		if err := s.restoreStandings(ctx, held); err != nil {
-			return err
-		}
+	ctx := stream.Context()
+	held, err := s.mergeHeldList(ctx, request.HeldList)
+	if err != nil {
+		return err
 	}
 	for hasList, sentVersion := request.HeldList != nil, held.Version; ; hasList = true {
 		if err := s.waitUntilCurrent(ctx); err != nil {
@@ -61,17 +57,25 @@ func (s *memberService) WatchSuspensions(request *hushpb.WatchSuspensionsRequest
 	}
 }
 
-// restoreStandings commits whatever the entry's copy of the list holds and this group has lost.
-func (s *memberService) restoreStandings(ctx context.Context, held *hushpb.SuspensionList) error {
-	if err := s.waitUntilCurrent(ctx); err != nil {
-		return err
+// mergeHeldList commits whatever the entry's copy of the list holds and this group has lost. signed may be nil.
+func (m *Moderation) mergeHeldList(ctx context.Context, signed *hushpb.Signed) (*hushpb.SuspensionList, error) {
+	held := new(hushpb.SuspensionList)
+	if signed == nil {
+		return held, nil
+	}
+	if err := m.env.Network.Verify(directory.Moderation, signed, held); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if err := m.waitUntilCurrent(ctx); err != nil {
+		return nil, err
 	}
 	var lost *hushpb.SuspensionList
-	if err := s.readState(func(view *state.View) { lost = view.FindLostStandings(held) }); err != nil || lost == nil {
-		return err
+	if err := m.readState(func(view *state.View) { lost = view.FindLostStandings(held) }); err != nil || lost == nil {
+		return held, err
 	}
-	s.env.Logger.Warn("the entry holds a newer suspension list, so this group was rolled back; merging it", "standing_count", len(lost.Standings))
-	return s.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: lost}})
+	m.env.Logger.Warn("the entry holds a newer suspension list, so this group was rolled back; merging it",
+		"standing_count", len(lost.Standings), "revocation_count", len(lost.Revocations))
+	return held, m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_MergeStandings{MergeStandings: lost}})
 }
 
 func (s *memberService) loadSignedList() (signed *hushpb.Signed, version uint64, err error) {

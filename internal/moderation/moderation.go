@@ -50,12 +50,14 @@ type Moderation struct {
 	// recovered is closed once the clock is agreed, the store holds the directories that a rollback
 	// may have lost, and the state has a ratchet. Nothing is served before that.
 	recovered chan struct{}
-	keys      atomic.Pointer[loadedKeys]
+	// revocationsRecovered is closed once the state includes the revocations that an entry shard holds.
+	revocationsRecovered chan struct{}
+	keys                 atomic.Pointer[loadedKeys]
 }
 
 // New starts the replica and registers its services.
 func New(env *role.Environment) (*Moderation, error) {
-	m := &Moderation{env: env, recovered: make(chan struct{})}
+	m := &Moderation{env: env, recovered: make(chan struct{}), revocationsRecovered: make(chan struct{})}
 	m.keys.Store(&loadedKeys{cache: keyring.NewCache(nil)})
 	var err error
 	m.group, err = env.StartGroup(role.ControlGroup, func(stateDirectory string) (_ replica.StateMachine, err error) {
@@ -90,6 +92,7 @@ func (m *Moderation) Run(parent context.Context) error {
 			return err
 		}
 		close(m.recovered)
+		tasks.Go(func() error { return m.recoverRevocations(ctx) })
 		m.group.RunAsLeader(ctx, m.runLeaderTasks)
 		return nil
 	})

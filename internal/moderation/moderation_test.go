@@ -145,7 +145,7 @@ func testPublishKeysRestrictions(t *testing.T, n *fakeNetwork) {
 		n.buildPublishRequest(directory.Entry, 0):     codes.OutOfRange,
 		n.buildPublishRequest(directory.Entry, 1<<60): codes.OutOfRange,
 	} {
-		code, _ := callModeration(n, directory.Entry, func(ctx context.Context, connection grpc.ClientConnInterface) (codes.Code, error) {
+		code, _ := callModeration(n.ctx, n, directory.Entry, func(ctx context.Context, connection grpc.ClientConnInterface) (codes.Code, error) {
 			_, err := hushpb.NewModerationDirectoryClient(connection).PublishKeys(ctx, request, grpc.WaitForReady(true))
 			return status.Code(err), nil
 		})
@@ -165,12 +165,12 @@ func testConcurrentJoins(t *testing.T, n *fakeNetwork) {
 	for range 3 * useLimit {
 		joins.Go(func() {
 			privateKey, memberKey := frankingtest.NewMember()
-			if first, _ := n.certifyMember(recipient, code.Secret, privateKey); strings.Contains(first.GetRefusal(), "use limit") && first.Certificate == nil {
+			if first, _ := n.certifyMember(n.ctx, recipient, code.Secret, privateKey); strings.Contains(first.GetRefusal(), "use limit") && first.Certificate == nil {
 				return
 			}
 			certifiedCount.Add(1)
 			var certificate hushpb.MemberCertificate
-			repeated, err := n.certifyMember(recipient, code.Secret, privateKey)
+			repeated, err := n.certifyMember(n.ctx, recipient, code.Secret, privateKey)
 			if err != nil || repeated.IsNewMember || n.Network.Verify(directory.Moderation, repeated.Certificate, &certificate) != nil || !bytes.Equal(certificate.MemberKey, memberKey[:]) {
 				t.Errorf("a repeated join gave %v, %v", repeated, err)
 			}

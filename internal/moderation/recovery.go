@@ -9,8 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/durable"
@@ -18,9 +21,14 @@ import (
 	"hushmarket.example/hush/internal/moderation/keyring"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
 )
 
-const seedFileName = "opening-key-seed"
+const (
+	seedFileName = "opening-key-seed"
+	// revocationTimeout is how long a call waits for revocationsRecovered before it is refused.
+	revocationTimeout = 5 * time.Second
+)
 
 // Bootstrap writes a random ratchet into a new node's data directory, so that even a copy of the
 // disks from before the first start derives every opening key. The group adopts one node's ratchet,
@@ -82,6 +90,48 @@ func (m *Moderation) fetchFromHop(ctx context.Context, hop directory.Operator) e
 		return err
 	}
 	return m.env.Store.Merge(response.Missing)
+}
+
+// recoverRevocations closes revocationsRecovered. Only joins and moderators' credentials wait for it, so
+// directories, reports and the administrator do not depend on the entry's shards.
+func (m *Moderation) recoverRevocations(ctx context.Context) error {
+	for m.fetchHeldList(ctx) != nil {
+		if err := notify.Sleep(ctx, retryDelay); err != nil {
+			return err
+		}
+	}
+	close(m.revocationsRecovered)
+	return nil
+}
+
+func (m *Moderation) fetchHeldList(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var replicas []string
+	for _, shard := range m.env.Store.Topology(directory.Entry).Shards {
+		replicas = append(replicas, shard.Replicas...)
+	}
+	response, err := transport.Call(ctx, m.env.Pool, replicas,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
+			return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{})
+		})
+	if err == nil {
+		_, err = m.mergeHeldList(ctx, response.List)
+	}
+	return err
+}
+
+// waitForRevocations must precede the read of an invite or a credential that grants access.
+func (m *Moderation) waitForRevocations(ctx context.Context) error {
+	select {
+	case <-m.revocationsRecovered:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(revocationTimeout):
+		return status.Error(codes.Unavailable, "moderation has restarted, and accepts no invite or moderator credential until an entry shard "+
+			"has returned the list of revocations: try again, or use the administrator's credential")
+	}
 }
 
 // importSeed offers the group this node's seed, or else a random ratchet. The group adopts it if it

@@ -41,10 +41,15 @@ func (t *transaction) revokeInvite(id string) error {
 	if invite == nil {
 		return status.Errorf(codes.NotFound, "no invite has the ID %q", id)
 	}
+	t.markInviteRevoked(invite)
+	t.recordRevocation(inviteTable.buildKey([]byte(id)), invite.ExpiresUnixMs)
+	return nil
+}
+
+func (t *transaction) markInviteRevoked(invite *hushpb.Invite) {
 	invite.Revoked = true
 	t.putInvite(invite)
-	t.appendAudit(&hushpb.AuditEntry{Action: "revoke_invite", Target: id})
-	return nil
+	t.appendAudit(&hushpb.AuditEntry{Action: "revoke_invite", Target: invite.Id})
 }
 
 func (v *View) getMemberKey(fingerprint string) []byte {
@@ -69,7 +74,7 @@ func (v *View) getStanding(fingerprint string) *hushpb.MemberStanding {
 
 // BuildSuspensionList returns the list whose version is Totals.SuspensionVersion.
 func (v *View) BuildSuspensionList() *hushpb.SuspensionList {
-	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion}
+	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion, Revocations: v.listRevocations(v.Totals.SuspensionVersion)}
 	for _, value := range v.scanPrefix(standingTable.buildKey()) {
 		standing := decode[hushpb.MemberStanding](v, value)
 		if standing.ChangedUnixMs != 0 || standing.WarnedUnixMs+warningLifetimeMs > list.Version {
@@ -89,7 +94,12 @@ func (v *View) FindLostStandings(list *hushpb.SuspensionList) *hushpb.Suspension
 			lost.Standings = append(lost.Standings, standing)
 		}
 	}
-	if len(lost.Standings) == 0 && list.Version <= v.Totals.SuspensionVersion {
+	for _, revocation := range list.Revocations {
+		if !v.hasRevocation(revocation.Digest) {
+			lost.Revocations = append(lost.Revocations, revocation)
+		}
+	}
+	if len(lost.Standings)+len(lost.Revocations) == 0 && list.Version <= v.Totals.SuspensionVersion {
 		return nil
 	}
 	return lost
@@ -101,6 +111,7 @@ func (t *transaction) mergeStandings(list *hushpb.SuspensionList) {
 		return
 	}
 	t.Totals.SuspensionVersion = max(t.Totals.SuspensionVersion, lost.Version) + 1
+	t.restoreRevocations(lost.Revocations)
 	for _, other := range lost.Standings {
 		t.restoreMember(other.MemberKey)
 		t.updateStanding(formatFingerprint(other.MemberKey), func(standing *hushpb.MemberStanding) {
@@ -134,5 +145,9 @@ func (t *transaction) updateStanding(fingerprint string, update func(*hushpb.Mem
 	}
 	update(standing)
 	t.putMessage(standingTable.buildKey([]byte(fingerprint)), standing)
+	t.advanceListVersion()
+}
+
+func (t *transaction) advanceListVersion() {
 	t.Totals.SuspensionVersion = max(t.command.UnixMs, t.Totals.SuspensionVersion+1)
 }

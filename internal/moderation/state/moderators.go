@@ -50,9 +50,14 @@ func (t *transaction) revokeModerator(name string) error {
 	if key == nil {
 		return status.Errorf(codes.NotFound, "no moderator has the name %q", name)
 	}
+	t.deleteModerator(key, name)
+	t.recordRevocation(key, 0)
+	return nil
+}
+
+func (t *transaction) deleteModerator(key []byte, name string) {
 	t.deleteKey(key)
 	t.appendAudit(&hushpb.AuditEntry{Action: "revoke_moderator", Target: name})
-	return nil
 }
 
 // ListAudit returns a page of the audit log as viewer sees it, newest first. A page token is the

@@ -25,6 +25,7 @@ const (
 	memberTable      table = 'M' // fingerprint -> member key
 	standingTable    table = 'S' // fingerprint -> MemberStanding
 	moderatorTable   table = 'O' // token hash -> Moderator
+	revocationTable  table = 'X' // digest -> Revocation
 	auditTable       table = 'L' // ^sequence -> AuditEntry
 	memberAuditTable table = 'N' // fingerprint, 0, sequence -> ()
 	cursorTable      table = 'U' // shard number -> IntakeCursor
