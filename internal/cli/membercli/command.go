@@ -6,6 +6,7 @@
 package membercli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -106,8 +107,7 @@ func (a action) executeCommand(command *cobra.Command, arguments []string) (err 
 		}
 	}
 	readOptions := sync.OnceValues(func() (client.Options, error) { return readProfileOptions(home) })
-	// The lock may belong to another one-shot command, or to a client that is still starting.
-	for deadline := time.Now().Add(getTimeout(command)); ; {
+	return retryWhileLocked(command.Context(), getTimeout(command), func() error {
 		if isAnswered, err := forwardCommand(home, call); isAnswered {
 			return err
 		}
@@ -115,10 +115,18 @@ func (a action) executeCommand(command *cobra.Command, arguments []string) (err 
 		if err != nil {
 			return err
 		}
-		if call.Client, err = openProfile(options); err == nil {
-			return errors.Join(call.runOneShot(a.run), call.Close())
+		if call.Client, err = openProfile(options); err != nil {
+			return err
 		}
-		if !errors.Is(err, client.ErrLocked) || time.Now().After(deadline) || notify.Sleep(command.Context(), lockRetryDelay) != nil {
+		return errors.Join(call.runOneShot(a.run), call.Close())
+	})
+}
+
+// retryWhileLocked repeats attempt while it returns client.ErrLocked, for at most timeout. The
+// profile's lock may belong to a one-shot command, or to a client that is still starting.
+func retryWhileLocked(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	for deadline := time.Now().Add(timeout); ; {
+		if err := attempt(); !errors.Is(err, client.ErrLocked) || time.Now().After(deadline) || notify.Sleep(ctx, lockRetryDelay) != nil {
 			return err
 		}
 	}

@@ -3,12 +3,10 @@ package membercli
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/notify"
 )
 
 func newRunCommand() *cobra.Command {
@@ -44,11 +42,10 @@ func newRunCommand() *cobra.Command {
 }
 
 // openWhenUnlocked opens a profile, and allows a one-shot command that holds it time to finish.
-func openWhenUnlocked(ctx context.Context, options client.Options) (*client.Client, error) {
-	for deadline := time.Now().Add(oneShotSendTimeout); ; {
-		member, err := openProfile(options)
-		if !errors.Is(err, client.ErrLocked) || time.Now().After(deadline) || notify.Sleep(ctx, lockRetryDelay) != nil {
-			return member, err
-		}
-	}
+func openWhenUnlocked(ctx context.Context, options client.Options) (member *client.Client, err error) {
+	err = retryWhileLocked(ctx, oneShotSendTimeout, func() (err error) {
+		member, err = openProfile(options)
+		return err
+	})
+	return member, err
 }
