@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -51,8 +52,17 @@ type Cluster struct {
 	options Options
 }
 
-// Create provisions and bootstraps a cluster in rootDirectory. It starts no node.
+// Create provisions and bootstraps a cluster in rootDirectory, which must be absent or empty. It starts no node.
 func Create(rootDirectory string, network provision.TestNetwork, options Options) (*Cluster, error) {
+	entries, err := os.ReadDir(cmp.Or(rootDirectory, "."))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" { // The root of a new file system has it.
+			return nil, fmt.Errorf("%s holds no cluster and is not empty (it contains %q): choose a new or empty directory", rootDirectory, entry.Name())
+		}
+	}
 	if err := provision.Deployment(rootDirectory).CreateTestNetwork(network); err != nil {
 		return nil, err
 	}

@@ -162,3 +162,12 @@ func TestHostSelectsItsNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestCreateRefusesAnUnrelatedDirectory(t *testing.T) {
+	root := t.TempDir()
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(root, "notes.txt"), nil, 0o600))
+	_, err := localcluster.Create(root, provision.TestNetwork{}, localcluster.Options{})
+	if entries := testutil.RequireValue(os.ReadDir(root)); err == nil || !strings.Contains(err.Error(), "notes.txt") || len(entries) != 1 {
+		t.Errorf("Create gave %v and left %d entries, expected an error that names notes.txt and 1 entry", err, len(entries))
+	}
+}
