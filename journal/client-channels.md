@@ -11,7 +11,7 @@ capacity, and a read that is discovered late costs a whole round of latency. Tex
 | --- | --- |
 | One hint per channel and round; learn the count from the first reply (on paper) | A second fragment costs an extra round, and equal hints tell the entry that they are not dummies |
 | Hints 0, 1, 2 and so on, until one is missing (on paper) | One dropped onion hides all later writes of the round |
-| 16 independent hints, all tested (chosen) | Reads equal writes. About 0.11 µs per channel and round with AES and a 4,096-bit filter; a day for 100 contacts takes 1.1 s |
+| 16 independent hints, all tested (chosen, and [later cut to 4](dummy-hints.md#rounds-of-500-ms)) | Reads equal writes. About 0.11 µs per channel and round with AES and a 4,096-bit filter; a day for 100 contacts takes 1.1 s |
 
 The first design had a period offset in the hint, so that a late retry could go to its old address. An offset of one byte runs
 out after 42 hours, so a second mechanism was needed anyway: query the old address, and move only after an authenticated absence.

@@ -9,7 +9,7 @@ On paper, the signal in a run of a few hundred rounds is about one standard devi
 
 ## Options
 
-`hush-bench privacy` evaluates all of these with the production sampler. "8 + 2" pads to 8, and then adds geometric noise of mean 2. The rounds are
+This was decided with 1 s rounds, and [revised](#rounds-of-500-ms) for 500 ms. `hush-bench privacy` evaluated all of these with the production sampler. "8 + 2" pads to 8, and then adds geometric noise of mean 2. The rounds are
 those needed to tell which of two buckets a member writes to, at one write in 10 rounds. Cost is computed, for an otherwise empty bucket.
 
 | Padding | MB a day | Found in a day; AUC | Rounds, isolated | Passive, 2.7 other writes | 8 others | 31 others |
@@ -40,6 +40,37 @@ exposed after 6 rounds, or 24 under 0 + 10. That needs noise from the middle hop
 
 With one background slot in 32 rounds, a background member measured 11.1 MB a day, even with its slot rate divided by overload. With one
 in 64 it measures 9.0 MB, under the budget of 10. That leaves room for two more hints.
+
+## Rounds of 500 ms
+
+Twice as many rounds, each with 10 hints of 5 bytes and 6 bytes of protobuf framing, compute to 9.7 MB a day. Slots, signatures and pings
+add about 4. So a round's index had to shrink from 56 bytes to 34.
+
+| Change | MB a day saved, computed in this order | Cost |
+| --- | --- | --- |
+| One byte string and a packed count for each round | 0.9 | None |
+| Hints of 4 bytes, and 4 for each channel in place of 16 | 1.7 | None in false matches: 8 candidates in 2^32, as 16 in 2^33 before. A fifth write in a round, or a second writer with the same ordinal, is found from the first reply |
+| Padding 6 + 2 | 1.4 | See below |
+| Hints of 3 bytes (on paper) | 1.4 more | About 65 false reads a day with 100 contacts, and a few Sybil members could fill a background member's slots with them |
+| Coding the gaps between sorted hints (on paper) | 0.3 more | A bit-level format for 2 bits a hint |
+| Ranges of 64 s in place of 32 (on paper) | 0.2 more | 16 s more for a background read |
+
+The fifth byte had kept two writers' hints distinct, so that reads equal writes. With one slot a round that gains nothing: the first reply
+gives the record count before a second read could start.
+
+The model's figures below are in **seconds**, at equal write rates per second: the member writes once in 10 s.
+
+| Rounds | Padding | Index MB a day | Found in a day; AUC | Isolated | Passive, 2.7 other writes a second | 8 others | 31 others |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 s | 8 + 2, as before | 4.8 | 0%; 0.46 | 1,050 | 42 million | 15,000 | 20,000 |
+| 500 ms | 4 + 2 | 4.3 | 0%; 0.80 | 2,100 | 1.5 million | 21,000 | 23,000 |
+| 500 ms | 5 + 1 | 4.3 | 0%; 0.61 | 1,080 | 10 million | 22,000 | 19,000 |
+| 500 ms | **6 + 2** | 5.7 | 0%; 0.49 | 2,100 | 430 million | 116,000 | 23,000 |
+| 500 ms | 8 + 2 | 7.1 | 0%; 0.49 | 2,100 | over 500 million | 1.8 million | 23,000 |
+
+Halving the padding with the interval is not enough, because a Poisson count's spread falls only with the square root. 6 + 2 is the least
+that is no weaker than before in any column, so the minimum is 4, plus 4 for each second of the interval. The modeled day is harsher at
+500 ms: its members write with the same probability in twice as many rounds.
 
 ## Related leaks, found by reading
 

@@ -223,7 +223,7 @@ type Parameters struct {
 	// Rounds covered by one onion key. Divides epoch_rounds.
 	OnionKeyRounds uint64 `protobuf:"varint,8,opt,name=onion_key_rounds,json=onionKeyRounds,proto3" json:"onion_key_rounds,omitempty"`
 	// Slots of a foreground member in each round. More slots shorten a busy member's queue, and cost every
-	// member about 10 MB per hour each at 1 s rounds. See journal/slot-schedule.md.
+	// member about 15 MB per hour each at 500 ms rounds. See journal/slot-schedule.md.
 	ForegroundSlots uint32 `protobuf:"varint,9,opt,name=foreground_slots,json=foregroundSlots,proto3" json:"foreground_slots,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
