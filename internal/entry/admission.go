@@ -46,6 +46,7 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 		isOnlyCopy: request.FirstAttempt,
 		received:   time.Now(),
 	}
+	conn.setIndexDeadline(sub.received.Add(min(time.Duration(request.IndexDelayMs)*time.Millisecond, s.env.Network.RoundInterval)))
 	if cause := conn.startSubmission(); cause != nil {
 		s.dropSubmission(ctx, sub, cause)
 		return
@@ -198,9 +199,16 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 			})
 		}
 		if slotCount < maxBatchSlots {
-			time.Sleep(batchInterval)
+			time.Sleep(s.computeBatchDelay())
 		}
 	}
+}
+
+// computeBatchDelay returns the time to the next batch. All replicas form theirs at the same times, so
+// that they share syncs and packets. A round's last follows its close by readDelay.
+func (s *Shard) computeBatchDelay() time.Duration {
+	network, now := s.env.Network, s.env.Clock.Now().Add(-readDelay)
+	return network.CloseTime(network.RoundAt(now)).Sub(now) % batchInterval
 }
 
 // refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.
@@ -260,9 +268,9 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
 		sub.Slots, sub.isOnlyCopy = nil, false
 	}
 	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
-	for _, sub := range batch {
+	sendToEach(batch, func(sub *submission) {
 		if !s.answerFromState(ctx, sub) {
 			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
 		}
-	}
+	})
 }

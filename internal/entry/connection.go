@@ -34,6 +34,8 @@ type connection struct {
 	mutex sync.Mutex
 	// unsent holds the frames of the next write.
 	unsent []proto.Message
+	// indexDeadline is the time until which an index may stay in unsent.
+	indexDeadline time.Time
 	// isClosed means that no more frames are sent.
 	isClosed bool
 	// pendingCount is the number of submissions that await a refusal or replies.
@@ -44,24 +46,48 @@ type connection struct {
 
 // sendToEach calls send for each recipient, in parallel. It leaves a quarter of the cores to admission and Raft.
 func sendToEach[T any](recipients []T, send func(T)) {
+	sendChunk := func(chunk []T) error {
+		for _, recipient := range chunk {
+			send(recipient)
+		}
+		return nil
+	}
+	if len(recipients) <= recipientsPerTask {
+		_ = sendChunk(recipients)
+		return
+	}
 	var workers errgroup.Group
 	workers.SetLimit((3*runtime.GOMAXPROCS(0) + 3) / 4)
 	for chunk := range slices.Chunk(recipients, recipientsPerTask) {
-		workers.Go(func() error {
-			for _, recipient := range chunk {
-				send(recipient)
-			}
-			return nil
-		})
+		workers.Go(func() error { return sendChunk(chunk) })
 	}
 	_ = workers.Wait()
 }
 
-// sendFrames writes frames together. Connections may share a frame.
+// sendFrames writes frames together, after any delayed index. Connections may share a frame.
 func (c *connection) sendFrames(frames ...*hushpb.ServerFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.writeLocked(frames...)
+}
+
+func (c *connection) setIndexDeadline(deadline time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.indexDeadline = deadline
+}
+
+// sendIndex leaves frame to the next write, if one is expected and the member allows the delay. The
+// caller must then call sendFrames at deadline, which is otherwise zero.
+func (c *connection) sendIndex(frame *hushpb.ServerFrame) (deadline time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pendingCount == 0 || time.Until(c.indexDeadline) < indexFlushInterval {
+		c.writeLocked(frame)
+		return time.Time{}
+	}
+	c.unsent = append(c.unsent, frame)
+	return c.indexDeadline
 }
 
 func (c *connection) writeLocked(frames ...*hushpb.ServerFrame) {

@@ -99,3 +99,41 @@ func TestReplacedConnectionClosesAlthoughItsPeerDoesNotRead(t *testing.T) {
 		}
 	})
 }
+
+func TestIndexSharesAWriteOnlyBeforeItsDeadline(t *testing.T) {
+	const indexDelay = 300 * time.Millisecond
+	index, replies := &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{}}}, &hushpb.ServerFrame{Replies: &hushpb.Replies{Round: 7}}
+	synctest.Test(t, func(t *testing.T) {
+		early, late, idle, undelayed := newPipeConnection(t), newPipeConnection(t), newPipeConnection(t), newPipeConnection(t)
+		connections, delayed := []*connection{early, late, idle, undelayed}, new(delayedIndexes)
+		for _, conn := range connections {
+			if conn != idle {
+				_ = conn.startSubmission()
+			}
+			if conn != undelayed {
+				conn.setIndexDeadline(time.Now().Add(indexDelay))
+			}
+			delayed.sendIndex(conn, index)
+		}
+		expectWriteCounts := func(expected ...int) {
+			t.Helper()
+			synctest.Wait()
+			for position, conn := range connections {
+				conn.mutex.Lock()
+				if actual := conn.link.(*pipeLink).writeCount; actual != expected[position] {
+					t.Errorf("connection %d has %d writes, expected %d", position, actual, expected[position])
+				}
+				conn.mutex.Unlock()
+			}
+		}
+		go delayed.flushAtDeadlines(t.Context())
+		time.Sleep(indexDelay - 2*indexFlushInterval)
+		expectWriteCounts(0, 0, 1, 1)
+		early.finishSubmission(replies)
+		time.Sleep(2 * indexFlushInterval)
+		expectWriteCounts(1, 1, 1, 1)
+		expectFrames(t, early, index, replies)
+		expectFrames(t, late, index)
+		time.Sleep(indexFlushInterval)
+	})
+}

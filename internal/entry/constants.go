@@ -33,7 +33,7 @@ const (
 // The life of a round on a shard replica.
 const (
 	// sealDelay follows the close time, so that a submission that arrived in time precedes the seal.
-	sealDelay = 2 * batchInterval
+	sealDelay = readDelay + 15*time.Millisecond
 	// followerSealDelay is how long a follower leaves the seal to the leader.
 	followerSealDelay = 100 * time.Millisecond
 	// abandonDelay is how long a restarted replica, once its group has a quorum, leaves the seal to the others.
@@ -50,8 +50,10 @@ const (
 
 // Admission.
 const (
-	// batchInterval is the least time between two batches that are not full.
+	// batchInterval is the time between two batches that are not full.
 	batchInterval = 10 * time.Millisecond
+	// readDelay is how long a submission may take from its arrival to the queue.
+	readDelay = 5 * time.Millisecond
 	// maxBatchSlots is the size at which a batch is full.
 	maxBatchSlots = 256
 	// maxUncommittedSlotsPerCore bounds the slots that are being verified or replicated. The rest stay
@@ -78,6 +80,8 @@ const (
 	directoriesPerFrame = 64
 	// recipientsPerTask is the number of writes that justifies another thread.
 	recipientsPerTask = 128
+	// indexFlushInterval is how often delayed indexes are checked against their deadlines.
+	indexFlushInterval = 20 * time.Millisecond
 
 	framesPerSecond = 50
 	frameBurst      = 200

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -74,6 +76,7 @@ func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *
 	}
 	bucketBits := uint32(bits.Len(uint(len(bucketFrames) / 2)))
 
+	delayed := new(delayedIndexes)
 	sendToEach(s.members.listConnections(), func(conn *connection) {
 		subscription := &conn.subscription
 		subscription.mutex.Lock()
@@ -83,7 +86,7 @@ func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *
 				subscription.nextRound = decided.PreviousRound + 1
 			}
 			if request.Foreground && decided.settlesRound(subscription.nextRound) && len(bucketFrames) > 0 {
-				conn.sendFrames(bucketFrames[directory.BucketOf(request.BucketPrefix, bucketBits)])
+				delayed.sendIndex(conn, bucketFrames[directory.BucketOf(request.BucketPrefix, bucketBits)])
 				subscription.nextRound = decided.Round + 1
 			} else if request.Foreground {
 				conn.sendFrames(broadcastFrame)
@@ -91,6 +94,44 @@ func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *
 			s.startCatchUpLocked(ctx, conn, decided.Round)
 		}
 	})
+	s.workers.Go(func() { delayed.flushAtDeadlines(ctx) })
+}
+
+// delayedIndexes lists the connections on which one round's index waits to share a write, and so a
+// packet, with replies or a receipt.
+type delayedIndexes struct {
+	mutex   sync.Mutex
+	entries []delayedIndex
+}
+
+type delayedIndex struct {
+	conn     *connection
+	deadline time.Time
+}
+
+func (d *delayedIndexes) sendIndex(conn *connection, frame *hushpb.ServerFrame) {
+	if deadline := conn.sendIndex(frame); !deadline.IsZero() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.entries = append(d.entries, delayedIndex{conn, deadline})
+	}
+}
+
+// flushAtDeadlines follows the last call of sendIndex.
+func (d *delayedIndexes) flushAtDeadlines(ctx context.Context) {
+	for len(d.entries) > 0 && ctx.Err() == nil {
+		var due []*connection
+		nextFlushTime := time.Now().Add(indexFlushInterval)
+		d.entries = slices.DeleteFunc(d.entries, func(entry delayedIndex) bool {
+			isDue := entry.deadline.Before(nextFlushTime)
+			if isDue {
+				due = append(due, entry.conn)
+			}
+			return isDue
+		})
+		sendToEach(due, func(conn *connection) { conn.sendFrames() })
+		time.Sleep(time.Until(nextFlushTime))
+	}
 }
 
 func (s *Shard) startCatchUpLocked(ctx context.Context, conn *connection, decidedRound uint64) {

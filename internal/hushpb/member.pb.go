@@ -623,7 +623,10 @@ type Submission struct {
 	// own; otherwise only the replicated state can, and the rest is answered with REASON_UNAVAILABLE.
 	FirstAttempt bool `protobuf:"varint,4,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// The slot divisor under which the member counted the slots. 0 means 1. It serves only to estimate the demand.
-	SlotDivisor   uint32 `protobuf:"varint,5,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	SlotDivisor uint32 `protobuf:"varint,5,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	// For this long after the submission's arrival, the member needs no index, so the entry may delay one
+	// until its next write. It must not depend on the member's conversations. At most a round interval applies.
+	IndexDelayMs  uint32 `protobuf:"varint,6,opt,name=index_delay_ms,json=indexDelayMs,proto3" json:"index_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +692,13 @@ func (x *Submission) GetFirstAttempt() bool {
 func (x *Submission) GetSlotDivisor() uint32 {
 	if x != nil {
 		return x.SlotDivisor
+	}
+	return 0
+}
+
+func (x *Submission) GetIndexDelayMs() uint32 {
+	if x != nil {
+		return x.IndexDelayMs
 	}
 	return 0
 }
@@ -1035,14 +1045,15 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xab\x01\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xd1\x01\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
 	"\x10directory_serial\x18\x02 \x01(\x04R\x0fdirectorySerial\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\fR\x05slots\x12#\n" +
 	"\rfirst_attempt\x18\x04 \x01(\bR\ffirstAttempt\x12!\n" +
-	"\fslot_divisor\x18\x05 \x01(\rR\vslotDivisor\"w\n" +
+	"\fslot_divisor\x18\x05 \x01(\rR\vslotDivisor\x12$\n" +
+	"\x0eindex_delay_ms\x18\x06 \x01(\rR\findexDelayMs\"w\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +
 	"\x04root\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04root\x12\x1d\n" +
