@@ -68,7 +68,7 @@ groups:
   - name: hush-moderation
     rules:
       - alert: HushIntakeLagging
-        expr: min(hush_moderation_intake_lag_rounds) > 300
+        expr: min(hush_moderation_intake_lag_rounds) > 600
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Reports wait for a verdict."}

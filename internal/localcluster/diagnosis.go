@@ -45,7 +45,7 @@ func Diagnose(store *directory.Store, statuses []NodeStatus) Diagnosis {
 	diagnosis.findOutages(store, answered)
 	diagnosis.findClockSkews(store.Network, answered)
 	if len(diagnosis.Problems) == 0 {
-		diagnosis.findLateTask(answered)
+		diagnosis.findLateTask(store.Network, answered)
 	}
 	return diagnosis
 }
@@ -97,9 +97,9 @@ func (d *Diagnosis) findClockSkews(network *directory.Network, statuses []NodeSt
 	}
 }
 
-// findLateTask looks at the oldest round that has been closed for more than one interval. All of
+// findLateTask looks at the oldest round that has been closed for an interval, and at least 1 s. All of
 // its tasks wait for the one that comes first in the round's pipeline.
-func (d *Diagnosis) findLateTask(statuses []NodeStatus) {
+func (d *Diagnosis) findLateTask(network *directory.Network, statuses []NodeStatus) {
 	type lateTask struct {
 		daemon.TaskStatus
 		node     NodeStatus
@@ -109,7 +109,7 @@ func (d *Diagnosis) findLateTask(statuses []NodeStatus) {
 	for _, status := range statuses {
 		operator, _ := directory.ParseOperator(status.Group) // GetNodeStatus formatted it.
 		for _, task := range status.Detail.Tasks {
-			if task.Round+2 <= status.Detail.Round {
+			if task.Round+network.CountRoundsCeil(time.Second) < status.Detail.Round {
 				tasks = append(tasks, lateTask{task, status, getPipelinePosition(operator, task.Stage)})
 			}
 		}
