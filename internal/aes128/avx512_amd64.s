@@ -121,12 +121,6 @@ loop:
 	KMOVQ       SI, K1
 	VMOVDQU8.Z  (CX), K1, Z14
 	VXORPS      Z14, Z13, Z13
-	MOVQ        $0x00000040, BX
-	CMPQ        DX, BX
-	CMOVQLT     DX, BX
-	MOVQ        $-1, SI
-	BZHIQ       BX, SI, SI
-	KMOVQ       SI, K1
 	VMOVDQU8    Z13, K1, (AX)
 	ADDQ        $0x40, CX
 	ADDQ        $0x40, AX

@@ -67,10 +67,10 @@ func branchOnLength(length Op, emitWhole, emitPartial func()) {
 	Label(done)
 }
 
-// loadPrefix returns the first min(length, limit) bytes of source, followed by zeros.
-func loadPrefix(source Mem, length Op, limit int) Op {
+// loadBlock returns the first min(length, 16) bytes of source, followed by zeros.
+func loadBlock(source Mem, length Op) Op {
 	if vectorSize == 64 {
-		return emit(adaptThree(VMOVDQU8_Z), source, computeByteMask(length, limit))
+		return emit(adaptThree(VMOVDQU8_Z), source, computeByteMask(length, 16))
 	}
 	result, buffer := newVector(), AllocLocal(vectorSize)
 	branchOnLength(length, func() { VMOVUPS(source, result) }, func() {
@@ -81,12 +81,14 @@ func loadPrefix(source Mem, length Op, limit int) Op {
 	return result
 }
 
-// storePrefix writes the first min(length, vectorSize) bytes of vector.
-func storePrefix(destination Mem, vector, length Op) {
+// xorPrefix writes the first min(length, vectorSize) bytes of source XOR keyStream to destination.
+func xorPrefix(destination, source Mem, keyStream, length Op) {
 	if vectorSize == 64 {
-		VMOVDQU8(vector, computeByteMask(length, vectorSize), destination)
+		mask := computeByteMask(length, vectorSize)
+		VMOVDQU8(emit(VXORPS, emit(adaptThree(VMOVDQU8_Z), source, mask), keyStream), mask, destination)
 		return
 	}
+	vector := emit(VXORPS, loadBlock(source, length), keyStream)
 	buffer := AllocLocal(vectorSize)
 	branchOnLength(length, func() { VMOVUPS(vector, destination) }, func() {
 		VMOVUPS(vector, buffer)
@@ -122,7 +124,7 @@ func generateXORKeyStream(name string) {
 	byteReversal := loadByteReversal()
 	counters := emit(VPSHUFB, byteReversal, broadcastBlock(loadPointer("iv")))
 	VPADDQ(declareVector("counterOffsets", func(i int) int { return i / 16 >> (i % 16 * 8) }), counters, counters)
-	step := declareVector("counterStep", func(i int) int { return vectorSize / 16 >> (i % 16 * 8) })
+	step := declareVector("counterStep", func(i int) int { return vectorSize / 16 >> (i % 16 * 8) }) // no register is free
 
 	Label("loop")
 	blocks := emit(VXORPS, roundKeys[0], emit(VPSHUFB, byteReversal, counters))
@@ -131,7 +133,7 @@ func generateXORKeyStream(name string) {
 		VAESENC(roundKey, blocks, blocks)
 	}
 	VAESENCLAST(roundKeys[10], blocks, blocks)
-	storePrefix(destination, emit(VXORPS, loadPrefix(source, remaining, vectorSize), blocks), remaining)
+	xorPrefix(destination, source, blocks, remaining)
 	ADDQ(U8(vectorSize), source.Base)
 	ADDQ(U8(vectorSize), destination.Base)
 	SUBQ(U8(vectorSize), remaining)
@@ -170,7 +172,7 @@ func generateComputeGHASH(name string) {
 	Label("blockLoop")
 	TESTQ(remaining, remaining)
 	JLE(LabelRef("finish"))
-	block := emit(VPSHUFB, byteReversal, loadPrefix(ciphertext, remaining, 16))
+	block := emit(VPSHUFB, byteReversal, loadBlock(ciphertext, remaining))
 	VMOVUPS(multiplyPolynomials(emit(VXORPS, block, sum), h), sum)
 	ADDQ(U8(16), ciphertext.Base)
 	SUBQ(U8(16), remaining)
