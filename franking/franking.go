@@ -18,8 +18,9 @@
 //
 // The package does no I/O and reads no clock. Everything in it is safe for
 // concurrent use. Batch functions run on the calling goroutine and retain no
-// argument. Where one takes a buffer and a stride, element i starts at byte
+// buffer. Where one takes a buffer and a stride, element i starts at byte
 // i*stride, and the bytes between elements are not touched.
+// Verification caches 2 KB for each of up to 65,536 public keys.
 // docs/protocol.md specifies the formats.
 package franking
 

@@ -53,6 +53,8 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | Entry | Subject |
 | --- | --- |
 | [curve-kernels](curve-kernels.md) | Vectorized X25519 and Ed25519 |
+| [signature-kernels](signature-kernels.md) | A signature per onion, cached verification tables, and the MAC trailer as a reference |
+| [avx2-kernels](avx2-kernels.md) | Cryptography on machines without AVX-512 |
 | [symmetric-kernels](symmetric-kernels.md) | SHA-256 and AES for single-use keys |
 | [round-throughput](round-throughput.md) | Stripes, submission timing, and what still limits one machine |
 | [slot-schedule](slot-schedule.md) | Why slot queueing sets the p99, and the parameters that trade it for bytes |

@@ -58,6 +58,8 @@ every value and refuses to emit code that could overflow, and a test sets limbs 
 | Vectorized multi-scalar batch verification | Faster for valid batches, but any member can force the slow path with one bad signature, and it does little for a report's five |
 | Radix-64 tables | 17% fewer additions, but six tables would fill the 1 MB L2 cache |
 | The sender's signature in the same call as the five hop signatures | Saves about 60 µs per genuine report, but opens the envelope before the chain is verified |
-| AVX2 or NEON kernels | A second field implementation to review. Without IFMA a hop costs about 0.8 X and misses the target |
+| NEON kernels | Another field implementation to review. AVX2 was first rejected for that reason too: see [avx2-kernels.md](avx2-kernels.md) |
+
+[signature-kernels.md](signature-kernels.md) has the later work on signing and verification.
 
 Constant time rests on construction: no kernel branches on lane data or derives an address from it. It has not been tested statistically.

@@ -31,7 +31,7 @@ The primitives, in single runs:
 | SHA-256 of 500 bytes | 520 ns | 188 ns |
 | HPKE key schedule, allocation-free in both | 2,835 ns | 1,169 ns |
 
-The 16-lane hash breaks even at five or six messages, so smaller batches use `crypto/sha256`.
+The 16-lane hash breaks even with the [two-lane SHA-NI kernel](avx2-kernels.md) at about seven messages.
 
 ## Wrong guesses and costs
 
@@ -40,5 +40,8 @@ The 16-lane hash breaks even at five or six messages, so smaller batches use `cr
   decrypts, and is compared with `crypto/cipher` at every length below 1,100 bytes.
 - `slices.Chunk` moved 13 KB of HPKE contexts to the heap on each call, and a helper that returned a 3-byte slice allocated once
   per leaf inside a closure. Both were found from allocation counts; their time gains were not measured separately.
-- Half of the key schedule's time is Go code that assembles messages and extracts digests. Keeping values transposed between
-  steps could save up to 0.5 µs (on paper), but would tie the kernel to HPKE's unaligned labels.
+- Half of the key schedule's time was Go code that assembles messages and extracts digests. The kernel now encodes the digests
+  itself, and HMAC's outer blocks skip the message buffer. The guess was a gain of 0.7 µs. It was 0.3 (1.19 to 0.89 µs, medians of 5),
+  because the 26 compressions take 0.5 µs on a busy host, not the computed 0.2.
+- A seed's five mask seeds as one batch took a sender's derivations from 2.8 to 2.1 µs.
+- Computing CTR's byte mask twice per vector, to share generator code with AES-NI, raised a reply layer from about 125 to 150 ns. It was undone.
