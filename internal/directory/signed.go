@@ -44,10 +44,19 @@ func SignBatch[M proto.Message](network *Network, identityKey ed25519.PrivateKey
 // Verify checks that signer signed a message of this type on this network, and decodes it into message.
 func (n *Network) Verify(signer Operator, signed *hushpb.Signed, message proto.Message) error {
 	if signer < Entry || signer > Moderation ||
-		!ed25519.Verify(n.IdentityKey(signer), n.hashDocument(message, signed.GetPayload()), signed.GetSignature()) {
+		!verifySignature(n.IdentityKey(signer), n.hashDocument(message, signed.GetPayload()), signed.GetSignature()) {
 		return fmt.Errorf("%s has no valid signature of %s", proto.MessageName(message).Name(), FormatOperator(signer))
 	}
 	return proto.Unmarshal(signed.Payload, message)
+}
+
+// verifySignature applies ZIP 215. curvebatch caches a table for each key, which halves the cost.
+func verifySignature(key ed25519.PublicKey, digest, signature []byte) bool {
+	var valid [1]bool
+	if len(signature) == ed25519.SignatureSize {
+		curvebatch.Verify(valid[:], [][keySize]byte{[keySize]byte(key)}, [][]byte{digest}, [][ed25519.SignatureSize]byte{[ed25519.SignatureSize]byte(signature)})
+	}
+	return valid[0]
 }
 
 func (n *Network) hashDocument(message proto.Message, payload []byte) []byte {
