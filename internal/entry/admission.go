@@ -46,7 +46,9 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 		isOnlyCopy: request.FirstAttempt,
 		received:   time.Now(),
 	}
-	conn.setIndexDeadline(sub.received.Add(min(time.Duration(request.IndexDelayMs)*time.Millisecond, s.env.Network.RoundInterval)))
+	if request.FirstAttempt {
+		conn.setIndexDeadline(sub.received.Add(min(time.Duration(request.IndexDelayMs)*time.Millisecond, s.env.Network.RoundInterval)))
+	}
 	if cause := conn.startSubmission(); cause != nil {
 		s.dropSubmission(ctx, sub, cause)
 		return

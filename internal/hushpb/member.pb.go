@@ -624,7 +624,7 @@ type Submission struct {
 	FirstAttempt bool `protobuf:"varint,4,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// The slot divisor under which the member counted the slots. 0 means 1. It serves only to estimate the demand.
 	SlotDivisor uint32 `protobuf:"varint,5,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
-	// For this long after the submission's arrival, the member needs no index, so the entry may delay one
+	// For this long after a first attempt's arrival, the member needs no index, so the entry may delay one
 	// until its next write. It must not depend on the member's conversations. At most a round interval applies.
 	IndexDelayMs  uint32 `protobuf:"varint,6,opt,name=index_delay_ms,json=indexDelayMs,proto3" json:"index_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields

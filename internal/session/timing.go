@@ -44,6 +44,12 @@ func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	return minLead + time.Duration(t.spreadPosition*sendSpread*float64(t.roundInterval))
 }
 
+// computeIndexDelay returns how long after a submission the entry may delay an index. The entry sees it,
+// so it leaves a fixed fifth of a round, and not the fill allowance, before the next submission.
+func (t *timing) computeIndexDelay(roundTrip time.Duration) time.Duration {
+	return max(t.roundInterval*4/5-roundTrip, 0)
+}
+
 // planSteps prepares at a random instant, so that a process with many sessions does that work evenly.
 func (t *timing) planSteps(round uint64, now, sendAt instant) plan {
 	allowance := min(minFillAllowance+time.Duration(t.queueDelay+t.getFillDuration())*5/4, t.roundInterval*3/4)
