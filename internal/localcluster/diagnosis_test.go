@@ -3,7 +3,9 @@ package localcluster
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/node/daemon"
 )
 
@@ -31,7 +33,7 @@ func TestFindLateTask(t *testing.T) {
 		},
 	} {
 		var diagnosis Diagnosis
-		if diagnosis.findLateTask(test.statuses); !slices.Equal(diagnosis.Problems, test.expected) {
+		if diagnosis.findLateTask(&directory.Network{RoundInterval: time.Second}, test.statuses); !slices.Equal(diagnosis.Problems, test.expected) {
 			t.Errorf("%s: problems are %v, expected %v", name, diagnosis.Problems, test.expected)
 		}
 	}
