@@ -527,7 +527,7 @@ func (x *ExportRecordsRequest) GetLastRound() uint64 {
 
 type ExportRecordsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*StoredRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Records       []*ExportedRecord      `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	Reports       []*ReportRecord        `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	Cursor        *ExportCursor          `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	LastLossRound uint64                 `protobuf:"varint,4,opt,name=last_loss_round,json=lastLossRound,proto3" json:"last_loss_round,omitempty"`
@@ -565,7 +565,7 @@ func (*ExportRecordsResponse) Descriptor() ([]byte, []int) {
 	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *ExportRecordsResponse) GetRecords() []*StoredRecord {
+func (x *ExportRecordsResponse) GetRecords() []*ExportedRecord {
 	if x != nil {
 		return x.Records
 	}
@@ -655,34 +655,31 @@ func (x *ExportCursor) GetCompleteRound() uint64 {
 	return 0
 }
 
-type StoredRecord struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Address []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	WriteId []byte                 `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	// Report fragment count or 0 (1 byte), body, trailer.
-	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	// Set in an export only.
-	Round         uint64 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	LossRound     uint64 `protobuf:"varint,6,opt,name=loss_round,json=lossRound,proto3" json:"loss_round,omitempty"`
+type ExportedRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Address, write ID, report fragment count or 0 (1 byte), body, trailer.
+	Record        []byte `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	LossRound     uint64 `protobuf:"varint,4,opt,name=loss_round,json=lossRound,proto3" json:"loss_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StoredRecord) Reset() {
-	*x = StoredRecord{}
+func (x *ExportedRecord) Reset() {
+	*x = ExportedRecord{}
 	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StoredRecord) String() string {
+func (x *ExportedRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StoredRecord) ProtoMessage() {}
+func (*ExportedRecord) ProtoMessage() {}
 
-func (x *StoredRecord) ProtoReflect() protoreflect.Message {
+func (x *ExportedRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -694,47 +691,33 @@ func (x *StoredRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
-func (*StoredRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use ExportedRecord.ProtoReflect.Descriptor instead.
+func (*ExportedRecord) Descriptor() ([]byte, []int) {
 	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *StoredRecord) GetAddress() []byte {
+func (x *ExportedRecord) GetRecord() []byte {
 	if x != nil {
-		return x.Address
+		return x.Record
 	}
 	return nil
 }
 
-func (x *StoredRecord) GetWriteId() []byte {
-	if x != nil {
-		return x.WriteId
-	}
-	return nil
-}
-
-func (x *StoredRecord) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
-func (x *StoredRecord) GetRound() uint64 {
+func (x *ExportedRecord) GetRound() uint64 {
 	if x != nil {
 		return x.Round
 	}
 	return 0
 }
 
-func (x *StoredRecord) GetIndex() uint64 {
+func (x *ExportedRecord) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *StoredRecord) GetLossRound() uint64 {
+func (x *ExportedRecord) GetLossRound() uint64 {
 	if x != nil {
 		return x.LossRound
 	}
@@ -1032,9 +1015,8 @@ func (*MailboxControlCommand_Resume_) isMailboxControlCommand_Command() {}
 
 // MailboxControlHead is the control group's state, apart from past decisions, hints and answers.
 type MailboxControlHead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	LastDecision  *Decision              `protobuf:"bytes,2,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LastDecision *Decision              `protobuf:"bytes,2,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
 	// Ascending, and all after last_decision.
 	PendingRounds []*MailboxControlHead_PendingRound `protobuf:"bytes,3,rep,name=pending_rounds,json=pendingRounds,proto3" json:"pending_rounds,omitempty"`
 	// Decisions and hints of earlier rounds are erased.
@@ -1086,13 +1068,6 @@ func (x *MailboxControlHead) ProtoReflect() protoreflect.Message {
 // Deprecated: Use MailboxControlHead.ProtoReflect.Descriptor instead.
 func (*MailboxControlHead) Descriptor() ([]byte, []int) {
 	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *MailboxControlHead) GetFormatVersion() uint32 {
-	if x != nil {
-		return x.FormatVersion
-	}
-	return 0
 }
 
 func (x *MailboxControlHead) GetLastDecision() *Decision {
@@ -1312,9 +1287,8 @@ func (*MailboxShardCommand_Erase_) isMailboxShardCommand_Command() {}
 
 // MailboxShardHead is a shard's state, apart from its records and reports.
 type MailboxShardHead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	LastDecision  *Decision              `protobuf:"bytes,2,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LastDecision *Decision              `protobuf:"bytes,2,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
 	// All after last_decision.
 	StagedRounds []*MailboxShardHead_Round `protobuf:"bytes,3,rep,name=staged_rounds,json=stagedRounds,proto3" json:"staged_rounds,omitempty"`
 	// The latest committed rounds, ascending. Results are served for these only.
@@ -1329,6 +1303,8 @@ type MailboxShardHead struct {
 	PartitionMap  *PartitionMap `protobuf:"bytes,9,opt,name=partition_map,json=partitionMap,proto3" json:"partition_map,omitempty"`
 	// By source shard: the progress of the current migration.
 	ImportCursors map[uint32]*ExportCursor `protobuf:"bytes,10,rep,name=import_cursors,json=importCursors,proto3" json:"import_cursors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The number of Import commands that have taken effect, in all migrations.
+	ImportCount uint64 `protobuf:"varint,12,opt,name=import_count,json=importCount,proto3" json:"import_count,omitempty"`
 	// The last round whose loss the operator has accepted, here or on a shard that this one imported from.
 	LastLossRound uint64 `protobuf:"varint,11,opt,name=last_loss_round,json=lastLossRound,proto3" json:"last_loss_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1363,13 +1339,6 @@ func (x *MailboxShardHead) ProtoReflect() protoreflect.Message {
 // Deprecated: Use MailboxShardHead.ProtoReflect.Descriptor instead.
 func (*MailboxShardHead) Descriptor() ([]byte, []int) {
 	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *MailboxShardHead) GetFormatVersion() uint32 {
-	if x != nil {
-		return x.FormatVersion
-	}
-	return 0
 }
 
 func (x *MailboxShardHead) GetLastDecision() *Decision {
@@ -1433,6 +1402,13 @@ func (x *MailboxShardHead) GetImportCursors() map[uint32]*ExportCursor {
 		return x.ImportCursors
 	}
 	return nil
+}
+
+func (x *MailboxShardHead) GetImportCount() uint64 {
+	if x != nil {
+		return x.ImportCount
+	}
+	return 0
 }
 
 func (x *MailboxShardHead) GetLastLossRound() uint64 {
@@ -1729,10 +1705,11 @@ func (x *MailboxControlHead_DirectoryChange) GetDirectoryDigest() []byte {
 
 // Stage stores one chunk of a round's writes.
 type MailboxShardCommand_Stage struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Round         *MailboxShardHead_Round `protobuf:"bytes,1,opt,name=round,proto3" json:"round,omitempty"`
-	ChunkIndex    uint32                  `protobuf:"varint,2,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
-	Records       []*StoredRecord         `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	state      protoimpl.MessageState  `protogen:"open.v1"`
+	Round      *MailboxShardHead_Round `protobuf:"bytes,1,opt,name=round,proto3" json:"round,omitempty"`
+	ChunkIndex uint32                  `protobuf:"varint,2,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	// Concatenated, each as in ExportedRecord.record.
+	Records       []byte `protobuf:"bytes,3,opt,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1781,7 +1758,7 @@ func (x *MailboxShardCommand_Stage) GetChunkIndex() uint32 {
 	return 0
 }
 
-func (x *MailboxShardCommand_Stage) GetRecords() []*StoredRecord {
+func (x *MailboxShardCommand_Stage) GetRecords() []byte {
 	if x != nil {
 		return x.Records
 	}
@@ -2062,9 +2039,9 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12-\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x15.hush.v1.ExportCursorR\x06cursor\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x04 \x01(\x04R\tlastRound\"\xd0\x01\n" +
-	"\x15ExportRecordsResponse\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.hush.v1.StoredRecordR\arecords\x12/\n" +
+	"last_round\x18\x04 \x01(\x04R\tlastRound\"\xd2\x01\n" +
+	"\x15ExportRecordsResponse\x121\n" +
+	"\arecords\x18\x01 \x03(\v2\x17.hush.v1.ExportedRecordR\arecords\x12/\n" +
 	"\areports\x18\x02 \x03(\v2\x15.hush.v1.ReportRecordR\areports\x12-\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x15.hush.v1.ExportCursorR\x06cursor\x12&\n" +
 	"\x0flast_loss_round\x18\x04 \x01(\x04R\rlastLossRound\"s\n" +
@@ -2073,15 +2050,13 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"record_key\x18\x01 \x01(\fR\trecordKey\x12\x1d\n" +
 	"\n" +
 	"report_key\x18\x02 \x01(\fR\treportKey\x12%\n" +
-	"\x0ecomplete_round\x18\x03 \x01(\x04R\rcompleteRound\"\xa4\x01\n" +
-	"\fStoredRecord\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x19\n" +
-	"\bwrite_id\x18\x02 \x01(\fR\awriteId\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1d\n" +
+	"\x0ecomplete_round\x18\x03 \x01(\x04R\rcompleteRound\"s\n" +
+	"\x0eExportedRecord\x12\x16\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"loss_round\x18\x06 \x01(\x04R\tlossRound\"{\n" +
+	"loss_round\x18\x04 \x01(\x04R\tlossRound\"{\n" +
 	"\fPartitionMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\rR\x06owners\x129\n" +
@@ -2115,9 +2090,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"halt_count\x18\x01 \x01(\x04R\thaltCount\x12/\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMapB\t\n" +
-	"\acommand\"\x84\t\n" +
-	"\x12MailboxControlHead\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
+	"\acommand\"\xdd\b\n" +
+	"\x12MailboxControlHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
 	"\x0epending_rounds\x18\x03 \x03(\v2(.hush.v1.MailboxControlHead.PendingRoundR\rpendingRounds\x120\n" +
 	"\x14first_retained_round\x18\x04 \x01(\x04R\x12firstRetainedRound\x12X\n" +
@@ -2145,18 +2119,18 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x10directory_digest\x18\x03 \x01(\fR\x0fdirectoryDigest\x1aG\n" +
 	"\x19FirstCommittedRoundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfe\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe6\x05\n" +
 	"\x13MailboxShardCommand\x12:\n" +
 	"\x05stage\x18\x01 \x01(\v2\".hush.v1.MailboxShardCommand.StageH\x00R\x05stage\x12=\n" +
 	"\x06decide\x18\x02 \x01(\v2#.hush.v1.MailboxShardCommand.DecideH\x00R\x06decide\x12<\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapH\x00R\fpartitionMap\x12=\n" +
 	"\x06import\x18\x04 \x01(\v2#.hush.v1.MailboxShardCommand.ImportH\x00R\x06import\x12:\n" +
-	"\x05erase\x18\x05 \x01(\v2\".hush.v1.MailboxShardCommand.EraseH\x00R\x05erase\x1a\x90\x01\n" +
+	"\x05erase\x18\x05 \x01(\v2\".hush.v1.MailboxShardCommand.EraseH\x00R\x05erase\x1ay\n" +
 	"\x05Stage\x125\n" +
 	"\x05round\x18\x01 \x01(\v2\x1f.hush.v1.MailboxShardHead.RoundR\x05round\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
-	"chunkIndex\x12/\n" +
-	"\arecords\x18\x03 \x03(\v2\x15.hush.v1.StoredRecordR\arecords\x1ai\n" +
+	"chunkIndex\x12\x18\n" +
+	"\arecords\x18\x03 \x01(\fR\arecords\x1ai\n" +
 	"\x06Decide\x12/\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12.\n" +
 	"\x13accepted_loss_round\x18\x02 \x01(\x04R\x11acceptedLossRound\x1a\xa0\x01\n" +
@@ -2165,9 +2139,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x1d.hush.v1.ExportRecordsRequestR\arequest\x12:\n" +
 	"\bresponse\x18\x03 \x01(\v2\x1e.hush.v1.ExportRecordsResponseR\bresponse\x1a\a\n" +
 	"\x05EraseB\t\n" +
-	"\acommand\"\xfc\x06\n" +
-	"\x10MailboxShardHead\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
+	"\acommand\"\xf8\x06\n" +
+	"\x10MailboxShardHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12D\n" +
 	"\rstaged_rounds\x18\x03 \x03(\v2\x1f.hush.v1.MailboxShardHead.RoundR\fstagedRounds\x12J\n" +
 	"\x10committed_rounds\x18\x04 \x03(\v2\x1f.hush.v1.MailboxShardHead.RoundR\x0fcommittedRounds\x12,\n" +
@@ -2178,7 +2151,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\terase_key\x18\b \x01(\fR\beraseKey\x12:\n" +
 	"\rpartition_map\x18\t \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x12S\n" +
 	"\x0eimport_cursors\x18\n" +
-	" \x03(\v2,.hush.v1.MailboxShardHead.ImportCursorsEntryR\rimportCursors\x12&\n" +
+	" \x03(\v2,.hush.v1.MailboxShardHead.ImportCursorsEntryR\rimportCursors\x12!\n" +
+	"\fimport_count\x18\f \x01(\x04R\vimportCount\x12&\n" +
 	"\x0flast_loss_round\x18\v \x01(\x04R\rlastLossRound\x1a\xd2\x01\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
@@ -2226,7 +2200,7 @@ var file_hush_v1_mailbox_tier_proto_goTypes = []any{
 	(*ExportRecordsRequest)(nil),               // 8: hush.v1.ExportRecordsRequest
 	(*ExportRecordsResponse)(nil),              // 9: hush.v1.ExportRecordsResponse
 	(*ExportCursor)(nil),                       // 10: hush.v1.ExportCursor
-	(*StoredRecord)(nil),                       // 11: hush.v1.StoredRecord
+	(*ExportedRecord)(nil),                     // 11: hush.v1.ExportedRecord
 	(*PartitionMap)(nil),                       // 12: hush.v1.PartitionMap
 	(*PartitionMigration)(nil),                 // 13: hush.v1.PartitionMigration
 	(*MailboxControlCommand)(nil),              // 14: hush.v1.MailboxControlCommand
@@ -2258,7 +2232,7 @@ var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	30, // 4: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
 	31, // 5: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
 	10, // 6: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
-	11, // 7: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.StoredRecord
+	11, // 7: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
 	32, // 8: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
 	10, // 9: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
 	13, // 10: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
@@ -2289,26 +2263,25 @@ var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	12, // 35: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
 	18, // 36: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
 	27, // 37: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
-	11, // 38: hush.v1.MailboxShardCommand.Stage.records:type_name -> hush.v1.StoredRecord
-	29, // 39: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	8,  // 40: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	9,  // 41: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	10, // 42: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	0,  // 43: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	3,  // 44: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	5,  // 45: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	7,  // 46: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	8,  // 47: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	1,  // 48: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	4,  // 49: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	6,  // 50: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	17, // 51: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	9,  // 52: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	48, // [48:53] is the sub-list for method output_type
-	43, // [43:48] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	29, // 38: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	8,  // 39: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	9,  // 40: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	10, // 41: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	0,  // 42: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	3,  // 43: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	5,  // 44: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	7,  // 45: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	8,  // 46: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	1,  // 47: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	4,  // 48: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	6,  // 49: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	17, // 50: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	9,  // 51: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	47, // [47:52] is the sub-list for method output_type
+	42, // [42:47] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }

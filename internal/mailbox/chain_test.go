@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/dataflow"
@@ -24,6 +25,7 @@ type fakeChain struct {
 
 	mutex        sync.Mutex
 	environments map[directory.Operator]*role.Environment
+	gatherers    []prometheus.Gatherer // of the mailbox nodes
 	// plan is the undecided round, if any.
 	plan         *hushpb.RoundPlan
 	lastDecision *hushpb.Signed
@@ -56,6 +58,7 @@ func (c *fakeChain) buildRoles(env *role.Environment) ([]role.Role, error) {
 			return peel(ctx, plan, partition)
 		})
 	case directory.Mailbox:
+		c.updateState(func() { c.gatherers = append(c.gatherers, env.Metrics.(prometheus.Gatherer)) })
 		return buildMailboxRoles(env)
 	}
 	return nil, nil

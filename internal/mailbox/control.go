@@ -32,7 +32,7 @@ type Control struct {
 // NewControl starts the replica and registers its services.
 func NewControl(env *role.Environment) (*Control, error) {
 	config := controlstate.Config{RetentionRounds: env.Network.CountRounds(directory.ReportWindow), Padding: controlstate.DerivePadding(env.Network.RoundInterval)}
-	group, err := startGroup(env, role.ControlGroup, pebblestate.Config{Apply: config.Apply}, controlstate.LoadHead)
+	group, err := startGroup[controlstate.Head](env, role.ControlGroup, pebblestate.Config{Apply: config.Apply})
 	if err != nil {
 		return nil, err
 	}

@@ -35,11 +35,11 @@ type group[H any] struct {
 	changed notify.Signal
 }
 
-func startGroup[H any](env *role.Environment, name role.Group, config pebblestate.Config, loadHead func(*kv.Reader) *H) (_ *group[H], err error) {
-	g := &group[H]{loadHead: loadHead}
+func startGroup[H any, P kv.Head[H]](env *role.Environment, name role.Group, config pebblestate.Config) (_ *group[H], err error) {
+	g := &group[H]{loadHead: kv.LoadHead[H, P]}
 	publishHead := func(source pebble.Reader) error {
 		var head *H
-		err := kv.Read(source, func(reader *kv.Reader) { head = loadHead(reader) })
+		err := kv.Read(source, func(reader *kv.Reader) { head = g.loadHead(reader) })
 		if err == nil {
 			g.head.Store(head)
 			g.changed.Broadcast()

@@ -33,6 +33,6 @@ const (
 	// addressLifetime covers the longest address period, a day, and late retries.
 	addressLifetime = 48 * time.Hour
 	maxAnswerBatch  = 4096
-	batchBytes      = 1 << 20
+	batchBytes      = 1_000_000 // Pebble reuses the buffer of a batch only up to 1 MiB.
 	batchKeys       = 4096
 )

@@ -39,7 +39,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		BatchKeys:      batchKeys,
 	}
 	stateConfig := pebblestate.Config{Apply: config.Apply, ConfigureOptions: shardstate.ConfigureOptions}
-	group, err := startGroup(env, role.ShardGroup(number), stateConfig, shardstate.LoadHead)
+	group, err := startGroup[shardstate.Head](env, role.ShardGroup(number), stateConfig)
 	if err != nil {
 		return nil, err
 	}

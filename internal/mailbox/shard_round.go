@@ -132,8 +132,8 @@ func (s *Shard) computeResults(ctx context.Context, plan *hushpb.RoundPlan, shar
 	var parts dataflow.Parts
 	err := s.readCommittedRound(ctx, plan, func(reader *kv.Reader, _ *shardstate.Round) {
 		if reader.SetError(fetchErr); fetchErr == nil {
-			parts = s.config.ComputeResults(reader, plan.Round, input, func(acknowledgement *hushpb.ReportAcknowledgement) []byte {
-				return s.env.Network.Sign(s.env.IdentityKey, acknowledgement).Signature
+			parts = s.config.ComputeResults(reader, plan.Round, input, func(acknowledgements []*hushpb.ReportAcknowledgement) []*hushpb.Signed {
+				return directory.SignBatch(s.env.Network, s.env.IdentityKey, acknowledgements)
 			})
 		}
 	})

@@ -31,7 +31,7 @@ func openSingleShardRound(control *mailboxtest.Machine[controlstate.Head], rando
 }
 
 func newControlMachine(t *testing.T) (*mailboxtest.Machine[controlstate.Head], *rand.Rand) {
-	return mailboxtest.NewMachine(t, controlstate.Config{RetentionRounds: 5000, Padding: controlstate.DerivePadding(time.Second)}.Apply, controlstate.LoadHead), rand.New(rand.NewPCG(1, 2))
+	return mailboxtest.NewMachine[controlstate.Head](t, controlstate.Config{RetentionRounds: 5000, Padding: controlstate.DerivePadding(time.Second)}.Apply), rand.New(rand.NewPCG(1, 2))
 }
 
 func TestMismatchedStagedReportCommitsNothing(t *testing.T) {
@@ -134,8 +134,8 @@ func FuzzParseInput(f *testing.F) {
 		}
 		parsed := mailboxtest.Operation{Operation: input.Operations[0].Operation}
 		_, builders := config.SplitStageCommands(&hushpb.RoundAssignment{Plan: &hushpb.RoundPlan{}}, input)
-		for _, record := range builders[0]().GetStage().Records {
-			parsed.Trailer = record.Value[len(record.Value)-config.Layout.TrailerSize:]
+		if records := builders[0]().GetStage().Records; len(records) > 0 {
+			parsed.Trailer = records[len(records)-config.Layout.TrailerSize:]
 		}
 		if encoded := mailboxtest.NewModel(t, config.Layout, 0, nil).EncodeOperation(parsed); !slices.Equal(encoded, element[4:]) {
 			t.Fatalf("the parsed operation encodes to %x, expected %x", encoded, element[4:])

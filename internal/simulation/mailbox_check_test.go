@@ -90,7 +90,7 @@ func (n *network) probeSubmissions(shard *mailboxShard, committed *shardstate.Ro
 
 func (n *network) computeResults(shard *mailboxShard, state *shardMachine, round *shardstate.Round, operations []mailboxtest.Operation) (elements [][]byte) {
 	for _, part := range mailboxtest.ReadState(state, func(reader *kv.Reader) dataflow.Parts {
-		return shard.config.ComputeResults(reader, round.Round, n.selectInput(shard, operations, round.AddressPartitions), signAcknowledgement)
+		return shard.config.ComputeResults(reader, round.Round, n.selectInput(shard, operations, round.AddressPartitions), n.model.SignAcknowledgements)
 	}) {
 		elements = append(elements, part.Elements...)
 	}

@@ -70,7 +70,7 @@ func (n *network) addMailboxTier() {
 	n.queuedAnswers = map[string]uint64{}
 	n.changeMailboxShards()
 	n.mailboxControl = addGroup(n.schedule, "mailbox control", func() *controlMachine {
-		return mailboxtest.NewMachine(n, controlstate.Config{RetentionRounds: 3 * controlstate.SegmentRounds, Padding: controlstate.DerivePadding(time.Second)}.Apply, controlstate.LoadHead)
+		return mailboxtest.NewMachine[controlstate.Head](n, controlstate.Config{RetentionRounds: 3 * controlstate.SegmentRounds, Padding: controlstate.DerivePadding(time.Second)}.Apply)
 	})
 	n.mailboxControl.checkCommit = n.checkDecisions
 	for _, number := range mailboxShardNumbers {
@@ -78,7 +78,7 @@ func (n *network) addMailboxTier() {
 			Shard: number, Layout: layout, LifetimeRounds: lifetimeRounds, ReportRounds: reportRounds, BatchBytes: 800, BatchKeys: 7,
 		}}
 		shard.group = addGroup(n.schedule, fmt.Sprint("mailbox shard ", number), func() *shardMachine {
-			return mailboxtest.NewMachine(n, shard.config.Apply, shardstate.LoadHead)
+			return mailboxtest.NewMachine[shardstate.Head](n, shard.config.Apply)
 		})
 		shard.checkCommit = func() { n.checkAppliedDecisions(shard) }
 		for index := range shard.leaders {

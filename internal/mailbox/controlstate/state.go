@@ -46,14 +46,6 @@ type transaction struct {
 	head *Head
 }
 
-// LoadHead returns the stored head.
-func LoadHead(reader *kv.Reader) *Head {
-	head := new(Head)
-	reader.LoadHead(head)
-	head.FormatVersion = kv.FormatVersion
-	return head
-}
-
 // Apply implements pebblestate.Config.Apply. The result is not empty if the command was refused,
 // because the group is halted or the answer queue is full.
 func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []byte, err error) {
@@ -62,7 +54,7 @@ func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []b
 		return nil, err
 	}
 	err = kv.Write(batch, func(writer kv.Writer) {
-		t := transaction{c, writer, LoadHead(writer.Reader)}
+		t := transaction{c, writer, kv.LoadHead[Head](writer.Reader)}
 		if !t.executeCommand(command) {
 			result = resultRefused
 		}

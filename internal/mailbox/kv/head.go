@@ -8,25 +8,30 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 )
 
-// FormatVersion is the version of the mailbox tier's keys and values.
-const FormatVersion = 1
+// formatVersion is the version of the mailbox tier's keys and values. It is the first byte of the stored head.
+const formatVersion = 1
 
 var headKey = []byte("H")
 
-// Head is the small part of a state machine's state, which every command loads and stores whole.
-type Head interface {
+// Head is a pointer to the small part of a state machine's state, which every command loads and stores whole.
+type Head[H any] interface {
+	*H
 	proto.Message
-	GetFormatVersion() uint32
 }
 
-// LoadHead decodes the stored head into head, which stays empty in a new database.
-func (r *Reader) LoadHead(head Head) {
-	if r.GetMessage(headKey, head) && head.GetFormatVersion() != FormatVersion {
-		r.SetError(fmt.Errorf("mailbox state has format version %d, expected %d", head.GetFormatVersion(), FormatVersion))
+// LoadHead returns the stored head, which is empty in a new database.
+func LoadHead[H any, P Head[H]](r *Reader) *H {
+	head := new(H)
+	if value := r.Get(headKey); len(value) > 0 {
+		if value[0] != formatVersion {
+			r.SetError(fmt.Errorf("mailbox state has format version %d, expected %d", value[0], formatVersion))
+		}
+		r.SetError(proto.Unmarshal(value[1:], P(head)))
 	}
+	return head
 }
 
-// StoreHead stores head, whose format version the caller has set.
-func (w Writer) StoreHead(head Head) {
-	w.Set(headKey, hushpb.Marshal(head))
+// StoreHead replaces the stored head.
+func (w Writer) StoreHead(head proto.Message) {
+	w.Set(headKey, append([]byte{formatVersion}, hushpb.Marshal(head)...))
 }

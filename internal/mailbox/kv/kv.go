@@ -6,21 +6,25 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"iter"
-	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/parallel"
 )
 
 // NumberKeySize is the size of a key from BuildKey without its suffixes.
 const NumberKeySize = 1 + 8
 
-// minItemsPerWorker keeps the setup cost of a goroutine and its iterator small.
-const minItemsPerWorker = 128
+// itemsPerTask keeps the setup cost of a task's iterators small.
+const itemsPerTask = 512
+
+// lookupCount is the number of consecutive tables, and of consecutive numbers, that get different iterators.
+const lookupCount = 8
 
 // BuildKey returns a key that sorts by table, then by number, then by the suffixes.
 func BuildKey(table byte, number uint64, suffixes ...[]byte) []byte {
@@ -39,17 +43,19 @@ func ParseKey(key []byte) (number uint64, suffix []byte) {
 // Reader reads from a snapshot or a batch. It is not safe for concurrent use: see RunParallel.
 type Reader struct {
 	source pebble.Reader
-	// sourceMutex serializes NewIter: a batch's iterators may be used, but not created, concurrently.
+	// sourceMutex serializes NewIter and SetOptions, which modify a batch.
 	sourceMutex *sync.Mutex
-	lookups     []tableLookup
-	err         error
+	// lookups holds those of Get, then those of GetClustered.
+	lookups [2 * lookupCount]lookup
+	err     error
 }
 
-// tableLookup serves Get for one table, until the next write. Unlike pebble.Reader.Get, an iterator
-// keeps its files and blocks between nearby keys.
-type tableLookup struct {
-	table    byte
+// lookup serves Get for the keys with one prefix. Unlike pebble.Reader.Get, an iterator keeps its files and blocks
+// between nearby keys.
+type lookup struct {
 	iterator *pebble.Iterator
+	// prefix is nil if iterator does not see the batch's latest writes.
+	prefix []byte
 }
 
 // Read calls read with a Reader on source, and returns the first error.
@@ -69,34 +75,54 @@ func (r *Reader) SetError(err error) {
 
 func (r *Reader) closeLookups() {
 	for _, lookup := range r.lookups {
-		r.SetError(lookup.iterator.Close())
-	}
-	r.lookups = r.lookups[:0]
-}
-
-func (r *Reader) getLookupIterator(table byte) *pebble.Iterator {
-	for _, lookup := range r.lookups {
-		if lookup.table == table {
-			return lookup.iterator
+		if lookup.iterator != nil {
+			r.SetError(lookup.iterator.Close())
 		}
 	}
-	r.sourceMutex.Lock()
-	defer r.sourceMutex.Unlock()
-	iterator, err := r.source.NewIter(nil)
-	if r.SetError(err); err == nil {
-		r.lookups = append(r.lookups, tableLookup{table, iterator})
-	}
-	return iterator
 }
 
-// Get returns the value of key, or nil. The value is valid until the next Get or write.
+// getIterator returns an iterator that is bounded by prefix, and so opens no file without such keys.
+func (r *Reader) getIterator(lookups []lookup, prefix []byte) *pebble.Iterator {
+	selected := &lookups[prefix[len(prefix)-1]%lookupCount]
+	if bytes.Equal(selected.prefix, prefix) {
+		return selected.iterator
+	}
+	selected.prefix = bytes.Clone(prefix)
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff { // No table is 0xff.
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	options := &pebble.IterOptions{LowerBound: selected.prefix, UpperBound: end}
+	r.sourceMutex.Lock()
+	defer r.sourceMutex.Unlock()
+	if selected.iterator != nil {
+		selected.iterator.SetOptions(options)
+	} else {
+		var err error
+		selected.iterator, err = r.source.NewIter(options)
+		r.SetError(err)
+	}
+	return selected.iterator
+}
+
+// Get returns the value of key, or nil. The value is valid until the next Get, GetClustered or write.
 func (r *Reader) Get(key []byte) []byte {
-	iterator := r.getLookupIterator(key[0])
+	return r.seekValue(r.getIterator(r.lookups[:lookupCount], key[:1]), key)
+}
+
+// GetClustered is Get for a key from BuildKey. It is faster if each number's keys are in one file, and if the keys of
+// a few consecutive numbers are read interleaved.
+func (r *Reader) GetClustered(key []byte) []byte {
+	return r.seekValue(r.getIterator(r.lookups[lookupCount:], key[:NumberKeySize]), key)
+}
+
+func (r *Reader) seekValue(iterator *pebble.Iterator, key []byte) []byte {
 	if r.err != nil {
 		return nil
 	}
 	// With the default comparer, a key's prefix is the whole key.
-	if !iterator.SeekPrefixGE(key) {
+	if isAtKey := iterator.Valid() && bytes.Equal(iterator.Key(), key); !isAtKey && !iterator.SeekPrefixGE(key) {
 		r.SetError(iterator.Error())
 		return nil
 	}
@@ -137,20 +163,16 @@ func (r *Reader) Scan(start, end []byte) iter.Seq2[[]byte, func() []byte] {
 }
 
 // RunParallel splits items into contiguous ranges and processes them concurrently. Each call gets
-// its own Reader, on which it may call only Get.
+// its own Reader, on which it may call only Get and GetClustered.
 func RunParallel[T any](r *Reader, items []T, process func(*Reader, []T)) {
-	var readers []*Reader
-	var workers sync.WaitGroup
-	for chunk := range slices.Chunk(items, max(minItemsPerWorker, len(items)/runtime.GOMAXPROCS(0)+1)) {
+	taskErrors := make([]error, (len(items)+itemsPerTask-1)/itemsPerTask)
+	parallel.RunTasks(len(taskErrors), func(index int) {
 		reader := &Reader{source: r.source, sourceMutex: r.sourceMutex, err: r.err}
-		readers = append(readers, reader)
-		workers.Go(func() { process(reader, chunk) })
-	}
-	workers.Wait()
-	for _, reader := range readers {
+		process(reader, items[index*len(items)/len(taskErrors):(index+1)*len(items)/len(taskErrors)])
 		reader.closeLookups()
-		r.SetError(reader.err)
-	}
+		taskErrors[index] = reader.err
+	})
+	r.SetError(cmp.Or(taskErrors...))
 }
 
 // Writer adds to an indexed batch, and reads its own writes.
@@ -164,23 +186,36 @@ func Write(batch *pebble.Batch, write func(Writer)) error {
 	return Read(batch, func(reader *Reader) { write(Writer{reader, batch}) })
 }
 
+func (w Writer) invalidateLookups() {
+	for index := range w.lookups {
+		w.lookups[index].prefix = nil
+	}
+}
+
 // Set stores value, which must not be empty. Neither argument may be a result of Get.
 func (w Writer) Set(key, value []byte) {
-	if w.closeLookups(); w.err == nil {
+	if w.invalidateLookups(); w.err == nil {
 		w.err = w.batch.Set(key, value, nil)
+	}
+}
+
+// Append adds suffix to the value of key, which need not exist, without reading it.
+func (w Writer) Append(key, suffix []byte) {
+	if w.invalidateLookups(); w.err == nil {
+		w.err = w.batch.Merge(key, suffix, nil) // Pebble's default merger concatenates.
 	}
 }
 
 // Delete removes key.
 func (w Writer) Delete(key []byte) {
-	if w.closeLookups(); w.err == nil {
+	if w.invalidateLookups(); w.err == nil {
 		w.err = w.batch.Delete(key, nil)
 	}
 }
 
 // DeleteRange removes the keys in [start, end).
 func (w Writer) DeleteRange(start, end []byte) {
-	if w.closeLookups(); w.err == nil && bytes.Compare(start, end) < 0 {
+	if w.invalidateLookups(); w.err == nil && bytes.Compare(start, end) < 0 {
 		w.err = w.batch.DeleteRange(start, end, nil)
 	}
 }

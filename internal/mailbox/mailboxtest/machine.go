@@ -31,11 +31,11 @@ type silentLogger struct{ pebble.Logger }
 func (silentLogger) Infof(string, ...any) {}
 
 // NewMachine returns an empty state machine that is closed when the test ends.
-func NewMachine[H any](t T, apply func(*pebble.Batch, uint64, []byte) ([]byte, error), loadHead func(*kv.Reader) *H) *Machine[H] {
+func NewMachine[H any, P kv.Head[H]](t T, apply func(*pebble.Batch, uint64, []byte) ([]byte, error)) *Machine[H] {
 	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, MemTableSize: 256 << 10, Logger: silentLogger{pebble.DefaultLogger}})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, database.Close()) })
-	return &Machine[H]{t: t, database: database, apply: apply, loadHead: loadHead, Head: new(H)}
+	return &Machine[H]{t: t, database: database, apply: apply, loadHead: kv.LoadHead[H, P], Head: new(H)}
 }
 
 // Apply implements replica.StateMachine.

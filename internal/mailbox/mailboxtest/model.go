@@ -12,7 +12,6 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/mailbox/shardstate"
 	"hushmarket.example/hush/internal/reportwire"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
@@ -39,7 +38,7 @@ type Model struct {
 	t              T
 	Layout         onion.Layout
 	lifetimeRounds uint64
-	sign           shardstate.SignFunc
+	sign           func(*hushpb.ReportAcknowledgement) []byte
 
 	mailboxes map[[32]byte][]modelRecord
 	// reports maps each complete report's encoding to whether the intake has delivered it.
@@ -61,8 +60,16 @@ type modelRecord struct {
 }
 
 // NewModel returns a model without records. Its checks fail t.
-func NewModel(t T, layout onion.Layout, lifetimeRounds uint64, sign shardstate.SignFunc) *Model {
+func NewModel(t T, layout onion.Layout, lifetimeRounds uint64, sign func(*hushpb.ReportAcknowledgement) []byte) *Model {
 	return &Model{t, layout, lifetimeRounds, sign, map[[32]byte][]modelRecord{}, map[string]bool{}, 0, 0}
+}
+
+// SignAcknowledgements is a shardstate.SignFunc that returns the signatures which the model expects.
+func (m *Model) SignAcknowledgements(acknowledgements []*hushpb.ReportAcknowledgement) (signed []*hushpb.Signed) {
+	for _, acknowledgement := range acknowledgements {
+		signed = append(signed, &hushpb.Signed{Signature: m.sign(acknowledgement)})
+	}
+	return signed
 }
 
 // GenerateBytes returns size seeded bytes.

@@ -52,9 +52,7 @@ func (t transaction) stageChunk(stage *hushpb.MailboxShardCommand_Stage) {
 		return
 	}
 	round.StagedChunks = append(round.StagedChunks, stage.ChunkIndex)
-	for _, record := range stage.Records {
-		t.Set(buildRecordKey(address(record.Address), link{round: number, writeID: writeID(record.WriteId)}), record.Value)
-	}
+	t.storeBatch(number, uint64(stage.ChunkIndex), stage.Records)
 }
 
 // applyDecisions halts at a committed round that the shard lacks: all of its replicas lost data.
@@ -86,7 +84,7 @@ func (t transaction) applyDecisions(decide *hushpb.MailboxShardCommand_Decide) {
 func (t transaction) discardStagedRounds(isDiscarded func(*Round) bool) {
 	for _, round := range t.head.StagedRounds {
 		if isDiscarded(round) {
-			t.DeleteRange(kv.BuildKey(recordTable, round.Round), kv.BuildKey(recordTable, round.Round+1))
+			t.DeleteRange(kv.BuildKey(pageTable, round.Round), kv.BuildKey(pageTable, round.Round+1))
 		}
 	}
 	t.head.StagedRounds = slices.DeleteFunc(t.head.StagedRounds, isDiscarded)
@@ -98,57 +96,8 @@ func (t transaction) dropResults(lastRound uint64) {
 	t.head.CommittedRounds = slices.DeleteFunc(t.head.CommittedRounds, func(round *Round) bool { return round.Round <= lastRound })
 }
 
-// mailboxUpdate holds one mailbox's staged writes of a round, by ascending write ID.
-type mailboxUpdate struct {
-	mailbox address
-	extent  extent
-	writes  []stagedWrite
-}
-
-type stagedWrite struct {
-	location      link
-	fragmentCount uint64
-	writeIndexes  []uint64
-	isDuplicate   bool
-}
-
-// commitRound links the staged records. The lookups, which may go to disk, run in parallel.
 func (t transaction) commitRound(round *Round) {
-	updates := t.listUpdates(round.Round)
-	kv.RunParallel(t.Reader, updates, func(reader *kv.Reader, updates []*mailboxUpdate) {
-		for _, update := range updates {
-			if update.extent = loadExtent(reader, update.mailbox); update.extent.end == 0 {
-				continue
-			}
-			view := t.newView(reader, update.mailbox, update.extent, round.Round)
-			for index := range update.writes {
-				write := &update.writes[index]
-				write.writeIndexes = loadWriteIndexes(reader, update.mailbox, write.location.writeID)
-				_, write.isDuplicate = view.findVisible(write.writeIndexes)
-			}
-		}
-	})
-	var lossRound uint64
-	if round.Round <= t.head.LastLossRound+t.AddressRounds {
-		lossRound = t.head.LastLossRound
-	}
-	var candidates []*reportCandidate
-	for _, update := range updates {
-		for _, write := range update.writes {
-			if write.isDuplicate {
-				t.Delete(buildRecordKey(update.mailbox, write.location))
-				continue
-			}
-			write.location.lossRound = max(lossRound, update.extent.lossRound)
-			t.appendLink(update.mailbox, &update.extent, write.location, write.writeIndexes)
-			if update.extent.first == 0 && update.extent.end == write.fragmentCount {
-				candidates = append(candidates, &reportCandidate{mailbox: update.mailbox, fragmentCount: write.fragmentCount})
-			}
-		}
-		t.storeExtent(update.mailbox, update.extent)
-	}
-	t.assembleReports(round.Round, candidates)
-
+	t.linkRecords(round.Round)
 	t.head.StagedRounds = slices.DeleteFunc(t.head.StagedRounds, func(staged *Round) bool { return staged == round })
 	round.StagedChunks = nil
 	if t.head.CommittedRounds = append(t.head.CommittedRounds, round); len(t.head.CommittedRounds) > ResultRoundCount {
@@ -156,17 +105,30 @@ func (t transaction) commitRound(round *Round) {
 	}
 }
 
-func (t transaction) listUpdates(round uint64) (updates []*mailboxUpdate) {
-	var update *mailboxUpdate
-	for key, loadValue := range t.Scan(kv.BuildKey(recordTable, round), kv.BuildKey(recordTable, round+1)) {
-		mailbox, location := parseRecordKey(key)
-		if update == nil || update.mailbox != mailbox {
-			update = &mailboxUpdate{mailbox: mailbox}
-			updates = append(updates, update)
-		}
-		if value := loadValue(); value != nil {
-			update.writes = append(update.writes, stagedWrite{location: location, fragmentCount: uint64(value[fragmentCountOffset])})
+// linkRecords links a round's staged records, except duplicates, and copies the reports that they complete to the intake.
+func (t transaction) linkRecords(round uint64) {
+	var lossRound uint64
+	if round <= t.head.LastLossRound+t.AddressRounds {
+		lossRound = t.head.LastLossRound
+	}
+	var writes []*change
+	for key, loadPage := range t.Scan(kv.BuildKey(pageTable, round), kv.BuildKey(pageTable, round+1)) {
+		for location, staged := range t.parsePage(key, loadPage()) {
+			writes = append(writes, &change{address: staged.getAddress(), link: link{location, staged.getWriteID(), lossRound}, fragmentCount: staged.getFragmentCount()})
 		}
 	}
-	return updates
+	t.updateMailboxes(writes, func(m *mailbox, write *change) {
+		if _, isDuplicate := t.findRecord(m, write.writeID, round); isDuplicate {
+			return
+		}
+		write.lossRound = max(write.lossRound, m.getLastLink().lossRound)
+		if m.appendLink(write.link); m.first == 0 && m.end == write.fragmentCount {
+			write.report = t.assembleReport(m)
+		}
+	})
+	for _, write := range writes {
+		if write.report != nil {
+			t.Set(buildReportKey(round, write.address, round), write.report)
+		}
+	}
 }

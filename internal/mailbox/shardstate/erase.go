@@ -28,31 +28,32 @@ func (c Config) IsEraseDue(head *Head) bool {
 	return len(head.EraseKey) > 0 || c.findEraseEnd(head) > head.EraseEndRound
 }
 
-// eraseExpired continues a pass over the expired records' keys, which name the mailboxes to trim.
-// It reads no record bytes: the pass ends by deleting their range.
+// eraseExpired continues a pass over the expired records, which name the mailboxes to trim.
+// The pass ends by deleting their range.
 func (t transaction) eraseExpired() {
 	if !t.IsEraseDue(t.head) {
 		return
 	}
 	if len(t.head.EraseKey) == 0 {
-		t.head.EraseKey, t.head.EraseEndRound = kv.BuildKey(recordTable, t.head.EraseEndRound), t.findEraseEnd(t.head)
+		t.head.EraseKey, t.head.EraseEndRound = kv.BuildKey(pageTable, t.head.EraseEndRound), t.findEraseEnd(t.head)
 	}
-	end, keyCount := kv.BuildKey(recordTable, t.head.EraseEndRound), 0
-	for key := range t.Scan(t.head.EraseKey, end) {
-		if keyCount++; keyCount > t.BatchKeys {
-			t.head.EraseKey = bytes.Clone(key)
-			return
-		}
-		// A record has no link if its partition has moved away.
-		mailbox, _ := parseRecordKey(key)
-		if e := loadExtent(t.Reader, mailbox); e.first < e.end {
-			if oldest := loadLink(t.Reader, mailbox, e.first); oldest.round < t.head.EraseEndRound {
-				t.removeFirstLink(mailbox, &e, oldest)
-				t.storeExtent(mailbox, e)
-			}
-		}
-	}
+	start, end := t.head.EraseKey, kv.BuildKey(pageTable, t.head.EraseEndRound)
 	t.head.EraseKey = nil
-	t.DeleteRange([]byte{recordTable}, end)
+	var removals []*change
+	for key, loadPage := range t.Scan(start, end) {
+		if len(removals) >= t.BatchKeys {
+			t.head.EraseKey = bytes.Clone(key)
+			break
+		}
+		for _, expired := range t.parsePage(key, loadPage()) {
+			removals = append(removals, &change{address: expired.getAddress()})
+		}
+	}
+	// A record has no link if it is a duplicate or its partition has moved away.
+	t.updateMailboxes(removals, func(m *mailbox, _ *change) { m.removeFirstLink(t.head.EraseEndRound) })
+	if t.head.EraseKey != nil {
+		return
+	}
+	t.DeleteRange([]byte{pageTable}, end)
 	t.DeleteRange([]byte{reportTable}, kv.BuildKey(reportTable, subtractRounds(t.head.EraseEndRound, t.ReportRounds-t.LifetimeRounds)))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -21,15 +22,23 @@ type Operation struct {
 	part, position int
 }
 
+func (o *Operation) getContent() []byte { return o.element[dataflow.InputIndexSize:] }
+
 // Input holds a shard's operations of one round. It is immutable.
 type Input struct {
 	// Operations is sorted by address and then by content, so its order is independent of the hops'.
-	Operations []*Operation
+	Operations []Operation
 	partSizes  []int
 }
 
 // ParseInput decodes the shard's part of each of the exit's Peel tasks. The result aliases parts.
 func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
+	// With the address's first bytes in the key, a comparison rarely loads the operation.
+	type sortKey struct {
+		prefix    uint64
+		operation *Operation
+	}
+	var keys []sortKey
 	input, trailerOffset := new(Input), dataflow.InputIndexSize+c.Layout.OperationSize()
 	for partIndex, part := range parts {
 		input.partSizes = append(input.partSizes, len(part.Elements))
@@ -47,15 +56,19 @@ func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
 				return nil, fmt.Errorf("exit partition %d: %w", partIndex, onion.ErrMalformedOperation)
 			}
 			operations[position] = Operation{operation, element, partIndex, position}
-			input.Operations = append(input.Operations, &operations[position])
+			keys = append(keys, sortKey{binary.BigEndian.Uint64(operation.Address[:]), &operations[position]})
 		}
 	}
-	slices.SortFunc(input.Operations, func(a, b *Operation) int {
-		if order := bytes.Compare(a.Address[:], b.Address[:]); order != 0 {
-			return order
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
 		}
-		return bytes.Compare(a.element[dataflow.InputIndexSize:], b.element[dataflow.InputIndexSize:])
+		return cmp.Or(bytes.Compare(a.operation.Address[:], b.operation.Address[:]), bytes.Compare(a.operation.getContent(), b.operation.getContent()))
 	})
+	input.Operations = make([]Operation, len(keys))
+	for index, key := range keys {
+		input.Operations[index] = *key.operation
+	}
 	return input, nil
 }
 
@@ -69,8 +82,8 @@ func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *In
 			Address: address(answer.Address), WriteID: writeID(answer.WriteId), Bucket: onion.BucketNone, Body: answer.Body,
 		}})
 	}
-	for _, operation := range input.Operations {
-		if operation.Kind == onion.OperationWrite {
+	for index := range input.Operations {
+		if operation := &input.Operations[index]; operation.Kind == onion.OperationWrite {
 			writes = append(writes, operation)
 		}
 	}
@@ -85,7 +98,7 @@ func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *In
 		keyHash.Write(write.Address[:])
 		keyHash.Write(write.WriteID[:])
 	}
-	chunkCount := len(writes)*c.getValueSize()/c.BatchBytes + 1
+	chunkCount := len(writes)*c.getRecordSize()/c.BatchBytes + 1
 	round = &Round{
 		Round:             assignment.Plan.Round,
 		PlanDigest:        planDigest[:],
@@ -103,19 +116,20 @@ func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *In
 	return round, builders
 }
 
-func (c Config) encodeRecords(writes []*Operation) []*hushpb.StoredRecord {
-	records, values := make([]*hushpb.StoredRecord, len(writes)), make([]byte, len(writes)*c.getValueSize())
+func (c Config) encodeRecords(writes []*Operation) []byte {
+	records := make([]byte, len(writes)*c.getRecordSize())
 	for index, write := range writes {
-		value := values[index*c.getValueSize():][:c.getValueSize()]
+		encoded := records[index*c.getRecordSize():][:c.getRecordSize()]
+		copy(encoded, write.Address[:])
+		copy(encoded[writeIDOffset:], write.WriteID[:])
 		if write.Bucket == onion.BucketReport {
-			value[fragmentCountOffset] = byte(reportwire.CountFragments(write.Body))
+			encoded[fragmentCountOffset] = byte(reportwire.CountFragments(write.Body))
 		}
-		body, trailer := c.splitValue(value)
+		body, trailer := c.splitRecord(encoded)
 		copy(body, write.Body)
 		if write.element != nil { // An answer has a zero trailer.
 			copy(trailer, write.element[len(write.element)-len(trailer):])
 		}
-		records[index] = &hushpb.StoredRecord{Address: write.Address[:], WriteId: write.WriteID[:], Value: value}
 	}
 	return records
 }

@@ -10,38 +10,24 @@ import (
 	"hushmarket.example/hush/internal/mailbox/kv"
 )
 
-// reportCandidate is a mailbox whose record at index fragmentCount-1 claims to end a report.
-type reportCandidate struct {
-	mailbox       address
-	fragmentCount uint64
-	bodies        [][]byte
-}
-
-// assembleReports copies complete reports to the intake. Record 0 must state the same fragment
-// count, so a mailbox yields at most one report.
-func (t transaction) assembleReports(round uint64, candidates []*reportCandidate) {
-	kv.RunParallel(t.Reader, candidates, func(reader *kv.Reader, candidates []*reportCandidate) {
-		for _, candidate := range candidates {
-			for index := range candidate.fragmentCount {
-				value := t.loadRecordValue(reader, candidate.mailbox, loadLink(reader, candidate.mailbox, index))
-				if index == 0 && uint64(value[fragmentCountOffset]) != candidate.fragmentCount {
-					break
-				}
-				body, _ := t.splitValue(value)
-				candidate.bodies = append(candidate.bodies, body)
-			}
+// assembleReport returns the encoded report of a mailbox whose last record claims to end one. It returns nil unless
+// record 0 states the same fragment count, so a mailbox yields at most one report.
+func (c Config) assembleReport(m *mailbox) []byte {
+	report := &hushpb.ReportRecord{Round: m.getLastLink().round, Address: m.address[:]}
+	for index := range m.end {
+		fragment := c.loadRecord(m.reader, m.loadLink(index).position)
+		if index == 0 && fragment.getFragmentCount() != m.end {
+			return nil
 		}
-	})
-	for _, candidate := range candidates {
-		if candidate.bodies != nil {
-			t.storeReport(round, &hushpb.ReportRecord{Round: round, Address: candidate.mailbox[:], Bodies: candidate.bodies})
-		}
+		body, _ := c.splitRecord(fragment)
+		report.Bodies = append(report.Bodies, bytes.Clone(body))
 	}
+	return hushpb.Marshal(report)
 }
 
-// storeReport adds a report to the stream at intakeRound, which no cursor may have passed.
-func (t transaction) storeReport(intakeRound uint64, report *hushpb.ReportRecord) {
-	t.Set(binary.BigEndian.AppendUint64(kv.BuildKey(reportTable, intakeRound, report.Address), report.Round), hushpb.Marshal(report))
+// buildReportKey returns a report's key in the stream at intakeRound, which no cursor may have passed.
+func buildReportKey(intakeRound uint64, mailboxAddress address, round uint64) []byte {
+	return binary.BigEndian.AppendUint64(kv.BuildKey(reportTable, intakeRound, mailboxAddress[:]), round)
 }
 
 func parseReport(reader *kv.Reader, value []byte) *hushpb.ReportRecord {

@@ -2,6 +2,7 @@ package shardstate
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -85,41 +86,50 @@ func (c Config) ExportRecords(reader *kv.Reader, head *Head, request *hushpb.Exp
 	partitions, cursor := (*dataflow.AddressPartitions)(request.AddressPartitions), request.Cursor
 	response := &hushpb.ExportRecordsResponse{Cursor: &hushpb.ExportCursor{CompleteRound: cursor.GetCompleteRound()}, LastLossRound: head.LastLossRound}
 	lastRound, isComplete := request.LastRound, true
-	// scanTable visits the selected keys from start, and returns where to resume. In both tables,
-	// a key begins with a round and an address.
+	var size, skippedCount int
+	selectValue := func(mailboxAddress address, value []byte) bool {
+		isSelected := partitions.Contains(dataflow.AddressPartitionOf(mailboxAddress))
+		if isSelected {
+			size += len(value)
+		} else {
+			skippedCount++
+		}
+		return isSelected
+	}
+	// scanTable visits the keys from start, and returns where to resume. In both tables, a key begins with a round.
 	scanTable := func(table byte, start []byte, visit func(key, value []byte)) []byte {
-		if len(start) == 0 {
+		if size, skippedCount = 0, 0; len(start) == 0 {
 			start = []byte{table}
 		}
-		size, skippedCount := 0, 0
 		for key, loadValue := range reader.Scan(start, kv.BuildKey(table, lastRound+1)) {
 			if size >= c.BatchBytes || skippedCount >= c.BatchKeys {
 				isComplete = false
 				return bytes.Clone(key)
 			}
-			if partitions.Contains(dataflow.AddressPartitionOf(address(key[kv.NumberKeySize:]))) {
-				value := loadValue()
-				size += len(value)
+			if value := loadValue(); value != nil {
 				visit(key, value)
-			} else {
-				skippedCount++
 			}
 		}
 		return kv.BuildKey(table, lastRound+1)
 	}
-	response.Cursor.RecordKey = scanTable(recordTable, cursor.GetRecordKey(), func(key, value []byte) {
-		mailbox, location := parseRecordKey(key)
-		for _, index := range loadWriteIndexes(reader, mailbox, location.writeID) {
-			if linked := loadLink(reader, mailbox, index); linked.round == location.round {
-				response.Records = append(response.Records, &hushpb.StoredRecord{
-					Address: mailbox[:], WriteId: location.writeID[:], Value: bytes.Clone(value),
-					Round: location.round, Index: index, LossRound: linked.lossRound,
-				})
+	response.Cursor.RecordKey = scanTable(pageTable, cursor.GetRecordKey(), func(key, page []byte) {
+		for location, stored := range c.parsePage(key, page) {
+			if !selectValue(stored.getAddress(), stored) {
+				continue
+			}
+			m := loadMailbox(reader, stored.getAddress())
+			for _, index := range m.listWriteIndexes(stored.getWriteID()) {
+				if linked := m.loadLink(index); linked.position == location {
+					exported := &hushpb.ExportedRecord{Record: bytes.Clone(stored), Round: linked.round, Index: index, LossRound: linked.lossRound}
+					response.Records = append(response.Records, exported)
+				}
 			}
 		}
 	})
-	response.Cursor.ReportKey = scanTable(reportTable, cursor.GetReportKey(), func(_, value []byte) {
-		response.Reports = append(response.Reports, parseReport(reader, value))
+	response.Cursor.ReportKey = scanTable(reportTable, cursor.GetReportKey(), func(key, value []byte) {
+		if selectValue(address(key[kv.NumberKeySize:]), value) {
+			response.Reports = append(response.Reports, parseReport(reader, value))
+		}
 	})
 	if isComplete {
 		response.Cursor.CompleteRound = lastRound
@@ -137,24 +147,32 @@ func (t transaction) importRecords(batch *hushpb.MailboxShardCommand_Import) {
 	}
 	t.head.ImportCursors[source] = batch.Response.Cursor
 	t.head.LastLossRound = max(t.head.LastLossRound, batch.Response.LastLossRound)
-	for _, record := range batch.Response.Records {
-		if record.Round < t.head.EraseEndRound {
+	t.head.ImportCount++
+	batchNumber, recordsByRound := firstImportBatch+t.head.ImportCount, map[uint64][]byte{}
+	var imports []*change
+	for _, exported := range batch.Response.Records {
+		if exported.Round < t.head.EraseEndRound {
 			continue
 		}
-		mailbox, location := address(record.Address), link{record.Round, writeID(record.WriteId), record.LossRound}
-		e := loadExtent(t.Reader, mailbox)
-		if e.end != record.Index { // The source has erased all earlier records.
-			for e.first < e.end {
-				t.removeFirstLink(mailbox, &e, loadLink(t.Reader, mailbox, e.first))
-			}
-			e = extent{first: record.Index, end: record.Index}
-		}
-		t.appendLink(mailbox, &e, location, loadWriteIndexes(t.Reader, mailbox, location.writeID))
-		t.storeExtent(mailbox, e)
-		t.Set(buildRecordKey(mailbox, location), record.Value)
+		imported, records := record(exported.Record), recordsByRound[exported.Round]
+		location := position{exported.Round, batchNumber, uint64(len(records) / t.getRecordSize())}
+		recordsByRound[exported.Round] = append(records, imported...)
+		imports = append(imports, &change{address: imported.getAddress(), link: link{location, imported.getWriteID(), exported.LossRound}, index: exported.Index})
 	}
+	for round, records := range recordsByRound {
+		t.storeBatch(round, batchNumber, records)
+	}
+	t.updateMailboxes(imports, func(m *mailbox, imported *change) {
+		if m.end != imported.index { // The source has erased all earlier records.
+			for m.first < m.end {
+				m.removeFirstLink(math.MaxUint64)
+			}
+			m.first, m.end = imported.index, imported.index
+		}
+		m.appendLink(imported.link)
+	})
 	// Moderation may not have read these at the source, and its cursor here has passed their rounds.
 	for _, report := range batch.Response.Reports {
-		t.storeReport(t.head.LastDecision.GetRound()+1, report)
+		t.Set(buildReportKey(t.head.LastDecision.GetRound()+1, address(report.Address), report.Round), hushpb.Marshal(report))
 	}
 }

@@ -1,6 +1,6 @@
 // Package shardstate is the replicated state machine of a mailbox shard.
 //
-// Staging stores a round's records, once, under keys that begin with the round. They are invisible
+// Staging stores a round's records, once, in a log of pages ordered by round. They are invisible
 // (invariant I6) until the commit links them into their mailboxes, and an abort deletes their key range.
 // Every link names its round, so results can be computed as of a past round, and are the same on
 // every replica and at every later time.
@@ -10,13 +10,19 @@ package shardstate
 
 import (
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/kv"
 	"hushmarket.example/hush/onion"
+)
+
+// Key tables.
+const (
+	mailboxTable = 'm' // address: mailbox
+	pageTable    = 'p' // round, batch, page number: records
+	reportTable  = 'r' // intake round, address, round: ReportRecord
 )
 
 // Short names for the generated types.
@@ -38,24 +44,8 @@ type Config struct {
 	AddressRounds uint64
 	// BatchBytes is the approximate size of one Stage command, export or batch of reports.
 	BatchBytes int
-	// BatchKeys is the most records that one Erase command removes, and that one export skips.
+	// BatchKeys is about the most records that one Erase command removes, and that one export skips.
 	BatchKeys int
-}
-
-// ConfigureOptions implements pebblestate.Config.ConfigureOptions. Record bytes go to blob files,
-// so key scans do not read them. Ciphertext does not compress. See journal/mailbox-storage.md.
-func ConfigureOptions(options *pebble.Options) {
-	options.TargetFileSizes[0] = 32 << 20 // Random reads over many small files overflow the file cache.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           256,
-			MaxBlobReferenceDepth: 1000,
-			RewriteMinimumAge:     time.Hour,
-			TargetGarbageRatio:    1,
-		}
-	}
 }
 
 // transaction is the application of one command.
@@ -65,14 +55,6 @@ type transaction struct {
 	head *Head
 }
 
-// LoadHead returns the stored head.
-func LoadHead(reader *kv.Reader) *Head {
-	head := new(Head)
-	reader.LoadHead(head)
-	head.FormatVersion = kv.FormatVersion
-	return head
-}
-
 // Apply implements pebblestate.Config.Apply. The result is empty: the head shows a command's effect.
 func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]byte, error) {
 	command, err := hushpb.Unmarshal[Command](encoded)
@@ -80,7 +62,7 @@ func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]byte, er
 		return nil, err
 	}
 	return nil, kv.Write(batch, func(writer kv.Writer) {
-		t := transaction{c, writer, LoadHead(writer.Reader)}
+		t := transaction{c, writer, kv.LoadHead[Head](writer.Reader)}
 		switch command := command.Command.(type) {
 		case *hushpb.MailboxShardCommand_Stage_:
 			t.stageChunk(command.Stage)

@@ -118,7 +118,7 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 	db.uncheckedFS, db.readerOptions = options.FS, options.MakeReaderOptions()
 	scheduler := newCompactionScheduler()
 	options.Experimental.CompactionScheduler = scheduler
-	options.Lock, options.ErrorIfNotExists, options.FS = db.lock, mustExist, checkedFS{options.FS, db}
+	options.Lock, options.ErrorIfNotExists, options.FS = db.lock, mustExist, checkedFS{bufferedFS{options.FS}, db}
 	if db.DB, err = pebble.Open(path, options); err != nil {
 		// Pebble does not mark every parse error as corruption. With valid options and the lock held, an error that
 		// does not come from the operating system is about the files' content. It can quote keys.

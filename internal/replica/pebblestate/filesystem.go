@@ -22,6 +22,11 @@ const (
 	blobExtension  = ".blob"
 )
 
+func isDataFile(path string) bool {
+	extension := filepath.Ext(path)
+	return extension == tableExtension || extension == blobExtension
+}
+
 // checkedFS detects the corruption that Pebble v2.1.7 mishandles. Pebble panics if a blob file is missing or has an
 // invalid footer, and in a compaction no caller can recover from that. It also treats a short read as transient.
 // See journal/pebble-corruption.md.
@@ -33,8 +38,7 @@ type checkedFS struct {
 func (c checkedFS) Unwrap() vfs.FS { return c.FS }
 
 func (c checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	extension := filepath.Ext(path)
-	if extension != tableExtension && extension != blobExtension {
+	if !isDataFile(path) {
 		return c.FS.Open(path, options...)
 	}
 	file, err := c.FS.Open(path, options...)
@@ -44,7 +48,7 @@ func (c checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 		return nil, err
 	}
 	file = checkedFile{file, c.db, path}
-	if extension == blobExtension {
+	if filepath.Ext(path) == blobExtension {
 		if err = checkBlobFooter(file); pebble.IsCorruptionError(err) {
 			err = c.db.reportCorruption(path)
 		}
