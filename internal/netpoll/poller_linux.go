@@ -12,13 +12,15 @@ import (
 )
 
 const (
-	// passInterval is the time between the starts of two passes, and so about the longest delay of a read.
+	// passInterval is the least time between the starts of two passes, and so about the longest delay of a read.
 	passInterval = 4 * time.Millisecond
 	// A pass reads at most maxPassSocketCount sockets, and about maxPassReadSize bytes from each.
 	maxPassSocketCount = 1024
 	maxPassReadSize    = 64 << 10
 	// socketsPerTask is the number of readable sockets that justifies another thread.
 	socketsPerTask = 64
+	// idleTimeoutMs bounds the time for which a Poller without sockets keeps its goroutine.
+	idleTimeoutMs = 1000
 )
 
 // Poller reads sockets. The zero value is ready to use. It holds a goroutine and a descriptor only while it has sockets.
@@ -124,13 +126,13 @@ func (p *Poller) removeSocket(id int32, socket *Socket) {
 	delete(p.sockets, id)
 }
 
-// runPasses never waits for an event, so an arriving packet wakes no thread.
+// runPasses sleeps between passes, so that a packet that arrives under load wakes no thread.
 func (p *Poller) runPasses(epoll int) {
 	defer closeDescriptor(epoll)
 	events, readable := make([]unix.EpollEvent, maxPassSocketCount), make([]*Socket, 0, maxPassSocketCount)
 	for {
+		eventCount, _ := unix.EpollWait(epoll, events, idleTimeoutMs) // After an error, it is -1.
 		startTime := time.Now()
-		eventCount, _ := unix.EpollWait(epoll, events, 0) // After an error, it is -1.
 		sockets, isRunning := p.appendSockets(readable, events[:max(eventCount, 0)])
 		if !isRunning {
 			return
