@@ -94,7 +94,7 @@ func (e *Engine) RegisterStage(stage hushpb.Stage, handler Handler) {
 
 // Run releases finished rounds until ctx ends. It then cancels the running tasks and waits for them.
 func (e *Engine) Run(ctx context.Context) error {
-	for notify.Sleep(ctx, sweepInterval) == nil {
+	for notify.WaitForTick(ctx, sweepInterval) == nil {
 		e.mutex.Lock()
 		e.releaseRounds(func(round *roundState) bool {
 			return round.ctx.Err() != nil || round.hasReplied && round.runningCount == 0 && time.Since(round.lastUsed) > ReleaseDelay

@@ -81,7 +81,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 		if topology := g.env.Topology(); !slices.Contains(topology.Control, g.env.NodeName) {
 			interval *= time.Duration(min(1+len(topology.Nodes)/nodesPerInterval, maxIntervalFactor))
 		}
-		if notify.Sleep(ctx, interval) != nil {
+		if notify.WaitForTick(ctx, interval) != nil {
 			return nil
 		}
 	}

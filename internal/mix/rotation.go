@@ -24,7 +24,7 @@ const (
 // publishKeys keeps the hop's keys in the directories of the current and coming epochs. The same
 // steps restore a hop that lost its keys: it holds none, or none that match, so it publishes again.
 func (c *Control) publishKeys(ctx context.Context) {
-	for err := c.env.Clock.WaitUntilAgreed(ctx); err == nil; err = notify.Sleep(ctx, publishInterval) {
+	for err := c.env.Clock.WaitUntilAgreed(ctx); err == nil; err = notify.WaitForTick(ctx, publishInterval) {
 		for ahead := range uint64(directory.PublishedEpochs) {
 			epoch := c.env.Network.EpochOf(c.env.CurrentRound()) + ahead
 			if err := c.publishEpoch(ctx, epoch); err != nil {

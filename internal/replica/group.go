@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/replica/consensus"
 	"hushmarket.example/hush/internal/replica/wal"
 )
@@ -139,17 +140,11 @@ func (g *Group) publishStatus(status consensus.Status) {
 }
 
 func (g *Group) runTicker() error {
-	// A Ticker drops the ticks that a paused process misses, so resuming does not expire every timeout at once.
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-g.ctx.Done():
-			return nil
-		case <-ticker.C:
-			g.updateNode(g.node.Tick)
-		}
+	// A paused process skips ticks, so resuming does not expire every timeout at once.
+	for notify.WaitForTick(g.ctx, tickInterval) == nil {
+		g.updateNode(g.node.Tick)
 	}
+	return nil
 }
 
 // runLogWriter commits all records that accumulated during the previous sync with one sync.

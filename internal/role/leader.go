@@ -18,7 +18,7 @@ const (
 // TransferLeadershipIfIsolated runs for one term of a leader that needs operator's nodes. A leader that
 // reaches its followers, but none of those nodes, would otherwise stall its group for the whole partition.
 func (e *Environment) TransferLeadershipIfIsolated(ctx context.Context, group *replica.Group, operator directory.Operator, listNodes func(*directory.Topology) []string) {
-	for isolatedCount := 0; notify.Sleep(ctx, isolationCheckInterval) == nil; {
+	for isolatedCount := 0; notify.WaitForTick(ctx, isolationCheckInterval) == nil; {
 		if isolatedCount++; !e.Pool.IsIsolatedFrom(listNodes(e.Store.Topology(operator))) {
 			isolatedCount = 0
 		} else if isolatedCount%maxIsolatedCheckCount == 0 {

@@ -11,12 +11,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/notify"
 )
 
-var (
-	errNoAnswer  = status.Error(codes.Unavailable, "no node answered")
-	processStart = time.Now()
-)
+var errNoAnswer = status.Error(codes.Unavailable, "no node answered")
 
 // IsFinal reports whether err is an answer that every replica would give, so that no retry helps.
 // Handlers return these codes for such answers, and any other error to send the caller elsewhere.
@@ -144,7 +143,11 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-ch
 	}
 }
 
-// computePollDelay returns 0.5 to 1.5 poll intervals, such that all polls of a process share one wake-up.
+// computePollDelay skips an imminent tick, so that a short call causes no probe.
 func computePollDelay() time.Duration {
-	return 3*pollInterval/2 - time.Since(processStart)%pollInterval
+	delay := notify.ComputeTickDelay(pollInterval)
+	if delay < pollInterval/2 {
+		delay += pollInterval
+	}
+	return delay
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/replica/wal"
 	"hushmarket.example/hush/internal/transport"
 )
@@ -33,7 +34,7 @@ func Follow(ctx context.Context, runDirectory, nodeName string, store *directory
 	f.table.Store(new(table))
 	f.reloadTable()
 	go func() {
-		for range time.Tick(pollInterval) {
+		for notify.WaitForTick(context.Background(), pollInterval) == nil {
 			f.reloadTable()
 		}
 	}()

@@ -41,7 +41,7 @@ func followClockOffset(ctx context.Context, path string, target *clock.Clock) er
 		return err
 	}
 	go func() {
-		for notify.Sleep(ctx, clockOffsetPollInterval) == nil {
+		for notify.WaitForTick(ctx, clockOffsetPollInterval) == nil {
 			_ = applyOffset() // The previous offset stays in effect.
 		}
 	}()
