@@ -56,6 +56,10 @@ type scheduler struct {
 }
 
 func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount int) []session.Slot {
+	// A report needs three turns, so it does not queue for each: its flow is first unless it had the previous round.
+	if c.scheduler.verdictServedRound < c.progress.FilledRound {
+		c.scheduler.verdictServedRound = 0
+	}
 	c.progress.FilledRound = round
 	flows := c.appendReportFlows(c.appendWriteFlows(c.appendReadFlows(nil)), round)
 	if len(flows) == 0 {

@@ -68,9 +68,11 @@ func TestBulkWorkWaitsForMaxStarvedRounds(t *testing.T) {
 }
 
 func TestBusyReporterGetsEveryOtherSlotUntilTheVerdict(t *testing.T) {
-	s, _, bob, contactID, _ := newSingleSlotPair(t)
-	for range 30 {
-		bob.sendText(contactID, "text")
+	s := newSimulation(t)
+	bob := s.addMember("Bob")
+	bob.slotCount = 1
+	for _, contact := range s.addOfflineClients(30) {
+		bob.sendText(testutil.RequireValue(Introduce(bob.Client, contact)), "text")
 	}
 	report := testutil.RequireValue(bob.SubmitEncodedReport(make([]byte, 640), ""))
 	expectEqual(t, "rounds to write 2 fragments", s.runUntil(func() bool { return len(s.intake) == 1 }), 3)
