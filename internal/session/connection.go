@@ -62,11 +62,14 @@ type connection struct {
 	address     string
 	shardNumber uint32
 	link        *memberlink.Conn
-	socket      *socket
+	socket      socket
 
 	// These fields are guarded by Session.mutex.
-	subscription     *hushpb.IndexRequest
-	clockSamplesLeft int
+	subscription *hushpb.IndexRequest
+	// subscriptionEpoch is the epoch for which subscription was computed, plus 1. A new directory
+	// or mode resets it to 0.
+	subscriptionEpoch uint64
+	clockSamplesLeft  int
 
 	mutex    sync.Mutex
 	watchdog *time.Timer
@@ -163,27 +166,28 @@ func (c *connection) expectAnswer(probeDelay, suspicionTimeout time.Duration) {
 	if c.probeDelay == 0 || instant(c.socket.activity.Load()) > c.expectedSince {
 		c.expectedSince = readMonotonic()
 	}
-	c.probeDelay, c.suspicionTimeout = probeDelay, suspicionTimeout
-	c.armWatchdog()
+	// With the same probeDelay, the watchdog is already armed, for no later than its new deadline.
+	if c.suspicionTimeout = suspicionTimeout; c.probeDelay != probeDelay {
+		c.probeDelay = probeDelay
+		c.armWatchdog()
+	}
 }
 
 // computeDeadline returns when to close the link, if a ping is unanswered, and otherwise when to ping.
 func (c *connection) computeDeadline() (deadline instant, isArmed bool) {
-	activity := instant(c.socket.activity.Load())
-	if len(c.pings) == 0 {
-		return max(activity, c.expectedSince) + c.probeDelay, c.probeDelay > 0 && c.failure == nil
+	since, timeout := c.expectedSince, c.probeDelay
+	if len(c.pings) > 0 {
+		since, timeout = c.pings[0], c.suspicionTimeout
 	}
-	// A replica that answers other sessions of this process is slow, not paused, and a failover would
-	// only add handshakes to its load. With one session, both activities are equal.
-	replicaActivity := instant(c.socket.replicaActivity.Load())
-	return min(max(replicaActivity, c.pings[0])+c.suspicionTimeout, max(activity, c.pings[0])+ioTimeout), c.failure == nil
+	// A replica that answers other sessions of this process is slow, not paused, and a ping or a failover
+	// would only add to its load. With one session, both activities are equal.
+	activity, replicaActivity := instant(c.socket.activity.Load()), instant(c.socket.replicaActivity.Load())
+	return min(max(replicaActivity, since)+timeout, max(activity, since)+max(timeout, ioTimeout/2)), timeout > 0 && c.failure == nil
 }
 
 func (c *connection) armWatchdog() {
 	if deadline, isArmed := c.computeDeadline(); isArmed {
 		c.watchdog.Reset(deadline - readMonotonic())
-	} else {
-		c.watchdog.Stop()
 	}
 }
 

@@ -89,12 +89,13 @@ func (d *dialer) dialAddress(ctx context.Context, address string) (*connection, 
 	if err != nil {
 		return nil, err
 	}
-	socket := &socket{Socket: netpoll.NewSocket(raw, maxBacklogSize, ioTimeout), traffic: d.traffic, replicaActivity: d.shared.getReplicaActivity(address)}
-	link, err := memberlink.NewClient(ctx, socket, d.entryKey)
-	if err != nil {
+	opened := &connection{
+		address: address, suspicionTimeout: ioTimeout,
+		socket: socket{Socket: netpoll.NewSocket(raw, maxBacklogSize, ioTimeout), traffic: d.traffic, replicaActivity: d.shared.getReplicaActivity(address)},
+	}
+	if opened.link, err = memberlink.NewClient(ctx, &opened.socket, d.entryKey); err != nil {
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
-	opened := &connection{address: address, link: link, socket: socket, suspicionTimeout: ioTimeout}
 	opened.watchdog = time.AfterFunc(math.MaxInt64, opened.checkSilence)
 	return opened, nil
 }

@@ -69,15 +69,20 @@ func (s *Session) handleIndex(signed *hushpb.Signed) error {
 // updateSubscription returns the IndexRequest to send, or nil if connection's is current. The caller
 // holds mutex.
 func (s *Session) updateSubscription(connection *connection) *hushpb.IndexRequest {
+	held, epoch, isForeground := connection.subscription, s.network.EpochOf(s.nextIndexRound), !s.schedule.isBackground
+	if connection.subscriptionEpoch == epoch+1 {
+		return nil
+	}
+	connection.subscriptionEpoch = epoch + 1
 	// The prefix must select the bucket in every epoch whose index is still to come.
 	var bucketBits uint32
 	for _, serial := range s.store.Summarize().DirectorySerials {
-		if keys := s.store.FindDirectory(serial); keys != nil && keys.Epoch >= s.network.EpochOf(s.nextIndexRound) {
+		if keys := s.store.FindDirectory(serial); keys != nil && keys.Epoch >= epoch {
 			bucketBits = max(bucketBits, keys.BucketBits)
 		}
 	}
-	prefix, isForeground := directory.BucketOf(s.config.BucketValue, bucketBits)<<(32-bucketBits), !s.schedule.isBackground
-	if held := connection.subscription; held != nil && held.BucketPrefix == prefix && held.Foreground == isForeground {
+	prefix := directory.BucketOf(s.config.BucketValue, bucketBits) << (32 - bucketBits)
+	if held != nil && held.BucketPrefix == prefix && held.Foreground == isForeground {
 		return nil
 	}
 	connection.subscription = &hushpb.IndexRequest{BucketPrefix: prefix, FirstRound: s.nextIndexRound, Foreground: isForeground}

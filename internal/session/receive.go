@@ -25,6 +25,7 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 	})
 	if frame.Welcome != nil || frame.PublicState != nil {
 		s.publishMembership()
+		connection.subscriptionEpoch = 0
 	}
 	if frame.Welcome != nil {
 		if err := s.handleWelcome(frame.Welcome); err != nil {

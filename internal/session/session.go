@@ -151,7 +151,9 @@ func (s *Session) Now() (time.Time, bool) {
 func (s *Session) SetBackground(isBackground bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.schedule.isBackground = isBackground
+	if s.schedule.isBackground = isBackground; s.connection != nil {
+		s.connection.subscriptionEpoch = 0
+	}
 }
 
 // Boost uses the per-member slot limit for duration. Only a user's request may cause it (I10).
