@@ -57,7 +57,11 @@ func (d *download) acceptChunk(index int, received *chunk) error {
 }
 
 // collector is the sink that retains a part.
-type collector Part
+type collector struct {
+	Part
+	// localElements, if set, is the whole part as a task on this node stores it.
+	localElements [][]byte
+}
 
 func (c *collector) allocateFrame(size int) []byte { return make([]byte, size) }
 

@@ -31,7 +31,7 @@ type Consumer interface {
 // Stream passes the first part of a task's output to consumer, from any node that can run the task.
 func (e *Engine) Stream(ctx context.Context, plan *hushpb.RoundPlan, task Task, consumer Consumer) error {
 	target := &dispatcher{consumer: consumer}
-	target.extraWorkers.SetLimit(max(runtime.GOMAXPROCS(0)-maxStripeCount, 0))
+	target.extraWorkers.SetLimit(2 * max(runtime.GOMAXPROCS(0)-maxStripeCount, 0)) // One running and one queued for each extra core.
 	err := e.fetchPart(ctx, plan, task, nil, maxStripeCount, nil, target)
 	return cmp.Or(target.extraWorkers.Wait(), cmp.Or(target.chunkErrors...), err)
 }
@@ -59,7 +59,11 @@ func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []T
 	parts := make([]Part, len(tasks))
 	return parts, runConcurrently(ctx, len(tasks), func(ctx context.Context, index int) error {
 		stripeCount := max(maxStripeCount/len(tasks), 1)
-		err := e.fetchPart(ctx, plan, tasks[index], selector, stripeCount, gate, (*collector)(&parts[index]))
+		var collected collector
+		err := e.fetchPart(ctx, plan, tasks[index], selector, stripeCount, gate, &collected)
+		if parts[index] = collected.Part; collected.localElements != nil {
+			parts[index].Elements = collected.localElements
+		}
 		if 2*int(completedCount.Add(1)) >= len(tasks) {
 			stragglerTimer.Reset(stragglerDelay)
 		}
@@ -115,6 +119,10 @@ func (e *Engine) fetchLocal(ctx context.Context, request *hushpb.FetchRequest, r
 	}
 	if err := target.acceptManifest(part.Manifest); err != nil {
 		return err
+	}
+	if collected, isCollector := target.sink.(*collector); isCollector && part.Generator == nil {
+		collected.localElements = part.Elements
+		return nil
 	}
 	chunkErrors := make([]error, CountChunks(part.countElements()))
 	parallel.RunTasks(len(chunkErrors), func(index int) {

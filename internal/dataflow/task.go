@@ -51,7 +51,7 @@ type Task struct {
 	Partition uint32
 }
 
-// Part is the portion of a task's output that one consumer fetches. Its bytes are immutable.
+// Part is the portion of a task's output that one consumer fetches. It is immutable.
 type Part struct {
 	// Manifest may be nil. The engine sets element_count in the copy that it sends.
 	Manifest *hushpb.Manifest

@@ -27,8 +27,8 @@ const (
 
 var benchmarkPlan = &hushpb.RoundPlan{Round: benchmarkRound, PartitionCount: 1}
 
-// mixForward is one hop's forward work without its network: hash, peel, commit, mask and shuffle.
-func mixForward(t testing.TB, network *directory.Network, position int, keys *hopKeys, elements [][]byte) [][]byte {
+// peelAndShuffle is one hop's forward work without its network: hash, peel, commit, mask and shuffle.
+func peelAndShuffle(t testing.TB, network *directory.Network, position int, keys *hopKeys, elements [][]byte) *dataflow.Generator {
 	task, err := newPeelTask(network, position, benchmarkPlan, keys)
 	testutil.RequireNoError(t, err)
 	input := &boundInput{processor: task}
@@ -43,10 +43,17 @@ func mixForward(t testing.TB, network *directory.Network, position int, keys *ho
 	}
 	task.routeOutputs()
 	shuffled, _ := shuffleParts(task.Output.(dataflow.Parts), 1)
-	if len(shuffled.origins) != len(elements) {
-		t.Fatalf("position %d output %d of %d onions", position, len(shuffled.origins), len(elements))
+	if len(shuffled.order) != len(elements) {
+		t.Fatalf("position %d output %d of %d onions", position, len(shuffled.order), len(elements))
 	}
-	return shuffled.Parts[0].Elements
+	return shuffled.Parts[0].Generator
+}
+
+func mixForward(t testing.TB, network *directory.Network, position int, keys *hopKeys, elements [][]byte) [][]byte {
+	generator := peelAndShuffle(t, network, position, keys, elements)
+	output := make([]byte, len(elements)*generator.ElementSize)
+	testutil.RequireNoError(t, generator.WriteElements(0, len(elements), output))
+	return slices.Collect(slices.Chunk(output, generator.ElementSize))
 }
 
 func measureMixForward(b *testing.B, parameters *hushpb.Parameters) {

@@ -18,8 +18,8 @@ type chunkProcessor interface {
 	getElementSize() int
 	// allocate is called once, before any chunk.
 	allocate(elementCount int)
-	// processChunk is called concurrently. flat is the concatenation of elements, and must not be retained.
-	processChunk(first int, elements [][]byte, flat []byte) error
+	// processChunk is called concurrently. input is the concatenation of the elements from index first, and must not be retained.
+	processChunk(first int, input []byte) error
 }
 
 // boundInput is a dataflow.Consumer that hashes and processes chunks in parallel, as they arrive.
@@ -53,7 +53,7 @@ func (b *boundInput) ConsumeChunk(index int, elements [][]byte, flat []byte) err
 		}
 	}
 	*(*[sha256.Size]byte)(b.chunkDigests[index*sha256.Size:]) = hashElements(elements)
-	return b.processor.processChunk(index*dataflow.ChunkSize, elements, flat)
+	return b.processor.processChunk(index*dataflow.ChunkSize, flat)
 }
 
 // hashElements returns the digest of a chunk. It hashes each element separately, which vectorizes.

@@ -29,7 +29,7 @@ func TestExitCommitmentIsIndependentOfOtherOperations(t *testing.T) {
 		task, err := newPeelTask(network, onion.HopCount, benchmarkPlan, &keys[onion.HopCount-1])
 		testutil.RequireNoError(t, err)
 		task.allocate(len(elements))
-		testutil.RequireNoError(t, task.processChunk(0, elements, slices.Concat(elements...)))
+		testutil.RequireNoError(t, task.processChunk(0, slices.Concat(elements...)))
 		return task.outputs[1]
 	}
 	afterWrite := extractSecondWrite()

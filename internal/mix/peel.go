@@ -41,9 +41,9 @@ type peelTask struct {
 
 	isValid   []bool
 	replyKeys []onion.ReplyKey
-	// outputs[i] is nil if input i goes no further.
+	// outputs[i] is nil if input i goes no further. routeOutputs may compact it.
 	outputs [][]byte
-	// destinations[i] is the output partition of outputs[i], or at the exit its address partition.
+	// destinations[i] is the output partition of input i, or at the exit its address partition.
 	destinations []uint16
 }
 
@@ -120,16 +120,17 @@ func (t *peelTask) allocate(elementCount int) {
 }
 
 // processChunk turns each input into: sort key, inner onion, trailer.
-func (t *peelTask) processChunk(first int, elements [][]byte, input []byte) error {
-	scratch, count, inputStride := chunkScratches.Get().(*chunkScratch), len(elements), t.getElementSize()
+func (t *peelTask) processChunk(first int, input []byte) error {
+	scratch, inputStride := chunkScratches.Get().(*chunkScratch), t.getElementSize()
 	defer chunkScratches.Put(scratch)
+	count := len(input) / inputStride
 	layers := onion.Layers{Valid: t.isValid[first:][:count], ReplyKeys: t.replyKeys[first:][:count], Encs: scratch.encs[:count], MaskSeeds: scratch.maskSeeds[:count]}
 	if t.position == onion.HopCount {
 		return t.extractOperations(first, layers, input, scratch)
 	}
 	trailerOffset := sortKeySize + t.network.OnionLayout.OnionSize(t.position+1)
 	outputStride := trailerOffset + t.network.FrankingLayout.TrailerSizeAfter(t.position)
-	output := make([]byte, len(elements)*outputStride)
+	output := make([]byte, count*outputStride)
 
 	onions := input
 	if t.position == 1 {
@@ -200,6 +201,11 @@ func (t *peelTask) routeOutputs() *hushpb.Manifest {
 	}
 	if t.position == onion.HopCount {
 		t.Output = operationOutput{manifest, t.outputs, t.destinations}
+		return manifest
+	}
+	if t.partitionCount == 1 {
+		t.outputs = slices.DeleteFunc(t.outputs, func(element []byte) bool { return element == nil })
+		t.Output = dataflow.Parts{{Manifest: manifest, Elements: t.outputs}}
 		return manifest
 	}
 	parts := make(dataflow.Parts, t.partitionCount)

@@ -15,18 +15,22 @@ import (
 // replyCollector is the chunkProcessor for the replies that the next hop returns.
 type replyCollector struct {
 	replySize int
-	replies   [][]byte
+	chunks    [][]byte
 }
 
-func (c *replyCollector) getElementSize() int       { return c.replySize }
-func (c *replyCollector) allocate(elementCount int) { c.replies = make([][]byte, elementCount) }
+func (c *replyCollector) getElementSize() int { return c.replySize }
 
-func (c *replyCollector) processChunk(first int, elements [][]byte, flat []byte) error {
-	flat = bytes.Clone(flat)
-	for index := range elements {
-		c.replies[first+index] = flat[index*c.replySize:][:c.replySize]
-	}
+func (c *replyCollector) allocate(elementCount int) {
+	c.chunks = make([][]byte, dataflow.CountChunks(elementCount))
+}
+
+func (c *replyCollector) processChunk(first int, input []byte) error {
+	c.chunks[first/dataflow.ChunkSize] = bytes.Clone(input)
 	return nil
+}
+
+func (c *replyCollector) getReply(index int) []byte {
+	return c.chunks[index/dataflow.ChunkSize][index%dataflow.ChunkSize*c.replySize:][:c.replySize]
 }
 
 func (w *Worker) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
@@ -36,14 +40,15 @@ func (w *Worker) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, parti
 	}
 	collector := &replyCollector{replySize: w.env.Network.OnionLayout.ReplySize()}
 	source := dataflow.Task{Operator: w.env.Operator + 1, Stage: dataflow.Wrap, Partition: partition}
-	if _, err := w.processInput(ctx, plan, source, collector); err != nil {
+	manifest, err := w.processInput(ctx, plan, source, collector)
+	if err != nil {
 		return nil, err
 	}
 	shuffled := forward.(*shuffleTask)
-	if len(collector.replies) != len(shuffled.origins) {
-		return nil, status.Errorf(codes.InvalidArgument, "the next hop returned %d replies for %d onions", len(collector.replies), len(shuffled.origins))
+	if int(manifest.ElementCount) != len(shuffled.order) {
+		return nil, status.Errorf(codes.InvalidArgument, "the next hop returned %d replies for %d onions", manifest.ElementCount, len(shuffled.order))
 	}
-	return shuffled.unshuffleReplies(collector.replies), nil
+	return shuffled.unshuffleReplies(collector.getReply), nil
 }
 
 func (w *Worker) runWrap(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
@@ -61,19 +66,24 @@ func (w *Worker) runWrap(ctx context.Context, plan *hushpb.RoundPlan, partition 
 
 // wrapReplies adds this hop's layer to the replies, which parts holds in the order of the exchange.
 func (t *peelTask) wrapReplies(partition uint32, parts []dataflow.Part) dataflow.Parts {
-	inner, nextIndexes := make([][]byte, len(t.outputs)), make([]int, len(parts))
-	for index, element := range t.outputs {
-		if element != nil {
-			source := t.destinations[index]
-			inner[index] = parts[source].Elements[nextIndexes[source]]
+	sourceIndexes, nextIndexes := make([]uint32, len(t.isValid)), make([]uint32, len(parts))
+	for index, source := range t.destinations {
+		if t.isValid[index] {
+			sourceIndexes[index] = nextIndexes[source]
 			nextIndexes[source]++
 		}
 	}
+	getReply := func(index int) []byte {
+		if !t.isValid[index] {
+			return nil
+		}
+		return parts[t.destinations[index]].Elements[sourceIndexes[index]]
+	}
 	layout := t.network.OnionLayout
-	hasReply := func(index int) bool { return len(inner[index]) == layout.ReplySize() }
+	hasReply := func(index int) bool { return len(getReply(index)) == layout.ReplySize() }
 	return t.buildReplies(partition, hasReply, func(first, end int, output []byte) error {
-		for index, reply := range inner[first:end] {
-			copy(output[index*layout.ReplySize():], reply)
+		for index := range end - first {
+			copy(output[index*layout.ReplySize():], getReply(first+index))
 		}
 		return layout.WrapReplies(t.replyKeys[first:end], output)
 	})
@@ -92,5 +102,5 @@ func (t *peelTask) buildReplies(partition uint32, hasReply func(index int) bool,
 		}
 		return err
 	}
-	return dataflow.Parts{{Generator: &dataflow.Generator{ElementCount: len(t.outputs), ElementSize: replySize, WriteElements: writeReplies}}}
+	return dataflow.Parts{{Generator: &dataflow.Generator{ElementCount: len(t.isValid), ElementSize: replySize, WriteElements: writeReplies}}}
 }

@@ -10,13 +10,15 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/parallel"
 )
 
 // shuffleTask is one output partition, and the permutation that produced it.
 type shuffleTask struct {
 	dataflow.Parts
-	// origins[i] locates output i in the exchange.
+	// origins locates every onion of the exchange, and output i is origins[order[i]].
 	origins []origin
+	order   []uint32
 	// partSizes[p] is the number of onions that Peel task p sent here, duplicates included.
 	partSizes []int
 }
@@ -42,7 +44,7 @@ func (w *Worker) runShuffle(ctx context.Context, plan *hushpb.RoundPlan, partiti
 	task, duplicateCount := shuffleParts(parts, plan.PartitionCount)
 	w.droppedCount.WithLabelValues("duplicate").Add(float64(duplicateCount))
 	// Each Peel task's counts go into exactly one output partition's manifest.
-	manifest := &hushpb.Manifest{OutputCount: uint32(len(task.origins)), DroppedCount: uint32(duplicateCount)}
+	manifest := &hushpb.Manifest{OutputCount: uint32(len(task.order)), DroppedCount: uint32(duplicateCount)}
 	for index := int(partition); index < len(parts); index += int(plan.PartitionCount) {
 		manifest.InputCount += parts[index].Manifest.InputCount
 		manifest.DroppedCount += parts[index].Manifest.DroppedCount
@@ -62,75 +64,88 @@ func deriveCountMask(keys *hopKeys, round uint64, partition uint32) uint32 {
 // shuffleParts sorts the onions by sort key, and keeps the first of each set of duplicates.
 func shuffleParts(parts []dataflow.Part, partitionCount uint32) (task *shuffleTask, duplicateCount int) {
 	task = new(shuffleTask)
-	inputCount := 0
-	for _, part := range parts {
+	inputCount, elementSize, partEnds := 0, 0, make([]int, len(parts))
+	for index, part := range parts {
 		task.partSizes = append(task.partSizes, len(part.Elements))
 		inputCount += len(part.Elements)
-	}
-	task.origins = make([]origin, 0, inputCount)
-	for partIndex, part := range parts {
-		for index, element := range part.Elements {
-			task.origins = append(task.origins, origin{binary.BigEndian.Uint64(element), binary.BigEndian.Uint64(element[8:]), uint32(partIndex), uint32(index)})
+		if partEnds[index] = inputCount; len(part.Elements) > 0 {
+			elementSize = len(part.Elements[0]) - sortKeySize
 		}
 	}
-	task.origins = sortOrigins(task.origins, partitionCount)
-	task.origins = slices.CompactFunc(task.origins, func(a, b origin) bool {
-		return a.sortKeyHigh == b.sortKeyHigh && a.sortKeyLow == b.sortKeyLow
+	task.origins = make([]origin, inputCount)
+	parallel.RunLoop(inputCount, func(input int) {
+		part, _ := slices.BinarySearch(partEnds, input+1)
+		index := input - (partEnds[part] - task.partSizes[part])
+		element := parts[part].Elements[index]
+		task.origins[input] = origin{binary.BigEndian.Uint64(element), binary.BigEndian.Uint64(element[8:]), uint32(part), uint32(index)}
 	})
-	outputs := make([][]byte, len(task.origins))
-	for index, origin := range task.origins {
-		outputs[index] = parts[origin.part].Elements[origin.index][sortKeySize:]
+	task.order = sortOrigins(task.origins, partitionCount)
+	gatherOnions := func(first, end int, output []byte) error {
+		// Two loops let the cache misses of the first overlap.
+		elements := make([][]byte, 0, dataflow.ChunkSize)
+		for _, input := range task.order[first:end] {
+			elements = append(elements, parts[task.origins[input].part].Elements[task.origins[input].index])
+		}
+		for index, element := range elements {
+			if len(element) != sortKeySize+elementSize {
+				return fmt.Errorf("exchange element has %d bytes, expected %d", len(element), sortKeySize+elementSize)
+			}
+			copy(output[index*elementSize:], element[sortKeySize:])
+		}
+		return nil
 	}
-	task.Parts = dataflow.Parts{{Elements: outputs}}
-	return task, inputCount - len(outputs)
+	task.Parts = dataflow.Parts{{Generator: &dataflow.Generator{ElementCount: len(task.order), ElementSize: elementSize, WriteElements: gatherOnions}}}
+	return task, inputCount - len(task.order)
 }
 
-func compareOrigins(a, b origin) int {
-	if a.sortKeyHigh != b.sortKeyHigh {
-		return cmp.Compare(a.sortKeyHigh, b.sortKeyHigh)
-	}
-	return cmp.Or(cmp.Compare(a.sortKeyLow, b.sortKeyLow), cmp.Compare(a.part, b.part), cmp.Compare(a.index, b.index))
+func compareSortKeys(a, b origin) int {
+	return cmp.Or(cmp.Compare(a.sortKeyHigh, b.sortKeyHigh), cmp.Compare(a.sortKeyLow, b.sortKeyLow))
 }
 
-// sortOrigins is a bucket sort of one of partitionCount output partitions. Sort keys are uniform in
-// the partition's range, so it takes linear time, and copies of one onion cost at most a comparison sort.
-func sortOrigins(origins []origin, partitionCount uint32) []origin {
-	offsets := make([]int32, len(origins))
-	findBucket := func(o origin) uint64 {
-		bucket, _ := bits.Mul64(o.sortKeyHigh*uint64(partitionCount), uint64(len(offsets)))
-		return bucket
+// sortOrigins returns, in the order of the sort keys, the least index of each. The keys are uniform in the
+// range of one of partitionCount partitions, so a bucket sort takes linear time. Copies of one onion cost
+// at most a comparison sort.
+func sortOrigins(origins []origin, partitionCount uint32) []uint32 {
+	offsets := make([]uint32, len(origins))
+	findOffset := func(index int) *uint32 {
+		bucket, _ := bits.Mul64(origins[index].sortKeyHigh*uint64(partitionCount), uint64(len(offsets)))
+		return &offsets[bucket]
 	}
-	for _, o := range origins {
-		offsets[findBucket(o)]++
+	clear(offsets) // A read before the first write would fault each new page twice.
+	for index := range origins {
+		*findOffset(index)++
 	}
-	var start int32
+	var start uint32
 	for bucket, size := range offsets {
 		offsets[bucket], start = start, start+size
 	}
-	sorted := make([]origin, len(origins))
-	for _, o := range origins {
-		offset := &offsets[findBucket(o)]
-		sorted[*offset] = o
+	buckets := make([]uint32, len(origins))
+	for index := range origins {
+		offset := findOffset(index)
+		buckets[*offset] = uint32(index)
 		*offset++
 	}
-	start = 0
+	order, start := buckets[:0], 0
 	for _, end := range offsets {
-		if end-start > 1 {
-			slices.SortFunc(sorted[start:end], compareOrigins)
+		bucket := buckets[start:end]
+		if len(bucket) > 1 {
+			slices.SortStableFunc(bucket, func(a, b uint32) int { return compareSortKeys(origins[a], origins[b]) })
+			bucket = slices.CompactFunc(bucket, func(a, b uint32) bool { return compareSortKeys(origins[a], origins[b]) == 0 })
 		}
-		start = end
+		order, start = append(order, bucket...), end
 	}
-	return sorted
+	return order
 }
 
 // unshuffleReplies returns each reply to its origin. A dropped duplicate gets an empty element.
-func (t *shuffleTask) unshuffleReplies(replies [][]byte) dataflow.Parts {
+func (t *shuffleTask) unshuffleReplies(getReply func(index int) []byte) dataflow.Parts {
 	parts := make(dataflow.Parts, len(t.partSizes))
 	for index, size := range t.partSizes {
 		parts[index].Elements = make([][]byte, size)
 	}
-	for index, origin := range t.origins {
-		parts[origin.part].Elements[origin.index] = replies[index]
-	}
+	parallel.RunLoop(len(t.order), func(index int) {
+		origin := t.origins[t.order[index]]
+		parts[origin.part].Elements[origin.index] = getReply(index)
+	})
 	return parts
 }

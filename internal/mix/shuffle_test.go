@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"cmp"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -16,10 +17,19 @@ func generateOrigins(random *rand.Rand, count int, partition, partitionCount uin
 	for len(origins) < count {
 		key, _ := bits.Div64(uint64(partition), random.Uint64(), uint64(partitionCount))
 		if actual, _ := bits.Mul64(key, uint64(partitionCount)); actual == uint64(partition) {
-			origins = append(origins, origin{key, random.Uint64(), random.Uint32N(3), uint32(len(origins))})
+			origins = append(origins, origin{key, random.Uint64(), 0, uint32(len(origins))})
 		}
 	}
 	return origins
+}
+
+func sortByComparison(origins []origin) (order []uint32) {
+	sorted := slices.Clone(origins)
+	slices.SortFunc(sorted, func(a, b origin) int { return cmp.Or(compareSortKeys(a, b), cmp.Compare(a.index, b.index)) })
+	for _, kept := range slices.CompactFunc(sorted, func(a, b origin) bool { return compareSortKeys(a, b) == 0 }) {
+		order = append(order, kept.index)
+	}
+	return order
 }
 
 func TestBucketSortEqualsComparisonSort(t *testing.T) {
@@ -31,7 +41,7 @@ func TestBucketSortEqualsComparisonSort(t *testing.T) {
 			source, target := origins[random.IntN(len(origins))], &origins[random.IntN(len(origins))]
 			target.sortKeyHigh, target.sortKeyLow = source.sortKeyHigh, source.sortKeyLow+random.Uint64N(2)
 		}
-		if !slices.Equal(sortOrigins(origins, partitionCount), slices.SortedFunc(slices.Values(origins), compareOrigins)) {
+		if !slices.Equal(sortOrigins(origins, partitionCount), sortByComparison(origins)) {
 			t.Fatal("the two orders differ")
 		}
 	})
@@ -46,7 +56,7 @@ func BenchmarkSortOrigins(b *testing.B) {
 	})
 	b.Run("comparison", func(b *testing.B) {
 		for b.Loop() {
-			slices.SortFunc(slices.Clone(origins), compareOrigins)
+			sortByComparison(origins)
 		}
 	})
 }

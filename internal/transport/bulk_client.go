@@ -9,7 +9,7 @@ import (
 // readResponse must return nil only after it has read the whole response.
 func (a *Attempt) CallBulk(ctx context.Context, request []byte, readResponse func(*BulkConn) error) error {
 	if idle := a.link.takeIdleConn(); idle != nil {
-		if err := a.link.callBulk(ctx, idle, request, readResponse); idle.hasReadHeader || ctx.Err() != nil {
+		if hasResponse, err := a.link.callBulk(ctx, idle, request, readResponse); hasResponse || ctx.Err() != nil {
 			return err
 		}
 		a.link.closeIdleConns() // The node may have restarted since their last use.
@@ -18,14 +18,15 @@ func (a *Attempt) CallBulk(ctx context.Context, request []byte, readResponse fun
 	if err != nil {
 		return err
 	}
-	return a.link.callBulk(ctx, dialed, request, readResponse)
+	_, err = a.link.callBulk(ctx, dialed, request, readResponse)
+	return err
 }
 
-// callBulk closes conn or makes it idle.
-func (l *link) callBulk(ctx context.Context, conn *BulkConn, request []byte, readResponse func(*BulkConn) error) error {
+// callBulk closes conn or makes it idle, after which another call may own it.
+func (l *link) callBulk(ctx context.Context, conn *BulkConn, request []byte, readResponse func(*BulkConn) error) (hasResponse bool, err error) {
 	stopCancellation := context.AfterFunc(ctx, func() { conn.conn.Close() })
 	conn.hasReadHeader, conn.remoteError = false, nil
-	err := conn.WriteFrame(request)
+	err = conn.WriteFrame(request)
 	if err == nil {
 		err = conn.Flush()
 	}
@@ -40,7 +41,7 @@ func (l *link) callBulk(ctx context.Context, conn *BulkConn, request []byte, rea
 	} else {
 		conn.conn.Close()
 	}
-	return err
+	return conn.hasReadHeader, err
 }
 
 func (l *link) dialBulk(ctx context.Context) (*BulkConn, error) {
