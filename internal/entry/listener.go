@@ -53,6 +53,10 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 }
 
 func newMemberSocket(raw net.Conn) *netpoll.Socket {
+	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP {
+		// idleTimeout detects a dead peer. Keepalive probes would wake each background member every 15 s.
+		_ = tcpConn.SetKeepAlive(false)
+	}
 	return netpoll.NewSocket(raw, maxWriteBacklogSize, writeTimeout)
 }
 
