@@ -235,14 +235,17 @@ func (s *Session) finishDraft(d *draft, sealed *submission) {
 	if s.draft != d {
 		return // Run has ended.
 	}
+	defer s.dispatcher.flushCalls()
 	s.expireSubmissions()
 	if sealed == nil {
 		s.discardDraft()
+		s.scheduleRound(nil)
 		s.sendSubmissions()
-	} else {
-		sealed.sentAt, s.pending = readMonotonic(), append(s.pending, sealed)
-		s.sendSubmissions(sealed)
+		return
 	}
-	s.scheduleRound(d.slots)
-	s.dispatcher.flushCalls()
+	sealed.sentAt, s.pending = readMonotonic(), append(s.pending, sealed)
+	if s.scheduleRound(d.slots); s.draft != nil {
+		sealed.message.IndexDelayMs = uint32(s.timing.computeIndexDelay(s.draft.sendAt-sealed.sentAt, s.clock.estimateRoundTrip()).Milliseconds())
+	}
+	s.sendSubmissions(sealed)
 }

@@ -199,10 +199,14 @@ type recordingHandler struct {
 	Statuses chan Status
 }
 
+func newRecordingHandler(fill func(round uint64) []Slot) *recordingHandler {
+	const capacity = 4096
+	return &recordingHandler{fill, make(chan Receipt, capacity), make(chan Outcome, capacity), make(chan Index, capacity), make(chan Status, capacity)}
+}
+
 // runRecordedSession runs a session until the test ends.
 func runRecordedSession(t testing.TB, config Config, fill func(round uint64) []Slot) (*Session, *recordingHandler) {
-	const capacity = 4096
-	handler := &recordingHandler{fill, make(chan Receipt, capacity), make(chan Outcome, capacity), make(chan Index, capacity), make(chan Status, capacity)}
+	handler := newRecordingHandler(fill)
 	config.Handler = handler
 	session, err := New(config)
 	testutil.RequireNoError(t, err)
@@ -231,14 +235,17 @@ func (h *recordingHandler) HandleStatus(value Status) error       { return recor
 func (h *recordingHandler) HandleDecision(*hushpb.Decision) error { return nil }
 func (h *recordingHandler) HandleMembership(Membership) error     { return nil }
 
-// startMember runs the session of a member of bucket 0xa.
 func (e *fakeEntry) startMember(nextIndexRound uint64, fill func(round uint64) []Slot) (*Session, *recordingHandler) {
+	return runRecordedSession(e.t, e.configureMember(NewShared(), nextIndexRound), fill)
+}
+
+// configureMember returns the Config of a new member of bucket 0xa, without a Handler.
+func (e *fakeEntry) configureMember(shared *Shared, nextIndexRound uint64) Config {
 	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
 	membership := Membership{
 		Genesis:     e.network.Genesis,
 		Certificate: hushpb.Marshal(e.signDocument(directory.Moderation, &hushpb.MemberCertificate{MemberKey: publicKey})),
 		PublicState: hushpb.Marshal(e.documents),
 	}
-	config := Config{Shared: NewShared(), Membership: membership, MemberKey: privateKey, BucketValue: 0xabcdef01, NextIndexRound: nextIndexRound}
-	return runRecordedSession(e.t, config, fill)
+	return Config{Shared: shared, Membership: membership, MemberKey: privateKey, BucketValue: 0xabcdef01, NextIndexRound: nextIndexRound}
 }

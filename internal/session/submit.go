@@ -42,9 +42,6 @@ func (s *Session) sendSubmissions(submissions ...*submission) {
 	}
 	for _, sent := range submissions {
 		sent.message.FirstAttempt, sent.shardNumber = sent.shardNumber == 0, connection.shardNumber
-		if sent.message.FirstAttempt && !sent.isDelayedByFailover {
-			sent.message.IndexDelayMs = uint32(s.timing.computeIndexDelay(s.clock.estimateRoundTrip()).Milliseconds())
-		}
 		frames = append(frames, &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Submission{Submission: &sent.message}})
 	}
 	if request := s.updateSubscription(connection); request != nil {

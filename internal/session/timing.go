@@ -46,8 +46,8 @@ func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 
 // computeIndexDelay returns how long after a submission the entry may delay an index. The entry sees it,
 // so it leaves a fixed fifth of a round, and not the fill allowance, before the next submission.
-func (t *timing) computeIndexDelay(roundTrip time.Duration) time.Duration {
-	return max(t.roundInterval*4/5-roundTrip, 0)
+func (t *timing) computeIndexDelay(untilNextSend, roundTrip time.Duration) time.Duration {
+	return max(untilNextSend-t.roundInterval/5-roundTrip, 0)
 }
 
 // planSteps prepares at a random instant, so that a process with many sessions does that work evenly.
