@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/hushpb"
@@ -84,38 +83,5 @@ func acquireFrame(size int) []byte {
 func releaseFrame(frame []byte) {
 	if frame != nil {
 		frameBuffers.Put(&frame)
-	}
-}
-
-// dispatcher is the sink that runs a Consumer. A stripe's goroutine consumes its own chunks, which are in
-// its core's cache, unless a core without a stripe is idle.
-type dispatcher struct {
-	consumer     Consumer
-	extraWorkers errgroup.Group
-	chunkErrors  []error
-}
-
-func (d *dispatcher) allocateFrame(size int) []byte { return acquireFrame(size) }
-
-func (d *dispatcher) receiveManifest(manifest *hushpb.Manifest) {
-	d.chunkErrors = make([]error, CountChunks(int(manifest.ElementCount)))
-	d.consumer.ConsumeManifest(manifest)
-}
-
-func (d *dispatcher) receiveChunk(index int, received *chunk) {
-	consumeChunk := func() error {
-		frame, flat := received.frame, received.flat
-		if frame == nil {
-			frame = acquireFrame(0)
-			for _, element := range received.elements {
-				frame = append(frame, element...)
-			}
-			flat = frame
-		}
-		defer releaseFrame(frame)
-		return d.consumer.ConsumeChunk(index, received.elements, flat)
-	}
-	if !d.extraWorkers.TryGo(consumeChunk) {
-		d.chunkErrors[index] = consumeChunk()
 	}
 }

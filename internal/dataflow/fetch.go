@@ -3,7 +3,6 @@ package dataflow
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -20,20 +19,12 @@ const (
 	slowHedgeBackoff = 30 * time.Second
 )
 
-// Consumer processes a part as it arrives: the manifest, and then each chunk exactly once.
-type Consumer interface {
-	ConsumeManifest(manifest *hushpb.Manifest)
-	// ConsumeChunk is called on all cores, in any order. flat is the concatenation of elements.
-	// It must neither modify nor retain them.
-	ConsumeChunk(index int, elements [][]byte, flat []byte) error
-}
-
-// Stream passes the first part of a task's output to consumer, from any node that can run the task.
-func (e *Engine) Stream(ctx context.Context, plan *hushpb.RoundPlan, task Task, consumer Consumer) error {
-	target := &dispatcher{consumer: consumer}
-	target.extraWorkers.SetLimit(2 * max(runtime.GOMAXPROCS(0)-maxStripeCount, 0)) // One running and one queued for each extra core.
-	err := e.fetchPart(ctx, plan, task, nil, maxStripeCount, nil, target)
-	return cmp.Or(target.extraWorkers.Wait(), cmp.Or(target.chunkErrors...), err)
+// source names one part to fetch.
+type source struct {
+	task     Task
+	selector *hushpb.Selector
+	// isGated means that the node is probed only if the part is a straggler.
+	isGated bool
 }
 
 // Fetch returns one part of a task's output, from any node that can run the task.
@@ -44,27 +35,39 @@ func (e *Engine) Fetch(ctx context.Context, plan *hushpb.RoundPlan, task Task, s
 
 // FetchAll fetches the same part of several tasks concurrently, and returns them in the order of tasks.
 func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []Task, selector *hushpb.Selector) ([]Part, error) {
+	sources, collectors := make([]source, len(tasks)), make([]collector, len(tasks))
+	for index, task := range tasks {
+		sources[index] = source{task, selector, true}
+	}
+	err := e.fetchParts(ctx, plan, sources, e.store.Network.Parameters.MaxRoundSize, func(index int) sink { return &collectors[index] })
+	parts := make([]Part, len(tasks))
+	for index, collected := range collectors {
+		if parts[index] = collected.Part; collected.localElements != nil {
+			parts[index].Elements = collected.localElements
+		}
+	}
+	return parts, err
+}
+
+// fetchParts fetches sources concurrently. Each may have maxElementCount elements.
+func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources []source, maxElementCount uint32, getSink func(index int) sink) error {
 	// Probing every source would cost P² calls for each probe interval of the wait. Only a straggler
 	// can be failing, so probes start once half of the parts are in and the others have stopped arriving.
 	gateContext, openGate := context.WithTimeout(ctx, 2*e.getOverdueTimeout())
 	defer openGate()
-	var gate <-chan struct{}
-	if len(tasks) > maxAlwaysWatchedCount {
-		gate = gateContext.Done()
-	}
 	stragglerTimer := time.AfterFunc(stragglerDelay, openGate)
 	stragglerTimer.Stop()
 	defer stragglerTimer.Stop()
 	var completedCount atomic.Int32
-	parts := make([]Part, len(tasks))
-	return parts, runConcurrently(ctx, len(tasks), func(ctx context.Context, index int) error {
-		stripeCount := max(maxStripeCount/len(tasks), 1)
-		var collected collector
-		err := e.fetchPart(ctx, plan, tasks[index], selector, stripeCount, gate, &collected)
-		if parts[index] = collected.Part; collected.localElements != nil {
-			parts[index].Elements = collected.localElements
+	return runConcurrently(ctx, len(sources), func(ctx context.Context, index int) error {
+		var gate <-chan struct{}
+		if sources[index].isGated && len(sources) > maxAlwaysWatchedCount {
+			gate = gateContext.Done()
 		}
-		if 2*int(completedCount.Add(1)) >= len(tasks) {
+		target := &download{sink: getSink(index), maxElementCount: maxElementCount, endInputWait: StartInputWait(ctx)}
+		defer target.endInputWait()
+		err := e.fetchPart(ctx, plan, sources[index], countStripes(len(sources)), gate, target)
+		if 2*int(completedCount.Add(1)) >= len(sources) {
 			stragglerTimer.Reset(stragglerDelay)
 		}
 		return err
@@ -72,13 +75,12 @@ func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []T
 }
 
 // fetchPart passes gate to transport.Hedge.
-func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, task Task, selector *hushpb.Selector, stripeCount int, gate <-chan struct{}, output sink) error {
+func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source source, stripeCount int, gate <-chan struct{}, target *download) error {
+	task := source.task
 	if !task.existsIn(plan) {
 		return newUnknownTaskError(task)
 	}
-	target := &download{sink: output, maxElementCount: e.store.Network.Parameters.MaxRoundSize, endInputWait: StartInputWait(ctx)}
-	defer target.endInputWait()
-	request := &hushpb.FetchRequest{Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: selector, StripeCount: uint32(stripeCount)}
+	request := &hushpb.FetchRequest{Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: source.selector, StripeCount: uint32(stripeCount)}
 	var hasStarted atomic.Bool
 	var slowAttempt atomic.Pointer[transport.Attempt]
 	nodeNames := task.listNodes(e.store.Topology(task.Operator), plan, e.nodeName)

@@ -13,6 +13,19 @@ import (
 // Parts is an Output whose parts are selected by index.
 type Parts []Part
 
+// GenerateParts divides one sequence of elements into consecutive parts. See Generator.
+func GenerateParts(partSizes []int, elementSize int, writeElements func(first, end int, output []byte) error) Parts {
+	parts, next := make(Parts, len(partSizes)), 0
+	for index, size := range partSizes {
+		start := next
+		next += size
+		parts[index].Generator = &Generator{size, elementSize, func(first, end int, output []byte) error {
+			return writeElements(start+first, start+end, output)
+		}}
+	}
+	return parts
+}
+
 // SelectPart implements Output.
 func (p Parts) SelectPart(selector *hushpb.Selector) (Part, error) {
 	if int(selector.GetIndex()) >= len(p) {

@@ -22,6 +22,8 @@ const (
 	cancelDelay = 250 * time.Millisecond
 )
 
+func countStripes(partCount int) int { return max(maxStripeCount/partCount, 1) }
+
 // runConcurrently calls run for each index below count, and returns the first error.
 func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
 	if count == 1 {

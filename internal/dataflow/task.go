@@ -162,8 +162,6 @@ func (t Task) listNodes(topology *directory.Topology, plan *hushpb.RoundPlan, ca
 		return replicas
 	}
 	// Consecutive rounds take consecutive workers, which spreads the load when P is below the worker count.
-	// When P is above it, offset gives each of a worker's partitions a different peer at the adjacent hops.
-	offset := uint64(t.Operator) * (uint64(t.Partition) / uint64(max(len(topology.Workers), 1)))
-	workers := transport.RotateNodes(topology.Workers, int((plan.Round*uint64(plan.PartitionCount)+uint64(t.Partition)+offset)%(1<<30)))
+	workers := transport.RotateNodes(topology.Workers, int((plan.Round*uint64(plan.PartitionCount)+uint64(t.Partition))%(1<<30)))
 	return workers[:min(len(workers), maxCandidateCount)]
 }

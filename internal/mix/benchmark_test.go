@@ -32,14 +32,16 @@ func peelAndShuffle(t testing.TB, network *directory.Network, position int, keys
 	task, err := newPeelTask(network, position, benchmarkPlan, keys)
 	testutil.RequireNoError(t, err)
 	input := &boundInput{processor: task}
-	input.ConsumeManifest(&hushpb.Manifest{ElementCount: uint32(len(elements))})
+	input.ConsumeManifests([]*hushpb.Manifest{{ElementCount: uint32(len(elements))}})
 	var flat []byte
 	for index := range dataflow.CountChunks(len(elements)) {
+		chunk := dataflow.InputChunk{Index: index, First: index * dataflow.ChunkSize, Elements: dataflow.SliceChunk(elements, index)}
 		flat = flat[:0]
-		for _, element := range dataflow.SliceChunk(elements, index) {
+		for _, element := range chunk.Elements {
 			flat = append(flat, element...)
 		}
-		testutil.RequireNoError(t, input.ConsumeChunk(index, dataflow.SliceChunk(elements, index), flat))
+		chunk.Flat = flat
+		testutil.RequireNoError(t, input.ConsumeChunk(chunk))
 	}
 	task.routeOutputs()
 	shuffled, _ := shuffleParts(task.Output.(dataflow.Parts), 1)

@@ -28,8 +28,8 @@ func TestExitCommitmentIsIndependentOfOtherOperations(t *testing.T) {
 	extractSecondWrite := func() []byte {
 		task, err := newPeelTask(network, onion.HopCount, benchmarkPlan, &keys[onion.HopCount-1])
 		testutil.RequireNoError(t, err)
-		task.allocate(len(elements))
-		testutil.RequireNoError(t, task.processChunk(0, slices.Concat(elements...)))
+		task.allocate(nil, len(elements), 1)
+		testutil.RequireNoError(t, task.processChunk(dataflow.InputChunk{Elements: elements, Flat: slices.Concat(elements...)}))
 		return task.outputs[1]
 	}
 	afterWrite := extractSecondWrite()

@@ -75,6 +75,8 @@ func TestEveryInputGetsItsOwnReply(t *testing.T) {
 	chain.runRound(1, 1)
 	chain.runRound(1, 3*dataflow.ChunkSize+5)
 	chain.runRound(4, 5*dataflow.ChunkSize)
+	chain.runRound(2, 6*dataflow.ChunkSize) // Each slice has a full and a short chunk.
+	chain.runRound(11, 60)                  // Each partition has only 8 peers, and some slices are empty.
 }
 
 func TestReplayIsIdenticalAndOtherInputsAreRefused(t *testing.T) {

@@ -39,6 +39,8 @@ type peelTask struct {
 	committer      *franking.Committer
 	sortPRF        cipher.Block
 
+	// partSizes has the size of each part of the input.
+	partSizes []int
 	isValid   []bool
 	replyKeys []onion.ReplyKey
 	// outputs[i] is nil if input i goes no further. routeOutputs may compact it.
@@ -71,17 +73,13 @@ func (w *Worker) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition 
 	if err != nil {
 		return nil, err
 	}
-	source := dataflow.Task{Operator: w.env.Operator - 1, Stage: dataflow.Shuffle, Partition: partition}
-	if w.env.Operator == directory.Entry {
-		source = dataflow.Task{Operator: directory.Entry, Stage: dataflow.Sealed, Partition: partition}
-	}
-	upstream, err := w.processInput(ctx, plan, source, task)
+	upstream, err := w.processInput(ctx, plan, dataflow.Peel, partition, task)
 	if err != nil {
 		return nil, err
 	}
 	manifest := task.routeOutputs()
 	if w.env.Operator != directory.Entry {
-		manifest.Upstream = upstream
+		manifest.Upstream = upstream[0] // Each Shuffle task's first slice has its counts.
 	}
 	w.onionCount.Add(float64(manifest.InputCount))
 	w.droppedCount.WithLabelValues("invalid").Add(float64(manifest.DroppedCount))
@@ -114,16 +112,17 @@ func (t *peelTask) getElementSize() int {
 	return t.network.OnionLayout.OnionSize(t.position) + t.network.FrankingLayout.TrailerSizeAfter(t.position-1)
 }
 
-func (t *peelTask) allocate(elementCount int) {
+func (t *peelTask) allocate(partSizes []int, elementCount, _ int) {
+	t.partSizes = partSizes
 	t.isValid, t.replyKeys = make([]bool, elementCount), make([]onion.ReplyKey, elementCount)
 	t.outputs, t.destinations = make([][]byte, elementCount), make([]uint16, elementCount)
 }
 
 // processChunk turns each input into: sort key, inner onion, trailer.
-func (t *peelTask) processChunk(first int, input []byte) error {
+func (t *peelTask) processChunk(chunk dataflow.InputChunk) error {
 	scratch, inputStride := chunkScratches.Get().(*chunkScratch), t.getElementSize()
 	defer chunkScratches.Put(scratch)
-	count := len(input) / inputStride
+	first, count, input := chunk.First, len(chunk.Elements), chunk.Flat
 	layers := onion.Layers{Valid: t.isValid[first:][:count], ReplyKeys: t.replyKeys[first:][:count], Encs: scratch.encs[:count], MaskSeeds: scratch.maskSeeds[:count]}
 	if t.position == onion.HopCount {
 		return t.extractOperations(first, layers, input, scratch)

@@ -3,6 +3,7 @@ package mix
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,22 +16,26 @@ import (
 // replyCollector is the chunkProcessor for the replies that the next hop returns.
 type replyCollector struct {
 	replySize int
-	chunks    [][]byte
+	partSizes []int
+	// chunks[i] starts with reply chunkStarts[i].
+	chunks      [][]byte
+	chunkStarts []int
 }
 
 func (c *replyCollector) getElementSize() int { return c.replySize }
 
-func (c *replyCollector) allocate(elementCount int) {
-	c.chunks = make([][]byte, dataflow.CountChunks(elementCount))
+func (c *replyCollector) allocate(partSizes []int, _, chunkCount int) {
+	c.partSizes, c.chunks, c.chunkStarts = partSizes, make([][]byte, chunkCount), make([]int, chunkCount)
 }
 
-func (c *replyCollector) processChunk(first int, input []byte) error {
-	c.chunks[first/dataflow.ChunkSize] = bytes.Clone(input)
+func (c *replyCollector) processChunk(chunk dataflow.InputChunk) error {
+	c.chunks[chunk.Index], c.chunkStarts[chunk.Index] = bytes.Clone(chunk.Flat), chunk.First
 	return nil
 }
 
 func (c *replyCollector) getReply(index int) []byte {
-	return c.chunks[index/dataflow.ChunkSize][index%dataflow.ChunkSize*c.replySize:][:c.replySize]
+	next, _ := slices.BinarySearch(c.chunkStarts, index+1)
+	return c.chunks[next-1][(index-c.chunkStarts[next-1])*c.replySize:][:c.replySize]
 }
 
 func (w *Worker) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
@@ -39,14 +44,12 @@ func (w *Worker) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, parti
 		return nil, err
 	}
 	collector := &replyCollector{replySize: w.env.Network.OnionLayout.ReplySize()}
-	source := dataflow.Task{Operator: w.env.Operator + 1, Stage: dataflow.Wrap, Partition: partition}
-	manifest, err := w.processInput(ctx, plan, source, collector)
-	if err != nil {
+	if _, err := w.processInput(ctx, plan, dataflow.Unshuffle, partition, collector); err != nil {
 		return nil, err
 	}
 	shuffled := forward.(*shuffleTask)
-	if int(manifest.ElementCount) != len(shuffled.order) {
-		return nil, status.Errorf(codes.InvalidArgument, "the next hop returned %d replies for %d onions", manifest.ElementCount, len(shuffled.order))
+	if !slices.Equal(collector.partSizes, shuffled.sliceSizes) {
+		return nil, status.Errorf(codes.InvalidArgument, "the next hop returned %v replies for slices of %v onions", collector.partSizes, shuffled.sliceSizes)
 	}
 	return shuffled.unshuffleReplies(collector.getReply), nil
 }
@@ -89,7 +92,7 @@ func (t *peelTask) wrapReplies(partition uint32, parts []dataflow.Part) dataflow
 	})
 }
 
-// buildReplies returns a part with exactly one reply for each input. It calls encryptChunk to write
+// buildReplies returns exactly one reply for each input, in the input's parts. It calls encryptChunk to write
 // the replies of inputs first to end-1, and replaces those of inputs without a reply by filler.
 func (t *peelTask) buildReplies(partition uint32, hasReply func(index int) bool, encryptChunk func(first, end int, output []byte) error) dataflow.Parts {
 	replySize, fillerKey := t.network.OnionLayout.ReplySize(), t.keys.deriveRoundKey("filler", t.round)
@@ -102,5 +105,5 @@ func (t *peelTask) buildReplies(partition uint32, hasReply func(index int) bool,
 		}
 		return err
 	}
-	return dataflow.Parts{{Generator: &dataflow.Generator{ElementCount: len(t.isValid), ElementSize: replySize, WriteElements: writeReplies}}}
+	return dataflow.GenerateParts(t.partSizes, replySize, writeReplies)
 }

@@ -21,6 +21,8 @@ type shuffleTask struct {
 	order   []uint32
 	// partSizes[p] is the number of onions that Peel task p sent here, duplicates included.
 	partSizes []int
+	// sliceSizes has the size of each of Parts.
+	sliceSizes []int
 }
 
 type origin struct {
@@ -94,7 +96,11 @@ func shuffleParts(parts []dataflow.Part, partitionCount uint32) (task *shuffleTa
 		}
 		return nil
 	}
-	task.Parts = dataflow.Parts{{Generator: &dataflow.Generator{ElementCount: len(task.order), ElementSize: elementSize, WriteElements: gatherOnions}}}
+	sliceCount := dataflow.CountSlices(partitionCount)
+	for index := range sliceCount {
+		task.sliceSizes = append(task.sliceSizes, (len(task.order)+index)/sliceCount)
+	}
+	task.Parts = dataflow.GenerateParts(task.sliceSizes, elementSize, gatherOnions)
 	return task, inputCount - len(task.order)
 }
 

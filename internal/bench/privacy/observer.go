@@ -130,6 +130,7 @@ func (o *observer) fetchRound(ctx context.Context, plan *hushpb.RoundPlan, obser
 }
 
 func (o *observer) fetchInput(ctx context.Context, plan *hushpb.RoundPlan, operator directory.Operator) ([]dataflow.Part, error) {
+	partCount := 1
 	tasks, selector := dataflow.ListTasks(operator-1, dataflow.Shuffle, plan.PartitionCount), new(hushpb.Selector)
 	switch operator {
 	case directory.Entry:
@@ -138,8 +139,18 @@ func (o *observer) fetchInput(ctx context.Context, plan *hushpb.RoundPlan, opera
 	case directory.Mailbox:
 		tasks = dataflow.ListTasks(directory.Exit, dataflow.Peel, plan.PartitionCount)
 		selector.AddressPartitions = bytes.Repeat([]byte{0xff}, len(dataflow.AddressPartitions{}))
+	default:
+		partCount = dataflow.CountSlices(plan.PartitionCount)
 	}
-	return o.engines[operator].FetchAll(ctx, plan, tasks, selector)
+	var input []dataflow.Part
+	for range partCount {
+		parts, err := o.engines[operator].FetchAll(ctx, plan, tasks, selector)
+		if err != nil {
+			return nil, err
+		}
+		input, selector = append(input, parts...), &hushpb.Selector{Index: selector.Index + 1}
+	}
+	return input, nil
 }
 
 // fetchHintCounts waits for the round's decision, and fails unless it is committed.

@@ -1,0 +1,137 @@
+package dataflow
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/parallel"
+)
+
+// maxSliceCount is fixed by the protocol.
+const maxSliceCount = 8
+
+// CountSlices returns the number of parts of a Shuffle task. They are consecutive slices of its output, and
+// go to different partitions of the next hop, because a node receives faster from several peers than from one.
+// The parts of that hop's Wrap tasks retrace them.
+func CountSlices(partitionCount uint32) int { return min(int(partitionCount), maxSliceCount) }
+
+// listSources returns, in order, the parts that form the input of a Peel or Unshuffle task.
+func (t Task) listSources(partitionCount uint32) []source {
+	if t.Stage == Peel && t.Operator == directory.Entry {
+		return []source{{task: Task{directory.Entry, Sealed, t.Partition}}}
+	}
+	sources := make([]source, CountSlices(partitionCount))
+	for index := range uint32(len(sources)) {
+		task := Task{t.Operator - 1, Shuffle, (t.Partition + index) % partitionCount}
+		if t.Stage == Unshuffle {
+			task = Task{t.Operator + 1, Wrap, (t.Partition + partitionCount - index) % partitionCount}
+		}
+		sources[index] = source{task, &hushpb.Selector{Index: index}, index > 0}
+	}
+	return sources
+}
+
+// Consumer processes a task's input as it arrives: the manifests, and then each chunk exactly once.
+type Consumer interface {
+	ConsumeManifests(manifests []*hushpb.Manifest)
+	// ConsumeChunk is called on all cores, in any order. It must neither modify nor retain the bytes.
+	ConsumeChunk(chunk InputChunk) error
+}
+
+// InputChunk is one chunk of a task's input. The last chunk of each part may be short.
+type InputChunk struct {
+	// Index counts the input's preceding chunks, and First their elements.
+	Index, First int
+	Elements     [][]byte
+	// Flat is the concatenation of Elements.
+	Flat []byte
+}
+
+// StreamInput passes the input of this operator's Peel or Unshuffle task to consumer.
+func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32, consumer Consumer) error {
+	sources := Task{e.operator, stage, partition}.listSources(plan.PartitionCount)
+	target := &dispatcher{consumer: consumer, manifests: make([]*hushpb.Manifest, len(sources)), missingCount: len(sources)}
+	extraCoreCount := max(runtime.GOMAXPROCS(0)-len(sources)*countStripes(len(sources)), 0)
+	target.extraWorkers.SetLimit(2 * extraCoreCount) // One running and one queued for each.
+	// Slices are of equal size, and this bounds their sum.
+	maxElementCount := (int(e.store.Network.Parameters.MaxRoundSize) + len(sources) - 1) / len(sources)
+	err := e.fetchParts(ctx, plan, sources, uint32(maxElementCount), func(index int) sink { return dispatcherSink{target, index} })
+	target.earlyWorker.Wait()
+	return cmp.Or(target.extraWorkers.Wait(), cmp.Or(target.chunkErrors...), err)
+}
+
+// dispatcher runs a Consumer. A stripe's goroutine consumes its own chunks, which are in its core's
+// cache, unless a core without a stripe is idle.
+type dispatcher struct {
+	consumer     Consumer
+	extraWorkers errgroup.Group
+	earlyWorker  sync.WaitGroup
+
+	mutex        sync.Mutex
+	manifests    []*hushpb.Manifest
+	missingCount int
+	// earlyChunks consume the chunks that precede the last manifest. Blocking their fetches would look like a stall.
+	earlyChunks []func()
+	// These are set with the last manifest. partStarts[i] has the Index and First of part i's first chunk.
+	partStarts  []InputChunk
+	chunkErrors []error
+}
+
+// dispatcherSink receives one part for a dispatcher.
+type dispatcherSink struct {
+	*dispatcher
+	part int
+}
+
+func (d dispatcherSink) allocateFrame(size int) []byte { return acquireFrame(size) }
+
+func (d dispatcherSink) receiveManifest(manifest *hushpb.Manifest) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.manifests[d.part] = manifest
+	if d.missingCount--; d.missingCount > 0 {
+		return
+	}
+	var start InputChunk
+	for _, manifest := range d.manifests {
+		d.partStarts = append(d.partStarts, start)
+		start.Index += CountChunks(int(manifest.ElementCount))
+		start.First += int(manifest.ElementCount)
+	}
+	d.chunkErrors = make([]error, start.Index)
+	d.consumer.ConsumeManifests(d.manifests)
+	d.earlyWorker.Go(func() { parallel.RunTasks(len(d.earlyChunks), func(index int) { d.earlyChunks[index]() }) })
+}
+
+func (d dispatcherSink) receiveChunk(index int, received *chunk) {
+	consumeChunk := func() { d.consumeChunk(index, received) }
+	d.mutex.Lock()
+	isEarly := d.missingCount > 0
+	if isEarly {
+		d.earlyChunks = append(d.earlyChunks, consumeChunk)
+	}
+	d.mutex.Unlock()
+	if !isEarly && !d.extraWorkers.TryGo(func() error { consumeChunk(); return nil }) {
+		consumeChunk()
+	}
+}
+
+func (d dispatcherSink) consumeChunk(index int, received *chunk) {
+	frame, flat := received.frame, received.flat
+	if frame == nil {
+		frame = acquireFrame(0)
+		for _, element := range received.elements {
+			frame = append(frame, element...)
+		}
+		flat = frame
+	}
+	defer releaseFrame(frame)
+	start := d.partStarts[d.part]
+	d.chunkErrors[start.Index+index] = d.consumer.ConsumeChunk(InputChunk{start.Index + index, start.First + index*ChunkSize, received.elements, flat})
+}
