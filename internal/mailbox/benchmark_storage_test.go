@@ -107,6 +107,14 @@ func (s *storedShard) timeReads(addReads func()) time.Duration {
 	return time.Since(startTime)
 }
 
+func (s *storedShard) timeUniformReads(recordCount int) time.Duration {
+	return s.timeReads(func() {
+		for range burstMessageCount {
+			s.addRead(deriveAddress(chatClass, s.random.IntN(recordCount)), 0, true)
+		}
+	})
+}
+
 // populateFixtures returns a directory with a database for each of fixtureRecordCounts.
 func populateFixtures(b *testing.B) string {
 	root := cmp.Or(*fixtureDirectory, b.TempDir())
@@ -158,11 +166,7 @@ func BenchmarkStorage(b *testing.B) {
 				realisticTime += shard.timeReads(func() {
 					shard.addRealisticReads(shard.recordCount, func(number int) messageLocation { return messageLocation{address: deriveAddress(chatClass, number)} })
 				})
-				uniformTime += shard.timeReads(func() {
-					for range burstMessageCount {
-						shard.addRead(deriveAddress(chatClass, shard.random.IntN(recordCount)), 0, true)
-					}
-				})
+				uniformTime += shard.timeUniformReads(recordCount)
 			}
 			var memory runtime.MemStats
 			runtime.GC()
@@ -185,8 +189,9 @@ func BenchmarkRestart(b *testing.B) {
 			cluster := testutil.RequireValue(localcluster.Create(b.TempDir(), provision.TestNetwork{}, localcluster.Options{Attached: true}))
 			defer func() { testutil.RequireNoError(b, cluster.Stop()) }()
 			replicas := cluster.Store.Topology(directory.Mailbox).FindShard(1).Replicas
+			var path string
 			for _, name := range replicas {
-				path := filepath.Join(cluster.GetDataDirectory(name), role.ShardGroup(1).Name, "state")
+				path = filepath.Join(cluster.GetDataDirectory(name), role.ShardGroup(1).Name, "state")
 				cloneFixture(b, root, recordCount, path)
 				resetHead(b, path)
 			}
@@ -205,6 +210,10 @@ func BenchmarkRestart(b *testing.B) {
 				}
 				seconds = append(seconds, time.Since(startTime).Seconds())
 			}
+			testutil.RequireNoError(b, cluster.Stop())
+			shard := openShard(b, path, recordCount)
+			defer shard.Close()
+			shard.timeUniformReads(recordCount) // It fails if the replica has discarded the fixture.
 			b.ReportMetric(0, "ns/op")
 			reportPercentiles(b, "to-ready", seconds)
 		})

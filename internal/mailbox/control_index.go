@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox/controlstate"
 	"hushmarket.example/hush/internal/mailbox/kv"
-	"hushmarket.example/hush/internal/parallel"
 )
 
 // indexCache holds the signed indexes of the newest requested round, which all live streams share.
@@ -75,9 +75,7 @@ func (c *Control) signRoundIndexes(decision *hushpb.Decision) ([]*hushpb.Signed,
 	}); err != nil {
 		return nil, err
 	}
-	signed := make([]*hushpb.Signed, len(indexes))
-	parallel.RunTasks(len(indexes), func(position int) { signed[position] = c.env.Network.Sign(c.env.IdentityKey, indexes[position]) })
-	return signed, nil
+	return directory.SignBatch(c.env.Network, c.env.IdentityKey, indexes), nil
 }
 
 func (s controlService) GetIndexes(ctx context.Context, request *hushpb.GetIndexesRequest) (*hushpb.GetIndexesResponse, error) {

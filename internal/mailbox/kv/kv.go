@@ -23,9 +23,6 @@ const NumberKeySize = 1 + 8
 // itemsPerTask keeps the setup cost of a task's iterators small.
 const itemsPerTask = 512
 
-// lookupCount is the number of consecutive tables, and of consecutive numbers, that get different iterators.
-const lookupCount = 8
-
 // BuildKey returns a key that sorts by table, then by number, then by the suffixes.
 func BuildKey(table byte, number uint64, suffixes ...[]byte) []byte {
 	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), table), number)
@@ -43,19 +40,19 @@ func ParseKey(key []byte) (number uint64, suffix []byte) {
 // Reader reads from a snapshot or a batch. It is not safe for concurrent use: see RunParallel.
 type Reader struct {
 	source pebble.Reader
-	// sourceMutex serializes NewIter and SetOptions, which modify a batch.
+	// sourceMutex serializes NewIter: a batch's iterators may be used, but not created, concurrently.
 	sourceMutex *sync.Mutex
-	// lookups holds those of Get, then those of GetClustered.
-	lookups [2 * lookupCount]lookup
-	err     error
+	lookups     []*tableLookup
+	err         error
 }
 
-// lookup serves Get for the keys with one prefix. Unlike pebble.Reader.Get, an iterator keeps its files and blocks
-// between nearby keys.
-type lookup struct {
+// tableLookup serves Get for one table. Unlike pebble.Reader.Get, an iterator keeps its files and blocks between
+// nearby keys.
+type tableLookup struct {
+	options  pebble.IterOptions // bounded by the table
 	iterator *pebble.Iterator
-	// prefix is nil if iterator does not see the batch's latest writes.
-	prefix []byte
+	// isStale is true if iterator does not see the batch's latest writes.
+	isStale bool
 }
 
 // Read calls read with a Reader on source, and returns the first error.
@@ -75,49 +72,33 @@ func (r *Reader) SetError(err error) {
 
 func (r *Reader) closeLookups() {
 	for _, lookup := range r.lookups {
-		if lookup.iterator != nil {
-			r.SetError(lookup.iterator.Close())
+		r.SetError(lookup.iterator.Close())
+	}
+}
+
+func (r *Reader) getLookupIterator(table byte) *pebble.Iterator {
+	for _, lookup := range r.lookups {
+		if lookup.options.LowerBound[0] == table {
+			if lookup.isStale {
+				lookup.iterator.SetOptions(&lookup.options)
+				lookup.isStale = false
+			}
+			return lookup.iterator
 		}
 	}
-}
-
-// getIterator returns an iterator that is bounded by prefix, and so opens no file without such keys.
-func (r *Reader) getIterator(lookups []lookup, prefix []byte) *pebble.Iterator {
-	selected := &lookups[prefix[len(prefix)-1]%lookupCount]
-	if bytes.Equal(selected.prefix, prefix) {
-		return selected.iterator
-	}
-	selected.prefix = bytes.Clone(prefix)
-	end := bytes.Clone(prefix)
-	for end[len(end)-1] == 0xff { // No table is 0xff.
-		end = end[:len(end)-1]
-	}
-	end[len(end)-1]++
-	options := &pebble.IterOptions{LowerBound: selected.prefix, UpperBound: end}
 	r.sourceMutex.Lock()
 	defer r.sourceMutex.Unlock()
-	if selected.iterator != nil {
-		selected.iterator.SetOptions(options)
-	} else {
-		var err error
-		selected.iterator, err = r.source.NewIter(options)
-		r.SetError(err)
+	options := pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}}
+	iterator, err := r.source.NewIter(&options)
+	if r.SetError(err); err == nil {
+		r.lookups = append(r.lookups, &tableLookup{options: options, iterator: iterator})
 	}
-	return selected.iterator
+	return iterator
 }
 
-// Get returns the value of key, or nil. The value is valid until the next Get, GetClustered or write.
+// Get returns the value of key, or nil. The value is valid until the next Get or write. Ascending keys are fastest.
 func (r *Reader) Get(key []byte) []byte {
-	return r.seekValue(r.getIterator(r.lookups[:lookupCount], key[:1]), key)
-}
-
-// GetClustered is Get for a key from BuildKey. It is faster if each number's keys are in one file, and if the keys of
-// a few consecutive numbers are read interleaved.
-func (r *Reader) GetClustered(key []byte) []byte {
-	return r.seekValue(r.getIterator(r.lookups[lookupCount:], key[:NumberKeySize]), key)
-}
-
-func (r *Reader) seekValue(iterator *pebble.Iterator, key []byte) []byte {
+	iterator := r.getLookupIterator(key[0])
 	if r.err != nil {
 		return nil
 	}
@@ -163,7 +144,7 @@ func (r *Reader) Scan(start, end []byte) iter.Seq2[[]byte, func() []byte] {
 }
 
 // RunParallel splits items into contiguous ranges and processes them concurrently. Each call gets
-// its own Reader, on which it may call only Get and GetClustered.
+// its own Reader, on which it may call only Get.
 func RunParallel[T any](r *Reader, items []T, process func(*Reader, []T)) {
 	taskErrors := make([]error, (len(items)+itemsPerTask-1)/itemsPerTask)
 	parallel.RunTasks(len(taskErrors), func(index int) {
@@ -187,8 +168,8 @@ func Write(batch *pebble.Batch, write func(Writer)) error {
 }
 
 func (w Writer) invalidateLookups() {
-	for index := range w.lookups {
-		w.lookups[index].prefix = nil
+	for _, lookup := range w.lookups {
+		lookup.isStale = true
 	}
 }
 

@@ -22,8 +22,6 @@ type Operation struct {
 	part, position int
 }
 
-func (o *Operation) getContent() []byte { return o.element[dataflow.InputIndexSize:] }
-
 // Input holds a shard's operations of one round. It is immutable.
 type Input struct {
 	// Operations is sorted by address and then by content, so its order is independent of the hops'.
@@ -33,16 +31,12 @@ type Input struct {
 
 // ParseInput decodes the shard's part of each of the exit's Peel tasks. The result aliases parts.
 func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
-	// With the address's first bytes in the key, a comparison rarely loads the operation.
-	type sortKey struct {
-		prefix    uint64
-		operation *Operation
+	input, trailerOffset, count := new(Input), dataflow.InputIndexSize+c.Layout.OperationSize(), 0
+	for _, part := range parts {
+		input.partSizes, count = append(input.partSizes, len(part.Elements)), count+len(part.Elements)
 	}
-	var keys []sortKey
-	input, trailerOffset := new(Input), dataflow.InputIndexSize+c.Layout.OperationSize()
+	operations := make([]Operation, 0, count)
 	for partIndex, part := range parts {
-		input.partSizes = append(input.partSizes, len(part.Elements))
-		operations := make([]Operation, len(part.Elements))
 		for position, element := range part.Elements {
 			if len(element) < trailerOffset {
 				return nil, fmt.Errorf("an operation of exit partition %d has %d bytes, expected at least %d", partIndex, len(element), trailerOffset)
@@ -55,20 +49,12 @@ func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
 			if err != nil || operation.Kind == onion.OperationNoop || len(element) != expectedSize {
 				return nil, fmt.Errorf("exit partition %d: %w", partIndex, onion.ErrMalformedOperation)
 			}
-			operations[position] = Operation{operation, element, partIndex, position}
-			keys = append(keys, sortKey{binary.BigEndian.Uint64(operation.Address[:]), &operations[position]})
+			operations = append(operations, Operation{operation, element, partIndex, position})
 		}
 	}
-	slices.SortFunc(keys, func(a, b sortKey) int {
-		if a.prefix != b.prefix {
-			return cmp.Compare(a.prefix, b.prefix)
-		}
-		return cmp.Or(bytes.Compare(a.operation.Address[:], b.operation.Address[:]), bytes.Compare(a.operation.getContent(), b.operation.getContent()))
+	input.Operations = sortByPrefix(operations, func(o *Operation) uint64 { return binary.BigEndian.Uint64(o.Address[:]) }, func(a, b *Operation) int {
+		return cmp.Or(bytes.Compare(a.Address[:], b.Address[:]), bytes.Compare(a.element[dataflow.InputIndexSize:], b.element[dataflow.InputIndexSize:]))
 	})
-	input.Operations = make([]Operation, len(keys))
-	for index, key := range keys {
-		input.Operations[index] = *key.operation
-	}
 	return input, nil
 }
 

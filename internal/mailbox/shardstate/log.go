@@ -50,6 +50,9 @@ func (c Config) splitRecord(r record) (body, trailer []byte) {
 // counts the records before this one in its batch.
 type position struct{ round, batch, offset uint64 }
 
+// getApproximateOrder is monotonic for positions whose batch and offset are below 4,096.
+func (p position) getApproximateOrder() uint64 { return p.round<<24 | p.batch%4096<<12 | p.offset%4096 }
+
 func (p position) buildPageKey() []byte {
 	key := binary.BigEndian.AppendUint64(kv.BuildKey(pageTable, p.round), p.batch)
 	return binary.BigEndian.AppendUint32(key, uint32(p.offset/recordsPerPage))
@@ -80,7 +83,7 @@ func (c Config) parsePage(key, page []byte) iter.Seq2[position, record] {
 
 // loadRecord returns a linked record, which is valid until the next Get. It has the right size even after an error.
 func (c Config) loadRecord(reader *kv.Reader, p position) record {
-	page, size := reader.GetClustered(p.buildPageKey()), c.getRecordSize()
+	page, size := reader.Get(p.buildPageKey()), c.getRecordSize()
 	if start := int(p.offset%recordsPerPage) * size; start+size <= len(page) {
 		return page[start : start+size]
 	}

@@ -1,7 +1,6 @@
 package shardstate
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"slices"
 	"sort"
@@ -62,30 +61,47 @@ type SignFunc func([]*hushpb.ReportAcknowledgement) []*hushpb.Signed
 // blankSignature reserves the end of an encoded result until its batch is signed.
 var blankSignature = make([]byte, ed25519.SignatureSize)
 
-// ComputeResults answers the operations of a round that is among the head's committed rounds.
-// Equal operations are adjacent in input, so each worker reads a hot mailbox once.
+// selection is the result of an operation, without the bytes of its records.
+type selection struct {
+	operation   *Operation
+	recordCount uint64
+	// links have consecutive indexes from firstIndex. firstPosition is that of links[0], or zero.
+	links         []link
+	firstIndex    uint64
+	firstPosition position
+}
+
+// ComputeResults answers the operations of a round that is among the head's committed rounds. It reads the mailboxes
+// in address order and then the records in log order, so it loads each file and block about once.
 func (c Config) ComputeResults(reader *kv.Reader, round uint64, input *Input, sign SignFunc) dataflow.Parts {
+	selections := make([]selection, len(input.Operations))
+	for index := range selections {
+		selections[index].operation = &input.Operations[index]
+	}
+	kv.RunParallel(reader, selections, func(reader *kv.Reader, selections []selection) {
+		var current view
+		for index, next := range selections {
+			if index == 0 || next.operation.Address != current.mailbox.address {
+				current = c.newView(loadMailbox(reader, next.operation.Address), round)
+			}
+			selections[index] = c.selectLinks(current, next.operation)
+		}
+	})
+	selections = sortByPrefix(selections, func(s *selection) uint64 { return s.firstPosition.getApproximateOrder() }, func(_, _ *selection) int { return 0 })
+
 	parts := make(dataflow.Parts, len(input.partSizes))
 	for index, size := range input.partSizes {
 		parts[index].Elements = make([][]byte, size)
 	}
-	kv.RunParallel(reader, input.Operations, func(reader *kv.Reader, operations []Operation) {
-		var current view
+	kv.RunParallel(reader, selections, func(reader *kv.Reader, selections []selection) {
 		var encoded []byte
-		var acknowledgement *hushpb.ReportAcknowledgement
 		var acknowledgements []*hushpb.ReportAcknowledgement
 		var signatures [][]byte
-		for index := range operations {
-			operation := &operations[index]
-			isNewAddress := index == 0 || operation.Address != current.mailbox.address
-			if isNewAddress {
-				current = c.newView(loadMailbox(reader, operation.Address), round)
-			}
-			if isNewAddress || !bytes.Equal(operation.getContent(), operations[index-1].getContent()) {
-				encoded, acknowledgement = c.appendResult(encoded[:0], current, operation)
-			}
-			element := slices.Concat(operation.element[:dataflow.InputIndexSize], encoded)
-			if parts[operation.part].Elements[operation.position] = element; acknowledgement != nil {
+		for _, next := range selections {
+			var acknowledgement *hushpb.ReportAcknowledgement
+			encoded, acknowledgement = c.appendResult(encoded[:0], reader, next)
+			element := slices.Concat(next.operation.element[:dataflow.InputIndexSize], encoded)
+			if parts[next.operation.part].Elements[next.operation.position] = element; acknowledgement != nil {
 				acknowledgements, signatures = append(acknowledgements, acknowledgement), append(signatures, element[len(element)-len(blankSignature):])
 			}
 		}
@@ -98,36 +114,49 @@ func (c Config) ComputeResults(reader *kv.Reader, round uint64, input *Input, si
 	return parts
 }
 
-// appendResult encodes the result of operation. If acknowledgement is not nil, the encoding ends with blankSignature.
-func (c Config) appendResult(destination []byte, v view, operation *Operation) (encoded []byte, acknowledgement *hushpb.ReportAcknowledgement) {
-	m, result := v.mailbox, new(onion.Result)
+func (c Config) selectLinks(v view, operation *Operation) selection {
+	m, s, end := v.mailbox, selection{operation: operation}, uint64(0)
 	if v.first < v.end {
-		result.RecordCount = m.loadPublicIndex(v.end-1) + 1
+		s.recordCount = m.loadPublicIndex(v.end-1) + 1
 	}
 	if operation.Kind == onion.OperationRead {
+		s.firstIndex = searchIndexes(v.first, v.end, func(index uint64) bool { return m.loadPublicIndex(index) >= operation.StartIndex })
+		end = min(v.end, s.firstIndex+uint64(c.Layout.RecordsPerReply))
+	} else if index, found := c.findRecord(m, operation.WriteID, v.round); found {
+		s.firstIndex, end = index, index+1
+	}
+	for index := s.firstIndex; index < end; index++ {
+		s.links = append(s.links, m.loadLink(index))
+		s.firstPosition = s.links[0].position
+	}
+	return s
+}
+
+// appendResult encodes a result. If acknowledgement is not nil, the encoding ends with blankSignature.
+func (c Config) appendResult(destination []byte, reader *kv.Reader, s selection) (encoded []byte, acknowledgement *hushpb.ReportAcknowledgement) {
+	result := &onion.Result{RecordCount: s.recordCount}
+	switch {
+	case s.operation.Kind == onion.OperationRead:
 		result.Kind = onion.ResultRecords
-		first := searchIndexes(v.first, v.end, func(index uint64) bool { return m.loadPublicIndex(index) >= operation.StartIndex })
-		for index := first; index < v.end && len(result.Records) < c.Layout.RecordsPerReply; index++ {
-			linked := m.loadLink(index)
-			body, trailer := c.splitRecord(slices.Clone(c.loadRecord(m.reader, linked.position)))
+		for offset, linked := range s.links {
+			body, trailer := c.splitRecord(slices.Clone(c.loadRecord(reader, linked.position)))
 			result.Records = append(result.Records, onion.Record{
-				Index: linked.getPublicIndex(index), Round: linked.round, WriteID: linked.writeID, Body: body, Trailer: trailer,
+				Index: linked.getPublicIndex(s.firstIndex + uint64(offset)), Round: linked.round, WriteID: linked.writeID, Body: body, Trailer: trailer,
 			})
 		}
-	} else if index, found := c.findRecord(m, operation.WriteID, v.round); found {
-		linked := m.loadLink(index)
-		stored := c.loadRecord(m.reader, linked.position)
+	case len(s.links) > 0:
+		stored := c.loadRecord(reader, s.firstPosition)
 		body, trailer := c.splitRecord(stored)
-		result.Kind, result.Round, result.Trailer = onion.ResultStored, linked.round, trailer
+		result.Kind, result.Round, result.Trailer = onion.ResultStored, s.firstPosition.round, trailer
 		// Only the records that assembleReport would stream are signed. Otherwise a reporter could
 		// displace a fragment with another write, and hold a proof that moderation ignored the report.
-		if index < stored.getFragmentCount() {
-			result.Signature, acknowledgement = blankSignature, reportwire.NewAcknowledgement(m.address, body, linked.round)
+		if s.firstIndex < stored.getFragmentCount() {
+			result.Signature, acknowledgement = blankSignature, reportwire.NewAcknowledgement(s.operation.Address, body, result.Round)
 		}
-	} else if operation.Kind == onion.OperationQuery {
+	case s.operation.Kind == onion.OperationQuery:
 		result.Kind = onion.ResultAbsent
 	}
 	encoded, err := c.Layout.AppendResult(destination, result)
-	m.reader.SetError(err)
+	reader.SetError(err)
 	return encoded, acknowledgement
 }
