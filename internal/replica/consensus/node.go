@@ -92,8 +92,6 @@ type Node struct {
 	durableMembership *hushpb.ReplicaMembership
 	applied           position // the last completed Task
 
-	lastAcknowledgement acknowledgement
-
 	election
 	recovery
 	requests

@@ -78,7 +78,7 @@ func (n *Node) deliverMessages(messages ...*raftpb.Message) {
 	for _, message := range messages {
 		if message.GetTo() == n.id {
 			n.stepRaft(message)
-		} else if name := n.resolveName(message.GetTo()); name != "" && !n.isRepeatedAcknowledgement(message) {
+		} else if name := n.resolveName(message.GetTo()); name != "" {
 			envelope := encodeRaftMessage(n.newMessage(name), message)
 			n.omitProposals(envelope, message.GetCommit())
 			n.output.Messages = append(n.output.Messages, envelope)
