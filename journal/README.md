@@ -28,6 +28,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | Entry | Subject |
 | --- | --- |
 | [report-intake](report-intake.md) | Reassembling and answering reports under a flood |
+| [joins](joins.md) | Certifying 3 million members with exact use limits |
 | [moderation-rollback](moderation-rollback.md) | Correct verdicts after a rollback or the loss of every disk |
 
 ## Replication

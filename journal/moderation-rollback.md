@@ -30,6 +30,20 @@ With only a version number, moderation can detect a rollback but not repair it, 
 reconnects hides the evidence. A union of the two lists would suspend reinstated members again. Each standing therefore has its
 own change time, the entry presents its signed list on every connection, and the two merge member by member.
 
+## Revocations
+
+A rollback revived every invite and moderator credential that had been revoked since the disk copy, and nothing reported it.
+
+| Option | Result |
+| --- | --- |
+| Void every credential and invite when a rollback is detected | Detection needs an outside record of each revocation anyway, and it locks out the honest moderators |
+| Revocations in the suspension list, merged when the entry reconnects | A revoked moderator who polls gets in before the entry does |
+| **The same, and a starting replica fetches the list before it accepts an invite or a credential** | No such window. The administrator, directories and intake do not wait, so an entry outage blocks none of them |
+
+The list holds a 16-byte hash of each revoked row's key. An invite's revocation leaves it when the invite expires. The replica waits
+for any one shard, because waiting for all would let one failed shard stop every join. The others still present their lists on connecting.
+Use counts are not restored: that would tell the entry which joins share an invite.
+
 ## Warnings
 
 A warning could go to a mailbox address that derives from the member key, which would hide it from the entry. But moderation and

@@ -62,5 +62,36 @@ A sixth pair gave 7,118 and no result: a 28 s timeout ended the new build while 
 runs of the new code also reached their timeouts, without a stack trace. The one pair that measured prefetching alone end to end ran
 at load 135 and was worse (5,579, then 4,684), so each change's share of the gain is not known.
 
-**The target of 10,000/s is still missed.** Replication, apply, Pebble's commit (17 µs) and the answers remain in sequence for one mailbox
-shard. Two commands in flight would overlap them; that was not tried. Nor was a replica measured with 8 cores of its own.
+That still missed 10,000/s. Replication, apply, Pebble's commit (17 µs) and the answers ran in sequence for one mailbox shard.
+
+### Batches and a pipeline
+
+Each report made four calls to the eight-lane curve kernels, with 1, 5, 1 and 1 lanes in use. Now 32 reports share each call.
+The last hop's signature covers the other four, so it is verified first, and a forgery costs one lane. Up to four decided batches
+commit and answer at once, in any order; the cursor waits for all of them. Three replicas shared 8 reserved cores, with `commitment_batch` 1.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Reports/s that each open a case, first pair | 9,457 | 14,267 |
+| The same, three alternating pairs | 9,571, 9,959, 9,658 | 14,141, 14,703, 14,573 |
+| Their CPU time, over all three replicas | 541 to 578 µs | 408 to 428 µs |
+| Replayed, forged and altered reports/s, one pair | 18,483; 35,296; 55,180 | 31,154; 77,397; 91,677 |
+| CPU time for a report of a 2,000/s flood, with 18 idle nodes, three pairs on 2 cores | 255, 228, 247 µs | 156, 146, 154 µs |
+
+Except in the first row, the new build also had the cached verification tables of [signature-kernels](signature-kernels.md).
+
+| Variant, 100,000 new cases, one run each | Reports/s |
+| --- | --- |
+| **Batched curve operations, four pending batches** | 14,874 |
+| Batched curve operations, one pending batch | 9,702 |
+| Value separation from 512 bytes (reverted) | 13,038 |
+| L0 compaction at 12 sublevels, and a 512 MB base level (reverted) | 15,251; at 300,000 cases 12,875, against 14,258 |
+| The same with 16 MB memtables (reverted) | 13,511 |
+
+So the pipeline gives nearly all of the rate for new cases, and batching saves the CPU time under a flood. Tuning Pebble was a wrong
+guess, although compaction has 17% of the profile. Another run of 300,000 cases gave 11,882/s.
+
+The leader now decides a genuine report in 103 µs. Each replica's apply goroutine spends 25 µs on a case and 18 µs on the commit, which
+bounds a replica with its own cores near 23,000/s (computed, not measured). Under the flood, deciding takes 54 µs a report and applying
+21 µs over three replicas: 0.15 cores, before garbage collection and transport. A cache of verdicts for replays could save at most
+0.05 cores of that, and was not built.
