@@ -74,5 +74,8 @@ func (e *Engine) computePart(ctx context.Context, request *hushpb.FetchRequest, 
 		DroppedCount: part.Manifest.GetDroppedCount(),
 		Upstream:     part.Manifest.GetUpstream(),
 	}
+	if err == nil && part.Generator != nil && request.StripeCount == 1 && part.countElements() <= maxAnnouncedCount {
+		part.Manifest.Digest, err = part.computeDigest()
+	}
 	return part, err
 }

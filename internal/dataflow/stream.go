@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -46,9 +47,9 @@ type Consumer interface {
 
 // InputChunk is one chunk of a task's input. The last chunk of each part may be short.
 type InputChunk struct {
-	// Index counts the input's preceding chunks, and First their elements.
-	Index, First int
-	Elements     [][]byte
+	// This is chunk Index of part Part. First counts the preceding elements of the whole input.
+	Part, Index, First int
+	Elements           [][]byte
 	// Flat is the concatenation of Elements.
 	Flat []byte
 }
@@ -63,7 +64,7 @@ func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage 
 	maxElementCount := (int(e.store.Network.Parameters.MaxRoundSize) + len(sources) - 1) / len(sources)
 	err := e.fetchParts(ctx, plan, sources, uint32(maxElementCount), func(index int) sink { return dispatcherSink{target, index} })
 	target.earlyWorker.Wait()
-	return cmp.Or(target.extraWorkers.Wait(), cmp.Or(target.chunkErrors...), err)
+	return cmp.Or(target.extraWorkers.Wait(), cmp.Or(slices.Concat(target.chunkErrors...)...), err)
 }
 
 // dispatcher runs a Consumer. A stripe's goroutine consumes its own chunks, which are in its core's
@@ -78,9 +79,9 @@ type dispatcher struct {
 	missingCount int
 	// earlyChunks consume the chunks that precede the last manifest. Blocking their fetches would look like a stall.
 	earlyChunks []func()
-	// These are set with the last manifest. partStarts[i] has the Index and First of part i's first chunk.
-	partStarts  []InputChunk
-	chunkErrors []error
+	// These are set with the last manifest. partStarts[i] counts the elements before part i.
+	partStarts  []int
+	chunkErrors [][]error
 }
 
 // dispatcherSink receives one part for a dispatcher.
@@ -98,13 +99,12 @@ func (d dispatcherSink) receiveManifest(manifest *hushpb.Manifest) {
 	if d.missingCount--; d.missingCount > 0 {
 		return
 	}
-	var start InputChunk
+	start := 0
 	for _, manifest := range d.manifests {
 		d.partStarts = append(d.partStarts, start)
-		start.Index += CountChunks(int(manifest.ElementCount))
-		start.First += int(manifest.ElementCount)
+		d.chunkErrors = append(d.chunkErrors, make([]error, CountChunks(int(manifest.ElementCount))))
+		start += int(manifest.ElementCount)
 	}
-	d.chunkErrors = make([]error, start.Index)
 	d.consumer.ConsumeManifests(d.manifests)
 	d.earlyWorker.Go(func() { parallel.RunTasks(len(d.earlyChunks), func(index int) { d.earlyChunks[index]() }) })
 }
@@ -132,6 +132,5 @@ func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 		flat = frame
 	}
 	defer releaseFrame(frame)
-	start := d.partStarts[d.part]
-	d.chunkErrors[start.Index+index] = d.consumer.ConsumeChunk(InputChunk{start.Index + index, start.First + index*ChunkSize, received.elements, flat})
+	d.chunkErrors[d.part][index] = d.consumer.ConsumeChunk(InputChunk{d.part, index, d.partStarts[d.part] + index*ChunkSize, received.elements, flat})
 }

@@ -31,13 +31,13 @@ const (
 	// Peel, commit and mask one input partition. Hops 1 to 4: part q goes to STAGE_SHUFFLE q.
 	// Hop 5: the part for Selector.address_partitions goes to a mailbox shard.
 	Stage_STAGE_PEEL Stage = 2
-	// Hops 1 to 4: drop duplicates and sort one output partition. Element: onion, trailer.
+	// Hops 1 to 4: drop duplicates and sort one output partition. Its parts are slices. Element: onion, trailer.
 	Stage_STAGE_SHUFFLE Stage = 3
 	// Mailbox: one shard's results. The partition is the shard number; part p answers the exit's STAGE_PEEL p.
 	Stage_STAGE_RESULTS Stage = 4
 	// Hops 1 to 4: undo STAGE_SHUFFLE on the replies. Part p goes to STAGE_WRAP p.
 	Stage_STAGE_UNSHUFFLE Stage = 5
-	// Add this hop's reply layer. Element i is the reply to input i of STAGE_PEEL.
+	// Add this hop's reply layer. Element i of part s is the reply to element i of STAGE_PEEL's input part s.
 	Stage_STAGE_WRAP Stage = 6
 )
 
@@ -460,8 +460,10 @@ type Manifest struct {
 	InputCount   uint32                 `protobuf:"varint,2,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
 	OutputCount  uint32                 `protobuf:"varint,3,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
 	DroppedCount uint32                 `protobuf:"varint,4,opt,name=dropped_count,json=droppedCount,proto3" json:"dropped_count,omitempty"`
-	// STAGE_PEEL after hop 1: the manifest of the input partition.
-	Upstream      *Manifest `protobuf:"bytes,5,opt,name=upstream,proto3" json:"upstream,omitempty"`
+	// STAGE_PEEL after hop 1: the manifest of the input's first slice, which has its STAGE_SHUFFLE task's counts.
+	Upstream *Manifest `protobuf:"bytes,5,opt,name=upstream,proto3" json:"upstream,omitempty"`
+	// A small slice's digest, if it travels in one stripe. The consumer verifies it.
+	Digest        []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *Manifest) GetUpstream() *Manifest {
 	return nil
 }
 
+func (x *Manifest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 var File_hush_v1_round_proto protoreflect.FileDescriptor
 
 const file_hush_v1_round_proto_rawDesc = "" +
@@ -562,14 +571,15 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\rFetchResponse\x12\x18\n" +
 	"\aoverdue\x18\x01 \x01(\bR\aoverdue\x12-\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x11.hush.v1.ManifestR\bmanifest\x12\x18\n" +
-	"\alengths\x18\x03 \x03(\rR\alengths\"\xc7\x01\n" +
+	"\alengths\x18\x03 \x03(\rR\alengths\"\xdf\x01\n" +
 	"\bManifest\x12#\n" +
 	"\relement_count\x18\x01 \x01(\rR\felementCount\x12\x1f\n" +
 	"\vinput_count\x18\x02 \x01(\rR\n" +
 	"inputCount\x12!\n" +
 	"\foutput_count\x18\x03 \x01(\rR\voutputCount\x12#\n" +
 	"\rdropped_count\x18\x04 \x01(\rR\fdroppedCount\x12-\n" +
-	"\bupstream\x18\x05 \x01(\v2\x11.hush.v1.ManifestR\bupstream*\x8b\x01\n" +
+	"\bupstream\x18\x05 \x01(\v2\x11.hush.v1.ManifestR\bupstream\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest*\x8b\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTAGE_SEALED\x10\x01\x12\x0e\n" +

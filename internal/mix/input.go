@@ -3,14 +3,14 @@ package mix
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/sha256batch"
 )
 
 // chunkProcessor does a stage's work on the input that another operator sends.
@@ -18,40 +18,47 @@ type chunkProcessor interface {
 	// getElementSize returns the size that every input element must have.
 	getElementSize() int
 	// allocate is called once, before any chunk.
-	allocate(partSizes []int, elementCount, chunkCount int)
+	allocate(partSizes []int)
 	// processChunk is as dataflow.Consumer.ConsumeChunk.
 	processChunk(chunk dataflow.InputChunk) error
 }
 
 // boundInput is a dataflow.Consumer that hashes and processes chunks in parallel, as they arrive.
 type boundInput struct {
-	processor chunkProcessor
+	processor  chunkProcessor
+	bindDigest func([sha256.Size]byte) error
+
 	manifests []*hushpb.Manifest
-	// summary is the digest of each chunk, and then the size of each part.
-	summary []byte
+	hashers   []dataflow.PartHasher
+	// If every manifest announces its part's digest, earlyBinding binds those while the parts arrive.
+	isAnnounced  bool
+	earlyBinding errgroup.Group
 }
 
 // processInput streams a task's input through processor, and returns its manifests once that input is bound.
 func (w *Worker) processInput(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32, processor chunkProcessor) ([]*hushpb.Manifest, error) {
-	input := &boundInput{processor: processor}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	input := &boundInput{processor: processor, bindDigest: func(digest [sha256.Size]byte) error {
+		return w.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, digest)
+	}}
 	if err := w.env.Dataflow.StreamInput(ctx, plan, stage, partition, input); err != nil {
 		return nil, err
 	}
-	return input.manifests, w.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, sha256.Sum256(input.summary))
+	return input.manifests, input.finishBinding()
 }
 
 func (b *boundInput) ConsumeManifests(manifests []*hushpb.Manifest) {
-	partSizes, elementCount, chunkCount := make([]int, len(manifests)), 0, 0
+	partSizes := make([]int, len(manifests))
 	for index, manifest := range manifests {
 		partSizes[index] = int(manifest.ElementCount)
-		elementCount += partSizes[index]
-		chunkCount += dataflow.CountChunks(partSizes[index])
+		b.hashers = append(b.hashers, dataflow.NewPartHasher(partSizes[index]))
 	}
-	b.manifests, b.summary = manifests, make([]byte, chunkCount*sha256.Size)
-	for _, manifest := range manifests {
-		b.summary = binary.BigEndian.AppendUint32(b.summary, manifest.ElementCount)
+	b.manifests = manifests
+	if b.isAnnounced = !slices.ContainsFunc(manifests, func(manifest *hushpb.Manifest) bool { return len(manifest.Digest) != sha256.Size }); b.isAnnounced {
+		b.earlyBinding.Go(func() error { return b.bindDigest(b.hashAnnouncedInput()) })
 	}
-	b.processor.allocate(partSizes, elementCount, chunkCount)
+	b.processor.allocate(partSizes)
 }
 
 func (b *boundInput) ConsumeChunk(chunk dataflow.InputChunk) error {
@@ -61,20 +68,31 @@ func (b *boundInput) ConsumeChunk(chunk dataflow.InputChunk) error {
 			return status.Errorf(codes.InvalidArgument, "input element has %d bytes, expected %d", len(element), elementSize)
 		}
 	}
-	*(*[sha256.Size]byte)(b.summary[chunk.Index*sha256.Size:]) = hashElements(chunk.Elements)
+	b.hashers[chunk.Part].AddChunk(chunk.Index, chunk.Elements)
 	return b.processor.processChunk(chunk)
 }
 
-// hashElements returns the digest of a chunk. It hashes each element separately, which vectorizes.
-func hashElements(elements [][]byte) (digest [sha256.Size]byte) {
-	var elementDigests [dataflow.ChunkSize][sha256.Size]byte
-	sha256batch.HashMessages(elementDigests[:len(elements)], func(batch *sha256batch.Batch, index int) {
-		batch.AddMessage(elements[index])
-	})
-	hash := sha256.New()
-	for index := range elements {
-		hash.Write(elementDigests[index][:])
+// finishBinding returns nil only once the digest of the bytes that arrived is bound (invariant I4).
+func (b *boundInput) finishBinding() error {
+	digest := b.hashInput(func(part int) []byte { return b.hashers[part].ComputeDigest() })
+	switch {
+	case !b.isAnnounced:
+		return b.bindDigest(digest)
+	case digest != b.hashAnnouncedInput():
+		return status.Error(codes.InvalidArgument, "the input differs from the digests in its manifests")
+	default:
+		return b.earlyBinding.Wait()
 	}
-	hash.Sum(digest[:0])
-	return digest
+}
+
+func (b *boundInput) hashAnnouncedInput() [sha256.Size]byte {
+	return b.hashInput(func(part int) []byte { return b.manifests[part].Digest })
+}
+
+func (b *boundInput) hashInput(getPartDigest func(part int) []byte) [sha256.Size]byte {
+	var partDigests []byte
+	for part := range b.manifests {
+		partDigests = append(partDigests, getPartDigest(part)...)
+	}
+	return sha256.Sum256(partDigests)
 }

@@ -28,7 +28,7 @@ func TestExitCommitmentIsIndependentOfOtherOperations(t *testing.T) {
 	extractSecondWrite := func() []byte {
 		task, err := newPeelTask(network, onion.HopCount, benchmarkPlan, &keys[onion.HopCount-1])
 		testutil.RequireNoError(t, err)
-		task.allocate(nil, len(elements), 1)
+		task.allocate([]int{len(elements)})
 		testutil.RequireNoError(t, task.processChunk(dataflow.InputChunk{Elements: elements, Flat: slices.Concat(elements...)}))
 		return task.outputs[1]
 	}

@@ -118,6 +118,48 @@ func TestReplayIsIdenticalAndOtherInputsAreRefused(t *testing.T) {
 	}
 }
 
+// With 5 partitions, every slice announces its digest.
+func TestAnnouncedInputIsBound(t *testing.T) {
+	const partitionCount = 5
+	chain := startChain(t, newLongTimeoutParameters())
+	plan := chain.planRound(partitionCount)
+	_, elements := chain.buildMessages(plan, 50)
+	chain.setInput(elements, 1)
+	worker := &Worker{env: chain.getEnvironment("hop2-1")}
+	testutil.RequireNoError(t, worker.bindInput(t.Context(), plan, false, 1, [32]byte{}))
+	for partition, expected := range []codes.Code{codes.OK, codes.FailedPrecondition} {
+		task := dataflow.Task{Operator: hop2, Stage: dataflow.Peel, Partition: uint32(partition)}
+		part, err := worker.env.Dataflow.Fetch(t.Context(), plan, task, nil)
+		if status.Code(err) != expected || err == nil && len(part.Manifest.Upstream.Digest) == 0 {
+			t.Errorf("partition %d: got manifest %v and error %v, expected an announced digest and code %v", partition, part.Manifest, err, expected)
+		}
+	}
+}
+
+func TestOnlyTheReceivedInputCountsAsBound(t *testing.T) {
+	hashPart := func(element byte) []byte {
+		hasher := dataflow.NewPartHasher(1)
+		hasher.AddChunk(0, [][]byte{{element}})
+		return hasher.ComputeDigest()
+	}
+	receiveInput := func(announced []byte) (bound [32]byte, err error) {
+		digests := make(chan [32]byte, 1)
+		input := &boundInput{processor: &replyCollector{replySize: 1}, bindDigest: func(digest [32]byte) error { digests <- digest; return nil }}
+		input.ConsumeManifests([]*hushpb.Manifest{{ElementCount: 1, Digest: announced}})
+		testutil.RequireNoError(t, input.ConsumeChunk(dataflow.InputChunk{Elements: [][]byte{{1}}, Flat: []byte{1}}))
+		err = input.finishBinding()
+		return <-digests, err
+	}
+	expected, err := receiveInput(nil)
+	testutil.RequireNoError(t, err)
+	if bound, err := receiveInput(hashPart(1)); err != nil || bound != expected {
+		t.Errorf("true announcement: got digest %x and error %v, expected %x", bound, err, expected)
+	}
+	if _, err := receiveInput(hashPart(2)); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("false announcement: got %v, expected code InvalidArgument", err)
+	}
+}
+
 func TestNeighborsCannotFetchTheExchange(t *testing.T) {
 	chain := startChain(t, nil)
 	plan := chain.planRound(1)

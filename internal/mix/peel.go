@@ -112,7 +112,11 @@ func (t *peelTask) getElementSize() int {
 	return t.network.OnionLayout.OnionSize(t.position) + t.network.FrankingLayout.TrailerSizeAfter(t.position-1)
 }
 
-func (t *peelTask) allocate(partSizes []int, elementCount, _ int) {
+func (t *peelTask) allocate(partSizes []int) {
+	elementCount := 0
+	for _, size := range partSizes {
+		elementCount += size
+	}
 	t.partSizes = partSizes
 	t.isValid, t.replyKeys = make([]bool, elementCount), make([]onion.ReplyKey, elementCount)
 	t.outputs, t.destinations = make([][]byte, elementCount), make([]uint16, elementCount)

@@ -17,25 +17,30 @@ import (
 type replyCollector struct {
 	replySize int
 	partSizes []int
-	// chunks[i] starts with reply chunkStarts[i].
-	chunks      [][]byte
-	chunkStarts []int
+	// chunks is indexed by part, and then by chunk.
+	chunks [][][]byte
 }
 
 func (c *replyCollector) getElementSize() int { return c.replySize }
 
-func (c *replyCollector) allocate(partSizes []int, _, chunkCount int) {
-	c.partSizes, c.chunks, c.chunkStarts = partSizes, make([][]byte, chunkCount), make([]int, chunkCount)
+func (c *replyCollector) allocate(partSizes []int) {
+	c.partSizes = partSizes
+	for _, size := range partSizes {
+		c.chunks = append(c.chunks, make([][]byte, dataflow.CountChunks(size)))
+	}
 }
 
 func (c *replyCollector) processChunk(chunk dataflow.InputChunk) error {
-	c.chunks[chunk.Index], c.chunkStarts[chunk.Index] = bytes.Clone(chunk.Flat), chunk.First
+	c.chunks[chunk.Part][chunk.Index] = bytes.Clone(chunk.Flat)
 	return nil
 }
 
 func (c *replyCollector) getReply(index int) []byte {
-	next, _ := slices.BinarySearch(c.chunkStarts, index+1)
-	return c.chunks[next-1][(index-c.chunkStarts[next-1])*c.replySize:][:c.replySize]
+	part := 0
+	for ; index >= c.partSizes[part]; part++ {
+		index -= c.partSizes[part]
+	}
+	return c.chunks[part][index/dataflow.ChunkSize][index%dataflow.ChunkSize*c.replySize:][:c.replySize]
 }
 
 func (w *Worker) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
