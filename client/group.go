@@ -274,18 +274,13 @@ func (c *Client) invalidateAnnouncement(conversation *conversationRecord) {
 	}
 }
 
-// scheduleAnnouncement repeats the name in time for it to stay reportable.
-func (c *Client) scheduleAnnouncement(conversation *conversationRecord) {
-	conversation.Group.NextAnnouncementRound = c.getCurrentRound() + c.network.CountRounds(directory.MessageLifetime/2)
-	c.saveRecord(conversation)
-}
-
-// announceName posts this member's name if that is due.
+// announceName posts this member's name if that is due. It repeats in time to stay reportable.
 func (c *Client) announceName(conversation *conversationRecord) {
 	if c.getCurrentRound() < conversation.Group.NextAnnouncementRound {
 		return
 	}
-	c.scheduleAnnouncement(conversation)
+	conversation.Group.NextAnnouncementRound = c.getCurrentRound() + c.network.CountRounds(directory.MessageLifetime/2)
+	c.saveRecord(conversation)
 	payload := c.newNamePayload()
 	if !slices.ContainsFunc(c.listEntries(conversation, routePost), func(entry *outboxEntry) bool {
 		return bytes.Equal(entry.Content, payload.Content) && entry.Fragments[0].AttemptRound == 0

@@ -55,8 +55,7 @@ func Introduce(first, second *Client) (conversationID string, err error) {
 }
 
 // IntroduceGroup creates a group of distinct clients of this process without the network, for load
-// generators and tests. It returns the conversation's ID. Like Introduce, it exchanges no display
-// names: in a small group, whose members would have announced them on joining, none is due.
+// generators and tests. It returns the conversation's ID.
 func IntroduceGroup(name string, admin *Client, others []*Client) (conversationID string, err error) {
 	if name, err = normalizeName(name); err != nil {
 		return "", err
@@ -72,12 +71,7 @@ func IntroduceGroup(name string, admin *Client, others []*Client) (conversationI
 	}
 	id, state := generateIdentifier(), group.NewState(roster...)
 	for _, c := range clients {
-		if err := c.runTransaction(func() error {
-			if conversation := c.addGroup(id, name, authorSeeds[c], state); len(clients) <= maxEagerGroupSize {
-				c.scheduleAnnouncement(conversation)
-			}
-			return nil
-		}); err != nil {
+		if err := c.runTransaction(func() error { c.addGroup(id, name, authorSeeds[c], state); return nil }); err != nil {
 			return "", err
 		}
 	}

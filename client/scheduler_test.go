@@ -15,8 +15,12 @@ import (
 func newSingleSlotPair(t tester) (s *simulation, alice, bob *member, contactID, groupID string) {
 	s = newSimulation(t)
 	alice, bob = s.addMember("Alice"), s.addMember("Bob")
-	alice.slotCount, bob.slotCount = 1, 1
-	return s, alice, bob, testutil.RequireValue(Introduce(alice.Client, bob.Client)), testutil.RequireValue(IntroduceGroup("Group", alice.Client, []*Client{bob.Client}))
+	groupID = s.createGroup(alice, bob)
+	for _, m := range s.members {
+		m.slotCount = 1
+		clear(m.operationCount)
+	}
+	return s, alice, bob, testutil.RequireValue(Introduce(alice.Client, bob.Client)), groupID
 }
 
 func (s *simulation) expectOperations(m *member, writeCount, readCount int) {

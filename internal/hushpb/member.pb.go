@@ -948,7 +948,7 @@ type IndexRequest struct {
 	// The first round to cover. 0 means the next decided round. The first Index may start earlier.
 	FirstRound uint64 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
 	// Foreground: one Index per decided round, and the broadcast index from now on.
-	// Background: one Index per aligned range of 32 rounds, and no broadcast index.
+	// Background: one Index per aligned range of about 32 s, and no broadcast index.
 	Foreground    bool `protobuf:"varint,3,opt,name=foreground,proto3" json:"foreground,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
