@@ -39,5 +39,5 @@ an entry replica and all three moderation replicas were killed and restarted, an
 
 ## Addresses in an invite
 
-Every code named the same four replicas. The choice now derives from the invite's secret, so a retried call returns the same code on any replica.
-The cost is that members of one invite join at the same four replicas, which tells the entry a little more than their times and addresses already do.
+Every code names the same four replicas. To spread the load, commit 7a25dd2 derived them from the invite's secret instead.
+That told the entry [who shares an invite](review-cryptography.md#third-review-after-the-speed-work), and was reverted.

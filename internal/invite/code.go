@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"regexp"
 	"slices"
@@ -25,7 +24,6 @@ const (
 	codeVersion = 1
 	// The payload is network ID || entry key || secret || addresses separated by spaces.
 	codeHeaderSize = 32 + ed25519.PublicKeySize + secretSize
-	labelAddresses = "hush/v1/invite-addresses\x00"
 	labelID        = "hush/v1/invite-id\x00"
 )
 
@@ -54,18 +52,15 @@ type Code struct {
 }
 
 // NewCode returns the code for secret. Its addresses are spread over the active shards of entry. They
-// are a pseudorandom function of secret, so different invites share the load of joins among all replicas.
+// are the same in every code: otherwise a joining member's replica would show the entry who shares an invite.
 func NewCode(network *directory.Network, entry *directory.Topology, secret Secret) Code {
 	code := Code{NetworkID: network.ID, EntryKey: network.IdentityKey(directory.Entry), Secret: secret}
-	random := rand.New(rand.NewChaCha8(sha256.Sum256(append([]byte(labelAddresses), secret[:]...))))
-	shardOrder, rotation := random.Perm(len(entry.Shards)), random.IntN(1<<30)
 	for replicaIndex := range MaxAddresses {
-		for _, shardIndex := range shardOrder {
-			shard := entry.Shards[shardIndex]
+		for _, shard := range entry.Shards {
 			if shard.Draining || replicaIndex >= len(shard.Replicas) || len(code.Addresses) == MaxAddresses {
 				continue
 			}
-			if address := entry.FindNode(shard.Replicas[(rotation+replicaIndex)%len(shard.Replicas)]).PublicAddress; address != "" {
+			if address := entry.FindNode(shard.Replicas[replicaIndex]).PublicAddress; address != "" {
 				code.Addresses = append(code.Addresses, address)
 			}
 		}

@@ -29,12 +29,12 @@ func TestParseCode(t *testing.T) {
 	}
 }
 
-func TestCodesSpreadOverActiveReplicas(t *testing.T) {
-	const shardCount, codeCount = 7, 900
+func TestAddressesAreIndependentOfTheInvite(t *testing.T) {
+	const shardCount, drainingShard = 7, 2
 	network, document := moderationtest.NewNetwork(512), &hushpb.Topology{Operator: directory.Entry, Version: 1, Control: []string{"hop1-1"}, Workers: []string{"hop1-1"}, PartitionCount: 1}
 	shardOfAddress := map[string]uint32{}
 	for number := uint32(1); number <= shardCount; number++ {
-		shard := &hushpb.Shard{Number: number, Draining: number == shardCount}
+		shard := &hushpb.Shard{Number: number, Draining: number == drainingShard}
 		for range 3 {
 			name := fmt.Sprint("hop1-", len(document.Nodes)+1)
 			document.Nodes = append(document.Nodes, &hushpb.Node{Name: name, Address: name + ":1", PublicAddress: name + ":2"})
@@ -46,21 +46,16 @@ func TestCodesSpreadOverActiveReplicas(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	counts := map[string]int{}
-	for index := range codeCount {
-		secret, shards := Secret{byte(index), byte(index >> 8)}, map[uint32]bool{}
-		code := NewCode(network, topology, secret)
-		for _, address := range code.Addresses {
-			counts[address]++
-			shards[shardOfAddress[address]] = true
-		}
-		if len(shards) != MaxAddresses || shards[shardCount] || code.Encode() != NewCode(network, topology, secret).Encode() {
-			t.Fatalf("addresses are %v, expected a deterministic choice from %d active shards", code.Addresses, MaxAddresses)
-		}
+	expected, shards := NewCode(network, topology, Secret{}).Addresses, map[uint32]bool{}
+	for _, address := range expected {
+		shards[shardOfAddress[address]] = true
 	}
-	for address, shard := range shardOfAddress {
-		if count := counts[address]; shard != shardCount && (count < 150 || count > 250) {
-			t.Errorf("%s is in %d of %d codes, expected about 200", address, count, codeCount)
+	if len(shards) != MaxAddresses || shards[drainingShard] {
+		t.Errorf("addresses are %v, expected one from each of %d active shards", expected, MaxAddresses)
+	}
+	for index := range byte(100) {
+		if addresses := NewCode(network, topology, Secret{index}).Addresses; !slices.Equal(addresses, expected) {
+			t.Fatalf("invite %d has the addresses %v, expected %v", index, addresses, expected)
 		}
 	}
 }
