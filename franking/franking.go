@@ -20,7 +20,7 @@
 // concurrent use. Batch functions run on the calling goroutine and retain no
 // buffer. Where one takes a buffer and a stride, element i starts at byte
 // i*stride, and the bytes between elements are not touched.
-// Verification caches 2 KB for each of up to 65,536 public keys.
+// Verification caches 2 KB for each of up to 65,536 public keys, but never a report's sender.
 // docs/protocol.md specifies the formats.
 package franking
 

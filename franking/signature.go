@@ -44,19 +44,28 @@ func (t *SignedTag) Verify(network [32]byte) bool {
 
 // VerifyTags sets valid[i] to tags[i].Verify(network). Pass many tags in one
 // call: eight can cost as little as one. It panics if valid is shorter than tags.
+// It caches a table for each member key, so its running time reveals whether
+// the process has passed it that key before.
 func VerifyTags(network [32]byte, tags []SignedTag, valid []bool) {
-	verifySignatures(slices.Clip(valid)[:len(tags)], func(i int) ([32]byte, []byte, [SignatureSize]byte) {
+	verifyTags(curvebatch.VerifyCached, network, tags, valid)
+}
+
+// verifyFunc is curvebatch.Verify or curvebatch.VerifyCached.
+type verifyFunc func(valid []bool, keys [][32]byte, messages [][]byte, signatures [][SignatureSize]byte)
+
+func verifyTags(verify verifyFunc, network [32]byte, tags []SignedTag, valid []bool) {
+	verifySignatures(verify, slices.Clip(valid)[:len(tags)], func(i int) ([32]byte, []byte, [SignatureSize]byte) {
 		return tags[i].MemberKey, EncodeTagStatement(network, tags[i].Round, tags[i].Tag), tags[i].Signature
 	})
 }
 
 // verifySignatures is the one validity rule for member and hop signatures.
-func verifySignatures(valid []bool, getItem func(index int) (publicKey [32]byte, statement []byte, signature [SignatureSize]byte)) {
+func verifySignatures(verify verifyFunc, valid []bool, getItem func(index int) (publicKey [32]byte, statement []byte, signature [SignatureSize]byte)) {
 	keys, statements, signatures := make([][32]byte, len(valid)), make([][]byte, len(valid)), make([][SignatureSize]byte, len(valid))
 	for i := range valid {
 		keys[i], statements[i], signatures[i] = getItem(i)
 	}
-	curvebatch.Verify(valid, keys, statements, signatures)
+	verify(valid, keys, statements, signatures)
 	for i := range valid {
 		valid[i] = valid[i] && !isWeakKey(keys[i])
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"hushmarket.example/hush/internal/curvebatch"
 	"hushmarket.example/hush/internal/merkle"
 )
 
@@ -103,7 +104,8 @@ func VerifyReports(network [32]byte, inputs []ReportInput) []Outcome {
 		}
 	}
 	valid := make([]bool, len(tags))
-	VerifyTags(network, tags, valid)
+	// With cached keys, timing would show who has been reported.
+	verifyTags(curvebatch.Verify, network, tags, valid)
 	for i, outcome := range tagOutcomes {
 		if valid[i] {
 			outcome.Verdict, outcome.Sender = VerdictVerified, tags[i].MemberKey
@@ -140,7 +142,7 @@ func parseReportableContent(encoded []byte) (Content, error) {
 func selectSigned(trailers []*openedTrailer, firstPosition, lastPosition int) (signed []*openedTrailer) {
 	count := lastPosition - firstPosition + 1
 	valid := make([]bool, len(trailers)*count)
-	verifySignatures(valid, func(i int) ([32]byte, []byte, [SignatureSize]byte) {
+	verifySignatures(curvebatch.VerifyCached, valid, func(i int) ([32]byte, []byte, [SignatureSize]byte) {
 		t, position := trailers[i/count], firstPosition+i%count
 		commitment := t.commitments[position-1]
 		return t.verifier.HopKeys[position-1], encodeCommitmentStatement(t.layout, t.verifier.Network, position, t.round, commitment.Root), commitment.Signature

@@ -39,6 +39,7 @@ A comb has 16 entries and 2 KB, and leaves 64 doublings. Every verification uses
 through the same equation, and the entry and moderation cannot disagree. The costs:
 
 - A key's first verification takes 12 µs in a batch, where it took 8. Joins pay this. A report pays it once and gains five times.
+- Moderation caches no member key, because a hit is [observable](review-cryptography.md#third-review-after-the-speed-work).
 - The cache holds up to 65,536 keys, or 135 MB. It evicts an arbitrary key, because members recur in a cycle, for which LRU never hits.
 
 ## Against Onion Franking's MAC trailer

@@ -54,14 +54,13 @@ func BenchmarkSign(b *testing.B) {
 func BenchmarkVerify(b *testing.B) {
 	batch, valid := generateSignedBatch(chunkSize), make([]bool, chunkSize)
 	runBatchBenchmarks(b, func(size int) {
-		Verify(valid[:size], batch.publicKeys[:size], batch.messages[:size], batch.signatures[:size])
+		VerifyCached(valid[:size], batch.publicKeys[:size], batch.messages[:size], batch.signatures[:size])
 	})
 }
 
 func BenchmarkVerifyUncachedKeys(b *testing.B) {
 	batch, valid := generateSignedBatch(chunkSize), make([]bool, chunkSize)
 	runBatchBenchmarks(b, func(size int) {
-		clear(keyCache.tables)
 		Verify(valid[:size], batch.publicKeys[:size], batch.messages[:size], batch.signatures[:size])
 	})
 }

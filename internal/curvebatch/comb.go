@@ -22,6 +22,7 @@ type combTable struct {
 
 // A combCache maps public keys to their tables. When it is full, a new key evicts
 // an arbitrary one: members recur in a cycle, for which LRU would never hit.
+// A nil *combCache holds nothing.
 type combCache struct {
 	capacity int
 
@@ -33,6 +34,9 @@ var keyCache = &combCache{capacity: 1 << 16, tables: map[[32]byte]*combTable{}}
 
 // loadTables sets tables[i] to the table of keys[i], and returns the indexes that have none.
 func (c *combCache) loadTables(tables []*combTable, keys [][32]byte) (missingIndexes []int) {
+	if c == nil {
+		c = new(combCache)
+	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for i := range keys {
@@ -44,6 +48,9 @@ func (c *combCache) loadTables(tables []*combTable, keys [][32]byte) (missingInd
 }
 
 func (c *combCache) storeTable(key [32]byte, table *combTable) {
+	if c == nil {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for evictedKey := range c.tables {
@@ -56,8 +63,8 @@ func (c *combCache) storeTable(key [32]byte, table *combTable) {
 }
 
 // getCombTables sets tables[i] to the table of keys[i]. It builds and caches the missing ones.
-func (w *workspace) getCombTables(tables []*combTable, keys [][32]byte) {
-	missingIndexes := keyCache.loadTables(tables, keys)
+func (w *workspace) getCombTables(cache *combCache, tables []*combTable, keys [][32]byte) {
+	missingIndexes := cache.loadTables(tables, keys)
 	for start, end := range splitRange(len(missingIndexes), laneCount) {
 		var missingKeys [laneCount][32]byte
 		for lane, i := range missingIndexes[start:end] {
@@ -66,7 +73,7 @@ func (w *workspace) getCombTables(tables []*combTable, keys [][32]byte) {
 		newTables := w.buildCombTables(missingKeys[:end-start])
 		for lane, i := range missingIndexes[start:end] {
 			tables[i] = newTables[lane]
-			keyCache.storeTable(keys[i], tables[i])
+			cache.storeTable(keys[i], tables[i])
 		}
 	}
 }

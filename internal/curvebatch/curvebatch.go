@@ -129,10 +129,19 @@ func Sign(signatures [][ed25519.SignatureSize]byte, keys []ed25519.PrivateKey, m
 // Verify sets valid[i] to whether signatures[i] is a signature of messages[i]
 // under keys[i] by the rules of ZIP 215: S must be canonical, A and R may be any
 // encodings of curve points, and the equation is multiplied by the cofactor.
-//
-// Verify caches a table of 2 KB for each of up to 65,536 keys, which makes later
-// signatures under a key cheaper to check. Its time reveals whether a key was cached.
+// Its running time is independent of earlier calls.
 func Verify(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte, signatures [][ed25519.SignatureSize]byte) {
+	verifyWithCache(nil, valid, keys, messages, signatures)
+}
+
+// VerifyCached is Verify for keys that recur. It caches a table of 2 KB for each of up to 65,536
+// keys, which halves the cost of later signatures. Its running time reveals whether the process
+// has passed a key to VerifyCached before, so use it only where that is no secret.
+func VerifyCached(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte, signatures [][ed25519.SignatureSize]byte) {
+	verifyWithCache(keyCache, valid, keys, messages, signatures)
+}
+
+func verifyWithCache(cache *combCache, valid []bool, keys [][32]byte, messages [][]byte, signatures [][64]byte) {
 	requireEqualLengths(len(valid), len(keys), len(messages), len(signatures))
 	if !canUseKernels(len(valid)) {
 		for start, end := range splitRange(len(valid), chunkSize) {
@@ -143,7 +152,7 @@ func Verify(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte,
 	w := acquireWorkspace()
 	defer w.release()
 	for start, end := range splitRange(len(valid), chunkSize) {
-		w.verifyChunk(valid[start:end], keys[start:end], messages[start:end], signatures[start:end])
+		w.verifyChunk(cache, valid[start:end], keys[start:end], messages[start:end], signatures[start:end])
 	}
 }
 

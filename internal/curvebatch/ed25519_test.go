@@ -42,8 +42,8 @@ func generateSignedBatch(size int) *signedBatch {
 	return b
 }
 
-// checkVerify compares Verify of every backend with ed25519consensus, first with an
-// empty key cache and then with a filled one. It counts the valid signatures.
+// checkVerify compares every backend with ed25519consensus: without the key cache,
+// with an empty one and with a filled one. It counts the valid signatures.
 func checkVerify(t *testing.T, b *signedBatch) (validCount int) {
 	t.Helper()
 	expected := make([]bool, len(b.messages))
@@ -53,9 +53,9 @@ func checkVerify(t *testing.T, b *signedBatch) (validCount int) {
 		}
 	}
 	runOnEachBackend(t, func(t *testing.T) {
-		for pass := range 2 {
+		for pass, verify := range []func([]bool, [][32]byte, [][]byte, [][64]byte){Verify, VerifyCached, VerifyCached} {
 			valid := make([]bool, len(expected))
-			Verify(valid, b.publicKeys, b.messages, b.signatures)
+			verify(valid, b.publicKeys, b.messages, b.signatures)
 			for i := range valid {
 				if valid[i] != expected[i] {
 					t.Fatalf("pass %d, index %d, key %x, signature %x: valid = %t, expected %t",
@@ -193,7 +193,7 @@ func TestVerifyDuringConcurrentEviction(t *testing.T) {
 	for range 16 {
 		group.Go(func() {
 			valid := make([]bool, len(expected))
-			if Verify(valid, b.publicKeys, b.messages, b.signatures); !slices.Equal(valid, expected) {
+			if VerifyCached(valid, b.publicKeys, b.messages, b.signatures); !slices.Equal(valid, expected) {
 				t.Errorf("valid = %v, expected %v", valid, expected)
 			}
 		})

@@ -1,9 +1,9 @@
 package curvebatch
 
 // verifyChunk verifies up to chunkSize signatures.
-func (w *workspace) verifyChunk(valid []bool, keys [][32]byte, messages [][]byte, signatures [][64]byte) {
+func (w *workspace) verifyChunk(cache *combCache, valid []bool, keys [][32]byte, messages [][]byte, signatures [][64]byte) {
 	var tables [chunkSize]*combTable
-	w.getCombTables(tables[:len(keys)], keys)
+	w.getCombTables(cache, tables[:len(keys)], keys)
 	for start, end := range splitRange(len(valid), laneCount) {
 		validLanes := w.verifyVector(tables[start:end], keys[start:end], messages[start:end], signatures[start:end])
 		for lane := range end - start {

@@ -54,7 +54,7 @@ func (n *Network) Verify(signer Operator, signed *hushpb.Signed, message proto.M
 func verifySignature(key ed25519.PublicKey, digest, signature []byte) bool {
 	var valid [1]bool
 	if len(signature) == ed25519.SignatureSize {
-		curvebatch.Verify(valid[:], [][keySize]byte{[keySize]byte(key)}, [][]byte{digest}, [][ed25519.SignatureSize]byte{[ed25519.SignatureSize]byte(signature)})
+		curvebatch.VerifyCached(valid[:], [][keySize]byte{[keySize]byte(key)}, [][]byte{digest}, [][ed25519.SignatureSize]byte{[ed25519.SignatureSize]byte(signature)})
 	}
 	return valid[0]
 }
