@@ -26,8 +26,9 @@ type Request struct {
 	MaskSeeds [HopCount]franking.MaskSeed
 	Operation Operation
 
-	// contexts is set from PrepareRequests until SealOnion. Meanwhile, the Request must not be copied.
-	contexts [HopCount]hpkebatch.Context
+	// contexts is set by PrepareRequests and erased by SealOnion. Copies of a
+	// Request share them, so no key and nonce can seal two layers.
+	contexts [HopCount]*hpkebatch.Context
 }
 
 // BuildOnions builds an onion for each request, with fresh randomness. It
@@ -57,7 +58,6 @@ func (l Layout) BuildOnions(network [32]byte, requests []Request, onions []byte,
 // neither MaskSeeds nor Operation, so it can run before they are known.
 func PrepareRequests(network [32]byte, requests []*Request) error {
 	contexts := make([]hpkebatch.Context, HopCount*len(requests))
-	defer clear(contexts)
 	recipients, parameters := make([]*hpkebatch.PublicKey, 0, len(contexts)), make([]*hpkebatch.Parameters, 0, len(contexts))
 	for hop := range HopCount {
 		for _, request := range requests {
@@ -66,29 +66,30 @@ func PrepareRequests(network [32]byte, requests []*Request) error {
 		}
 	}
 	if err := hpkebatch.SetupSenders(contexts, recipients, parameters); err != nil {
+		clear(contexts)
 		return fmt.Errorf("onion: HopKeys: %w", err)
 	}
 	for i := range contexts {
-		requests[i%len(requests)].contexts[i/len(requests)] = contexts[i]
+		requests[i%len(requests)].contexts[i/len(requests)] = &contexts[i]
 	}
 	return nil
 }
 
 // SealOnion writes request's onion to onion[:OnionSize(1)], and returns the keys
-// that open its reply. It panics unless request was prepared since its last use.
+// that open its reply. It panics unless request was prepared since its last onion.
 func (l Layout) SealOnion(onion []byte, request *Request) (replyKeys ReplyKeys, err error) {
-	defer clear(request.contexts[:])
 	if err := l.EncodeOperation(l.sliceLayer(onion, HopCount+1), &request.Operation); err != nil {
 		clear(onion) // It may hold plaintext.
 		return replyKeys, err
 	}
 	// Seal the layers in place, from the innermost outward.
 	for hop := HopCount - 1; hop >= 0; hop-- {
-		context, layer := &request.contexts[hop], l.sliceLayer(onion, hop+1)
+		context, layer := request.contexts[hop], l.sliceLayer(onion, hop+1)
 		copy(layer, context.Enc[:])
 		copy(layer[EncSize:], request.MaskSeeds[hop][:])
 		context.Seal(layer[EncSize:], layer[EncSize:len(layer)-gcmTagSize])
 		replyKeys[hop] = context.ExportedSecret
+		*context = hpkebatch.Context{}
 	}
 	return replyKeys, nil
 }
