@@ -194,7 +194,7 @@ func (c *Client) startWrite(plan *roundPlan, entry *outboxEntry, index int) *tas
 	default:
 		operation.Bucket = directory.BucketOf(entry.Route.BucketValue, plan.keys.BucketBits)
 	}
-	ordinal := (plan.firstOrdinal + len(plan.tasks)) % channel.OrdinalCount
+	ordinal := plan.takeOrdinal(fragment.Mailbox.Key)
 	isDaily := fragment.Mailbox.Period == channel.FindPeriod(c.network, plan.round, true)
 	operation.Hint = fragment.Mailbox.Key.DeriveHintKey().ComputeHint(plan.round, ordinal, isDaily)
 

@@ -42,8 +42,19 @@ type roundPlan struct {
 	round uint64
 	keys  *directory.Directory
 	tasks []*task
-	// firstOrdinal is random, so that the writers of a shared channel seldom pick the same hint ordinals.
-	firstOrdinal int
+	// nextOrdinals holds the next hint ordinal of each channel that has a write among tasks.
+	nextOrdinals map[channel.Key]int
+}
+
+// takeOrdinal returns the hint ordinal of a write. Each channel starts at a random one, so that its
+// writers seldom collide, and its hints reveal nothing about a writer's other slots.
+func (p *roundPlan) takeOrdinal(key channel.Key) int {
+	ordinal, found := p.nextOrdinals[key]
+	if !found {
+		ordinal = rand.N(channel.OrdinalCount)
+	}
+	p.nextOrdinals[key] = (ordinal + 1) % channel.OrdinalCount
+	return ordinal
 }
 
 type scheduler struct {
@@ -69,7 +80,7 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 	slices.SortStableFunc(flows, func(a, b flow) int {
 		return cmp.Compare(max(a.readyRound, *a.servedRound), max(b.readyRound, *b.servedRound))
 	})
-	plan := &roundPlan{round: round, keys: keys, firstOrdinal: rand.N(channel.OrdinalCount)}
+	plan := &roundPlan{round: round, keys: keys, nextOrdinals: map[channel.Key]int{}}
 	isBulkServed := c.scheduler.starvedRoundCount >= maxStarvedRounds && plan.serveFlows(flows, true, min(slotCount, 1))
 	plan.serveFlows(flows, false, slotCount)
 	hasBulkFlow := slices.ContainsFunc(flows, func(candidate flow) bool { return candidate.isBulk })

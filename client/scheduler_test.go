@@ -4,9 +4,11 @@ import (
 	"maps"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/session"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -87,4 +89,24 @@ func TestBusyReporterGetsEveryOtherSlotUntilTheVerdict(t *testing.T) {
 	s.expectOperations(bob, 5, 1)
 	s.runRounds(8)
 	s.expectOperations(bob, 8, 0)
+}
+
+// The exit sees each write's hint. If ordinals followed the slot index, equal hints would count the writer's other flows.
+func TestHintsAreIndependentOfOtherFlows(t *testing.T) {
+	for _, contactCount := range []int{1, 2, 4} {
+		s := newSimulation(t)
+		alice := s.addMember("Alice")
+		alice.slotCount = contactCount * channel.OrdinalCount
+		for _, contact := range s.addOfflineClients(contactCount) {
+			contactID := testutil.RequireValue(Introduce(alice.Client, contact))
+			for range channel.OrdinalCount {
+				alice.sendText(contactID, "text")
+			}
+		}
+		hints := map[[onion.HintSize]byte]bool{}
+		s.alterSlot = func(_ *member, slot *session.Slot) { hints[slot.Operation.Hint] = true }
+		s.runRound()
+		s.expectOperations(alice, alice.slotCount, 0)
+		expectEqual(t, "distinct hint count", len(hints), alice.slotCount)
+	}
 }
