@@ -29,6 +29,6 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newRunCommand(), newRoundCommand(), newCertifyCommand(), newCheckCommand(), newSummarizeCommand(), newPrivacyCommand(), newNodeCommand())
+	root.AddCommand(newRunCommand(), newRoundCommand(), newOverloadCommand(), newCertifyCommand(), newCheckCommand(), newSummarizeCommand(), newPrivacyCommand(), newNodeCommand())
 	return root
 }

@@ -1,0 +1,83 @@
+// Package overload measures a cluster's peak goodput, and then its goodput under three times that
+// load and its recovery. docs/benchmarking.md defines the figures.
+package overload
+
+import (
+	"fmt"
+	"time"
+
+	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/directory"
+)
+
+const (
+	overloadFactor = 3
+	// messageRate is per member and second. The overload multiplies it by overloadFactor.
+	messageRate = 0.1
+	// maxUtilization bounds the load before and after the overload, as a share of the peak.
+	maxUtilization = 0.6
+	maxRampCount   = 4
+
+	// A ramp ends at maxRampFactor times the load of members who are not boosted.
+	maxRampFactor    = 3.5
+	rampStepCount    = 12
+	rampStepDuration = 3 * time.Second
+
+	baselineDuration = 8 * time.Second
+	overloadDuration = 30 * time.Second
+	recoveryDuration = 12 * time.Second
+)
+
+// Runner runs a workload on the cluster under test, and returns the path of its history.
+type Runner func(*workload.Workload) (historyPath string, err error)
+
+// Measure starts with memberCount members. It repeats the ramp with another count until their
+// unboosted load is about half of the peak, so that the peak and the overload have the same members.
+func Measure(network *directory.Network, memberCount int, run Runner) (*Result, error) {
+	slots := network.Schedule
+	maxFactor := float64(slots.SlotLimit) / float64(slots.ForegroundSlots)
+	memberRate := float64(slots.ForegroundSlots) / network.RoundInterval.Seconds()
+	result := new(Result)
+	buildPhase := func(duration time.Duration, slotFactor, messageFactor float64) workload.Phase {
+		return workload.Phase{Duration: workload.Duration(duration), Rate: messageFactor * messageRate * float64(memberCount), BoostedShare: (slotFactor - 1) / (maxFactor - 1)}
+	}
+	runPhases := func(phases ...workload.Phase) (*recording, error) {
+		load, err := workload.Parse(fmt.Sprintf("version = %d\nmembers.count = %d\nphase = [{duration = '1s'}]", workload.Version, memberCount))
+		if err != nil {
+			return nil, err
+		}
+		load.Phases = phases
+		historyPath, err := run(load)
+		if err != nil {
+			return nil, err
+		}
+		recorded, violationCount, err := readRecording(network, historyPath)
+		result.ViolationCount += violationCount
+		return recorded, err
+	}
+
+	for range maxRampCount {
+		var steps []workload.Phase
+		for step := 1.0; step <= rampStepCount; step++ {
+			steps = append(steps, buildPhase(rampStepDuration, 1+(maxRampFactor-1)*step/rampStepCount, 1))
+		}
+		ramp, err := runPhases(steps...)
+		if err != nil {
+			return nil, err
+		}
+		result.MemberCount, result.BaseRate, result.PeakRate = memberCount, float64(memberCount)*memberRate, ramp.findPeakRate()
+		slotFactor := overloadFactor * result.PeakRate / result.BaseRate
+		if slotFactor > maxFactor || result.BaseRate > maxUtilization*result.PeakRate {
+			memberCount = int(result.PeakRate / 2 / memberRate)
+			continue
+		}
+		recorded, err := runPhases(buildPhase(baselineDuration, 1, 1), buildPhase(overloadDuration, slotFactor, overloadFactor), buildPhase(recoveryDuration, 1, 1))
+		if err != nil {
+			return nil, err
+		}
+		result.describeOverload(recorded, baselineDuration, baselineDuration+overloadDuration)
+		return result, nil
+	}
+	return nil, fmt.Errorf("after %d ramps, %d members offer %.0f onions/s, expected about half of the peak of %.0f",
+		maxRampCount, result.MemberCount, result.BaseRate, result.PeakRate)
+}
