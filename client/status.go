@@ -77,7 +77,7 @@ func (c *Client) hasReadThrough(round uint64) bool {
 func (c *Client) computeStatus() Status {
 	status := Status{
 		State: c.sessionStatus.State.String(), Cause: c.sessionStatus.Cause, CompletedReadCount: c.readCount, OutboxSize: len(c.outbox),
-		IsBackground: c.isBackground, IsBoosted: c.sessionStatus.IsBoosted, IsOverloaded: c.sessionStatus.SlotDivisor > 1,
+		IsBackground: c.isBackground, IsBoosted: c.sessionStatus.IsBoosted, IsOverloaded: c.sessionStatus.IsOverloaded,
 	}
 	for _, r := range c.readers.pending {
 		for _, cursor := range r.cursors {

@@ -40,3 +40,10 @@ func (n *Network) deriveSchedule() Schedule {
 		BackgroundIndexRounds: 1 << bits.Len64(backgroundRounds/4), // The largest that is at most half of the period.
 	}
 }
+
+// The entry publishes a slot allowance: the most slots that any member may use in AllowanceRounds
+// rounds. It is from 1 to MaxSlotAllowance, which limits nobody.
+const (
+	AllowanceRounds  = 64
+	MaxSlotAllowance = AllowanceRounds * MaxSlotsPerRound
+)

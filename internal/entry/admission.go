@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
@@ -62,7 +61,7 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 	// An overloaded replica reads submissions after their round has closed. They are demand too.
 	if currentRound <= sub.Round+1 && sub.Round <= lastRound && sub.Round > conn.lastDemandRound {
 		conn.lastDemandRound = sub.Round
-		s.demand.addSlots(sub.Round, min(uint64(slotCount)*uint64(max(request.SlotDivisor, 1)), directory.MaxSlotsPerRound))
+		s.load.addDemand(sub.Round, estimateDemand(request, slotCount, s.env.Network.Schedule.SlotLimit, s.slotAllowance.Load()))
 	}
 	isEarly := currentRound <= sub.Round && sub.Round <= lastRound && s.state.ViewRound(sub.Round).Phase == entrystate.PhaseUnknown
 	switch {
@@ -127,12 +126,7 @@ func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
 func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
 	sub.conn.sendFrames(&hushpb.ServerFrame{Receipt: saved.SignReceipt(s.env.Network, s.env.IdentityKey)})
 	s.metrics.receiptedOnions.Add(float64(sub.SlotCount))
-	latency := time.Since(sub.received)
-	s.metrics.receiptLatency.Observe(latency.Seconds())
-	s.admittedSlots.addSlots(sub.Round, uint64(sub.SlotCount))
-	if latency > slowReceiptLatency {
-		s.slowSlots.addSlots(sub.Round, uint64(sub.SlotCount))
-	}
+	s.metrics.receiptLatency.Observe(time.Since(sub.received).Seconds())
 }
 
 // refuseSubmission requires a cause that holds on every replica.

@@ -61,8 +61,6 @@ const (
 	maxUncommittedSlotsPerCore = 2 * maxBatchSlots
 	// maxBufferedSlots bounds the slots that await their round's opening, verification or commit.
 	maxBufferedSlots = 1 << 17
-	// slowReceiptLatency is the time to a receipt above which a submission has waited in a backlog.
-	slowReceiptLatency = 400 * time.Millisecond
 )
 
 // Connections.

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -27,6 +28,11 @@ type Control struct {
 	decisions *decisionFeed
 	reports   reportTable
 	metrics   controlMetrics
+
+	// Every replica runs the governor, so a new leader continues with its predecessor's estimates.
+	governorMutex    sync.Mutex
+	governor         *governor
+	lastSampledRound uint64
 }
 
 // NewControl starts this node's replica of role.RoundsGroup and registers its services.
@@ -36,6 +42,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 		uptime:    newUptime(env),
 		decisions: newDecisionFeed(env),
 		reports:   reportTable{byNode: map[string]timedReport{}},
+		governor:  newGovernor(env.Network.Schedule, env.Network.RoundInterval, env.Network.RoundTimeout),
 		metrics:   newControlMetrics(env.Metrics),
 	}
 	var err error
@@ -56,6 +63,14 @@ func (c *Control) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { c.decisions.followDecisions(ctx, nil) })
+	workers.Go(func() {
+		_ = c.decisions.WaitUntil(ctx, func() bool {
+			if !c.group.Status().IsLeader {
+				c.planLimits(c.reports.listReports(exclusionTimeout))
+			}
+			return false
+		})
+	})
 	// Until every running shard has reported, a plan would omit some of them.
 	if notify.Sleep(ctx, 2*reportInterval) != nil {
 		return nil
@@ -65,9 +80,26 @@ func (c *Control) Run(ctx context.Context) error {
 		workers.Go(func() {
 			c.env.TransferLeadershipIfIsolated(ctx, c.group, directory.Mailbox, (*directory.Topology).GetControl)
 		})
-		newOpener(c).openRounds(ctx)
+		(&opener{Control: c}).openRounds(ctx)
 	})
 	return nil
+}
+
+// planLimits gives the governor the rounds that have finished, and returns its limits for the next one.
+func (c *Control) planLimits(reports shardReports) (quota, slotAllowance uint32) {
+	c.governorMutex.Lock()
+	defer c.governorMutex.Unlock()
+	for _, decided := range c.decisions.listRecent() {
+		if decided.Round <= c.lastSampledRound {
+			continue
+		}
+		if sample, isFinished := reports.sampleRound(decided.Decision); isFinished {
+			c.governor.observeRound(sample)
+			c.lastSampledRound = decided.Round
+		}
+	}
+	maxRoundSize := c.env.Network.Parameters.MaxRoundSize
+	return c.governor.planRound(min(cmp.Or(c.env.Topology().RoundCapacity, maxRoundSize), maxRoundSize), reports.sumDemand())
 }
 
 // ReportShard implements hushpb.EntryControlServer.
@@ -94,7 +126,7 @@ func (c *Control) WatchPlans(request *hushpb.WatchPlansRequest, stream grpc.Serv
 			}
 		}
 		for _, plan := range unsent {
-			if err := stream.Send(&hushpb.WatchPlansResponse{Plan: plan, LastDecision: state.LastDecision, SlotDivisor: state.SlotDivisor}); err != nil {
+			if err := stream.Send(&hushpb.WatchPlansResponse{Plan: plan, LastDecision: state.LastDecision, SlotAllowance: state.SlotAllowance}); err != nil {
 				return err
 			}
 		}

@@ -8,148 +8,135 @@ import (
 )
 
 const (
-	// minCapacity keeps the governor from throttling a network that is slow for a reason other than load.
-	minCapacity    = 1024
-	maxSlotDivisor = 8
-	// targetUtilization is the share of the measured throughput that is admitted after an overload.
-	targetUtilization = 0.9
-	// provenHeadroom is how far above the proven size the capacity stays until an overload is confirmed.
-	provenHeadroom = 1.25
-	provenDecay    = 0.9
-	// growthStep is added to the growth rate of the capacity by each consecutive fast round.
-	growthStep = 0.02
-	// Latencies from close to decision, in round intervals. Above fastLatency the capacity grows slowly, and
-	// above targetLatency not at all. Above slowLatency, the limit on undecided rounds starts to skip rounds.
-	fastLatency   = 1.5
-	targetLatency = 2.5
-	slowLatency   = 2.75
+	// minCapacity keeps the governor from throttling rounds whose cost hardly depends on their size.
+	minCapacity = 512
+	// failoverRoundCount is the most rounds that a failover delays: those in flight, and the next one.
+	failoverRoundCount = directory.MaxUndecidedRounds + 1
+	// idleCongestion is the congestion up to which a delay is noise.
+	idleCongestion = 0.125
+	// burstCongestion is the congestion at which the undecided rounds, one after another, still meet their timeout.
+	burstCongestion = 2
+	// sampleWeight is the weight of one round in the capacity.
+	sampleWeight = 0.25
+	// maxFutileRoundCount is several times the number of rounds in which a backlog drains.
+	maxFutileRoundCount = 16
+	allowanceStepCount  = 8
+	// quotaMargin lets a round exceed the capacity by the rounding of the slot allowance and the variance between shards.
+	quotaMargin = 1.125
 )
 
-// roundSample describes one decided round. Times are on one monotonic clock.
+// roundSample describes one finished round.
 type roundSample struct {
-	opened, closed, decided time.Time
-	onionCount              float64
-	committed               bool
+	onionCount float64
+	// delay is defined by hushpb.ShardReport.DelaysNs.
+	delay       time.Duration
+	isCommitted bool
 }
 
-// governor sets the capacity of new rounds and the slot divisor from how fast rounds are decided.
-//
-// A failover delays only the rounds that are in flight. So a first slow round merely stops the load from
-// growing, and overload is confirmed only if a round that closed after that one's decision is slow too.
-// journal/entry-overload.md compares the alternatives.
+// governor is a delay-based congestion controller for the whole network. A round's congestion is the
+// share of delayBudget by which its delay exceeds baseDelay. The capacity is the round size at which
+// the congestion is 1. journal/entry-overload.md compares the alternatives.
 type governor struct {
-	roundInterval, roundTimeout time.Duration
-	capacity                    float64
-	// provenThroughput is the highest size over latency of any round, in onions per round interval. It
-	// is 0 until a round has had minCapacity onions: a smaller one measures only the chain's fixed costs.
-	provenThroughput float64
-	// provenSize is a decaying maximum of the sizes of the rounds that were not slow, or 0 if unknown.
-	provenSize float64
-	growthRate float64
-	// slowRounds holds the consecutive slow rounds that were opened after lastReduction.
-	slowRounds    []roundSample
-	lastReduction time.Time
-	lastDemand    float64
-	// isOverloaded holds from a measured overload until the capacity exceeds the demand.
-	isOverloaded bool
+	schedule directory.Schedule
+	// baseDelay is the part of the delay that load does not cause: the least delay observed.
+	baseDelay, delayBudget, roundTimeout time.Duration
+	// capacity limits rounds while isThrottling, and burstLimit, unless it is 0, otherwise.
+	capacity, burstLimit float64
+	isThrottling         bool
+	// deficitCount is the number of consecutive rounds that showed a capacity below sustainedDemand.
+	deficitCount                int
+	lastDemand, sustainedDemand demand
+	// provenSize is the mean size of recent rounds that met the demand. futileCount is the number of
+	// consecutive rounds that were slow at half of that size.
+	provenSize  float64
+	futileCount int
 }
 
-func newGovernor(roundInterval, roundTimeout time.Duration, capacity uint32) *governor {
-	return &governor{roundInterval: roundInterval, roundTimeout: roundTimeout, capacity: float64(capacity)}
+func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.Duration) *governor {
+	// From half a round more, the limit on undecided rounds skips rounds. Rounds under 500 ms do not
+	// shorten a failover or the scheduler's delays.
+	delayBudget := max(roundInterval, 500*time.Millisecond) * (2*directory.MaxUndecidedRounds - 1) / 2
+	return &governor{schedule: schedule, baseDelay: roundTimeout / 3, delayBudget: delayBudget, roundTimeout: roundTimeout}
 }
 
-// observeRound takes decided rounds in order.
+// observeRound takes finished rounds in order.
 func (g *governor) observeRound(sample roundSample) {
-	if sample.opened.Before(g.lastReduction) {
+	isTimeout := !sample.isCommitted && sample.delay > g.roundTimeout/2
+	if !sample.isCommitted && !isTimeout {
 		return
 	}
-	// Short rounds do not shorten a failover or the fixed costs of the chain.
-	unit := max(g.roundInterval, time.Second).Seconds()
-	latency := sample.decided.Sub(sample.closed)
-	if latency.Seconds() > slowLatency*unit {
-		g.observeSlowRound(sample)
-		return
+	g.baseDelay = min(g.baseDelay, max(sample.delay, 0))
+	congestion := max(float64(sample.delay-g.baseDelay)/float64(g.delayBudget), idleCongestion)
+	// Above a congestion of 1, the limit on undecided rounds binds, so by Little's law the estimate is the
+	// throughput. Below 1, that would overestimate a single bottleneck, so it goes half of the way.
+	estimate := sample.onionCount / max(congestion, math.Sqrt(congestion))
+	if sample.isCommitted && sample.onionCount >= minCapacity {
+		g.burstLimit = max(g.burstLimit, sample.onionCount*burstCongestion/congestion)
 	}
-	if !sample.committed {
-		return
+
+	if g.deficitCount++; quotaMargin*estimate >= g.sustainedDemand.slotCount {
+		g.deficitCount = 0
 	}
-	g.slowRounds = nil
-	g.provenSize = max(sample.onionCount, provenDecay*g.provenSize)
-	if latency.Seconds() > fastLatency*unit {
-		g.growthRate = 0
+	// A failover throttles nobody, because the capacity from before it still covers the demand.
+	if !g.isThrottling && g.deficitCount > 0 && g.deficitCount <= failoverRoundCount {
+		g.capacity = max(g.capacity, estimate)
+	} else {
+		g.capacity += sampleWeight * (estimate - g.capacity)
 	}
-	if latency.Seconds() <= targetLatency*unit {
-		g.growthRate = min(g.growthRate+growthStep, 1)
+
+	switch {
+	case isTimeout:
+		g.capacity, g.isThrottling = min(g.capacity, estimate), true
+	case congestion == idleCongestion:
+		g.isThrottling, g.deficitCount = false, 0
+	case quotaMargin*g.capacity < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
+		g.isThrottling = true
 	}
-	throughput := g.scaleToRound(sample.onionCount, latency)
-	g.capacity *= 1 + g.growthRate
-	// throughput omits the work of admission and of the reply pass, so it would renew an overload.
-	if !g.isOverloaded {
-		g.capacity = max(g.capacity, throughput)
+	g.detectFixedDelay(sample, congestion)
+}
+
+// detectFixedDelay raises baseDelay if halving the rounds has not halved their congestion.
+func (g *governor) detectFixedDelay(sample roundSample, congestion float64) {
+	if !g.isThrottling && g.deficitCount == 0 {
+		g.provenSize += (sample.onionCount - g.provenSize) / maxFutileRoundCount
 	}
-	if sample.onionCount >= minCapacity {
-		g.provenThroughput = max(g.provenThroughput, throughput)
+	if g.futileCount++; !sample.isCommitted || congestion < 0.5 || sample.onionCount > max(g.provenSize/2, quotaMargin*minCapacity) {
+		g.futileCount = 0
+	} else if g.futileCount == maxFutileRoundCount {
+		g.baseDelay, g.futileCount = min(sample.delay, g.roundTimeout/3), 0
 	}
 }
 
-func (g *governor) observeSlowRound(sample roundSample) {
-	g.growthRate = 0
-	g.slowRounds = append(g.slowRounds, sample)
-	first := g.slowRounds[0]
-	if !sample.closed.After(first.decided) {
-		// Scale the first slow round to targetLatency. Two slow rounds also measure the slowest stage.
-		size := targetLatency * g.scaleToRound(first.onionCount, first.decided.Sub(first.closed))
-		if count := len(g.slowRounds); count > 1 {
-			size = min(size, g.scaleToRound(sample.onionCount, sample.decided.Sub(g.slowRounds[count-2].decided)))
-		}
-		if g.provenSize > 0 {
-			g.capacity = min(g.capacity, max(size, provenHeadroom*g.provenSize))
-		}
-		return
+// planRound returns the limits of the next round. maxCapacity is the configured capacity.
+func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllowance uint32) {
+	// During a failover, one round's demand may be incomplete or counted twice.
+	limit, lower, higher := float64(maxCapacity), newest, g.lastDemand
+	if lower.slotCount > higher.slotCount {
+		lower, higher = higher, lower
 	}
-	onionCount, allCommitted := 0.0, first.committed
-	for _, slow := range g.slowRounds[1:] {
-		onionCount, allCommitted = onionCount+slow.onionCount, allCommitted && slow.committed
+	g.lastDemand, g.sustainedDemand = newest, lower
+
+	if g.isThrottling = g.isThrottling && g.capacity < min(higher.slotCount, limit); g.isThrottling {
+		limit = min(limit, max(g.capacity, minCapacity))
+	} else if g.burstLimit > 0 {
+		limit = min(limit, max(g.burstLimit, minCapacity))
 	}
-	if allCommitted {
-		g.isOverloaded = true
-		g.capacity = min(g.capacity, targetUtilization*g.scaleToRound(onionCount, sample.decided.Sub(first.decided)))
-	} else if !sample.committed {
-		// A timeout does not measure the throughput, and may be an outage. The floor decays, so that it
-		// shortens the recovery from an outage and yet follows a lasting loss of machines.
-		g.provenSize *= provenDecay
-		g.capacity = min(g.capacity, max(g.capacity, g.provenSize)/2)
-	}
-	g.slowRounds, g.lastReduction = nil, sample.decided
+	return uint32(min(quotaMargin*limit, float64(maxCapacity))), computeAllowance(g.schedule, lower, limit)
 }
 
-// scaleToRound converts onionCount per duration to onions per round interval.
-func (g *governor) scaleToRound(onionCount float64, duration time.Duration) float64 {
-	return onionCount * float64(g.roundInterval) / float64(max(duration, time.Millisecond))
-}
-
-// computeSafeSize bounds the rounds of a sudden overload, which open before any feedback. Even if they
-// run one after another, at only the proven throughput, the last is decided within its timeout.
-func (g *governor) computeSafeSize() float64 {
-	if g.provenThroughput == 0 {
-		return math.Inf(1)
+// computeAllowance divides capacity with max-min fairness: it slows the members at the slot limit,
+// and the others only if their own slots exceed capacity.
+func computeAllowance(schedule directory.Schedule, offered demand, capacity float64) uint32 {
+	if offered.slotCount <= capacity {
+		return directory.MaxSlotAllowance
 	}
-	intervalCount := float64(g.roundTimeout)/float64(g.roundInterval) + directory.MaxUndecidedRounds - 1
-	return max(g.provenThroughput*intervalCount/directory.MaxUndecidedRounds, provenHeadroom*g.provenSize, minCapacity)
-}
-
-// planRound returns the limits of the next round. maxCapacity is the configured capacity, and demand
-// is the slot count that members would have offered to the last round with a divisor of 1.
-func (g *governor) planRound(maxCapacity uint32, demand float64) (capacity, slotDivisor uint32) {
-	sustainedDemand := min(demand, g.lastDemand)
-	g.capacity = min(max(g.capacity, minCapacity), float64(maxCapacity))
-	g.isOverloaded = g.isOverloaded && max(demand, g.lastDemand) > g.capacity
-	g.lastDemand = demand
-	limit := min(g.capacity, g.computeSafeSize())
-	return uint32(limit), computeSlotDivisor(sustainedDemand, limit)
-}
-
-// computeSlotDivisor rounds down, which keeps rounds full. The remainder of the demand is refused.
-func computeSlotDivisor(demand, capacity float64) uint32 {
-	return uint32(min(max(demand/(targetUtilization*capacity), 1), maxSlotDivisor))
+	foregroundRate := float64(schedule.ForegroundSlots)
+	baseCount := min(foregroundRate*offered.submissionCount, offered.slotCount)
+	rate := foregroundRate * capacity / baseCount
+	if capacity > baseCount {
+		rate = foregroundRate + (float64(schedule.SlotLimit)-foregroundRate)*(capacity-baseCount)/(offered.slotCount-baseCount)
+	}
+	// Each change costs a frame to every member, so there are only allowanceStepCount values for each doubling.
+	rate = math.Exp2(math.Round(allowanceStepCount*math.Log2(rate)) / allowanceStepCount)
+	return uint32(max(math.Round(directory.AllowanceRounds*rate), 1))
 }

@@ -2,7 +2,6 @@ package entry
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"hushmarket.example/hush/internal/hushpb"
@@ -36,8 +35,8 @@ func (s *Shard) sendReports(ctx context.Context) {
 		sealed, delay := s.sealSignal.Changed(), retryInterval
 		if round := s.env.CurrentRound(); s.uptime.coversRound(round) && s.group.Status().Ready {
 			report := s.state.BuildReport()
-			report.Shard, report.Demand = s.number, s.demand.getSlotCount(round-1)
-			report.AdmittedCount, report.SlowCount = s.admittedSlots.getSlotCount(round-1), s.slowSlots.getSlotCount(round-1)
+			report.Shard = s.number
+			s.load.fillReport(report, round-1)
 			for _, nodeName := range s.env.Topology().Control {
 				s.workers.Go(func() { s.sendReport(ctx, nodeName, report) })
 			}
@@ -57,29 +56,4 @@ func (s *Shard) sendReport(ctx context.Context, nodeName string, report *hushpb.
 	if connection, err := s.env.Pool.Dial(nodeName); err == nil {
 		_, _ = hushpb.NewEntryControlClient(connection).ReportShard(ctx, report) // The next report is the retry.
 	}
-}
-
-// slotCounter counts slots for each of the last few rounds.
-type slotCounter struct {
-	mutex  sync.Mutex
-	rounds [8]struct{ number, slotCount uint64 }
-}
-
-func (c *slotCounter) addSlots(round, slotCount uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	counter := &c.rounds[round%uint64(len(c.rounds))]
-	if counter.number != round {
-		counter.number, counter.slotCount = round, 0
-	}
-	counter.slotCount += slotCount
-}
-
-func (c *slotCounter) getSlotCount(round uint64) uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if counter := c.rounds[round%uint64(len(c.rounds))]; counter.number == round {
-		return counter.slotCount
-	}
-	return 0
 }

@@ -57,15 +57,15 @@ func (s *Shard) registerMember(conn *connection, hello *hushpb.Hello) error {
 		return cause
 	}
 	sent := s.env.Store.Summarize()
-	sentDivisor := s.sendWelcome(conn, nil, held)
+	sentAllowance := s.sendWelcome(conn, nil, held)
 	s.members.addConnection(conn)
 	s.metrics.connections.Inc()
 
 	// A change since the checks above may have been published before conn was in the table.
 	conn.sendFrames(s.buildPublicStateFrames(sent)...)
-	for divisor := s.slotDivisor.Load(); divisor != sentDivisor; divisor = s.slotDivisor.Load() {
-		conn.sendFrames(&hushpb.ServerFrame{SlotDivisor: divisor})
-		sentDivisor = divisor
+	for allowance := s.slotAllowance.Load(); allowance != sentAllowance; allowance = s.slotAllowance.Load() {
+		conn.sendFrames(&hushpb.ServerFrame{SlotAllowance: allowance})
+		sentAllowance = allowance
 	}
 	sendWarning(conn, nil, s.state.GetSuspensions().FindStanding(conn.member))
 	if cause := s.checkMember(conn.member); cause != nil {
@@ -96,16 +96,16 @@ func (s *Shard) ownsMember(topology *directory.Topology, member entrystate.Membe
 	return topology.AssignShard(member[:]).GetNumber() == s.number
 }
 
-// sendWelcome sends Welcome, the documents that are not in held, and the slot divisor, which it returns.
+// sendWelcome sends Welcome, the documents that are not in held, and the slot allowance, which it returns.
 func (s *Shard) sendWelcome(conn *connection, genesis []byte, held *hushpb.SyncRequest) uint32 {
 	frames := s.buildPublicStateFrames(held)
 	if len(frames) == 0 {
 		frames = []*hushpb.ServerFrame{{}}
 	}
 	frames[0].Welcome = &hushpb.Welcome{UnixNs: s.env.Clock.Now().UnixNano(), Genesis: genesis, LastDecision: s.decisions.getNewest().signed}
-	frames[0].SlotDivisor = s.slotDivisor.Load()
+	frames[0].SlotAllowance = s.slotAllowance.Load()
 	conn.sendFrames(frames...)
-	return frames[0].SlotDivisor
+	return frames[0].SlotAllowance
 }
 
 // buildPublicStateFrames returns the entry's topology and the directories, newest first, that are not in held.
@@ -142,9 +142,9 @@ func (s *Shard) publishPublicState(ctx context.Context) {
 	})
 }
 
-func (s *Shard) publishSlotDivisor(divisor uint32) {
-	if s.slotDivisor.Swap(divisor) != divisor {
-		frame := &hushpb.ServerFrame{SlotDivisor: divisor}
+func (s *Shard) publishSlotAllowance(allowance uint32) {
+	if s.slotAllowance.Swap(allowance) != allowance {
+		frame := &hushpb.ServerFrame{SlotAllowance: allowance}
 		sendToEach(s.members.listConnections(), func(conn *connection) { conn.sendFrames(frame) })
 	}
 }

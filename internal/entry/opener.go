@@ -1,7 +1,6 @@
 package entry
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,24 +20,8 @@ const firstRound = 2
 // opener opens rounds for one leadership term.
 type opener struct {
 	*Control
-	governor  *governor
-	admission admissionGovernor
 	// inFlight holds the undecided rounds of this term, ascending.
-	inFlight []openedRound
-}
-
-type openedRound struct {
-	number         uint64
-	opened, closed time.Time // monotonic
-}
-
-// newOpener continues with the capacity of the previous leader's last round.
-func newOpener(c *Control) *opener {
-	capacity := c.env.Network.Parameters.MaxRoundSize
-	for _, plan := range c.state.GetState().Undecided {
-		capacity = plan.ShardQuota * uint32(len(plan.EntryShards))
-	}
-	return &opener{Control: c, governor: newGovernor(c.env.Network.RoundInterval, c.env.Network.RoundTimeout, capacity)}
+	inFlight []uint64
 }
 
 // openRounds tries to open the current round from its open time until its close time, after which
@@ -60,16 +43,8 @@ func (o *opener) openRounds(ctx context.Context) {
 }
 
 func (o *opener) observeDecisions() {
-	for ; len(o.inFlight) > 0 && o.decisions.isSettled(o.inFlight[0].number); o.inFlight = o.inFlight[1:] {
-		round := o.inFlight[0]
-		o.metrics.decisionLatency.Observe(time.Since(round.closed).Seconds())
-		o.governor.observeRound(roundSample{
-			opened:     round.opened,
-			closed:     round.closed,
-			decided:    time.Now(),
-			onionCount: o.reports.listReports(exclusionTimeout).sumSealedSizes(round.number),
-			committed:  slices.ContainsFunc(o.decisions.listRecent(), func(d decision) bool { return d.commitsRound(round.number) }),
-		})
+	for ; len(o.inFlight) > 0 && o.decisions.isSettled(o.inFlight[0]); o.inFlight = o.inFlight[1:] {
+		o.metrics.decisionLatency.Observe(o.env.Clock.Now().Sub(o.env.Network.CloseTime(o.inFlight[0])).Seconds())
 	}
 }
 
@@ -86,7 +61,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	if len(shards) == 0 || roundDirectory == nil {
 		return nil
 	}
-	load, lastShardRound := reports.summarizeLoad()
+	lastShardRound := reports.findLastRound()
 	timeoutRounds := network.CountRounds(network.RoundTimeout) + 1
 	if lastShardRound > state.LastRound && round <= lastShardRound+timeoutRounds {
 		return nil // This group was rolled back, and the rounds that it lost may still be undecided.
@@ -97,10 +72,8 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		}
 	}
 
-	maxCapacity := min(cmp.Or(topology.RoundCapacity, network.Parameters.MaxRoundSize), network.Parameters.MaxRoundSize)
-	capacity, slotDivisor := o.governor.planRound(maxCapacity, load.demand)
-	slotDivisor = max(slotDivisor, o.admission.planDivisor(round, load))
-	command := &hushpb.EntryControlCommand{LastDecision: state.LastDecision, SlotDivisor: slotDivisor, Plan: &hushpb.RoundPlan{
+	capacity, slotAllowance := o.planLimits(reports)
+	command := &hushpb.EntryControlCommand{LastDecision: state.LastDecision, SlotAllowance: slotAllowance, Plan: &hushpb.RoundPlan{
 		Round:           round,
 		PreviousRound:   state.LastRound,
 		DirectorySerial: roundDirectory.Serial,
@@ -108,15 +81,13 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		EntryShards:     shards,
 		ShardQuota:      capacity / uint32(len(shards)),
 	}}
-	opened := time.Now()
-	closed := opened.Add(max(network.CloseTime(round).Sub(o.env.Clock.Now()), 0))
 	if err := proposeCommand(ctx, o.group, entrystate.EncodeCommand(command)); err != nil || o.state.GetState().LastRound != round {
 		return err
 	}
-	o.inFlight = append(o.inFlight, openedRound{round, opened, closed})
+	o.inFlight = append(o.inFlight, round)
 	o.metrics.openedRounds.Inc()
 	o.metrics.roundCapacity.Set(float64(capacity))
-	o.metrics.slotDivisor.Set(float64(slotDivisor))
+	o.metrics.slotAllowance.Set(float64(slotAllowance))
 	return nil
 }
 

@@ -39,8 +39,9 @@ type replyRecipient struct {
 
 // laneResult is immutable.
 type laneResult struct {
-	round     uint64
-	decisions []*hushpb.Signed
+	round         uint64
+	decisionDelay time.Duration
+	decisions     []*hushpb.Signed
 	// replies has one element for each of the lane's onions, or none.
 	replies [][]byte
 }
@@ -78,9 +79,17 @@ func (s *Shard) startReplyPass(ctx context.Context, round *liveRound, laneIndex 
 		s.workers.Go(func() {
 			if result, err := s.waitForResult(ctx, round, laneIndex); err == nil {
 				sendToEach(round.setResult(laneIndex, result), result.sendReplies)
+				if laneIndex == s.getLane() {
+					s.load.finishRound(result.round, result.decisionDelay, s.measureAge(result.round))
+				}
 			}
 		})
 	})
+}
+
+// measureAge returns the time since round's close.
+func (s *Shard) measureAge(round uint64) time.Duration {
+	return s.env.Clock.Now().Sub(s.env.Network.CloseTime(round))
 }
 
 // setResult returns the recipients that were waiting for result.
@@ -117,7 +126,7 @@ func (s *Shard) waitForResult(ctx context.Context, round *liveRound, lane uint32
 	if err != nil {
 		return nil, err
 	}
-	result := &laneResult{round: round.plan.Round, decisions: []*hushpb.Signed{settled.signed}}
+	result := &laneResult{round: round.plan.Round, decisionDelay: s.measureAge(round.plan.Round), decisions: []*hushpb.Signed{settled.signed}}
 	if settled.commitsRound(result.round) {
 		defer time.AfterFunc(replyTimeout, cancel).Stop()
 		if err := <-fetched; err != nil && ctx.Err() == nil {

@@ -42,10 +42,9 @@ type Shard struct {
 	// hasRecovered is true once the state includes everything committed before this replica started.
 	hasRecovered atomic.Bool
 	// isServing is true while this replica accepts members.
-	isServing   atomic.Bool
-	slotDivisor atomic.Uint32
-	// These counters are the fields of hushpb.ShardReport.
-	demand, admittedSlots, slowSlots slotCounter
+	isServing     atomic.Bool
+	slotAllowance atomic.Uint32
+	load          loadMeter
 	// sealSignal is broadcast when a round has been sealed.
 	sealSignal notify.Signal
 
@@ -79,7 +78,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 
 		earlySubmissions: map[uint64][]*submission{},
 	}
-	s.slotDivisor.Store(1)
+	s.slotAllowance.Store(directory.MaxSlotAllowance)
 	var err error
 	s.group, err = env.StartGroup(role.ShardGroup(number), func(string) (replica.StateMachine, error) {
 		s.state = entrystate.NewShard(s.slotSize, env.Network.Schedule.SlotLimit)
@@ -140,7 +139,7 @@ func (s *Shard) followPlans(ctx context.Context) {
 			if plan == nil {
 				return nil
 			}
-			s.publishSlotDivisor(response.SlotDivisor)
+			s.publishSlotAllowance(response.SlotAllowance)
 			if slices.Contains(plan.EntryShards, s.number) && s.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
 				if err := s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}}); err != nil {
 					return err

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -50,23 +51,47 @@ func (r shardReports) findSealedSize(shard uint32, round uint64) (onionCount uin
 	return onionCount, isSealed
 }
 
-func (r shardReports) sumSealedSizes(round uint64) (total float64) {
-	for shard := range r {
-		onionCount, _ := r.findSealedSize(shard, round)
-		total += float64(onionCount)
+// sampleRound describes a decided round once most of the replicas that hold it have finished it. Its
+// delay is the median, so that one slow replica throttles nobody.
+func (r shardReports) sampleRound(decided *hushpb.Decision) (sample roundSample, isFinished bool) {
+	sample = roundSample{isCommitted: decided.Committed}
+	var delays []time.Duration
+	replicaCount := 0
+	for shard, reports := range r {
+		onionCount, isSealed := r.findSealedSize(shard, decided.Round)
+		if !isSealed {
+			continue
+		}
+		sample.onionCount, replicaCount = sample.onionCount+float64(onionCount), replicaCount+len(reports)
+		for _, report := range reports {
+			if delay, isFinished := report.DelaysNs[decided.Round]; isFinished {
+				delays = append(delays, time.Duration(delay))
+			}
+		}
+	}
+	if 2*len(delays) <= replicaCount {
+		return roundSample{}, false
+	}
+	slices.Sort(delays)
+	sample.delay = delays[len(delays)/2]
+	return sample, true
+}
+
+func (r shardReports) sumDemand() (total demand) {
+	for _, reports := range r {
+		for _, report := range reports {
+			total.add(demand{float64(report.SlotDemand), float64(report.SubmissionDemand)})
+		}
 	}
 	return total
 }
 
-// summarizeLoad returns the total load, and the newest round that any shard has opened.
-func (r shardReports) summarizeLoad() (load admissionLoad, lastRound uint64) {
+// findLastRound returns the newest round that any shard has opened.
+func (r shardReports) findLastRound() (lastRound uint64) {
 	for _, reports := range r {
 		for _, report := range reports {
-			load.demand += float64(report.Demand)
-			load.admittedCount += float64(report.AdmittedCount)
-			load.slowCount += float64(report.SlowCount)
 			lastRound = max(lastRound, report.LastRound)
 		}
 	}
-	return load, lastRound
+	return lastRound
 }

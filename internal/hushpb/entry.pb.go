@@ -71,8 +71,8 @@ type WatchPlansResponse struct {
 	Plan *RoundPlan `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The newest signed Decision that the entry holds. It exposes a rollback of the mailbox tier.
 	LastDecision *Signed `protobuf:"bytes,2,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
-	// The divisor of every member's slot rate. 0 before the first round.
-	SlotDivisor   uint32 `protobuf:"varint,3,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	// The most slots that any member may use in 64 rounds. 0 before the first round.
+	SlotAllowance uint32 `protobuf:"varint,3,opt,name=slot_allowance,json=slotAllowance,proto3" json:"slot_allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,9 +121,9 @@ func (x *WatchPlansResponse) GetLastDecision() *Signed {
 	return nil
 }
 
-func (x *WatchPlansResponse) GetSlotDivisor() uint32 {
+func (x *WatchPlansResponse) GetSlotAllowance() uint32 {
 	if x != nil {
-		return x.SlotDivisor
+		return x.SlotAllowance
 	}
 	return 0
 }
@@ -135,11 +135,12 @@ type ShardReport struct {
 	LastRound uint64 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	// The onion count of each sealed round that the shard holds.
 	SealedSizes map[uint64]uint32 `protobuf:"bytes,3,rep,name=sealed_sizes,json=sealedSizes,proto3" json:"sealed_sizes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The slots offered to this replica for the last closed round, times their slot divisors.
-	Demand uint64 `protobuf:"varint,4,opt,name=demand,proto3" json:"demand,omitempty"`
-	// The slots of that round for which this replica sent a receipt, and those of them whose receipt was slow.
-	AdmittedCount uint64 `protobuf:"varint,5,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
-	SlowCount     uint64 `protobuf:"varint,6,opt,name=slow_count,json=slowCount,proto3" json:"slow_count,omitempty"`
+	// What members would have offered to this replica for the last closed round, without a slot allowance.
+	SlotDemand       uint64 `protobuf:"varint,4,opt,name=slot_demand,json=slotDemand,proto3" json:"slot_demand,omitempty"`
+	SubmissionDemand uint64 `protobuf:"varint,5,opt,name=submission_demand,json=submissionDemand,proto3" json:"submission_demand,omitempty"`
+	// For each of the sealed rounds whose replies or abort this replica has sent: the time from the close to the
+	// decision, or half of the time to the replies if that is longer.
+	DelaysNs      map[uint64]int64 `protobuf:"bytes,6,rep,name=delays_ns,json=delaysNs,proto3" json:"delays_ns,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,25 +196,25 @@ func (x *ShardReport) GetSealedSizes() map[uint64]uint32 {
 	return nil
 }
 
-func (x *ShardReport) GetDemand() uint64 {
+func (x *ShardReport) GetSlotDemand() uint64 {
 	if x != nil {
-		return x.Demand
+		return x.SlotDemand
 	}
 	return 0
 }
 
-func (x *ShardReport) GetAdmittedCount() uint64 {
+func (x *ShardReport) GetSubmissionDemand() uint64 {
 	if x != nil {
-		return x.AdmittedCount
+		return x.SubmissionDemand
 	}
 	return 0
 }
 
-func (x *ShardReport) GetSlowCount() uint64 {
+func (x *ShardReport) GetDelaysNs() map[uint64]int64 {
 	if x != nil {
-		return x.SlowCount
+		return x.DelaysNs
 	}
-	return 0
+	return nil
 }
 
 type ReportShardResponse struct {
@@ -257,7 +258,7 @@ type EntryControlCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastDecision  *Signed                `protobuf:"bytes,1,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
 	Plan          *RoundPlan             `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
-	SlotDivisor   uint32                 `protobuf:"varint,3,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	SlotAllowance uint32                 `protobuf:"varint,3,opt,name=slot_allowance,json=slotAllowance,proto3" json:"slot_allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,9 +307,9 @@ func (x *EntryControlCommand) GetPlan() *RoundPlan {
 	return nil
 }
 
-func (x *EntryControlCommand) GetSlotDivisor() uint32 {
+func (x *EntryControlCommand) GetSlotAllowance() uint32 {
 	if x != nil {
-		return x.SlotDivisor
+		return x.SlotAllowance
 	}
 	return 0
 }
@@ -321,7 +322,7 @@ type EntryControlState struct {
 	// The plans after last_decision, ascending.
 	Undecided     []*RoundPlan `protobuf:"bytes,2,rep,name=undecided,proto3" json:"undecided,omitempty"`
 	LastDecision  *Signed      `protobuf:"bytes,3,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
-	SlotDivisor   uint32       `protobuf:"varint,4,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	SlotAllowance uint32       `protobuf:"varint,4,opt,name=slot_allowance,json=slotAllowance,proto3" json:"slot_allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,9 +378,9 @@ func (x *EntryControlState) GetLastDecision() *Signed {
 	return nil
 }
 
-func (x *EntryControlState) GetSlotDivisor() uint32 {
+func (x *EntryControlState) GetSlotAllowance() uint32 {
 	if x != nil {
-		return x.SlotDivisor
+		return x.SlotAllowance
 	}
 	return 0
 }
@@ -665,34 +666,37 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"\x13hush/v1/entry.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\x1a\x13hush/v1/round.proto\"4\n" +
 	"\x11WatchPlansRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
-	"afterRound\"\x95\x01\n" +
+	"afterRound\"\x99\x01\n" +
 	"\x12WatchPlansResponse\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x124\n" +
-	"\rlast_decision\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12!\n" +
-	"\fslot_divisor\x18\x03 \x01(\rR\vslotDivisor\"\xaa\x02\n" +
+	"\rlast_decision\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12%\n" +
+	"\x0eslot_allowance\x18\x03 \x01(\rR\rslotAllowance\"\x98\x03\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12H\n" +
-	"\fsealed_sizes\x18\x03 \x03(\v2%.hush.v1.ShardReport.SealedSizesEntryR\vsealedSizes\x12\x16\n" +
-	"\x06demand\x18\x04 \x01(\x04R\x06demand\x12%\n" +
-	"\x0eadmitted_count\x18\x05 \x01(\x04R\radmittedCount\x12\x1d\n" +
-	"\n" +
-	"slow_count\x18\x06 \x01(\x04R\tslowCount\x1a>\n" +
+	"\fsealed_sizes\x18\x03 \x03(\v2%.hush.v1.ShardReport.SealedSizesEntryR\vsealedSizes\x12\x1f\n" +
+	"\vslot_demand\x18\x04 \x01(\x04R\n" +
+	"slotDemand\x12+\n" +
+	"\x11submission_demand\x18\x05 \x01(\x04R\x10submissionDemand\x12?\n" +
+	"\tdelays_ns\x18\x06 \x03(\v2\".hush.v1.ShardReport.DelaysNsEntryR\bdelaysNs\x1a>\n" +
 	"\x10SealedSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x15\n" +
-	"\x13ReportShardResponse\"\x96\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a;\n" +
+	"\rDelaysNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x15\n" +
+	"\x13ReportShardResponse\"\x9a\x01\n" +
 	"\x13EntryControlCommand\x124\n" +
 	"\rlast_decision\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12&\n" +
-	"\x04plan\x18\x02 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12!\n" +
-	"\fslot_divisor\x18\x03 \x01(\rR\vslotDivisor\"\xbd\x01\n" +
+	"\x04plan\x18\x02 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12%\n" +
+	"\x0eslot_allowance\x18\x03 \x01(\rR\rslotAllowance\"\xc1\x01\n" +
 	"\x11EntryControlState\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x01 \x01(\x04R\tlastRound\x120\n" +
 	"\tundecided\x18\x02 \x03(\v2\x12.hush.v1.RoundPlanR\tundecided\x124\n" +
-	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12!\n" +
-	"\fslot_divisor\x18\x04 \x01(\rR\vslotDivisor\"\xfc\x01\n" +
+	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12%\n" +
+	"\x0eslot_allowance\x18\x04 \x01(\rR\rslotAllowance\"\xfc\x01\n" +
 	"\x11EntryShardCommand\x12(\n" +
 	"\x04open\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanH\x00R\x04open\x12/\n" +
 	"\x05admit\x18\x02 \x01(\v2\x17.hush.v1.EntryAdmissionH\x00R\x05admit\x12\x14\n" +
@@ -728,7 +732,7 @@ func file_hush_v1_entry_proto_rawDescGZIP() []byte {
 	return file_hush_v1_entry_proto_rawDescData
 }
 
-var file_hush_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_hush_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_hush_v1_entry_proto_goTypes = []any{
 	(*WatchPlansRequest)(nil),   // 0: hush.v1.WatchPlansRequest
 	(*WatchPlansResponse)(nil),  // 1: hush.v1.WatchPlansResponse
@@ -740,30 +744,32 @@ var file_hush_v1_entry_proto_goTypes = []any{
 	(*EntryAdmission)(nil),      // 7: hush.v1.EntryAdmission
 	(*EntryShardState)(nil),     // 8: hush.v1.EntryShardState
 	nil,                         // 9: hush.v1.ShardReport.SealedSizesEntry
-	(*RoundPlan)(nil),           // 10: hush.v1.RoundPlan
-	(*Signed)(nil),              // 11: hush.v1.Signed
+	nil,                         // 10: hush.v1.ShardReport.DelaysNsEntry
+	(*RoundPlan)(nil),           // 11: hush.v1.RoundPlan
+	(*Signed)(nil),              // 12: hush.v1.Signed
 }
 var file_hush_v1_entry_proto_depIdxs = []int32{
-	10, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
-	11, // 1: hush.v1.WatchPlansResponse.last_decision:type_name -> hush.v1.Signed
+	11, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
+	12, // 1: hush.v1.WatchPlansResponse.last_decision:type_name -> hush.v1.Signed
 	9,  // 2: hush.v1.ShardReport.sealed_sizes:type_name -> hush.v1.ShardReport.SealedSizesEntry
-	11, // 3: hush.v1.EntryControlCommand.last_decision:type_name -> hush.v1.Signed
-	10, // 4: hush.v1.EntryControlCommand.plan:type_name -> hush.v1.RoundPlan
-	10, // 5: hush.v1.EntryControlState.undecided:type_name -> hush.v1.RoundPlan
-	11, // 6: hush.v1.EntryControlState.last_decision:type_name -> hush.v1.Signed
-	10, // 7: hush.v1.EntryShardCommand.open:type_name -> hush.v1.RoundPlan
-	7,  // 8: hush.v1.EntryShardCommand.admit:type_name -> hush.v1.EntryAdmission
-	11, // 9: hush.v1.EntryShardCommand.suspensions:type_name -> hush.v1.Signed
-	11, // 10: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
-	0,  // 11: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
-	2,  // 12: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
-	1,  // 13: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
-	3,  // 14: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 3: hush.v1.ShardReport.delays_ns:type_name -> hush.v1.ShardReport.DelaysNsEntry
+	12, // 4: hush.v1.EntryControlCommand.last_decision:type_name -> hush.v1.Signed
+	11, // 5: hush.v1.EntryControlCommand.plan:type_name -> hush.v1.RoundPlan
+	11, // 6: hush.v1.EntryControlState.undecided:type_name -> hush.v1.RoundPlan
+	12, // 7: hush.v1.EntryControlState.last_decision:type_name -> hush.v1.Signed
+	11, // 8: hush.v1.EntryShardCommand.open:type_name -> hush.v1.RoundPlan
+	7,  // 9: hush.v1.EntryShardCommand.admit:type_name -> hush.v1.EntryAdmission
+	12, // 10: hush.v1.EntryShardCommand.suspensions:type_name -> hush.v1.Signed
+	12, // 11: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
+	0,  // 12: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
+	2,  // 13: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
+	1,  // 14: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
+	3,  // 15: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_entry_proto_init() }
@@ -787,7 +793,7 @@ func file_hush_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_entry_proto_rawDesc), len(file_hush_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

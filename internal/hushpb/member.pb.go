@@ -238,8 +238,8 @@ type ServerFrame struct {
 	// The signed MemberCertificates of a JoinRequest's accepted requests, in order. If one was
 	// refused, a refusal follows.
 	Certificates []*Signed `protobuf:"bytes,9,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	// When not 0: the divisor of every member's slot rate from now on. 1 is normal.
-	SlotDivisor uint32 `protobuf:"varint,10,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	// When not 0: the most slots that any member may use in 64 rounds, from now on. 1,024 is normal.
+	SlotAllowance uint32 `protobuf:"varint,10,opt,name=slot_allowance,json=slotAllowance,proto3" json:"slot_allowance,omitempty"`
 	// When not 0: the time at which a moderator last warned the member. It may be repeated.
 	WarnedUnixMs  uint64 `protobuf:"varint,11,opt,name=warned_unix_ms,json=warnedUnixMs,proto3" json:"warned_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -339,9 +339,9 @@ func (x *ServerFrame) GetCertificates() []*Signed {
 	return nil
 }
 
-func (x *ServerFrame) GetSlotDivisor() uint32 {
+func (x *ServerFrame) GetSlotAllowance() uint32 {
 	if x != nil {
-		return x.SlotDivisor
+		return x.SlotAllowance
 	}
 	return 0
 }
@@ -622,8 +622,10 @@ type Submission struct {
 	// The member has sent this submission on no other connection. A replica can then refuse it on its
 	// own; otherwise only the replicated state can, and the rest is answered with REASON_UNAVAILABLE.
 	FirstAttempt bool `protobuf:"varint,4,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
-	// The slot divisor under which the member counted the slots. 0 means 1. It serves only to estimate the demand.
-	SlotDivisor uint32 `protobuf:"varint,5,opt,name=slot_divisor,json=slotDivisor,proto3" json:"slot_divisor,omitempty"`
+	// If the slot allowance reduced the member's rate: that allowance, and the slot count without it.
+	// They serve only to estimate the demand.
+	SlotAllowance      uint32 `protobuf:"varint,5,opt,name=slot_allowance,json=slotAllowance,proto3" json:"slot_allowance,omitempty"`
+	ScheduledSlotCount uint32 `protobuf:"varint,7,opt,name=scheduled_slot_count,json=scheduledSlotCount,proto3" json:"scheduled_slot_count,omitempty"`
 	// For this long after a first attempt's arrival, the member needs no index, so the entry may delay one
 	// until its next write. It must not depend on the member's conversations. At most a round interval applies.
 	IndexDelayMs  uint32 `protobuf:"varint,6,opt,name=index_delay_ms,json=indexDelayMs,proto3" json:"index_delay_ms,omitempty"`
@@ -689,9 +691,16 @@ func (x *Submission) GetFirstAttempt() bool {
 	return false
 }
 
-func (x *Submission) GetSlotDivisor() uint32 {
+func (x *Submission) GetSlotAllowance() uint32 {
 	if x != nil {
-		return x.SlotDivisor
+		return x.SlotAllowance
+	}
+	return 0
+}
+
+func (x *Submission) GetScheduledSlotCount() uint32 {
+	if x != nil {
+		return x.ScheduledSlotCount
 	}
 	return 0
 }
@@ -1018,7 +1027,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04pingB\a\n" +
-	"\x05frame\"\xf1\x03\n" +
+	"\x05frame\"\xf5\x03\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1028,9 +1037,9 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\tdecisions\x18\x06 \x03(\v2\x0f.hush.v1.SignedR\tdecisions\x12)\n" +
 	"\aindexes\x18\a \x03(\v2\x0f.hush.v1.SignedR\aindexes\x12*\n" +
 	"\areplies\x18\b \x01(\v2\x10.hush.v1.RepliesR\areplies\x123\n" +
-	"\fcertificates\x18\t \x03(\v2\x0f.hush.v1.SignedR\fcertificates\x12!\n" +
-	"\fslot_divisor\x18\n" +
-	" \x01(\rR\vslotDivisor\x12$\n" +
+	"\fcertificates\x18\t \x03(\v2\x0f.hush.v1.SignedR\fcertificates\x12%\n" +
+	"\x0eslot_allowance\x18\n" +
+	" \x01(\rR\rslotAllowance\x12$\n" +
 	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\"6\n" +
 	"\vJoinRequest\x12'\n" +
 	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xb0\x01\n" +
@@ -1045,14 +1054,15 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xd1\x01\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\x87\x02\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
 	"\x10directory_serial\x18\x02 \x01(\x04R\x0fdirectorySerial\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\fR\x05slots\x12#\n" +
-	"\rfirst_attempt\x18\x04 \x01(\bR\ffirstAttempt\x12!\n" +
-	"\fslot_divisor\x18\x05 \x01(\rR\vslotDivisor\x12$\n" +
+	"\rfirst_attempt\x18\x04 \x01(\bR\ffirstAttempt\x12%\n" +
+	"\x0eslot_allowance\x18\x05 \x01(\rR\rslotAllowance\x120\n" +
+	"\x14scheduled_slot_count\x18\a \x01(\rR\x12scheduledSlotCount\x12$\n" +
 	"\x0eindex_delay_ms\x18\x06 \x01(\rR\findexDelayMs\"w\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +

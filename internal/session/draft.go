@@ -20,9 +20,10 @@ import (
 // sendDrafts never waits for the Handler, and does the same work for a real slot as for cover (I10).
 type draft struct {
 	plan
-	session *Session
-	keys    *directory.Directory
-	divisor uint32
+	session        *Session
+	keys           *directory.Directory
+	slotAllowance  uint32
+	scheduledCount int
 
 	// preparation is nil if the round has no slots. Its run sets the next two fields.
 	preparation *batch
@@ -66,7 +67,8 @@ func (s *Session) scheduleRound(spareSlots []preparedSlot) {
 		return
 	}
 	now, shared := readMonotonic(), s.config.Shared
-	next := &draft{plan: s.planRound(now), session: s, divisor: s.schedule.divisor}
+	next := &draft{plan: s.planRound(now), session: s, slotAllowance: s.schedule.allowance}
+	next.scheduledCount, _ = s.schedule.countScheduledSlots(now)
 	s.draft, s.lastScheduledRound, next.keys = next, next.round, s.store.FindNewestDirectory(next.round)
 	s.updateStatus(func(status *Status) {
 		status.IsCatchingUp, status.IsBoosted = s.schedule.catchUpRoundsLeft > 0, now < s.schedule.boostEnd
@@ -216,7 +218,10 @@ func (d *draft) sealSlots(tags []franking.SignedTag) *submission {
 	network := d.session.network
 	slotSize := memberlink.GetSlotSize(network)
 	sealed := &submission{round: d.round, sendAt: d.sendAt, slotCount: len(tags), filledCount: len(d.filled), replyKeys: make([]onion.ReplyKeys, len(tags))}
-	sealed.message = hushpb.Submission{Round: d.round, DirectorySerial: d.keys.Serial, SlotDivisor: d.divisor, Slots: make([]byte, len(tags)*slotSize)}
+	sealed.message = hushpb.Submission{Round: d.round, DirectorySerial: d.keys.Serial, Slots: make([]byte, len(tags)*slotSize)}
+	if int(d.slotAllowance) < d.scheduledCount*directory.AllowanceRounds {
+		sealed.message.SlotAllowance, sealed.message.ScheduledSlotCount = d.slotAllowance, uint32(d.scheduledCount)
+	}
 	for index := range tags {
 		var err error
 		output := memberlink.EncodeSlotHeader(sealed.message.Slots[index*slotSize:][:slotSize], &tags[index])

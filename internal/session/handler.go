@@ -129,8 +129,8 @@ type Status struct {
 	IsCatchingUp bool
 	// IsBoosted is true during the period requested with Session.Boost.
 	IsBoosted bool
-	// SlotDivisor is greater than 1 while the entry is overloaded.
-	SlotDivisor uint32
+	// IsOverloaded is true while the entry reduces every member's slot rate.
+	IsOverloaded bool
 	// SyncRound is the newest decided round at the time when the session came online. The member has
 	// all hints written before then once an Index of its bucket has reached this round.
 	SyncRound uint64

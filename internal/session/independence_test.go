@@ -10,7 +10,7 @@ import (
 )
 
 // If the slots were counted at fillAt, an entry could locate that instant by timing changes of the
-// divisor, and so learn whether the Handler has been returning real slots.
+// allowance, and so learn whether the Handler has been returning real slots.
 func TestSlotsAreCountedIndependentlyOfTheFill(t *testing.T) {
 	entry := startFakeEntry(t)
 	store := directory.NewStore(entry.network)

@@ -12,19 +12,19 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-func TestScheduleRateIsDivided(t *testing.T) {
+func TestScheduleRateIsLimitedByTheAllowance(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		mode := rapid.IntRange(0, 2).Draw(t, "mode")
 		rates := directory.Schedule{ForegroundSlots: 2, SlotLimit: 16, BackgroundRounds: 64}
-		tested := schedule{Schedule: rates, isBackground: mode == 0, divisor: rapid.Uint32Range(1, 40).Draw(t, "divisor"), phase: rapid.Uint32().Draw(t, "phase")}
+		tested := schedule{Schedule: rates, isBackground: mode == 0, allowance: rapid.Uint32Range(1, directory.MaxSlotAllowance).Draw(t, "allowance"), phase: rapid.Uint32().Draw(t, "phase")}
 		if mode == 2 {
 			tested.boostEnd = 1
 		}
 		firstRound, slotCount := rapid.Uint64Max(1<<40).Draw(t, "firstRound"), 0
-		for offset := range 64 * uint64(tested.divisor) {
+		for offset := range uint64(64 * directory.AllowanceRounds) {
 			slotCount += tested.takeSlots(firstRound+offset, 0)
 		}
-		if expected := []int{1, 128, 1024}[mode]; slotCount != expected {
+		if expected := min([]int{64, 128, 1024}[mode], int(tested.allowance)) * []int{1, 64, 64}[mode]; slotCount != expected {
 			t.Fatalf("slot count is %d, expected %d", slotCount, expected)
 		}
 	})

@@ -17,11 +17,11 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 	defer s.mutex.Unlock()
 	defer s.updateFailureDetector(connection)
 
-	if frame.SlotDivisor != 0 {
-		s.schedule.divisor = frame.SlotDivisor
+	if frame.SlotAllowance != 0 {
+		s.schedule.allowance = min(frame.SlotAllowance, directory.MaxSlotAllowance)
 	}
 	s.updateStatus(func(status *Status) {
-		status.SlotDivisor, status.WarnedUnixMs = s.schedule.divisor, max(status.WarnedUnixMs, frame.WarnedUnixMs)
+		status.IsOverloaded, status.WarnedUnixMs = s.schedule.allowance < directory.MaxSlotAllowance, max(status.WarnedUnixMs, frame.WarnedUnixMs)
 	})
 	if frame.Welcome != nil || frame.PublicState != nil {
 		s.publishMembership()

@@ -13,25 +13,33 @@ type schedule struct {
 	// catchUpRoundsLeft is set on coming online, and not on a failover.
 	catchUpRoundsLeft int
 	boostEnd          instant
-	// divisor is the entry's slot divisor, at least 1.
-	divisor uint32
+	// allowance is the entry's slot allowance, from 1 to directory.MaxSlotAllowance.
+	allowance uint32
 	// phase spreads the members whose rate is not a whole number of slots per round over the rounds.
 	phase uint32
 }
 
 func newSchedule(rates directory.Schedule, isBackground bool) schedule {
-	return schedule{Schedule: rates, isBackground: isBackground, divisor: 1, phase: rand.Uint32()}
+	return schedule{Schedule: rates, isBackground: isBackground, allowance: directory.MaxSlotAllowance, phase: rand.Uint32()}
+}
+
+// countScheduledSlots returns the number of slots in a submission without an allowance, and how many rounds apart those are.
+func (s *schedule) countScheduledSlots(now instant) (slotCount int, periodRounds uint64) {
+	switch {
+	case s.catchUpRoundsLeft > 0 || now < s.boostEnd:
+		return s.SlotLimit, 1
+	case s.isBackground:
+		return 1, s.BackgroundRounds
+	default:
+		return s.ForegroundSlots, 1
+	}
 }
 
 // takeSlots returns the number of slots in round, and counts the round against the catch-up burst.
 func (s *schedule) takeSlots(round uint64, now instant) int {
-	slotCount, periodRounds := uint64(s.ForegroundSlots), uint64(s.divisor)
-	switch {
-	case s.catchUpRoundsLeft > 0 || now < s.boostEnd:
-		slotCount = uint64(s.SlotLimit)
-	case s.isBackground:
-		slotCount, periodRounds = 1, periodRounds*s.BackgroundRounds
-	}
+	scheduledCount, periodRounds := s.countScheduledSlots(now)
+	slotCount := min(uint64(scheduledCount)*directory.AllowanceRounds, uint64(s.allowance))
+	periodRounds *= directory.AllowanceRounds
 	s.catchUpRoundsLeft = max(s.catchUpRoundsLeft-1, 0)
 	// Distribute slotCount evenly over the period.
 	position := (round + uint64(s.phase)) % periodRounds

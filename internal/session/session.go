@@ -95,7 +95,6 @@ func New(config Config) (*Session, error) {
 		network:          store.Network,
 		memberKey:        [32]byte(config.MemberKey.Public().(ed25519.PublicKey)),
 		certificate:      certificate,
-		status:           Status{SlotDivisor: 1},
 		schedule:         newSchedule(store.Network.Schedule, config.IsBackground),
 		timing:           newTiming(store.Network.RoundInterval, &config.Shared.fillDuration),
 		suspicionTimeout: minSuspicionTimeout,

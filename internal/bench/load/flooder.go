@@ -136,7 +136,7 @@ func (f *flooder) HandleDecision(decision *hushpb.Decision) error {
 }
 
 func (f *flooder) HandleStatus(status session.Status) error {
-	f.recordStatus(connectionStatus{status.State.String(), status.Cause, status.SlotDivisor > 1})
+	f.recordStatus(connectionStatus{status.State.String(), status.Cause, status.IsOverloaded})
 	return nil
 }
 

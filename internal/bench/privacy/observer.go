@@ -90,7 +90,7 @@ func (o *observer) followRounds(ctx context.Context, pending chan<- chan *observ
 				return nil
 			}
 			observed, done := &observation{round: response.Plan.Round, isScanned: openedCount%scanPeriodRounds == 0}, make(chan *observation, 1)
-			observed.isOverloaded = response.SlotDivisor > 1
+			observed.isOverloaded = response.SlotAllowance < directory.MaxSlotAllowance
 			afterRound, openedCount = observed.round, openedCount+1
 			fetching.Go(func() {
 				observed.err = o.fetchRound(ctx, response.Plan, observed)

@@ -41,7 +41,7 @@ type Traffic struct {
 	// ElapsedRoundCount includes the rounds that were skipped, and the LostRoundCount that aborted or could not be fetched.
 	ElapsedRoundCount int `json:"elapsed_round_count"`
 	LostRoundCount    int `json:"lost_round_count"`
-	// OverloadedRoundCount rounds had a slot divisor. Members then skip rounds, which weakens the analyses.
+	// OverloadedRoundCount rounds had a reduced slot allowance. Members may then skip rounds, which weakens the analyses.
 	OverloadedRoundCount int `json:"overloaded_round_count"`
 	// BackgroundBytesPerRound counts both directions, TLS included. It is 0 for a short run.
 	BackgroundBytesPerRound float64 `json:"background_bytes_per_round"`

@@ -68,7 +68,7 @@ func (s *Control) Apply(index uint64, record []byte) ([]byte, error) {
 		return nil, err
 	}
 	if plan := command.Plan; CanOpenRound(next, plan.GetRound()) && plan.PreviousRound == next.LastRound {
-		next.LastRound, next.Undecided, next.SlotDivisor = plan.Round, append(next.Undecided, plan), command.SlotDivisor
+		next.LastRound, next.Undecided, next.SlotAllowance = plan.Round, append(next.Undecided, plan), command.SlotAllowance
 	}
 	s.publishState(index, next)
 	return nil, nil
