@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	// generatorGCPercent trades memory for fewer collections, each of which scans every member's stacks.
+	// generatorGCPercent trades memory for fewer collections, each of which scans every member's state.
 	generatorGCPercent = 300
+	// heapSizePerMember is about the peak heap at that setting, in bytes.
+	heapSizePerMember = 200_000
 	// defaultSliceSize keeps a process within a limit of 16,384 file descriptors.
 	defaultSliceSize = 15_000
 	allSlices        = -1
@@ -174,6 +176,7 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 		}
 	}
 
+	adviseHugePages(min(len(plan.Members), defaultSliceSize) * heapSizePerMember)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(generatorGCPercent)
 	}

@@ -48,6 +48,7 @@ const (
 	TypeStored Type = "stored"
 	// TypeReceipt is a verified receipt for all of Member's slots in Round: SlotCount, Latency, and for
 	// a foreground member IsIndexLate, if it filled them before it had the previous round's index.
+	// For a round of cover, Time may be up to a round after the receipt arrived. Latency is exact.
 	TypeReceipt Type = "receipt"
 	// TypeOutcome ends a Round in which Member had real slots. State is a session.OutcomeKind.
 	TypeOutcome Type = "outcome"
