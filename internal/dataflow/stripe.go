@@ -62,8 +62,15 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 			reportOverdue()
 		}
 	}
-	stripeCount := int(request.StripeCount)
+	// A stripe that needs a new connection waits for the manifest of stripe 0, because it may be empty.
+	stripeCount, eagerCount := int(request.StripeCount), max(attempt.CountIdleConns(), 1)
+	chunkCounts := make(chan int, stripeCount)
 	return runConcurrently(ctx, stripeCount, func(ctx context.Context, stripe int) error {
+		if stripe == 0 {
+			defer close(chunkCounts)
+		} else if stripe >= eagerCount && stripe >= <-chunkCounts {
+			return nil
+		}
 		// Protobuf merges concatenated messages.
 		encoded := append(hushpb.Marshal(request), hushpb.Marshal(&hushpb.FetchRequest{Stripe: uint32(stripe)})...)
 		return attempt.CallBulk(ctx, encoded, func(response *transport.BulkConn) error {
@@ -74,7 +81,11 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 			if err := target.acceptManifest(received.manifest); err != nil {
 				return err
 			}
-			for index, chunkCount := stripe, CountChunks(int(received.manifest.ElementCount)); index < chunkCount && err == nil; index += stripeCount {
+			chunkCount := CountChunks(int(received.manifest.ElementCount))
+			for waiting := eagerCount; stripe == 0 && waiting < stripeCount; waiting++ {
+				chunkCounts <- chunkCount
+			}
+			for index := stripe; index < chunkCount && err == nil; index += stripeCount {
 				if index > stripe {
 					received, err = readChunk(response)
 				}

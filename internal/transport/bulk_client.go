@@ -22,6 +22,13 @@ func (a *Attempt) CallBulk(ctx context.Context, request []byte, readResponse fun
 	return err
 }
 
+// CountIdleConns returns the number of concurrent calls of CallBulk that would need no handshake now.
+func (a *Attempt) CountIdleConns() int {
+	a.link.mutex.Lock()
+	defer a.link.mutex.Unlock()
+	return len(a.link.idleConns)
+}
+
 // callBulk closes conn or makes it idle, after which another call may own it.
 func (l *link) callBulk(ctx context.Context, conn *BulkConn, request []byte, readResponse func(*BulkConn) error) (hasResponse bool, err error) {
 	stopCancellation := context.AfterFunc(ctx, func() { conn.conn.Close() })
