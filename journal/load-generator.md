@@ -26,11 +26,50 @@ machine's hard limit of 20,000 file descriptors. Large runs on one host now use 
 
 25,000 members in two processes (98% of them in the background, with under 1,000 contacts) were ready in 11 s, and took 2.1 GB per process.
 
+Members used to submit as soon as they connected, so the last ones connected to a saturated network: 6,250 members on 8 cores were
+not ready after 10 s, and a waiting slice loaded the network for nothing. They now wait on the background schedule, and a ramp precedes the
+warm-up. The same set-up takes 7.0 s, in a later build. It costs the generator about 4.6 ms per member: 2.3 ms for each contact, 0.9 ms for each of
+two TLS handshakes, and 0.7 ms for the join. Reusing the join's connection would save a fifth (on paper; not built).
+
+## CPU per onion
+
+The aim was 110 µs, so that 62,000 onions/s fit in 7 cores. **It was missed: the result is about 170 µs.** The runs had 3,125 members, 94 flooding members,
+250 messages/s and 250 reports/s at 500 ms rounds, for 6 s, on 8 reserved cores of a busy machine. Equal builds differed by up to 10%.
+
+| Change | µs per onion, before and after | Kept |
+| --- | --- | --- |
+| Batched timers, one poller, and no goroutine that wakes for each step ([session-timing](session-timing.md)) | 293, 235 | Yes |
+| Two watchdog resets per round, a cached subscription, and no ping to a replica that answers others | 225, 198; and 222, 208 | Yes |
+| Huge pages for the heap, in eight pairs of several sizes | From 3% more to 14% less; 8% less on average | Yes. The servers gained nothing consistent |
+| A pool of Handler goroutines, to reuse their stacks | 198, 192; 158, 180; and 175, 180 | No |
+| All, with faster kernels and client code from the same period, in three alternate pairs | 268, 168; 243, 179; and 236, 156 | |
+
+The remaining cost, from one profile of 6,250 members without huge pages:
+
+| Work | µs per onion |
+| --- | --- |
+| The client's transactions: ratchet, trailers, CBOR, hints, and five calls per idle round | 47 |
+| Reading, decrypting, parsing and verifying frames | 34 |
+| Key set-up and cover | 25 |
+| Writing a submission, of which the kernel's loopback path is 16 | 22 |
+| Signing, sealing, hashing and scheduling | 18 |
+| The flood's reports and answers | 8 |
+| History | 5 |
+| Garbage collection, the Go scheduler and the rest | 21 |
+
+Wrong guess: that cryptography was the cost. The first profile was flat, and led by loads of cold memory: mutexes, channels and timers of a
+member who had last run 100 ms before. Cryptography and system calls are now about half, so 110 µs would need the rest to be nearly free. Replacing the clients with
+one flat state machine might do that (on paper), but would no longer test the product's client.
+
+A contact's first message in a run costs its recipient a Diffie-Hellman ratchet step of about 400 µs. The set-up could take that step,
+but real conversations alternate, so it stays in the run.
+
 ## Checking and measuring from the history
 
 Checking live would end a bad run sooner, but a merge of several hosts' runs would need a second implementation. So the generator
 only records, and one pass over the files computes every figure and violation. JSON Lines was chosen over protobuf, on paper, so
-that `grep` and a script can read it; that is how the reconnection loop in session-timing.md was found.
+that `grep` and a script can read it; that is how the reconnection loop in session-timing.md was found. Lines are decoded
+on all cores: 390,000 events take 0.75 s, and 2.1 CPU-seconds.
 
 ## Floods
 

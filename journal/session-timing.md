@@ -4,13 +4,13 @@
 
 Send-to-read time is at worst 2 rounds + L + D, where L is how long before a round's close a client fills its slots, and D is
 the time from the close to the replies. That holds only if round r's index arrives before the slots of r+1 are filled, so
-with 1 s rounds L + D must stay below 1 s. A submission that is too late is refused and costs a whole round. And the entry
+L + D must stay below a round. A submission that is too late is refused and costs a whole round. And the entry
 sees when each submission arrives, so that time must not depend on whether a slot is real: a real slot costs a ratchet step
 and an fsync, and cover costs neither.
 
 ## Options for the send time
 
-All were judged on paper, except the last.
+All were judged on paper, except the last two.
 
 | Option | Result |
 | --- | --- |
@@ -18,12 +18,40 @@ All were judged on paper, except the last.
 | Submit when the previous index has been processed | Processing takes longer when it holds a hint of the member's own, which the entry would see |
 | Fill, then send at once | A real slot is late by one fsync |
 | Fill and build early, and send at a fixed instant | A slow fill still delays the send |
-| Start with cover. Let the upper layer, on another goroutine, replace slots until a fixed instant. Then build and send | Chosen |
+| Start with cover. Let the upper layer, on another goroutine, replace slots until a fixed instant. Then build and send | The first version |
+| The same, but set up the layers' keys earlier in the round. Only sign, seal and send at that instant | Chosen |
 
 A fill that misses the instant is reported as refused, and the cover goes out on time. The time allowed for a fill adapts to the
-disk by starting it earlier, which nobody else can see. The send lead adapts only to the time from the start of the build to
+disk by starting it earlier, which nobody else can see. The send lead adapts only to the time from the planned send to
 the receipt. A test blocks the upper layer for 18 rounds and cuts the connection, and checks that the slot counts do not change.
 Not addressed: the upper layer and the builder share the CPU, so on one core a busy upper layer can delay a build.
+
+## Shortening the lead
+
+At 500 ms rounds, 97 to 99% of the indexes missed the next fill, with 3,125 members on 8 busy cores. The lead held the onions' public-key work, a 2 ms
+wait for a batch, and 45 ms of fixed margins. Each session also woke 12 times in a round, on three goroutines.
+
+The key set-up does not depend on the content, so it moved to a random earlier instant. The margins fell to 16 ms. The sessions of a process
+now share one timer and one goroutine for each 2 ms tick, which non-blocking writes allow. In one pair of runs, these together cut the median time from
+fill to close from 419 to 250 ms, and the misses from 99.5 to 44.5%. With the faster servers of a later build they are about 120 ms and under 0.5%.
+
+The spread is the share of a round over which members send. One run each, with 4,400 members at about 70% of 8 cores:
+
+| Spread | Receipt p50, p99 | Fill to close p50 | Indexes that missed |
+| --- | --- | --- | --- |
+| 0.18 | 46, 153 ms | 187 ms | 12% |
+| 0.3, kept | 21, 58 ms | 136 ms | 0.4% |
+| 0.42 | 51, 165 ms | 256 ms | 40% |
+
+Wrong guess: that a narrower spread shortens the lead. It queues submissions at the entry, and the lead follows the receipts. A wider one presumably
+collides with the previous round's index and replies. When the cores were saturated, every index missed at all three.
+
+Judged on paper, and not built:
+
+| Option | Result |
+| --- | --- |
+| Postpone the fill and the send until a late index arrives | It narrows the spread exactly when the entry is busiest |
+| Build cover completely in advance, and real slots during the fill | A quarter of the onions are built twice, the second time without a batch |
 
 ## What failed
 
@@ -31,7 +59,7 @@ Not addressed: the upper layer and the builder share the CPU, so on one core a b
   members need 4 CPU-seconds per round. On a machine with a load average of 90, batches shared the CPU and finished late
   together: 2,257 of 26,462 submissions with real slots were refused. Batches now finish in order on three quarters of the
   cores, and the lead may reach a whole round: 706 of 25,311. The load average was about 70 in that second run, so the
-  gain of each change is not separated from the other, or from the noise.
+  gain of each change is not separated from the other, or from the noise. The limit on cores went when key set-up was spread over the round.
 - **Failing over on every `UNAVAILABLE`, up to three times per submission.** It looked bounded. After a restart of the whole
   cluster, about 1% of the members missed receipts for 20 rounds: each failover made their other pending rounds old
   resubmissions, which every replica answers with `UNAVAILABLE`. Now only a first attempt causes a failover.
@@ -45,7 +73,10 @@ Not addressed: the upper layer and the builder share the CPU, so on one core a b
 | Ping only when a receipt is 150 ms late, and fail over after 300 ms more of silence | Chosen: no traffic while all is well. The timeout doubles each time that it expires |
 
 With many sessions in one process, a replica that answers any of them counts as alive for up to 10 s. Separate clients would each
-time out, so the load generator understates the reconnections that a badly overloaded replica would get.
+time out, so the load generator understates the pings that a replica with slow receipts would get, and the reconnections of a badly overloaded one.
+
+With 3,125 members and no skew, the send-to-read p99 of each second was about 1.8 s. A pause of an entry replica raised the worst second's to 3.1 s,
+and a kill to 2.8 s (one run).
 
 ## The entry's clock
 
