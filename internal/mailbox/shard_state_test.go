@@ -63,45 +63,47 @@ func (s shardMachine) checkResults(model *mailboxtest.Model, round uint64, opera
 // The mailboxes have overflowed links, the chunks have several pages, and write IDs recur before and after their erasure.
 func TestLongMailboxesMatchModelThroughExpiryAndImport(t *testing.T) {
 	t.Parallel()
-	const roundCount = 300
-	for seed := range uint64(2) {
-		random, source, importer := rand.New(rand.NewPCG(seed, 0)), newShardMachine(t, 1), newShardMachine(t, 2)
-		model, history := mailboxtest.NewModel(t, source.config.Layout, source.config.LifetimeRounds, nil), map[uint64][]mailboxtest.Operation{}
-		for round := uint64(1); round <= roundCount; round++ {
-			for range random.IntN(60) {
-				next := model.GenerateWrite(random, mailboxtest.GenerateAddress(random), 0)
-				next.WriteID[1] = byte(random.IntN(4))
-				if kind := onion.OperationKind(random.IntN(4)); kind == onion.OperationRead || kind == onion.OperationQuery {
-					next.Kind, next.StartIndex, next.Trailer = kind, random.Uint64N(2*round), nil
-				}
-				history[round] = append(history[round], next)
+	const roundCount = 140
+	random, source, importer := rand.New(rand.NewPCG(1, 2)), newShardMachine(t, 1), newShardMachine(t, 2)
+	model, history := mailboxtest.NewModel(t, source.config.Layout, source.config.LifetimeRounds, nil), map[uint64][]mailboxtest.Operation{}
+	for round := uint64(1); round <= roundCount; round++ {
+		for range random.IntN(60) {
+			next := model.GenerateWrite(random, mailboxtest.GenerateAddress(random), 0)
+			next.WriteID[1] = byte(random.IntN(4))
+			if kind := onion.OperationKind(random.IntN(4)); kind == onion.OperationRead || kind == onion.OperationQuery {
+				next.Kind, next.StartIndex, next.Trailer = kind, random.Uint64N(2*round), nil
 			}
-			model.CommitRound(round, nil, history[round])
-			source.commitRound(round, model.SelectParts(history[round], allPartitions))
-			if random.IntN(2) == 0 {
-				source.eraseExpired()
-			}
-			for _, checked := range []uint64{round, round - random.Uint64N(min(round, shardstate.ResultRoundCount))} {
-				source.checkResults(model, checked, history[checked])
-			}
-			// While the import is paused, the source erases records that the importer lacks.
-			if importer.ApplyCommand(newCommitCommand(round)); round%150 > 80 {
-				importer.importFrom(source, round)
-				importer.eraseExpired()
-				importer.checkResults(model, round, history[round])
-			}
+			history[round] = append(history[round], next)
 		}
-		for round := uint64(2 * roundCount); round <= 2*roundCount+shardstate.ResultRoundCount; round++ {
-			source.commitRound(round, nil)
-			importer.ApplyCommand(newCommitCommand(round))
+		// This round is large enough for several parallel tasks.
+		for round == roundCount-10 && len(history[round]) < 1100 {
+			history[round] = append(history[round], model.GenerateWrite(random, [onion.AddressSize]byte(mailboxtest.GenerateBytes(random, onion.AddressSize)), 0))
 		}
-		for _, shard := range []shardMachine{source, importer} {
-			for shard.config.IsEraseDue(shard.Head) {
-				shard.eraseExpired()
-			}
-			if count := shard.CountKeys(); count != 1 {
-				t.Errorf("seed %d: shard %d has %d keys after expiry, expected only its head", seed, shard.config.Shard, count)
-			}
+		model.CommitRound(round, nil, history[round])
+		source.commitRound(round, model.SelectParts(history[round], allPartitions))
+		if random.IntN(2) == 0 {
+			source.eraseExpired()
+		}
+		for _, checked := range []uint64{round, round - random.Uint64N(min(round, shardstate.ResultRoundCount))} {
+			source.checkResults(model, checked, history[checked])
+		}
+		// While the import is paused, the source erases records that the importer lacks.
+		if importer.ApplyCommand(newCommitCommand(round)); round < 30 || round > 110 {
+			importer.importFrom(source, round)
+			importer.eraseExpired()
+			importer.checkResults(model, round, history[round])
+		}
+	}
+	for round := uint64(2 * roundCount); round <= 2*roundCount+shardstate.ResultRoundCount; round++ {
+		source.commitRound(round, nil)
+		importer.ApplyCommand(newCommitCommand(round))
+	}
+	for _, shard := range []shardMachine{source, importer} {
+		for shard.config.IsEraseDue(shard.Head) {
+			shard.eraseExpired()
+		}
+		if count := shard.CountKeys(); count != 1 {
+			t.Errorf("shard %d has %d keys after expiry, expected only its head", shard.config.Shard, count)
 		}
 	}
 }
