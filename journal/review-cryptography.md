@@ -1,6 +1,6 @@
 # Review of the cryptographic code
 
-Two language models that wrote none of the code read it in turn, against the format pages and the invariants. **This is not an audit.**
+Three language models that wrote none of the code read it in turn, against the format pages and the invariants. **This is not an audit.**
 
 The first read `onion`, `franking`, `client`, the kernels and their generator, and the mix, task graph, transport, directory, report,
 invite, member link, session, moderation and mailbox shard code. It did not read the generated assembly or the entry's admission
@@ -8,6 +8,7 @@ code, and read libsignal only where hostile input could cause a panic. Constant 
 
 The second read the first one's fixes, the entry's listener, join and admission code, the console's authorization, the pages' local
 APIs (not their JavaScript) and the command agent. Nobody else has reviewed its own fixes, 9 to 19, or the later 20 and 21.
+The third has [its own section](#third-review-after-the-speed-work).
 
 ## Fixed findings
 
@@ -90,3 +91,53 @@ These follow from reasoning and have no test. `docs/threat-model.md` states them
   (`TestSuspensionReachesEveryShardWithinThreeRounds`, added here).
 - The existing tests can fail. Each of these changes broke at least one: removing the tag check, the hop signature check, the sender
   binding check, the member signature check or the weak key check; moving the expiry by one round; shortening directory retention.
+
+## Third review: after the speed work
+
+A third model read the changes from 3b36e2e to 37b1c11 in the kernels and their generator, `onion`, `franking`, signed documents,
+joins, revocations, report intake, hints and padding, the mix's shuffle and bindings, bulk calls' authorization, and the session,
+with its later slot allowance. It did not read the generated assembly, and judged constant time from the source. Nobody has reviewed its fixes.
+Each test fails without its fix.
+
+| # | Severity | Finding | Fix | Test |
+| --- | --- | --- | --- | --- |
+| 22 | High | An invite's four addresses derived from its secret, and a member's key follows the join from the same IP address. With 108 replicas, two members of one invite joined at the same replica 27 times as often as two others (calculated). An entry that had seen a code could exclude 96% of the other members | Every invite lists the same addresses | `TestAddressesAreIndependentOfTheInvite` |
+| 23 | Medium | Reports and joins shared the key cache. A join request needs no invite and can name any key, and a cached key took 24 µs where another took 65. So timing showed whose messages had been reported. The difference was measured in the function, not over a network | `Verify` has no cache. `VerifyCached` serves operators' keys, and members' keys only at the entry, after `Hello` | `TestReportsAndJoinsCacheNoMemberKey` |
+| 24 | Low | With 4 hints a round and 8 slots, ordinals still followed the slot index. Equal hints at one address told the exit how many other flows the writer had, and delayed the reader | Each channel counts its own ordinals, from a random one | `TestHintsAreIndependentOfOtherFlows` |
+| 25 | Low | A copy of a prepared `onion.Request` could seal a second onion under the same AES-GCM keys and nonces. No caller made one | Copies share the contexts, so the second call panics | `TestPreparedRequestSealsOnlyOnce` |
+
+### Options, judged on paper
+
+- Finding 22: a client could fetch the topology and then join at a random replica, but its first connection would leak the same.
+  Listing every replica makes a code too long. The fix sends a process's first join to one of four replicas, at 1.3 ms of CPU each.
+  An invite from before a change of those addresses still shows its age.
+- Finding 23: separate caches for joins and reports would leave a report's own time dependent on its sender. Without a cache, a repeated
+  sender costs about 7 µs more in a batch, and moderation no longer holds 135 MB of tables for keys that it sees once.
+
+### Checks without a finding
+
+- The AVX2 carry chains and lookup, the Barrett reduction, the nonce derivation, the comb and the lanes' hash inputs were traced by reading.
+  Every vector kernel ends in `VZEROUPPER`, and its gate covers the features that it requires. `go generate` reproduces all seven files.
+  The kernel, onion and franking tests pass with AVX-512 off, with AVX2 off too, and with `-tags purego` (all with `-short`).
+- A cached table is immutable and depends only on the key's exact bytes, so nobody can poison it. Eviction costs only time.
+- Each lane checks its own equation, so one report cannot change another's verdict. A property test in `internal/moderation` mixes every kind.
+- ZIP 215 lets only a document's signer make a second valid signature, and a directory's identity is the hash of its payload. The genesis accepts an
+  identity key of small order, for which anyone can sign. That equals an operator publishing its key, and `crypto/ed25519` had the same weakness.
+- A draft's round and directory are fixed before its keys are prepared, and both are in HPKE's `info`. Each preparation draws new cover seeds.
+- `index_delay_ms` follows from the next planned send and the round trip. Neither depends on the fill.
+
+| Measurement, after the fixes | Samples | AUC |
+| --- | --- | --- |
+| Real and cover submissions, by order of arrival (`hush-bench privacy`, two runs) | 5,494 and 1,348 | 0.506 and 0.526, each within its interval |
+| The same, by lateness: one session on 2 reserved cores, with an fsync in each real fill, 60 ms rounds and the tests' fake entry (7 runs, uncommitted test) | 4,325 | 0.493; runs from 0.448 to 0.539 |
+| The same, by the gap from the previous arrival modulo 1 ms (6 runs) | 3,707 | 0.513; runs from 0.492 to 0.536 |
+| A repeated sender and single senders, by verification time at the console (two runs) | 400 and 2,000 | 0.591 (0.534 to 0.648) and 0.508 (0.483 to 0.533) |
+
+A wrong guess: Go's idle timers fire whole milliseconds after the last wake-up, so an fsync was expected to shift a real submission's phase.
+The second and third rows show no such shift. The 0.591 did not recur with five times the samples, and reading found no step that depends on the sender.
+
+### What remains
+
+- A report takes its reporter's only slot in every other round. If that member is reading one mailbox in every round, the exit sees the reads
+  pause in the rounds of the fragments. Reports displaced other work before too. Only a slot reserved in every client would hide it.
+- A channel's fifth write in one round repeats an ordinal. That needs a catch-up or a boost, which the exit can already infer from the write count.
