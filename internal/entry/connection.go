@@ -44,7 +44,7 @@ type connection struct {
 	closeCause *refusal
 }
 
-// sendToEach calls send for each recipient, in parallel. It leaves a quarter of the cores to admission and Raft.
+// sendToEach calls send for each recipient, in parallel. It leaves one core in four to admission and Raft.
 func sendToEach[T any](recipients []T, send func(T)) {
 	sendChunk := func(chunk []T) error {
 		for _, recipient := range chunk {

@@ -94,7 +94,9 @@ func (l *testLink) takeFrame(matches func(*hushpb.ServerFrame) bool) *hushpb.Ser
 			return frame
 		}
 		frame := new(hushpb.ServerFrame)
-		testutil.RequireNoError(l.t, l.conn.ReadFrame(frame))
+		if err := l.conn.ReadFrame(frame); err != nil {
+			l.t.Fatalf("cannot read a frame: %v; the last unread frames are %v", err, l.unread[max(len(l.unread)-2, 0):])
+		}
 		testutil.RequireNoError(l.t, l.store.Merge(frame.PublicState))
 		l.unread = append(l.unread, frame)
 	}

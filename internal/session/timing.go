@@ -44,10 +44,12 @@ func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	return minLead + time.Duration(t.spreadPosition*sendSpread*float64(t.roundInterval))
 }
 
-// computeIndexDelay returns how long after a submission the entry may delay an index. The entry sees it,
-// so it leaves a fixed fifth of a round, and not the fill allowance, before the next submission.
+// computeIndexDelay returns how long after reading a submission the entry may delay an index. Under load,
+// the submission and the index also wait in queues, which answerDelay includes. The entry sees the
+// result, so it is coarse, and a fixed fifth of a round stands for the fill allowance.
 func (t *timing) computeIndexDelay(untilNextSend, roundTrip time.Duration) time.Duration {
-	return max(untilNextSend-t.roundInterval/5-roundTrip, 0)
+	margin := t.roundInterval/5 + max(roundTrip, time.Duration(t.answerDelay))
+	return max(untilNextSend-margin, 0).Truncate(t.roundInterval / 20)
 }
 
 // planSteps prepares at a random instant, so that a process with many sessions does that work evenly.

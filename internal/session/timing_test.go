@@ -24,3 +24,15 @@ func TestDelayEstimateHalvesWhileFarAboveItsSamples(t *testing.T) {
 		t.Errorf("the estimate is %v after 3 samples of 20ms, expected at most 150ms", time.Duration(estimate))
 	}
 }
+
+func TestIndexDelayLeavesTimeForQueues(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct{ roundTrip, answerDelay, expected time.Duration }{
+		{5 * ms, 20 * ms, 375 * ms}, {5 * ms, 255 * ms, 125 * ms}, {150 * ms, 50 * ms, 250 * ms}, {5 * ms, 450 * ms, 0},
+	} {
+		steps := timing{roundInterval: 500 * ms, answerDelay: delayEstimate(test.answerDelay)}
+		if actual := steps.computeIndexDelay(500*ms, test.roundTrip); actual != test.expected {
+			t.Errorf("%+v: index delay is %v", test, actual)
+		}
+	}
+}
