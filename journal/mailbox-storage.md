@@ -13,13 +13,14 @@ same bytes for a round even after later rounds and erasures.
 | Records keyed by address | On paper: every LSM level rewrites the record bytes, and a commit copies them from a staging area |
 | Link at staging, undo at abort | On paper: saves a Raft commit before the results, but puts the linking before the index, which a reader waits for |
 | A key space per time period, dropped whole | On paper: free expiry, but every lookup probes every period |
-| Records keyed by (round, address, write ID), plus small links keyed by address | Chosen |
+| Records keyed by (round, address, write ID), plus small links keyed by address | Chosen first |
+| Pages of records keyed by round, plus one key per mailbox | [Chosen later](#pages-and-one-key-per-mailbox) |
 
-The chosen key makes staging idempotent, gives the canonical order, and makes abort and expiry range deletions. An
-expired key names the mailbox to trim. Links carry their round, so a binary search gives a mailbox as of any round.
+A key that begins with the round makes staging idempotent, gives the canonical order, and makes abort and expiry range deletions. An
+expired record names the mailbox to trim. Links carry their round, so a binary search gives a mailbox as of any round.
 Expiry is a filter on that view; erasure trails it and can change no result.
 
-## Measurements
+## Measurements of the first layout
 
 `BenchmarkStorage`, one run each, on a machine at load average 40 to 150. Read cost is process CPU time per uniformly
 random read. The pairs are 400,000 and 4,000,000 records.
@@ -41,7 +42,7 @@ random read. The pairs are 400,000 and 4,000,000 records.
 - One lookup iterator per table, instead of one for all, gave 43 to 53 against 49 to 64 µs of wall time in three
   alternating runs. That is within the noise.
 
-## Ten times the records
+## Ten times the records in the first layout
 
 The goal is a read latency and a restart time within 2x, and constant memory. Single runs gave 37 and 80 µs per read,
 and 0.34 and 0.82 s to open. `BenchmarkStorage` now fills both databases first, alternates three runs, and omits fsync,
@@ -68,7 +69,63 @@ whose latency on the shared disk hid everything else. The machine was still shar
 Not measured: files larger than the page cache, more than Pebble's 1,000 open files (about 12 million records), reads
 that favor recent records, and the restart of a whole process.
 
+## Pages and one key per mailbox
+
+With 500 ms rounds, the goals were 25 ms to stage, 25 ms from the decision to the results, and 1.5 cores for three
+replicas. `BenchmarkBurst` gave the first layout (commit 3b36e2e, records of 1 KB) 46 ms, 129 ms and 3.6 cores: 22% of
+the CPU went to lookups and 19% to flushes and compactions. Both scale with the number of keys, and a record had four.
+
+Each row adds to the one above. They are single runs of 40 to 60 rounds on 8 cores of a busy machine, and differences
+under about 15% are noise. The last two rows also have a faster transport between the exit and the shard.
+
+| Change | Cores | Stage, ms | Decision to results, ms |
+| --- | --- | --- | --- |
+| Pages of 8 records; the last 8 links inside the mailbox's key; acknowledgements signed in batches | 2.40 | 37 | 68 |
+| Commands under Pebble's 1 MiB limit for reusing a batch (batch buffers were 35% of all allocation); a file for each key table; fewer compactions | 2.12 | 32 | 70 |
+| A flush is not split by size; a bounded iterator for each recent round | 1.91 | 31 | 65 |
+| 256 KiB file writes; tasks of 512 lookups; reports encoded in parallel | 1.94 | 34 | 65 |
+| 32 MiB files instead of 8 MiB | 1.82 | 35 | 60 |
+| Records read in log order, with one iterator (chosen; three runs) | 1.69 to 1.82 | 32 to 38 | 58 to 70 |
+
+Alternating with the last row, the first layout took 3.31 to 3.42 cores, 45 to 53 ms and 118 to 125 ms.
+
+`BenchmarkStorage`, three runs each, at 400,000 and at 4,000,000 records:
+
+| Variant | Uniform read, µs | Realistic read, µs | Commit, µs |
+| --- | --- | --- | --- |
+| First layout | 39 to 68; 110 to 129 | 21 to 44; 39 to 51 | 15 to 16; 24 to 28 |
+| Pages, 8 MiB files | 31 to 40; 71 to 72 | 13 to 16; 22 to 23 | 7 to 8; 11 to 15 |
+| and unsplit flushes, an iterator for each round | 29 to 34; 46 to 65 | 11 to 13; 16 to 19 | 6 to 7; 9 to 12 |
+| and 32 MiB files | 26 to 35; 52 to 59 | 12 to 14; 16 to 21 | 6 to 8; 10 to 12 |
+| The same with two index levels and no filters in level 5 (rejected) | 28 to 34; 52 to 62 | 12 to 14; 23 to 28 | 6 to 8; 20 to 22 |
+| 32 MiB files, records read in log order (chosen) | 23 to 27; 35 to 50 | 12 to 14; 17 to 18 | 7; 9 to 11 |
+
+Reads, restart and memory now [meet their goal](../docs/mailbox.md#measurements). **The three goals of the burst are
+missed.** A median round of the third row took, in ms: fetch 7.5, sort 6, stage 30, decision and indexes 7, apply 37,
+results 24, transfer 7. Of the apply step, 21 ms were the three replicas' parallel lookups on the same 8 cores. The
+profile is now flat: a mailbox lookup costs about 4.5 µs, spread over Pebble's levels, and doubles as the shard grows.
+Each record is also copied about ten times through protobuf, gRPC and Pebble.
+
+### What failed, and what was left
+
+- **Huge pages.** Single loads seemed to take 200 ns, so I suspected TLB misses. `MADV_HUGEPAGE` on the heap changed
+  nothing: 318 and 325 ms of CPU per round against 318 and 326. I did not check how many huge pages the kernel granted.
+- **Large writes** are four times cheaper in `dd` (2.6 against 0.7 GB/s). The blob writer fell from 76 to between 33
+  and 64 ms of CPU per round, which the total does not resolve.
+- **Small files.** Pebble counts referenced blobs in a table's size, so a target of 8 MiB gave 1,161 files at 4,000,000
+  records, against about 260. For the same reason the pages fill the last level and the mailboxes stay above it, where
+  bloom filters are used.
+- **Expiry** costs 29 ms per round on two cores, in commands of 25 ms (at most 60), behind one of which a round can wait.
+- On paper, computing the results during the decision would hide about 15 ms, but needs a second way to link a round.
+- On paper, intake entries that refer to pages would save 0.1 cores, but reports outlive their records by two days.
+
+Not measured: files larger than the page cache, filters larger than the block cache (about 100 million mailboxes), a
+snapshot transfer during the burst, and a burst longer than 135 s.
+
 ## Checking the tests
+
+`TestLongMailboxesMatchModelThroughExpiryAndImport` passed on its first run. It caught five of five planted bugs in
+overflowed links, their erasure, export and import.
 
 `TestSimulation` passed on its first run, so I planted seven bugs. Six failed within two seeds: later rounds visible, no
 deduplication, staging before the import ends, imported reports behind the intake cursor, early erasure, and staging
