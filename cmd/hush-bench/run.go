@@ -101,7 +101,7 @@ func (o *runOptions) runWorkload(command *cobra.Command, workloadPath string) (e
 	if err != nil {
 		return err
 	}
-	return printSummary(command.OutOrStdout(), o.isJSON, historyPaths...)
+	return printSummary(command.OutOrStdout(), o.isJSON, historyPaths)
 }
 
 func (o *runOptions) loadWorkload(workloadPath string) (*workload.Workload, error) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,22 +11,24 @@ import (
 
 func newSummarizeCommand() *cobra.Command {
 	var isJSON bool
+	var faultTimes []time.Duration
 	command := &cobra.Command{
 		Use:     "summarize HISTORY...",
 		Short:   "Merge the history files of one run, check them and print the figures",
 		Example: "  hush-bench summarize slice-*.jsonl.zst --json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return printSummary(command.OutOrStdout(), isJSON, paths...)
+			return printSummary(command.OutOrStdout(), isJSON, paths, faultTimes...)
 		},
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print the summary as JSON")
+	command.Flags().DurationSliceVar(&faultTimes, "fault-at", nil, "`times` in the phases of faults that were injected by other means, such as 100s,200s")
 	return command
 }
 
 // printSummary returns an error if there is any violation.
-func printSummary(output io.Writer, isJSON bool, historyPaths ...string) error {
-	result, err := summary.SummarizeFiles(historyPaths...)
+func printSummary(output io.Writer, isJSON bool, historyPaths []string, faultTimes ...time.Duration) error {
+	result, err := summary.SummarizeFiles(historyPaths, faultTimes...)
 	if err != nil {
 		return err
 	}

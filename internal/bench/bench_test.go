@@ -52,7 +52,7 @@ func TestTwoSlicesShareAnInvite(t *testing.T) {
 	}
 	testutil.RequireNoError(t, running.Wait())
 
-	result, err := summary.SummarizeFiles(paths...)
+	result, err := summary.SummarizeFiles(paths)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, result.WriteText(t.Output()))
 	if result.ViolationCount != 0 || result.Messages["read"] != expectedReadCount {

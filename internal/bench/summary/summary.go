@@ -3,6 +3,8 @@
 package summary
 
 import (
+	"time"
+
 	"hushmarket.example/hush/internal/bench/check"
 	"hushmarket.example/hush/internal/bench/history"
 )
@@ -104,9 +106,13 @@ type Usage struct {
 	PeakBytes uint64 `json:"peak_bytes"`
 }
 
-// SummarizeFiles merges and checks the history files of one run.
-func SummarizeFiles(paths ...string) (*Summary, error) {
+// SummarizeFiles merges and checks the history files of one run. externalFaultTimes are the times, from
+// the start of the first phase, of faults that the histories do not record. They excuse no violation.
+func SummarizeFiles(paths []string, externalFaultTimes ...time.Duration) (*Summary, error) {
 	checker, figures := check.New(), &sliceState{totals: newTotals()}
+	for _, faultTime := range externalFaultTimes {
+		figures.faults = append(figures.faults, history.Event{Time: faultTime, Kind: "external"})
+	}
 	if err := history.VisitFiles(paths, checker, figures); err != nil {
 		return nil, err
 	}

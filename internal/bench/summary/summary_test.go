@@ -67,7 +67,7 @@ func TestFiguresOfMergedSlices(t *testing.T) {
 	for number := range uint64(21) { // 10 s have 20 slots
 		overSlotRate = append(overSlotRate, buildDelivery(number+10, 2, 0, 7*time.Second)...)
 	}
-	summary, err := SummarizeFiles(first, writeHistory(t, 1, 2, overSlotRate...))
+	summary, err := SummarizeFiles([]string{first, writeHistory(t, 1, 2, overSlotRate...)})
 	testutil.RequireNoError(t, err)
 	for name, expected := range map[string]string{
 		SendToRead:             `{"count":3,"p50_ms":2000.0,"p99_ms":"inf","max_ms":"inf"}`,
@@ -84,7 +84,7 @@ func TestFiguresOfMergedSlices(t *testing.T) {
 	if summary.OnionsPerSecond != 1000 || summary.ServerXPerOnion != 2 {
 		t.Errorf("%v onions/s at %v X, expected 1000 at 2", summary.OnionsPerSecond, summary.ServerXPerOnion)
 	}
-	if _, err := SummarizeFiles(first, first); err == nil {
+	if _, err := SummarizeFiles([]string{first, first}); err == nil {
 		t.Error("one slice was accepted twice")
 	}
 }
@@ -97,7 +97,7 @@ func TestOwnPostsAndReportsAreOfferedLoad(t *testing.T) {
 			events = append(events, history.Event{Type: history.TypeSend, Member: 1, Message: number + 2, Group: 1, Recipients: []int{2}})
 		}
 		events = append(events, history.Event{Type: history.TypeReport, Member: 1, Report: 1, Message: 1, Kind: history.ReportSampled})
-		if count := testutil.RequireValue(SummarizeFiles(writeHistory(t, 0, 1, events...))).Members["over_slot_rate"]; count != expected {
+		if count := testutil.RequireValue(SummarizeFiles([]string{writeHistory(t, 0, 1, events...)})).Members["over_slot_rate"]; count != expected {
 			t.Errorf("with %d posts, %d members are over their slot rate, expected %d", postCount, count, expected)
 		}
 	}
@@ -110,7 +110,7 @@ func TestStagesAddUpToTheLatency(t *testing.T) {
 	for index := range 20_000 { // These span many of the reader's chunks.
 		events = append(events, history.Event{Time: time.Second, Type: history.TypeReceipt, Member: 2, IsIndexLate: index%4 == 0})
 	}
-	summary, err := SummarizeFiles(writeHistory(t, 0, 1, events...))
+	summary, err := SummarizeFiles([]string{writeHistory(t, 0, 1, events...)})
 	testutil.RequireNoError(t, err)
 	for index, name := range []string{StageSlotWait, StageWriteToIndex, StageIndexToRead, StageReadToDisplay} {
 		if expected := Latency(index+1) * Latency(100*time.Millisecond); summary.Latencies[name].Max != expected {
@@ -119,5 +119,15 @@ func TestStagesAddUpToTheLatency(t *testing.T) {
 	}
 	if count := summary.Latencies[Receipt].Count; count != 20_000 || summary.LateIndexShare != 0.25 {
 		t.Errorf("%v of %d submissions had a late index, expected 0.25 of 20000", summary.LateIndexShare, count)
+	}
+}
+
+func TestExternalFaultSelectsItsWindow(t *testing.T) {
+	path := writeHistory(t, 0, 1, buildDelivery(1, 1, time.Second, 3*time.Second)...)
+	summary := testutil.RequireValue(SummarizeFiles([]string{path}, 10*time.Second, 20*time.Second))
+	for index, expected := range []int{1, 0} {
+		if count := summary.Faults[index].Latencies[SendToRead].Count; count != expected {
+			t.Errorf("the window of fault %d has %d messages, expected %d", index, count, expected)
+		}
 	}
 }
