@@ -91,7 +91,12 @@ func runHandshake(ctx context.Context, stream *tls.Conn, readLimit int) (*Conn, 
 // ReadFrame decodes the next frame into message. It returns io.EOF if the peer closed between frames.
 // After netpoll.ErrWouldBlock, the next call continues the frame.
 func (c *Conn) ReadFrame(message proto.Message) error {
-	return c.partial.readFrame(c.stream, c.ReadLimit, message)
+	return c.ReadFrameFunc(func(body []byte) error { return proto.Unmarshal(body, message) })
+}
+
+// ReadFrameFunc is ReadFrame with another decoder, which must not retain body.
+func (c *Conn) ReadFrameFunc(decode func(body []byte) error) error {
+	return c.partial.readFrame(c.stream, c.ReadLimit, decode)
 }
 
 // partialFrame holds the bytes that have been read of the next frame.
@@ -102,7 +107,7 @@ type partialFrame struct {
 	body *[]byte
 }
 
-func (f *partialFrame) readFrame(reader io.Reader, sizeLimit int, message proto.Message) error {
+func (f *partialFrame) readFrame(reader io.Reader, sizeLimit int, decode func([]byte) error) error {
 	err := f.readRemainder(reader, sizeLimit)
 	if err != nil {
 		if f.headerLength > 0 && errors.Is(err, io.EOF) {
@@ -110,7 +115,7 @@ func (f *partialFrame) readFrame(reader io.Reader, sizeLimit int, message proto.
 		}
 		return err
 	}
-	if err = proto.Unmarshal(*f.body, message); err != nil {
+	if err = decode(*f.body); err != nil {
 		err = fmt.Errorf("%w: %w", ErrMalformedFrame, err)
 	}
 	bufferPool.Put(f.body)

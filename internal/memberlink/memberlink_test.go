@@ -194,7 +194,7 @@ func FuzzReadFrame(f *testing.F) {
 		const sizeLimit = 256
 		reader := bytes.NewReader(input)
 		var frame hushpb.ClientFrame
-		err := new(partialFrame).readFrame(reader, sizeLimit, &frame)
+		err := new(partialFrame).readFrame(reader, sizeLimit, func(body []byte) error { return proto.Unmarshal(body, &frame) })
 		size := len(input) - reader.Len() - headerSize
 		if size > sizeLimit || err == nil && size != int(binary.BigEndian.Uint32(input)) {
 			t.Fatalf("read %d bytes after header %x", size, input[:headerSize])
@@ -203,7 +203,7 @@ func FuzzReadFrame(f *testing.F) {
 		var resumed hushpb.ClientFrame
 		interrupted, resumedErr := &interruptedReader{reader: bytes.NewReader(input)}, error(netpoll.ErrWouldBlock)
 		for errors.Is(resumedErr, netpoll.ErrWouldBlock) {
-			resumedErr = partial.readFrame(interrupted, sizeLimit, &resumed)
+			resumedErr = partial.readFrame(interrupted, sizeLimit, func(body []byte) error { return proto.Unmarshal(body, &resumed) })
 		}
 		if fmt.Sprint(resumedErr) != fmt.Sprint(err) || !proto.Equal(&resumed, &frame) {
 			t.Fatalf("interrupted reads give %v and error %v, expected %v and error %v", &resumed, resumedErr, &frame, err)
