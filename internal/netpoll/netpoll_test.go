@@ -16,14 +16,33 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
+// transportMode selects the implementation under test.
+type transportMode struct{ hidesDescriptor bool }
+
+// A Socket without a descriptor runs the same code on Linux as every Socket does on other systems.
+func TestSocket(t *testing.T) {
+	for name, mode := range map[string]transportMode{"native": {}, "portable": {hidesDescriptor: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Run("bytes keep their order through the backlog", mode.testByteOrder)
+			t.Run("a peer that does not read is disconnected", mode.testPeerThatDoesNotRead)
+			t.Run("closed sockets do not disturb others", mode.testDescriptorReuse)
+			t.Run("a socket stays usable after Serve", mode.testUseAfterServe)
+		})
+	}
+}
+
 // connectPair returns the ends of a TCP connection whose kernel buffers are small.
-func connectPair(t *testing.T, maxBacklogSize int, writeTimeout time.Duration) (*Socket, *net.TCPConn) {
+func (m transportMode) connectPair(t *testing.T, maxBacklogSize int, writeTimeout time.Duration) (*Socket, *net.TCPConn) {
 	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	peer := testutil.RequireValue(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
 	raw := testutil.RequireValue(listener.Accept()).(*net.TCPConn)
 	testutil.RequireNoError(t, errors.Join(raw.SetWriteBuffer(128<<10), peer.SetReadBuffer(128<<10), peer.SetDeadline(time.Now().Add(time.Minute))))
-	socket := NewSocket(raw, maxBacklogSize, writeTimeout)
+	var conn net.Conn = raw
+	if m.hidesDescriptor {
+		conn = struct{ net.Conn }{raw}
+	}
+	socket := NewSocket(conn, maxBacklogSize, writeTimeout)
 	t.Cleanup(func() { socket.Close(); peer.Close() })
 	return socket, peer
 }
@@ -51,11 +70,11 @@ func startEcho(t *testing.T, poller *Poller, socket *Socket, peer net.Conn) <-ch
 }
 
 // Each peer reads only after it has written everything, so its socket must use the backlog.
-func TestBytesKeepTheirOrderThroughTheBacklog(t *testing.T) {
+func (m transportMode) testByteOrder(t *testing.T) {
 	var poller Poller
 	var peers errgroup.Group
 	for index := range 8 {
-		socket, peer := connectPair(t, 4<<20, time.Minute)
+		socket, peer := m.connectPair(t, 4<<20, time.Minute)
 		result, random := startEcho(t, &poller, socket, peer), rand.NewChaCha8([32]byte{byte(index)})
 		peers.Go(func() error {
 			for _, size := range []int{2 << 20, 100, 1 << 20} {
@@ -75,10 +94,10 @@ func TestBytesKeepTheirOrderThroughTheBacklog(t *testing.T) {
 	testutil.RequireNoError(t, peers.Wait())
 }
 
-func TestPeerThatDoesNotReadIsDisconnected(t *testing.T) {
+func (m transportMode) testPeerThatDoesNotRead(t *testing.T) {
 	var poller Poller
 	t.Run("backlog limit", func(t *testing.T) {
-		socket, peer := connectPair(t, 1<<20, time.Hour)
+		socket, peer := m.connectPair(t, 1<<20, time.Hour)
 		result := startEcho(t, &poller, socket, peer)
 		var err error
 		for count := 0; err == nil && count < 64; count++ {
@@ -89,13 +108,13 @@ func TestPeerThatDoesNotReadIsDisconnected(t *testing.T) {
 		}
 	})
 	t.Run("write timeout", func(t *testing.T) {
-		socket, peer := connectPair(t, 8<<20, time.Second)
+		socket, peer := m.connectPair(t, 8<<20, time.Second)
 		startEcho(t, &poller, socket, peer)
 		testutil.RequireValue(socket.Write(make([]byte, 8<<20)))
 		testutil.ReceiveValue(t, socket.Closed())
 	})
 	t.Run("close during a blocked write", func(t *testing.T) {
-		socket, peer := connectPair(t, 8<<20, time.Hour)
+		socket, peer := m.connectPair(t, 8<<20, time.Hour)
 		startEcho(t, &poller, socket, peer)
 		testutil.RequireValue(socket.Write(make([]byte, 8<<20)))
 		testutil.RequireValue(io.CopyN(io.Discard, peer, 1<<20))
@@ -108,10 +127,10 @@ func TestPeerThatDoesNotReadIsDisconnected(t *testing.T) {
 }
 
 // Each new socket reuses the descriptor number of a closed one that may still have an event.
-func TestClosedSocketsDoNotDisturbOthers(t *testing.T) {
+func (m transportMode) testDescriptorReuse(t *testing.T) {
 	var poller Poller
 	for index := range 2 * 64 {
-		socket, peer := connectPair(t, 1<<20, time.Minute)
+		socket, peer := m.connectPair(t, 1<<20, time.Minute)
 		result := startEcho(t, &poller, socket, peer)
 		expected, actual := slices.Repeat([]byte{byte(index)}, 10), make([]byte, 10)
 		testutil.RequireValue(peer.Write(expected))
@@ -126,11 +145,13 @@ func TestClosedSocketsDoNotDisturbOthers(t *testing.T) {
 	}
 }
 
-func TestSocketStaysWritableAfterServe(t *testing.T) {
-	socket, peer := connectPair(t, 1<<20, time.Minute)
-	if err := new(Poller).Serve(socket, func() error { return io.ErrNoProgress }); !errors.Is(err, io.ErrNoProgress) {
+func (m transportMode) testUseAfterServe(t *testing.T) {
+	socket, peer := m.connectPair(t, 1<<20, time.Minute)
+	var poller Poller
+	if err := poller.Serve(socket, func() error { return io.ErrNoProgress }); !errors.Is(err, io.ErrNoProgress) {
 		t.Fatalf("Serve gives error %v, expected that of readAvailable", err)
 	}
+	startEcho(t, &poller, socket, peer)
 	testutil.RequireValue(socket.Write([]byte("refusal")))
 	socket.WaitUntilDrained()
 	socket.Close()

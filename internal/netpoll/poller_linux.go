@@ -36,7 +36,7 @@ type Poller struct {
 // call returns an error other than ErrWouldBlock. It returns that error, after the last call.
 //
 // readAvailable must read until an error, and must block on nothing else. Read deadlines do not apply.
-// Serve may be called once for each Socket.
+// To wait for something else, return an error from readAvailable, and call Serve again afterward.
 func (p *Poller) Serve(socket *Socket, readAvailable func() error) error {
 	_ = socket.SetReadDeadline(time.Time{}) // It fails only if the read does.
 	id, err := p.addSocket(socket)
@@ -79,6 +79,9 @@ func (s *Socket) runReader() {
 func (p *Poller) addSocket(socket *Socket) (id int32, err error) {
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()
+	if socket.isPolled {
+		return p.registerDescriptor(socket.descriptor, socket)
+	}
 	socket.waitUntilDrainedLocked()
 	if socket.descriptor == noDescriptor {
 		return 0, errors.ErrUnsupported
