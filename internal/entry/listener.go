@@ -71,9 +71,9 @@ func (s *Shard) serveConnection(ctx context.Context, socket *netpoll.Socket, onR
 	hello, err := s.authenticateMember(ctx, link, conn, socket.RemoteAddr())
 	if err == nil {
 		if err = s.registerMember(conn, hello); err == nil {
+			defer s.unregisterMember(conn) // A closing connection still has a backlog, which only the memberTable bounds.
 			onRegistered()
 			err = s.readRequests(ctx, link, conn)
-			s.unregisterMember(conn)
 		}
 	}
 	if errors.Is(err, memberlink.ErrMalformedFrame) {

@@ -21,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -193,25 +194,50 @@ func TestSlotsOfOneMemberShareATreeOnlyByChance(t *testing.T) {
 	}
 }
 
+// sendHello connects a member whose key is the identity key, and returns the first answer.
+func sendHello(t *testing.T, s *Shard, onRegistered func()) (*memberlink.Conn, *hushpb.ServerFrame) {
+	network, publicKey := s.env.Network, s.env.Network.IdentityKey(directory.Entry)
+	client, server := net.Pipe()
+	t.Cleanup(func() { client.Close() })
+	s.workers.Go(func() { s.serveConnection(t.Context(), newMemberSocket(server), onRegistered) })
+	link, answer := testutil.RequireValue(memberlink.NewClient(t.Context(), client, publicKey)), new(hushpb.ServerFrame)
+	signature, err := link.SignHello(network, s.env.IdentityKey)
+	hello := &hushpb.Hello{Certificate: network.Sign(s.env.IdentityKey, &hushpb.MemberCertificate{MemberKey: publicKey}), Signature: signature}
+	testutil.RequireNoError(t, errors.Join(err, link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}), link.ReadFrame(answer)))
+	return link, answer
+}
+
 // A refused connection is not in the memberTable, so only the anonymousTable bounds it.
 func TestRefusedMemberStaysAnonymous(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newUnstartedShard(t)
-		network, publicKey := s.env.Network, s.env.Network.IdentityKey(directory.Entry)
-		client, server := net.Pipe()
-		s.workers.Go(func() {
-			s.serveConnection(t.Context(), newMemberSocket(server), func() { t.Error("a refused connection left the anonymousTable") })
-		})
-		link, err := memberlink.NewClient(t.Context(), client, publicKey)
-		if err != nil {
-			t.Fatal(err)
+		_, answer := sendHello(t, newUnstartedShard(t), func() { t.Error("a refused connection left the anonymousTable") })
+		if answer.Refusal.GetReason() != hushpb.Refusal_REASON_WRONG_SHARD {
+			t.Errorf("the answer is %v, expected WRONG_SHARD", answer)
 		}
-		signature, err := link.SignHello(network, s.env.IdentityKey)
-		hello := &hushpb.Hello{Certificate: network.Sign(s.env.IdentityKey, &hushpb.MemberCertificate{MemberKey: publicKey}), Signature: signature}
-		var answer hushpb.ServerFrame
-		err = errors.Join(err, link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}), link.ReadFrame(&answer))
-		if err != nil || answer.Refusal.GetReason() != hushpb.Refusal_REASON_WRONG_SHARD {
-			t.Errorf("the answer is %v with error %v, expected WRONG_SHARD", &answer, err)
+	})
+}
+
+// The member provokes a refusal on each connection, and does not read it.
+func TestClosingConnectionsCountAgainstTheirMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, nodeNames := newUnstartedShard(t), []string{"hop1-1"}
+		topology := &hushpb.Topology{
+			Operator: directory.Entry, Version: 1, PartitionCount: 1, Control: nodeNames, Workers: nodeNames,
+			Nodes: []*hushpb.Node{{Name: "hop1-1", PublicAddress: "192.0.2.1:1"}}, Shards: []*hushpb.Shard{{Number: 1, Replicas: nodeNames}},
+		}
+		testutil.RequireNoError(t, s.env.Store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{s.env.Network.Sign(s.env.IdentityKey, topology)}}))
+		s.metrics, s.members.byKey = newShardMetrics(nil), map[entrystate.MemberKey][]*connection{}
+		s.isServing.Store(true)
+		var links []*memberlink.Conn
+		for range 2 * maxConnectionsPerMember {
+			link, _ := sendHello(t, s, func() {})
+			testutil.RequireNoError(t, link.WriteFrame(&hushpb.ClientFrame{}))
+			links = append(links, link)
+			time.Sleep(2 * closeDelay)
+		}
+		open := slices.DeleteFunc(links, func(link *memberlink.Conn) bool { return link.ReadFrame(new(hushpb.ServerFrame)) != nil })
+		if len(open) != maxConnectionsPerMember {
+			t.Errorf("the member holds %d connections, expected %d", len(open), maxConnectionsPerMember)
 		}
 	})
 }
