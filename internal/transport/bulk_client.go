@@ -78,7 +78,14 @@ func (l *link) takeIdleConn() (conn *BulkConn) {
 }
 
 func (l *link) closeIdleConns() {
-	for idle := l.takeIdleConn(); idle != nil; idle = l.takeIdleConn() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closeIdleConnsLocked()
+}
+
+func (l *link) closeIdleConnsLocked() {
+	for _, idle := range l.idleConns {
 		idle.conn.Close()
 	}
+	l.idleConns = nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/directory"
@@ -97,6 +98,40 @@ func TestBulkConnectionIsReusedUntilItBreaks(t *testing.T) {
 	for range len(sockets) {
 		(<-sockets).Close()
 	}
+	testutil.RequireNoError(t, callEcho(t, pool, []byte{1}))
+}
+
+// droppingSocket discards writes once isDropping is set, as a firewall does after it has lost a connection's state.
+type droppingSocket struct {
+	net.Conn
+	isDropping *atomic.Bool
+}
+
+func (s droppingSocket) Write(data []byte) (int, error) {
+	if s.isDropping.Load() {
+		return len(data), nil
+	}
+	return s.Conn.Write(data)
+}
+
+func TestFailedProbeDiscardsIdleBulkConnections(t *testing.T) {
+	pool := newPool(t, startEchoNetwork(t), directory.Entry, "hop1-2")
+	var isDropping atomic.Bool
+	pool.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil && !isDropping.Load() {
+			socket = droppingSocket{socket, &isDropping}
+		}
+		return socket, err
+	}
+	nodeNames := []string{"hop1-1"}
+	attempt, err := transport.Hedge(t.Context(), pool, nodeNames, nil, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
+		_, err := grpc_health_v1.NewHealthClient(attempt.Connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		return attempt, err
+	})
+	testutil.RequireNoError(t, errors.Join(err, callEcho(t, pool, []byte{1})))
+	isDropping.Store(true)
+	nodetest.WaitUntil(t, "the stalled connection is closed", func() bool { return pool.IsIsolatedFrom(nodeNames) && attempt.CountIdleConns() == 0 })
 	testutil.RequireNoError(t, callEcho(t, pool, []byte{1}))
 }
 

@@ -121,5 +121,8 @@ func (l *link) checkHealth() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isBusy := ctx.Err() != nil && time.Since(l.lastRead) < minSuspicionTimeout
-	l.isProbing, l.probeFailed = false, err != nil && !isBusy
+	if l.isProbing, l.probeFailed = false, err != nil && !isBusy; l.probeFailed {
+		// They have no HTTP/2 keepalive. If they stayed stalled after gRPC reconnected, no call on them would be hedged.
+		l.closeIdleConnsLocked()
+	}
 }
