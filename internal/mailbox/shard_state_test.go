@@ -1,6 +1,8 @@
 package mailbox_test
 
 import (
+	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,7 +21,7 @@ type shardMachine struct {
 	config shardstate.Config
 }
 
-func newShardMachine(t *testing.T, shard uint32) shardMachine {
+func newShardMachine(t testing.TB, shard uint32) shardMachine {
 	layout := onion.Layout{RecordBodySize: 16, RecordsPerReply: 2, TrailerSize: 8}
 	config := shardstate.Config{Shard: shard, Layout: layout, LifetimeRounds: 12, ReportRounds: 12, BatchBytes: 1500, BatchKeys: 50}
 	return shardMachine{mailboxtest.NewMachine[shardstate.Head](t, config.Apply), config}
@@ -105,5 +107,25 @@ func TestLongMailboxesMatchModelThroughExpiryAndImport(t *testing.T) {
 		if count := shard.CountKeys(); count != 1 {
 			t.Errorf("shard %d has %d keys after expiry, expected only its head", shard.config.Shard, count)
 		}
+	}
+}
+
+// Colluding members can direct a whole round at one address.
+func BenchmarkCommitToOneMailbox(b *testing.B) {
+	for _, writeCount := range []int{10_000, 100_000} {
+		b.Run(fmt.Sprint(writeCount), func(b *testing.B) {
+			random, shard := rand.New(rand.NewPCG(1, 2)), newShardMachine(b, 1)
+			model, writes := mailboxtest.NewModel(b, shard.config.Layout, 0, nil), make([]mailboxtest.Operation, writeCount)
+			for index := range writes {
+				writes[index] = model.GenerateWrite(random, [onion.AddressSize]byte{}, 0)
+				binary.BigEndian.PutUint64(writes[index].WriteID[:], uint64(index))
+			}
+			parts := model.SelectParts(writes, allPartitions)
+			for b.Loop() {
+				shard = newShardMachine(b, 1)
+				shard.config.BatchBytes = 1 << 20
+				shard.commitRound(1, parts)
+			}
+		})
 	}
 }

@@ -148,7 +148,8 @@ func (m *mailbox) loadLink(index uint64) link {
 }
 
 // listWriteIndexes returns the indexes at which a write ID is linked, ascending. There are several
-// only if it was written again after it expired and before it was erased.
+// only if it was written again after it expired and before it was erased. It may omit the links that the current
+// command has appended: their write IDs are distinct, and searching them would take quadratic time.
 func (m *mailbox) listWriteIndexes(id writeID) (indexes []uint64) {
 	if m.first < m.getTailIndex() {
 		for value := m.reader.Get(m.buildWriteIDKey(id)); len(value) > 0; {
@@ -158,7 +159,7 @@ func (m *mailbox) listWriteIndexes(id writeID) (indexes []uint64) {
 			}
 		}
 	}
-	for offset, next := range m.tail {
+	for offset, next := range m.tail[:min(len(m.tail), maxTailLength)] {
 		if next.writeID == id {
 			indexes = append(indexes, m.getTailIndex()+uint64(offset))
 		}
