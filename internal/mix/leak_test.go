@@ -1,13 +1,14 @@
 package mix
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/moderation/moderationtest"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -15,7 +16,8 @@ import (
 // A sender can unmask its own trailer. If the exit's leaf index depended on the other operations, an
 // entry that surrounds one member's onions with its own writes would count that member's writes.
 func TestExitCommitmentIsIndependentOfOtherOperations(t *testing.T) {
-	network := moderationtest.NewNetwork(512)
+	identityKeys := slices.Repeat([]ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, len(directory.Operators))
+	network := testutil.RequireValue(directory.NewNetwork(time.Unix(0, 0), identityKeys, newLongTimeoutParameters()))
 	var keys [onion.HopCount]hopKeys
 	var publicKeys [onion.HopCount][32]byte
 	for index := range keys {

@@ -30,6 +30,7 @@ const hop2 = directory.Entry + 1
 func newLongTimeoutParameters() *hushpb.Parameters {
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundIntervalMs, parameters.RoundTimeoutMs = 250, 300_000
+	parameters.CommitmentBatch = 16 // Only in a tree does an onion's trailer depend on the other inputs.
 	return parameters
 }
 
