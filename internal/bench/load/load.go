@@ -31,7 +31,7 @@ const (
 	// boostedBacklog is the number of outstanding answers from which a member is boosted for the drain.
 	boostedBacklog = 32
 	// After unboostedDrainTime, which no latency target exceeds, any member with a queue is boosted.
-	unboostedDrainTime = 5 * time.Second
+	unboostedDrainTime = 10 * time.Second
 )
 
 // Config describes a Generator.

@@ -18,8 +18,14 @@ import (
 
 const testWorkload = "version = 1\nwarmup = '0s'\nmembers.count = 3\n[[phase]]\nduration = '10s'\n"
 
-// writeHistory writes one of sliceCount slices. Members 1 and 2 are online, and 3 is offline.
+var testStart = time.Now().Add(time.Hour)
+
 func writeHistory(t *testing.T, sliceIndex, sliceCount int, events ...history.Event) string {
+	return writeHistoryFrom(t, testStart, sliceIndex, sliceCount, events...)
+}
+
+// writeHistoryFrom writes one of sliceCount slices. Members 1 and 2 are online, and 3 is offline.
+func writeHistoryFrom(t *testing.T, start time.Time, sliceIndex, sliceCount int, events ...history.Event) string {
 	network, err := directory.NewNetwork(time.Unix(0, 0), slices.Repeat([]ed25519.PublicKey{make([]byte, 32)}, 7), directory.NewDefaultParameters())
 	testutil.RequireNoError(t, err)
 	file, err := os.Create(filepath.Join(t.TempDir(), "history"))
@@ -27,7 +33,6 @@ func writeHistory(t *testing.T, sliceIndex, sliceCount int, events ...history.Ev
 	defer file.Close()
 	writer, err := history.NewWriter(file, history.Header{Workload: testWorkload, Genesis: network.Genesis, Slice: workload.Slice{Index: sliceIndex, Count: sliceCount}})
 	testutil.RequireNoError(t, err)
-	start := time.Now().Add(time.Hour)
 	for _, event := range append([]history.Event{
 		{Type: history.TypeMember, Member: 1, Presence: workload.PresenceForeground, Fingerprint: "sender"},
 		{Type: history.TypeMember, Member: 2, Presence: workload.PresenceForeground},
@@ -86,6 +91,14 @@ func TestFiguresOfMergedSlices(t *testing.T) {
 	}
 	if _, err := SummarizeFiles([]string{first, first}); err == nil {
 		t.Error("one slice was accepted twice")
+	}
+}
+
+func TestRatesOfConsecutiveSlicesDoNotAddUp(t *testing.T) {
+	receipt := history.Event{Time: time.Second, Type: history.TypeReceipt, SlotCount: 10_000}
+	summary, err := SummarizeFiles([]string{writeHistory(t, 0, 2, receipt), writeHistoryFrom(t, testStart.Add(10*time.Second), 1, 2, receipt)})
+	if testutil.RequireNoError(t, err); summary.OnionsPerSecond != 1000 {
+		t.Errorf("%v onions/s, expected 1000", summary.OnionsPerSecond)
 	}
 }
 

@@ -100,7 +100,7 @@ func (t *totals) finishSummary() *Summary {
 	t.Workload, t.Seed, t.DurationSeconds = t.workload.Name, t.workload.Seed, t.duration.Seconds()
 	t.IncludedSlices, t.TotalSlices = len(t.isSliceIncluded), t.header.Slice.Count
 	if len(t.sliceStarts) > 0 {
-		t.StartSkewSeconds = slices.MaxFunc(t.sliceStarts, time.Time.Compare).Sub(slices.MinFunc(t.sliceStarts, time.Time.Compare)).Seconds()
+		t.StartSkewSeconds = slices.MaxFunc(t.sliceStarts, time.Time.Compare).Sub(slices.MinFunc(t.sliceStarts, time.Time.Compare)).Round(100 * time.Millisecond).Seconds()
 	}
 	t.LateIndexShare = float64(t.lateIndexCount) / float64(max(t.foregroundReceiptCount, 1))
 	t.Latencies = t.computeLatencies(latencyNames, 0, t.duration)
@@ -131,8 +131,18 @@ func (t *totals) finishSummary() *Summary {
 	if t.OnionsPerSecond > 0 {
 		t.GeneratorMicrosecondsPerOnion = t.Roles[history.GeneratorRole].Cores * 1e6 / t.OnionsPerSecond
 	}
+	t.discountStartSkew()
 	summary := t.Summary
 	return &summary
+}
+
+// discountStartSkew keeps the rates of slices that did not run together from adding up. A late slice's warm-up
+// loads the network as its first phase does, so only the skew beyond it lengthens the measured period.
+func (t *totals) discountStartSkew() {
+	excessSeconds := max(t.StartSkewSeconds-time.Duration(t.workload.Warmup).Seconds(), 0)
+	for _, rate := range []*float64{&t.MessagesPerSecond, &t.OnionsPerSecond, &t.VerdictsPerSecond} {
+		*rate *= t.DurationSeconds / (t.DurationSeconds + excessSeconds)
+	}
 }
 
 func (t *totals) countRounds() {
