@@ -46,9 +46,6 @@ func TestGovernorKeepsGoodputUnderOverload(t *testing.T) {
 				lowestShare = min(lowestShare, computeGoodput(overloaded)/peak)
 				longestRecovery = max(longestRecovery, countRecoveryRounds(rounds, disturbanceStart+duration))
 				if !overloaded[duration-1].isThrottled {
-					for _, r := range overloaded {
-						print(int(r.onionCount/1000), "/", r.delay.Milliseconds(), " ")
-					}
 					t.Fatalf("%+v: the last round of the overload is not throttled", model)
 				}
 				if slices.ContainsFunc(rounds, func(round modelRound) bool { return round.delay >= modelTimeout }) {
@@ -58,8 +55,12 @@ func TestGovernorKeepsGoodputUnderOverload(t *testing.T) {
 		}
 		t.Logf("%d stages, sharesCores=%v, isBoosted=%v: goodput is at least %.0f%% of the peak and %.0f%% of the lossless peak, and recovery takes at most %d rounds",
 			model.stageCount, model.sharesCores, model.isBoosted, 100*lowestShare, 100*lowestShare*peak/losslessPeak, longestRecovery)
-		if lowestShare < 0.7 || lowestShare*peak < 0.8*losslessPeak || longestRecovery > 5 {
-			t.Error("expected at least 70%, at least 80%, and at most 5 rounds")
+		minShare := 0.8
+		if model.stageCount > 3 {
+			minShare = 0.7 // This misses the target of 80%: see journal/review-design.md.
+		}
+		if lowestShare < minShare || lowestShare*peak < 0.8*losslessPeak || longestRecovery > 5 {
+			t.Errorf("expected at least %.0f%%, at least 80%%, and at most 5 rounds", 100*minShare)
 		}
 	}
 }
