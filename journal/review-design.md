@@ -47,3 +47,29 @@ These were judged on paper.
 | `requireNoError` in `client/example_test.go` | An example cannot use an internal package |
 | Result kind 4, which no server sends; `Invite.created_unix_ms`, which no code reads | They are in version 1 of a wire format and a disk format |
 | Accessors such as `Topology` and `Status`, and methods such as `close` and `validate` | Go's convention |
+
+## Second review: tests and figures after commit 3b36e2e
+
+Another model read every edit to an existing test or workload up to fc0dd25, benchmarks apart, and commit 718e534.
+
+| Finding | Change |
+| --- | --- |
+| With `commitment_batch` 1 as the default, no server test built a tree, and `TestExitCommitmentIsIndependentOfOtherOperations` could not fail. No test's diff showed that | Most mix tests, and `smoke.toml`, use 16 |
+| The governor's model test lowered its limit from 80% of the peak goodput to 70% | 80% again for up to 3 equal stages, and for shared cores. **Deeper pipelines still miss it**: see below |
+| The drain boosted members after 5 s, which could shorten a verdict below its target of 10 s | After 10 s |
+| The rates of late slices added up, even if the slices never ran together | Skew beyond the warm-up lengthens the measured period |
+| `TestClosedConnectionHoldsNoEarlySubmission` allows 100 ms, where it allowed none | None: the wait is still bounded, and independent of the round |
+
+With 5 to 12 equally slow stages, the governor gives 71% to 79% of the model's peak, where its predecessor gave 80% with 1 s rounds.
+It settles at a delay at which some rounds are skipped. The guess that the model's new jitter caused this was wrong: without it, the least
+share is 73%. No setting that was tried meets both targets, so the governor is unchanged.
+
+| Delay budget | Least share of the peak | Longest recovery (target: 5 rounds) |
+| --- | --- | --- |
+| 1.1 s | 70% | Fails two other tests |
+| 1.25 s (current) | 71% | 5 |
+| 1.65 s | 76% | 5 |
+| 2.15 s, on 4 of the 26 chains | 82% | 6 |
+
+`deadcode` found only `franking.Verifier.VerifyReport` and `onion.NewLayers`, which are public API, and `ChangeTopology`. The detector of repeated
+lines found no copied logic. `memberlink`, `transport` and `dataflow` each keep a pool of byte buffers; their sizes differ, so they stay apart.

@@ -54,3 +54,29 @@ The test uses a 64 MiB snapshot and a 2 MiB memory limit. No shard of production
 - Closing a database with a stalled write waits until the disk is writable. The replica has stopped and logged the cause by then.
 - A change of leader restarts a snapshot transfer.
 - Anyone who keeps 512 connections busy can block one replica's console. Restrict that port to moderators' networks.
+
+## Second review: the speed work after commit 3b36e2e
+
+Another model read the changes up to fc0dd25, outside the cryptographic kernels. It found no wrong answer and no loss of data.
+Each test fails, and the benchmark is slow, on the code without its fix.
+
+| Area | Assumption | Fact | Fix | Test |
+| --- | --- | --- | --- | --- |
+| Bulk connections | A node that answers probes has working connections | Only gRPC has a keepalive of its own. After a firewall lost its state, a fetch on an idle connection would wait for the round's timeout, unhedged | A failed probe closes the idle connections | `TestFailedProbeDiscardsIdleBulkConnections` |
+| Entry | A member holds at most 4 connections | One that was being refused had left the table, and kept its write backlog for 30 s if its peer did not read | It stays in the table until it closes | `TestClosingConnectionsCountAgainstTheirMember` |
+| Session | A reader may wait for its Handler | It ran in the shared poller, so one full queue stopped every session of the process | It leaves `Poller.Serve` to wait | `TestFullDispatcherStopsOnlyItsOwnReads` |
+| Mailbox | A mailbox's tail has 8 links | During a commit it has all of the round's, and each write searched them. 100,000 writes to one address took 7.8 s | Only stored links are searched: 0.5 s (one run each) | `BenchmarkCommitToOneMailbox` |
+
+The sockets for systems other than Linux had no test on TCP. `netpoll.TestSocket` now also runs with the descriptor hidden, which selects that code.
+
+| Read, with no mismatch found | Checked |
+| --- | --- |
+| crypto/tls | A temporary read error keeps the partial record and is not sticky. `Socket.Write` takes all bytes or closes |
+| epoll | Events carry an ID and not a descriptor; every use of a descriptor holds the socket's mutex |
+| gRPC | After `ErrConnDispatched` it leaves the connection alone; its handshake deadline is cleared; `Stop` waits for the handshake's goroutine |
+| Raft | A restarted proposer has a new session ID, so it truncates an append with omitted commands. That is a valid append, and its commit index is capped at its last entry. Each index is omitted at most once |
+| Pebble | Every sync and close flushes the write buffer. `SetOptions` refreshes a batch's iterator and invalidates its position |
+| Mix | Every pooled buffer is overwritten for an invalid onion too (I5). An early binding releases nothing until the received bytes match it (I4) |
+| Moderation | The cursor waits for every pending batch, and batches that file one case commute |
+
+Left as it is: a node with any operator's certificate can make a server allocate 64 MiB before its call is authorized, as with a unary gRPC call.
