@@ -1,30 +1,41 @@
 package netpoll
 
 import (
+	"cmp"
 	"errors"
 	"net"
+	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"hushmarket.example/hush/internal/parallel"
 )
 
 const (
-	// passInterval is the least time between the starts of two passes, and so about the longest delay of a read.
+	// passInterval is the least time between the starts of two passes that are not full, and so about the longest delay of a read.
 	passInterval = 4 * time.Millisecond
 	// A pass reads at most maxPassSocketCount sockets, and about maxPassReadSize bytes from each.
 	maxPassSocketCount = 1024
 	maxPassReadSize    = 64 << 10
-	// socketsPerTask is the number of readable sockets that justifies another thread.
-	socketsPerTask = 64
-	// idleTimeoutMs bounds the time for which a Poller without sockets keeps its goroutine.
+	// socketsPerShard is the number of sockets that justifies another thread.
+	socketsPerShard = 1024
+	// idleTimeoutMs bounds the time for which a shard without sockets keeps its goroutine.
 	idleTimeoutMs = 1000
 )
 
-// Poller reads sockets. The zero value is ready to use. It holds a goroutine and a descriptor only while it has sockets.
+// Poller reads sockets. The zero value is ready to use. It holds goroutines and descriptors only while it has sockets.
 type Poller struct {
+	mutex  sync.Mutex
+	shards []*pollerShard
+}
+
+// pollerShard is one epoll instance and the goroutine that reads its sockets. Shards never wait for each other.
+type pollerShard struct {
+	// serveCount is the number of Serve calls that are assigned to the shard.
+	serveCount atomic.Int32
+
 	mutex sync.Mutex
 	// sockets is keyed by an ID, because an event may outlive its descriptor. It is nil unless runPasses runs.
 	sockets map[int32]*Socket
@@ -39,11 +50,13 @@ type Poller struct {
 // To wait for something else, return an error from readAvailable, and call Serve again afterward.
 func (p *Poller) Serve(socket *Socket, readAvailable func() error) error {
 	_ = socket.SetReadDeadline(time.Time{}) // It fails only if the read does.
-	id, err := p.addSocket(socket)
+	shard := p.assignShard()
+	defer shard.serveCount.Add(-1)
+	id, err := shard.addSocket(socket)
 	if err != nil {
 		return readAvailable() // Its reads block, as on other systems.
 	}
-	defer p.removeSocket(id, socket)
+	defer shard.removeSocket(id, socket)
 	result := make(chan error, 1)
 	socket.setReader(readAvailable, result)
 	defer socket.setReader(nil, nil)
@@ -54,6 +67,21 @@ func (p *Poller) Serve(socket *Socket, readAvailable func() error) error {
 	case <-socket.closed:
 		return net.ErrClosed
 	}
+}
+
+// assignShard increments the serveCount of the least loaded shard. There is at most one for every two cores.
+func (p *Poller) assignShard() (shard *pollerShard) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.shards) > 0 {
+		shard = slices.MinFunc(p.shards, func(a, b *pollerShard) int { return cmp.Compare(a.serveCount.Load(), b.serveCount.Load()) })
+	}
+	if shard == nil || shard.serveCount.Load() >= socketsPerShard && 2*len(p.shards) < runtime.GOMAXPROCS(0) {
+		shard = new(pollerShard)
+		p.shards = append(p.shards, shard)
+	}
+	shard.serveCount.Add(1)
+	return shard
 }
 
 func (s *Socket) setReader(readAvailable func() error, result chan error) {
@@ -76,7 +104,7 @@ func (s *Socket) runReader() {
 }
 
 // addSocket moves socket from the runtime's poller to p. After an error, socket is unchanged.
-func (p *Poller) addSocket(socket *Socket) (id int32, err error) {
+func (p *pollerShard) addSocket(socket *Socket) (id int32, err error) {
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()
 	if socket.isPolled {
@@ -99,7 +127,7 @@ func (p *Poller) addSocket(socket *Socket) (id int32, err error) {
 	return id, nil
 }
 
-func (p *Poller) registerDescriptor(descriptor int, socket *Socket) (id int32, err error) {
+func (p *pollerShard) registerDescriptor(descriptor int, socket *Socket) (id int32, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.sockets == nil {
@@ -118,7 +146,7 @@ func (p *Poller) registerDescriptor(descriptor int, socket *Socket) (id int32, e
 	return p.lastID, err
 }
 
-func (p *Poller) removeSocket(id int32, socket *Socket) {
+func (p *pollerShard) removeSocket(id int32, socket *Socket) {
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()
 	p.mutex.Lock()
@@ -130,7 +158,7 @@ func (p *Poller) removeSocket(id int32, socket *Socket) {
 }
 
 // runPasses sleeps between passes, so that a packet that arrives under load wakes no thread.
-func (p *Poller) runPasses(epoll int) {
+func (p *pollerShard) runPasses(epoll int) {
 	defer closeDescriptor(epoll)
 	events, readable := make([]unix.EpollEvent, maxPassSocketCount), make([]*Socket, 0, maxPassSocketCount)
 	for {
@@ -140,18 +168,17 @@ func (p *Poller) runPasses(epoll int) {
 		if !isRunning {
 			return
 		}
-		parallel.RunTasks((len(sockets)+socketsPerTask-1)/socketsPerTask, func(index int) {
-			for _, socket := range sockets[index*socketsPerTask : min((index+1)*socketsPerTask, len(sockets))] {
-				socket.runReader()
-			}
-		})
-		clear(sockets)
-		time.Sleep(passInterval - time.Since(startTime))
+		for _, socket := range sockets {
+			socket.runReader()
+		}
+		if clear(sockets); eventCount < len(events) {
+			time.Sleep(passInterval - time.Since(startTime))
+		}
 	}
 }
 
-// appendSockets appends the socket of each event. It stops a Poller that has no sockets.
-func (p *Poller) appendSockets(sockets []*Socket, events []unix.EpollEvent) (_ []*Socket, isRunning bool) {
+// appendSockets appends the socket of each event. It stops a shard that has no sockets.
+func (p *pollerShard) appendSockets(sockets []*Socket, events []unix.EpollEvent) (_ []*Socket, isRunning bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.sockets) == 0 {
