@@ -14,8 +14,7 @@ import (
 // Use a seed for at most one onion in a round: two onions with the same masks
 // are traceable through every hop. A retry in a later round keeps the seed and
 // the content, and derives a new tag and new mask seeds. An onion that carries
-// no franked content (cover, a read, a later fragment) uses a fresh seed and
-// nil content.
+// no franked content (cover, a read, a later fragment) uses [DrawThrowawayTag].
 type Seed [SeedSize]byte
 
 // MaskSeed keys the mask that one hop applies to one trailer. It travels in
@@ -26,6 +25,17 @@ type MaskSeed = [MaskSeedSize]byte
 func NewSeed() (seed Seed) {
 	rand.Read(seed[:])
 	return seed
+}
+
+// DrawThrowawayTag returns a random tag and random mask seeds. They are
+// indistinguishable from those of a secret seed, because HMAC is a PRF.
+func DrawThrowawayTag() (tag [TagSize]byte, maskSeeds [HopCount]MaskSeed) {
+	var random [TagSize + HopCount*MaskSeedSize]byte
+	rand.Read(random[:])
+	for i := range maskSeeds {
+		maskSeeds[i] = MaskSeed(random[TagSize+i*MaskSeedSize:])
+	}
+	return [TagSize]byte(random[:]), maskSeeds
 }
 
 // DeriveCommitmentKey returns the HMAC key of the seed's tag in round.

@@ -60,9 +60,16 @@ func PrepareRequests(network [32]byte, requests []*Request) error {
 	contexts := make([]hpkebatch.Context, HopCount*len(requests))
 	recipients, parameters := make([]*hpkebatch.PublicKey, 0, len(contexts)), make([]*hpkebatch.Parameters, 0, len(contexts))
 	for hop := range HopCount {
-		for _, request := range requests {
-			recipients = append(recipients, hopKeyCache.getValue(request.HopKeys[hop]))
-			parameters = append(parameters, parameterCache.getValue(layerInfo{network, request.DirectoryDigest, hop + 1, request.Round}))
+		var recipient *hpkebatch.PublicKey
+		var layerParameters *hpkebatch.Parameters
+		for i, request := range requests {
+			if i == 0 || request.HopKeys[hop] != requests[i-1].HopKeys[hop] {
+				recipient = hopKeyCache.getValue(request.HopKeys[hop])
+			}
+			if i == 0 || request.Round != requests[i-1].Round || request.DirectoryDigest != requests[i-1].DirectoryDigest {
+				layerParameters = parameterCache.getValue(layerInfo{network, request.DirectoryDigest, hop + 1, request.Round})
+			}
+			recipients, parameters = append(recipients, recipient), append(parameters, layerParameters)
 		}
 	}
 	if err := hpkebatch.SetupSenders(contexts, recipients, parameters); err != nil {

@@ -11,6 +11,7 @@ import (
 type batcher struct {
 	tick    time.Duration
 	runStep func([]*draft)
+	workers *workerPool
 
 	mutex sync.Mutex
 	// openBatches holds the batches that have neither started nor filled up, by their due instant.
@@ -24,7 +25,7 @@ type batch struct {
 }
 
 func newBatcher(tick time.Duration, runStep func([]*draft)) *batcher {
-	return &batcher{tick: tick, runStep: runStep, openBatches: map[instant]*batch{}}
+	return &batcher{tick: tick, runStep: runStep, workers: newWorkerPool(), openBatches: map[instant]*batch{}}
 }
 
 // addDraft schedules the step for the start of the tick that holds dueAt.
@@ -53,6 +54,6 @@ func (b *batcher) openBatch(dueAt instant) *batch {
 		b.runStep(opened.drafts)
 	})
 	b.openBatches[dueAt] = opened
-	time.AfterFunc(dueAt-readMonotonic(), opened.run)
+	time.AfterFunc(dueAt-readMonotonic(), func() { b.workers.startJob(opened.run) })
 	return opened
 }

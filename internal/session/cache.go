@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 )
@@ -26,7 +28,7 @@ type cacheEntry[T any] struct {
 	verify func() (T, error)
 }
 
-// verifyDocument returns parse(network, signed), which must be deterministic.
+// verifyDocument returns parse(network, signed), which must be deterministic. It does not retain signed.
 func (c *documentCache[T]) verifyDocument(network *directory.Network, signed *hushpb.Signed, parse func(*directory.Network, *hushpb.Signed) (T, error)) (T, error) {
 	c.mutex.RLock()
 	entry, found := c.findEntryLocked(signed)
@@ -39,7 +41,8 @@ func (c *documentCache[T]) verifyDocument(network *directory.Network, signed *hu
 		if c.generations[0] == nil || c.firstSize > cacheGenerationSize {
 			c.generations, c.firstSize = [2]map[string]cacheEntry[T]{{}, c.generations[0]}, 0
 		}
-		entry = cacheEntry[T]{signed.GetPayload(), sync.OnceValues(func() (T, error) { return parse(network, signed) })}
+		owned := proto.CloneOf(signed)
+		entry = cacheEntry[T]{owned.GetPayload(), sync.OnceValues(func() (T, error) { return parse(network, owned) })}
 		c.generations[0][string(signed.GetSignature())] = entry
 		c.firstSize += len(signed.GetSignature()) + len(entry.payload) + cacheEntryOverhead
 	}

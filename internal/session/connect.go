@@ -86,10 +86,7 @@ func (s *Session) serveConnection(ctx context.Context, connection *connection) e
 	}}})
 
 	isAttached := false
-	return connection.serveFrames(&s.config.Shared.poller, func(frame *hushpb.ServerFrame) error {
-		if err := s.dispatcher.waitForCapacity(ctx); err != nil {
-			return err
-		}
+	return connection.serveFrames(ctx, &s.config.Shared.poller, &s.dispatcher, func(frame *hushpb.ServerFrame) error {
 		if frame.PublicState != nil {
 			if err := s.config.Shared.mergeDocuments(frame.PublicState); err != nil {
 				return err

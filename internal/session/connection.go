@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -16,9 +17,9 @@ import (
 )
 
 var (
-	errUnresponsive = errors.New("the entry replica does not respond")
-	framePool       = sync.Pool{New: func() any { return new(hushpb.ServerFrame) }}
-	pingFrame       = &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Ping{Ping: new(hushpb.Ping)}}
+	errUnresponsive   = errors.New("the entry replica does not respond")
+	errDispatcherFull = errors.New("the queue of Handler calls is full")
+	pingFrame         = &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Ping{Ping: new(hushpb.Ping)}}
 )
 
 // Traffic counts a session's bytes on the wire, TLS included.
@@ -101,18 +102,33 @@ func (c *connection) readFrame() (*hushpb.ServerFrame, error) {
 	return frame, nil
 }
 
-// serveFrames calls handleFrame for each frame, until that or the link fails, and returns the cause.
-func (c *connection) serveFrames(poller *netpoll.Poller, handleFrame func(*hushpb.ServerFrame) error) error {
-	c.close(poller.Serve(c.socket.Socket, func() (err error) {
-		frame := framePool.Get().(*hushpb.ServerFrame)
-		defer framePool.Put(frame)
-		for err == nil {
-			if err = c.link.ReadFrame(frame); err == nil {
-				err = handleFrame(frame)
-			}
+// serveFrames calls handleFrame for each frame, until that or the link fails, and returns the cause. While calls
+// is full, it waits outside poller, which also reads the connections of other sessions.
+// handleFrame must not retain what frameDecoder.decodeFrame aliases.
+func (c *connection) serveFrames(ctx context.Context, poller *netpoll.Poller, calls *dispatcher, handleFrame func(*hushpb.ServerFrame) error) (err error) {
+	readFrames := func() (err error) {
+		decoder := decoderPool.Get().(*frameDecoder)
+		defer decoderPool.Put(decoder)
+		for err == nil && calls.hasCapacity() {
+			var handlerError error
+			err = c.link.ReadFrameFunc(func(body []byte) error {
+				frame, err := decoder.decodeFrame(body)
+				if err != nil {
+					return err
+				}
+				handlerError = handleFrame(frame)
+				return nil
+			})
+			err = cmp.Or(err, handlerError)
 		}
-		return err
-	}))
+		return cmp.Or(err, errDispatcherFull)
+	}
+	for err == nil {
+		if err = poller.Serve(c.socket.Socket, readFrames); errors.Is(err, errDispatcherFull) {
+			err = calls.waitForCapacity(ctx)
+		}
+	}
+	c.close(err)
 	return c.failure
 }
 

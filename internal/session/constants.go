@@ -45,6 +45,8 @@ const (
 	sendTick        = 2 * time.Millisecond
 	maxBatchSize    = 64
 
+	workerIdleTimeout = time.Second
+
 	maxQueuedCallCount = 4096
 	// typicalCallCount covers a round's receipt, decision and two indexes.
 	typicalCallCount = 4

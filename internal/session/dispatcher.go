@@ -7,9 +7,10 @@ import (
 	"hushmarket.example/hush/internal/notify"
 )
 
-// dispatcher runs Handler calls in order, on a goroutine that exists only while there are any. The queue
+// dispatcher runs Handler calls in order, on a worker that it holds only while there are any. The queue
 // is bounded because the reader waits for capacity before each frame, and a fill needs capacity too.
 type dispatcher struct {
+	workers *workerPool
 	// cancelRun is called after a call fails. It is set only while the dispatcher is idle.
 	cancelRun context.CancelFunc
 	// changed is broadcast when calls shrinks or isRunning becomes false.
@@ -43,7 +44,7 @@ func (d *dispatcher) flushCalls() {
 	defer d.mutex.Unlock()
 	if len(d.calls) > 0 && !d.isRunning {
 		d.isRunning = true
-		go d.runCalls()
+		d.workers.startJob(d.runCalls)
 	}
 }
 

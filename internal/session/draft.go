@@ -24,6 +24,8 @@ type draft struct {
 	keys           *directory.Directory
 	slotAllowance  uint32
 	scheduledCount int
+	// output is the memory into which sealSlots writes.
+	output *submission
 
 	// preparation is nil if the round has no slots. Its run sets the next two fields.
 	preparation *batch
@@ -51,7 +53,8 @@ type frankedSlot struct {
 
 func frankSlot(slot Slot, round uint64) frankedSlot {
 	if slot.Seed == (franking.Seed{}) {
-		slot.Seed = franking.NewSeed()
+		tag, maskSeeds := franking.DrawThrowawayTag()
+		return frankedSlot{slot.Operation, tag, maskSeeds}
 	}
 	return frankedSlot{slot.Operation, slot.Seed.ComputeTag(round, slot.Content), slot.Seed.DeriveMaskSeeds(round)}
 }
@@ -74,13 +77,22 @@ func (s *Session) scheduleRound(spareSlots []preparedSlot) {
 		status.IsCatchingUp, status.IsBoosted = s.schedule.catchUpRoundsLeft > 0, now < s.schedule.boostEnd
 	})
 	if slotCount := s.schedule.takeSlots(next.round, now); slotCount > 0 && next.keys != nil {
-		if next.slots = spareSlots; len(spareSlots) != slotCount {
-			next.slots = make([]preparedSlot, slotCount)
+		next.slots = resizeSlice(spareSlots, slotCount)
+		if next.output, s.spareSubmission = s.spareSubmission, nil; next.output == nil {
+			next.output = new(submission)
 		}
 		next.preparation = shared.preparations.addDraft(next.prepareAt, next)
 		shared.fills.addDraft(next.fillAt, next)
 	}
 	shared.sends.addDraft(next.sendAt, next)
+}
+
+// resizeSlice returns spare, with its old contents, if it has the given length, and otherwise a new slice.
+func resizeSlice[T any](spare []T, length int) []T {
+	if len(spare) == length {
+		return spare
+	}
+	return make([]T, length)
 }
 
 // planRound chooses the first unused round that can still be sent on time.
@@ -217,8 +229,9 @@ func (d *draft) sealSlots(tags []franking.SignedTag) *submission {
 	}
 	network := d.session.network
 	slotSize := memberlink.GetSlotSize(network)
-	sealed := &submission{round: d.round, sendAt: d.sendAt, slotCount: len(tags), filledCount: len(d.filled), replyKeys: make([]onion.ReplyKeys, len(tags))}
-	sealed.message = hushpb.Submission{Round: d.round, DirectorySerial: d.keys.Serial, Slots: make([]byte, len(tags)*slotSize)}
+	sealed, slots := d.output, resizeSlice(d.output.message.Slots, len(tags)*slotSize)
+	*sealed = submission{round: d.round, sendAt: d.sendAt, slotCount: len(tags), filledCount: len(d.filled), replyKeys: resizeSlice(sealed.replyKeys, len(tags))}
+	sealed.message = hushpb.Submission{Round: d.round, DirectorySerial: d.keys.Serial, Slots: slots}
 	if int(d.slotAllowance) < d.scheduledCount*directory.AllowanceRounds {
 		sealed.message.SlotAllowance, sealed.message.ScheduledSlotCount = d.slotAllowance, uint32(d.scheduledCount)
 	}

@@ -72,3 +72,33 @@ func TestSessionsOfOneProcessAreIndependent(t *testing.T) {
 		}
 	}
 }
+
+func TestFullDispatcherStopsOnlyItsOwnReads(t *testing.T) {
+	t.Parallel()
+	entry, shared := startFakeEntry(t), NewShared()
+	blockedContext, unblock := context.WithCancel(t.Context())
+	defer unblock()
+	blocked, _ := runRecordedSession(t, entry.configureMember(shared, 0), fillNothing)
+	blockedLink, hasStarted := testutil.ReceiveValue(t, entry.subscriptions).link, make(chan struct{})
+	blocked.dispatcher.enqueueCall(func() error { close(hasStarted); <-blockedContext.Done(); return nil })
+	testutil.ReceiveValue(t, hasStarted)
+	for blocked.dispatcher.hasCapacity() {
+		blocked.dispatcher.enqueueCall(func() error { return nil })
+	}
+	warning := &hushpb.ServerFrame{WarnedUnixMs: 1}
+	blockedLink.sendFrame(warning)
+
+	waitForWarning := func(name string, session *Session) {
+		for deadline := time.Now().Add(testTimeout); session.Status().WarnedUnixMs == 0; {
+			if testutil.ReceiveValue(t, entry.submissions).link.sendFrame(warning); time.Now().After(deadline) {
+				t.Fatalf("the %s session read no frame within %v", name, testTimeout)
+			}
+		}
+	}
+	other, _ := runRecordedSession(t, entry.configureMember(shared, 0), fillNothing)
+	if waitForWarning("other", other); blocked.Status().WarnedUnixMs != 0 {
+		t.Error("a session with a full dispatcher handled a frame")
+	}
+	unblock()
+	waitForWarning("unblocked", blocked)
+}

@@ -39,7 +39,7 @@ type Handler interface {
 // Slot is the content of one onion.
 type Slot struct {
 	Operation onion.Operation
-	// Seed derives the tag and the masks. If it is zero, the session uses a throwaway seed. A caller
+	// Seed derives the tag and the masks. If it is zero, the session draws them at random. A caller
 	// that verifies the stored trailer of a write supplies the seed, to at most one slot in a round.
 	Seed franking.Seed
 	// Content is the encoded franking.Content, or nil for a throwaway tag.
@@ -53,8 +53,6 @@ type Receipt struct {
 	SlotCount int
 	// Latency is the time since the submission was first sent.
 	Latency time.Duration
-	// Proof is the entry's signed receipt.
-	Proof *hushpb.Receipt
 }
 
 // OutcomeKind says how a round ended for this member.

@@ -116,7 +116,7 @@ func (s *Session) handleReceipt(proof *hushpb.Receipt) error {
 	pending.hasReceipt = true
 	s.sampleAnswerDelay(pending)
 	s.suspicionTimeout -= (s.suspicionTimeout - minSuspicionTimeout) / 8
-	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt, Proof: proof}
+	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt}
 	s.dispatcher.deferCall(func() error { return s.config.Handler.HandleReceipt(receipt) })
 	if pending.filledCount > 0 {
 		s.dispatcher.flushCalls()
@@ -180,13 +180,15 @@ func (s *Session) handleReplies(replies *hushpb.Replies) {
 		return
 	}
 	s.pending = slices.DeleteFunc(s.pending, func(other *submission) bool { return other == pending })
+	s.spareSubmission = pending
+	round, replyKeys, data := pending.round, slices.Clone(pending.replyKeys[:pending.filledCount]), bytes.Clone(replies.Data[:pending.filledCount*layout.ReplySize()])
 	s.dispatcher.enqueueCall(func() error {
-		results := make([]onion.Result, pending.filledCount)
-		for index, keys := range pending.replyKeys[:pending.filledCount] {
-			if result, err := layout.OpenReply(keys, replies.Data[index*layout.ReplySize():][:layout.ReplySize()]); err == nil {
+		results := make([]onion.Result, len(replyKeys))
+		for index, keys := range replyKeys {
+			if result, err := layout.OpenReply(keys, data[index*layout.ReplySize():][:layout.ReplySize()]); err == nil {
 				results[index] = result
 			}
 		}
-		return s.config.Handler.HandleOutcome(Outcome{Round: pending.round, Kind: OutcomeReplied, Results: results})
+		return s.config.Handler.HandleOutcome(Outcome{Round: round, Kind: OutcomeReplied, Results: results})
 	})
 }

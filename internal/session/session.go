@@ -12,7 +12,7 @@
 //
 // The goroutine that calls Run keeps the connection (connect.go). Frames are read (receive.go) and
 // slots are sent (draft.go) on goroutines that all sessions of a process share. The Handler runs on
-// a goroutine of its own (dispatcher.go).
+// other goroutines, where it may block (dispatcher.go).
 package session
 
 import (
@@ -68,7 +68,9 @@ type Session struct {
 	// draft is not nil while the session is online.
 	draft *draft
 	// pending holds the submissions without an outcome, ascending by round.
-	pending            []*submission
+	pending []*submission
+	// spareSubmission is nil or has had its outcome. The next draft reuses its memory.
+	spareSubmission    *submission
 	lastScheduledRound uint64
 	// lastFilledRound never decreases, even if the entry's clock does: a seed that was used twice in
 	// one round would repeat its tag, and so show the entry that the slot is real.
@@ -95,6 +97,7 @@ func New(config Config) (*Session, error) {
 		network:          store.Network,
 		memberKey:        [32]byte(config.MemberKey.Public().(ed25519.PublicKey)),
 		certificate:      certificate,
+		dispatcher:       dispatcher{workers: config.Shared.handlerWorkers},
 		schedule:         newSchedule(store.Network.Schedule, config.IsBackground),
 		timing:           newTiming(store.Network.RoundInterval, &config.Shared.fillDuration),
 		suspicionTimeout: minSuspicionTimeout,

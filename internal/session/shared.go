@@ -17,10 +17,10 @@ import (
 var errOtherNetwork = errors.New("this process is already connected to another network")
 
 // Shared holds what the sessions of one process share: a directory.Store, verified documents, the
-// poller and the batches. It binds to the network of its first use, and needs no closing. A Handler
-// that is maxQueuedCallCount calls behind delays the incoming frames of all these sessions.
+// poller and the batches. It binds to the network of its first use, and needs no closing.
 type Shared struct {
 	preparations, fills, sends *batcher
+	handlerWorkers             *workerPool
 
 	poller       netpoll.Poller
 	receiptRoots documentCache[*hushpb.ReceiptRoot]
@@ -41,9 +41,10 @@ type Shared struct {
 // NewShared returns an empty Shared.
 func NewShared() *Shared {
 	return &Shared{
-		preparations: newBatcher(preparationTick, prepareDrafts),
-		fills:        newBatcher(sendTick, requestFills),
-		sends:        newBatcher(sendTick, sendDrafts),
+		preparations:   newBatcher(preparationTick, prepareDrafts),
+		fills:          newBatcher(sendTick, requestFills),
+		sends:          newBatcher(sendTick, sendDrafts),
+		handlerWorkers: newWorkerPool(),
 	}
 }
 

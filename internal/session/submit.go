@@ -63,7 +63,10 @@ func (s *Session) findSubmission(round uint64) *submission {
 // finishSubmissions ends, without results, the submissions whose round isFinished.
 func (s *Session) finishSubmissions(kind OutcomeKind, isFinished func(round uint64) bool) {
 	for _, pending := range s.pending {
-		if isFinished(pending.round) && pending.filledCount > 0 {
+		if !isFinished(pending.round) {
+			continue
+		}
+		if s.spareSubmission = pending; pending.filledCount > 0 {
 			s.enqueueOutcome(pending.round, kind)
 		}
 	}
