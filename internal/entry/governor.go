@@ -14,8 +14,10 @@ const (
 	failoverRoundCount = directory.MaxUndecidedRounds + 1
 	// idleCongestion is the congestion up to which a delay is noise.
 	idleCongestion = 0.125
-	// burstCongestion is the congestion at which the undecided rounds, one after another, still meet their timeout.
-	burstCongestion = 2
+	// The first rounds of a burst open before any feedback. They may exceed a recent estimate by
+	// burstFactor, or by idleBurstFactor, which covers every member's catch-up, if its delay was noise.
+	burstFactor     = 1.5
+	idleBurstFactor = 6
 	// sampleWeight is the weight of one round in the capacity.
 	sampleWeight = 0.25
 	// maxFutileRoundCount is several times the number of rounds in which a backlog drains.
@@ -68,13 +70,10 @@ func (g *governor) observeRound(sample roundSample) {
 	g.baseDelay = min(g.baseDelay, max(sample.delay, 0))
 	congestion := max(float64(sample.delay-g.baseDelay)/float64(g.delayBudget), idleCongestion)
 	// Above a congestion of 1, the limit on undecided rounds binds, so by Little's law the estimate is the
-	// throughput. Below 1, that would overestimate a single bottleneck, so it goes half of the way.
+	// throughput. Below 1, that would overestimate a single bottleneck, so the square root applies.
 	estimate := sample.onionCount / max(congestion, math.Sqrt(congestion))
-	if sample.isCommitted && sample.onionCount >= minCapacity {
-		g.burstLimit = max(g.burstLimit, sample.onionCount*burstCongestion/congestion)
-	}
 
-	if g.deficitCount++; quotaMargin*estimate >= g.sustainedDemand.slotCount {
+	if g.deficitCount++; congestion == idleCongestion || quotaMargin*estimate >= g.sustainedDemand.slotCount {
 		g.deficitCount = 0
 	}
 	// A failover throttles nobody, because the capacity from before it still covers the demand.
@@ -82,17 +81,29 @@ func (g *governor) observeRound(sample roundSample) {
 		g.capacity = max(g.capacity, estimate)
 	} else {
 		g.capacity += sampleWeight * (estimate - g.capacity)
+		g.updateBurstLimit(sample, congestion, estimate)
 	}
 
 	switch {
 	case isTimeout:
 		g.capacity, g.isThrottling = min(g.capacity, estimate), true
 	case congestion == idleCongestion:
-		g.isThrottling, g.deficitCount = false, 0
+		g.isThrottling = false
 	case quotaMargin*g.capacity < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
 		g.isThrottling = true
 	}
 	g.detectFixedDelay(sample, congestion)
+}
+
+// updateBurstLimit raises burstLimit at once, and lowers it gradually.
+func (g *governor) updateBurstLimit(sample roundSample, congestion, estimate float64) {
+	limit := burstFactor * estimate
+	if congestion == idleCongestion {
+		limit = idleBurstFactor * estimate
+	}
+	if g.burstLimit = max(limit, g.burstLimit+sampleWeight*(limit-g.burstLimit)); sample.onionCount < minCapacity {
+		g.burstLimit = 0
+	}
 }
 
 // detectFixedDelay raises baseDelay if halving the rounds has not halved their congestion.
