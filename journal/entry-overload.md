@@ -6,6 +6,8 @@ At three times its capacity, the network must keep 80% of its peak goodput and r
 
 Up to "Real processes", every number is from the queueing model in `internal/entry/governor_test.go`, not from a cluster: 1, 2 or 6 equal first-in-first-out stages, 1 s rounds, and a configured capacity of ten times a stage's throughput. With a fixed quota, its goodput at ten times the capacity is 0. With the governor it is 1.00 of the throughput.
 
+The design in use is under [One delay-based controller](#one-delay-based-controller). The sections before it describe its predecessor.
+
 ## Options
 
 | Option | Result |
@@ -102,3 +104,39 @@ Nine kills and pauses of entry nodes under 1,200 members did not raise the divis
 - The divisor from slow receipts, without the bound, lowered goodput from 2,965 to 2,353 at 6,400 offered, although recovery fell from 10 to 3. It measured the capacity of a shard that had already collapsed.
 - On shared cores, replies reach members up to 3 s after the decision. The governor sees only decisions, so it admits too much for 10 to 25 s. Rounds then open late and leave little time for admission. Feedback from the reply pass is the next thing to try.
 - After the end, members have a backlog of reads and 2 slots a round, which the divisor still reduces for two rounds. That probably accounts for part of the recovery time; it was not separated.
+
+## One delay-based controller
+
+With 500 ms rounds, the limit on undecided rounds skips from 1.5 s, far below the fitted threshold of 2.75 s. `hush-bench overload` made the measurement repeatable. The figures below are from it, on an AMD EPYC without IFMA, with several clusters side by side on separate cores. The peak alone varies by 10% between runs, and the first runs of the first two rows also lost CPU time to the host.
+
+Each row adds to the one above, except the last two, which are alternatives to add to the chosen one. A cell lists each run's goodput in percent of the peak, and then each run's recovery of p90 in rounds; 24 is the end of the run.
+
+| Controller | Hops 2 to 5 on one core | Hop 1 on one core |
+| --- | --- | --- |
+| The two governors (commit 83dde89) | 22, 23, 82; 24, 23, 21. Four aborts | 72, 60, 70, 64; 24, 24, 24, 20 |
+| Size over congestion, and the slot allowance (d28332b) | 58, 18, 74; 4, 18, 14. Three aborts | 85, 85, 75, 77, 82, 78; 24, 24, 8, 7, 7, 7 |
+| A burst limit from recent estimates; the send lead halves from 200 ms, not 400 (chosen) | 85, 82, 74, 88, 80, 80; 2, 4, 1, 5, 6, 4 | 99, 88, 71, 74, 78, 61; 7, 6, 5, 7, 6, 6 |
+| While throttling, the fourth root, and no estimate under half of the capacity | 82, 93, 85; 3, 5, 3 | 76, 80, 82, 92, 67; 4, 3, 5, 3, 6 |
+| No copy of an overdue task for 8 s | 97, 98, 82; 4, 4, 4 | |
+
+Two entry-bound runs of the first row and one of the fourth reached the script's time limit, and have no result. The fourth row's gain is within the noise, and it gave 79% in the model with three stages, so it was left out. The last row would weaken the handling of a slow node.
+
+### Causes
+
+- **Uniform scaling starved ordinary members.** A divisor of 3 left them a third of a slot per round while boosted members kept almost 3. Their backlog set the recovery time. The same controller with uniform scaling, on another core layout, needed 9 to 24 rounds for p90. The allowance is max-min fair, and it also keeps foreground members in every round's anonymity set. An overload by sheer member count still slows everybody; that case was run only in the model.
+- **Oversized first rounds cost more than their size.** Three rounds with 4.5 s of work took over 10 s. The last row suggests that copies of overdue tasks are part of that, against the earlier finding. The burst limit holds those rounds to about twice the throughput.
+- **At the entry, overload is loss, not delay.** The excess misses the seal. Using the admitted size in the estimate covers that without a second governor.
+- **Absolute thresholds** treat a fixed delay as load, and growth of 2% a round releases slowly. In the model, throttling now ends within 4 rounds of the end of a connection storm.
+
+### What failed
+
+- A delivery rate over five rounds, as in BBR, charged the rounds that large rounds had skipped to the small ones after them. It read 713 when the throughput was about 2,400.
+- A gauge of receipt delays never triggered: an overloaded shard has empty rounds, which have no receipts.
+- Raising the least delay as soon as the estimate had halved released a real overload twice in 30 s. It now takes 16 rounds.
+- Delaying the seal until the queued submissions were committed gave 68% and 77% on the entry-bound cluster, against 97% and 83% without.
+- The full reply delay as the signal (on paper): on real machines it is twice the decision delay, so it would throttle a network that skips no round.
+
+### What remains
+
+- The entry-bound cluster misses both targets. It runs at about 60% for the first 5 s, and probing above its capacity loses parts of rounds again and again.
+- In the model, now with 500 ms rounds and 10% noise, 4 to 12 stages in series give as little as 71% of the peak. That peak needs a delay of several seconds and many skipped rounds. A budget of 2.15 s gave 82%, but a recovery of 6 rounds. For those chains the test asserts 70%, and 80% of the highest load that skips no round, which is weaker than the target.

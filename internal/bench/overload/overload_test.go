@@ -1,0 +1,40 @@
+package overload
+
+import (
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
+)
+
+// recordRounds returns 40 rounds of 100 onions, one a second, each with a message that takes 1 s.
+func recordRounds() *recording {
+	recorded := newRecording(&directory.Network{RoundInterval: time.Second})
+	for number := range uint64(40) {
+		closed := time.Duration(number) * time.Second
+		recorded.rounds[number] = &round{closed: closed, lastReply: closed, onionCount: 100, repliedCount: 4}
+		recorded.messages[number] = &message{closed, time.Second}
+	}
+	return recorded
+}
+
+func TestPeakExcludesAGrowingBacklog(t *testing.T) {
+	recorded := recordRounds()
+	for number := uint64(30); number < 40; number++ {
+		recorded.rounds[number].onionCount, recorded.rounds[number].lastReply = 300, recorded.rounds[number-1].lastReply+2*time.Second
+	}
+	if rate := recorded.findPeakRate(); rate != 150 {
+		t.Fatalf("peak rate is %v, expected 150", rate)
+	}
+}
+
+func TestOverloadFigures(t *testing.T) {
+	recorded := recordRounds()
+	recorded.rounds[12].isAborted, recorded.rounds[13].unansweredCount, recorded.rounds[19].lastReply = true, 4, 21*time.Second
+	recorded.messages[20].latency, recorded.messages[23].latency = 2*time.Second, infiniteLatency
+	var result Result
+	result.describeOverload(recorded, 10*time.Second, 20*time.Second)
+	if result.Goodput != 75 || result.UnansweredCount != 150 || result.AbortedRoundCount != 1 || result.Latencies[0].RecoveryRoundCount != 4 {
+		t.Fatalf("result is %+v, expected goodput 75, 150 unanswered onions, 1 abort and 4 recovery rounds", result)
+	}
+}
