@@ -57,18 +57,20 @@ type Workload struct {
 
 // Cluster describes the cluster that a run starts for itself. A zero value means the default.
 type Cluster struct {
-	EntryShards     int      `toml:"entry_shards"`
-	MailboxShards   int      `toml:"mailbox_shards"`
-	Partitions      uint32   `toml:"partitions"`
-	RoundCapacity   uint32   `toml:"round_capacity"`
-	RoundInterval   Duration `toml:"round_interval"`
-	MaxRoundSize    uint32   `toml:"max_round_size"`
-	RecordBodySize  uint32   `toml:"record_body_size"`
-	RecordsPerReply uint32   `toml:"records_per_reply"`
-	CommitmentBatch uint32   `toml:"commitment_batch"`
-	ForegroundSlots uint32   `toml:"foreground_slots"`
-	EpochRounds     uint64   `toml:"epoch_rounds"`
-	OnionKeyRounds  uint64   `toml:"onion_key_rounds"`
+	EntryShards      int      `toml:"entry_shards"`
+	MailboxShards    int      `toml:"mailbox_shards"`
+	Partitions       uint32   `toml:"partitions"`
+	ExtraWorkers     int      `toml:"extra_workers"`
+	DedicatedControl bool     `toml:"dedicated_control"`
+	RoundCapacity    uint32   `toml:"round_capacity"`
+	RoundInterval    Duration `toml:"round_interval"`
+	MaxRoundSize     uint32   `toml:"max_round_size"`
+	RecordBodySize   uint32   `toml:"record_body_size"`
+	RecordsPerReply  uint32   `toml:"records_per_reply"`
+	CommitmentBatch  uint32   `toml:"commitment_batch"`
+	ForegroundSlots  uint32   `toml:"foreground_slots"`
+	EpochRounds      uint64   `toml:"epoch_rounds"`
+	OnionKeyRounds   uint64   `toml:"onion_key_rounds"`
 }
 
 // Members describes the population.
