@@ -39,9 +39,11 @@ func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) ti
 	return timing{roundInterval: roundInterval, spreadPosition: rand.Float64(), answerDelay: delayEstimate(roundInterval / 10), sharedFillDuration: sharedFillDuration}
 }
 
+// computeSendLead takes the greater of the session's offset in the spread and its answerDelay. With their
+// sum, slow receipts would move all members into the previous round's mixing, and so stay slow.
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
-	minLead := minSendAllowance + min(max(time.Duration(t.answerDelay), roundTrip), roundTrip+t.roundInterval)
-	return minLead + time.Duration(t.spreadPosition*sendSpread*float64(t.roundInterval))
+	spreadOffset := time.Duration(t.spreadPosition * sendSpread * float64(t.roundInterval))
+	return minSendAllowance + roundTrip + min(max(spreadOffset, time.Duration(t.answerDelay)-roundTrip), t.roundInterval)
 }
 
 // computeIndexDelay returns how long after reading a submission the entry may delay an index. Under load,
