@@ -48,7 +48,8 @@ const (
 )
 
 func (t table) buildKey(parts ...[]byte) []byte {
-	return append([]byte{byte(t)}, slices.Concat(parts...)...)
+	var buffer [8][]byte // It keeps the list of parts off the heap.
+	return slices.Concat(append(append(buffer[:0], []byte{byte(t)}), parts...)...)
 }
 
 func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }

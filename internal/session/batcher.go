@@ -3,6 +3,8 @@ package session
 import (
 	"sync"
 	"time"
+
+	"hushmarket.example/hush/internal/parallel"
 )
 
 // batcher runs one step for all the submissions that are due in the same tick, on one goroutine for
@@ -11,7 +13,7 @@ import (
 type batcher struct {
 	tick    time.Duration
 	runStep func([]*draft)
-	workers *workerPool
+	workers *parallel.Pool
 
 	mutex sync.Mutex
 	// openBatches holds the batches that have neither started nor filled up, by their due instant.
@@ -25,7 +27,7 @@ type batch struct {
 }
 
 func newBatcher(tick time.Duration, runStep func([]*draft)) *batcher {
-	return &batcher{tick: tick, runStep: runStep, workers: newWorkerPool(), openBatches: map[instant]*batch{}}
+	return &batcher{tick: tick, runStep: runStep, workers: parallel.NewPool(), openBatches: map[instant]*batch{}}
 }
 
 // addDraft schedules the step for the start of the tick that holds dueAt.
@@ -54,6 +56,6 @@ func (b *batcher) openBatch(dueAt instant) *batch {
 		b.runStep(opened.drafts)
 	})
 	b.openBatches[dueAt] = opened
-	time.AfterFunc(dueAt-readMonotonic(), func() { b.workers.startJob(opened.run) })
+	time.AfterFunc(dueAt-readMonotonic(), func() { b.workers.StartJob(opened.run) })
 	return opened
 }

@@ -37,15 +37,13 @@ const (
 	initialFillDuration = 20 * time.Millisecond
 	minSendAllowance    = 10 * time.Millisecond
 	// sendSpread is the fraction of a round over which members' submissions are spread.
-	sendSpread = 0.3
+	sendSpread = 0.4
 	// stallThreshold is the lateness of a send from which its fill has presumably not run either.
 	stallThreshold = 5 * time.Millisecond
 
 	preparationTick = 16 * time.Millisecond
 	sendTick        = 2 * time.Millisecond
 	maxBatchSize    = 64
-
-	workerIdleTimeout = time.Second
 
 	maxQueuedCallCount = 4096
 	// typicalCallCount covers a round's receipt, decision and two indexes.

@@ -5,12 +5,13 @@ import (
 	"sync"
 
 	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/parallel"
 )
 
 // dispatcher runs Handler calls in order, on a worker that it holds only while there are any. The queue
 // is bounded because the reader waits for capacity before each frame, and a fill needs capacity too.
 type dispatcher struct {
-	workers *workerPool
+	workers *parallel.Pool
 	// cancelRun is called after a call fails. It is set only while the dispatcher is idle.
 	cancelRun context.CancelFunc
 	// changed is broadcast when calls shrinks or isRunning becomes false.
@@ -44,7 +45,7 @@ func (d *dispatcher) flushCalls() {
 	defer d.mutex.Unlock()
 	if len(d.calls) > 0 && !d.isRunning {
 		d.isRunning = true
-		d.workers.startJob(d.runCalls)
+		d.workers.StartJob(d.runCalls)
 	}
 }
 

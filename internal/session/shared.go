@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/netpoll"
+	"hushmarket.example/hush/internal/parallel"
 )
 
 var errOtherNetwork = errors.New("this process is already connected to another network")
@@ -20,7 +21,7 @@ var errOtherNetwork = errors.New("this process is already connected to another n
 // poller and the batches. It binds to the network of its first use, and needs no closing.
 type Shared struct {
 	preparations, fills, sends *batcher
-	handlerWorkers             *workerPool
+	handlerWorkers             *parallel.Pool
 
 	poller       netpoll.Poller
 	receiptRoots documentCache[*hushpb.ReceiptRoot]
@@ -44,7 +45,7 @@ func NewShared() *Shared {
 		preparations:   newBatcher(preparationTick, prepareDrafts),
 		fills:          newBatcher(sendTick, requestFills),
 		sends:          newBatcher(sendTick, sendDrafts),
-		handlerWorkers: newWorkerPool(),
+		handlerWorkers: parallel.NewPool(),
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/parallel"
 	"hushmarket.example/hush/internal/session"
 )
 
@@ -63,6 +64,7 @@ type Generator struct {
 	lifetime    context.Context
 	stopMembers context.CancelFunc
 	running     sync.WaitGroup
+	workers     *parallel.Pool
 
 	joinedCount, introducedCount, connectedCount, onionCount atomic.Int64
 	sentCount, readCount, reportCount, verdictCount          atomic.Int64
@@ -70,9 +72,18 @@ type Generator struct {
 
 // New returns a Generator without members.
 func New(config Config) *Generator {
-	generator := &Generator{Config: config}
+	generator := &Generator{Config: config, workers: parallel.NewPool()}
 	generator.lifetime, generator.stopMembers = context.WithCancel(context.Background())
 	return generator
+}
+
+// startJob runs job concurrently. Close waits for it.
+func (g *Generator) startJob(job func()) {
+	g.running.Add(1)
+	g.workers.StartJob(func() {
+		defer g.running.Done()
+		job()
+	})
 }
 
 // Close disconnects all members. No event is recorded after it returns.

@@ -91,7 +91,7 @@ func (m *member) startSend(index int, scheduled time.Time) {
 	m.recordEventAt(scheduled, event)
 	g.sentCount.Add(1)
 
-	g.running.Go(func() {
+	g.startJob(func() {
 		conversationID, _ := g.conversationIDs.Load(buildConversationKey(send.Group, send.Sender, send.Recipient))
 		for {
 			// A full outbox is client queueing, and so part of the message's latency.
@@ -162,7 +162,7 @@ func (m *member) handleState(message *client.Message) {
 		}
 	}
 	m.outstandingCount.Add(-1)
-	g.running.Go(func() { m.deleteMessage(message.ID) })
+	g.startJob(func() { m.deleteMessage(message.ID) })
 }
 
 func (m *member) handleRead(message *client.Message) {
@@ -184,7 +184,7 @@ func (m *member) handleRead(message *client.Message) {
 	m.outstandingCount.Add(-1)
 	g.readCount.Add(1)
 
-	g.running.Go(func() {
+	g.startJob(func() {
 		defer m.deleteMessage(message.ID)
 		m.clientMutex.RLock()
 		defer m.clientMutex.RUnlock()

@@ -1,4 +1,4 @@
-package session
+package parallel
 
 import (
 	"testing"
@@ -8,11 +8,11 @@ import (
 
 func TestBlockedJobsDelayNoOtherJob(t *testing.T) {
 	const jobCount = 200
-	pool, started := newWorkerPool(), make(chan bool, jobCount)
+	pool, started := NewPool(), make(chan bool, jobCount)
 	for range 2 { // The second pass reuses workers.
 		released := make(chan bool)
 		for range jobCount {
-			pool.startJob(func() { started <- true; <-released })
+			pool.StartJob(func() { started <- true; <-released })
 		}
 		for range jobCount {
 			testutil.ReceiveValue(t, started)

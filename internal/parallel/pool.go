@@ -1,16 +1,18 @@
-package session
+package parallel
 
 import (
 	"sync"
 	"time"
 )
 
-// workerPool starts jobs in order, on goroutines that it reuses. A new goroutine for each job would
+const workerIdleTimeout = time.Second
+
+// Pool starts jobs in order, on goroutines that it reuses. A new goroutine for each job would
 // spend more time growing its stack than a short job takes. A job that blocks delays no other,
 // because whenever the queue is not empty, one worker has been woken and has not yet taken a job.
 //
-// The queue holds at most one job for each session and each batch.
-type workerPool struct {
+// The caller bounds the number of unfinished jobs.
+type Pool struct {
 	// wakeUps is unbuffered. Its receivers are the idle workers.
 	wakeUps chan struct{}
 
@@ -19,16 +21,17 @@ type workerPool struct {
 	isWaking bool
 }
 
-func newWorkerPool() *workerPool { return &workerPool{wakeUps: make(chan struct{})} }
+// NewPool returns a Pool without workers. It needs no closing.
+func NewPool() *Pool { return &Pool{wakeUps: make(chan struct{})} }
 
-// startJob never blocks.
-func (p *workerPool) startJob(job func()) {
+// StartJob never blocks.
+func (p *Pool) StartJob(job func()) {
 	p.mutex.Lock()
 	p.queue = append(p.queue, job)
 	p.unlockAndWake()
 }
 
-func (p *workerPool) unlockAndWake() {
+func (p *Pool) unlockAndWake() {
 	needsWorker := len(p.queue) > 0 && !p.isWaking
 	p.isWaking = p.isWaking || needsWorker
 	p.mutex.Unlock()
@@ -41,7 +44,7 @@ func (p *workerPool) unlockAndWake() {
 	}
 }
 
-func (p *workerPool) runWorker() {
+func (p *Pool) runWorker() {
 	idleTimer := time.NewTimer(workerIdleTimeout)
 	for {
 		for job := p.takeJob(true); job != nil; job = p.takeJob(false) {
@@ -57,7 +60,7 @@ func (p *workerPool) runWorker() {
 }
 
 // takeJob returns nil if the queue is empty.
-func (p *workerPool) takeJob(wasWoken bool) (job func()) {
+func (p *Pool) takeJob(wasWoken bool) (job func()) {
 	p.mutex.Lock()
 	defer p.unlockAndWake()
 	if wasWoken {
