@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/directory"
@@ -26,7 +28,9 @@ type Control struct {
 	// hasCheckedPeers is set once this process has compared the state with the entry's and the shards'.
 	hasCheckedPeers atomic.Bool
 	indexes         indexCache
-	futurePlanCount prometheus.Counter
+	// indexLookupSlots leaves half of the cores to rounds when many members return at once.
+	indexLookupSlots *semaphore.Weighted
+	futurePlanCount  prometheus.Counter
 }
 
 // NewControl starts the replica and registers its services.
@@ -36,7 +40,8 @@ func NewControl(env *role.Environment) (*Control, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Control{env: env, group: group, futurePlanCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+	lookupSlots := semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
+	c := &Control{env: env, group: group, indexLookupSlots: lookupSlots, futurePlanCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "hush_mailbox_future_plans_total",
 		Help: "Refusals of a plan whose round is in the future by this operator's clock.",
 	})}

@@ -85,6 +85,10 @@ func (s controlService) GetIndexes(ctx context.Context, request *hushpb.GetIndex
 			return nil, err
 		}
 	}
+	if err := s.indexLookupSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.indexLookupSlots.Release(1)
 	var indexes []*hushpb.Index
 	response := &hushpb.GetIndexesResponse{LastRound: max(request.FirstRound, 1) - 1}
 	if err := s.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
@@ -98,8 +102,6 @@ func (s controlService) GetIndexes(ctx context.Context, request *hushpb.GetIndex
 	}); err != nil {
 		return nil, err
 	}
-	for _, index := range indexes {
-		response.Indexes = append(response.Indexes, s.env.Network.Sign(s.env.IdentityKey, index))
-	}
+	response.Indexes = directory.SignBatch(s.env.Network, s.env.IdentityKey, indexes)
 	return response, nil
 }
