@@ -124,7 +124,7 @@ func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
 }
 
 func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
-	sub.conn.sendFrames(&hushpb.ServerFrame{Receipt: saved.SignReceipt(s.env.Network, s.env.IdentityKey)})
+	sub.conn.sendReceipt(saved.SignReceipt(s.env.Network, s.env.IdentityKey), time.Now().Add(s.env.Network.RoundInterval))
 	s.metrics.receiptedOnions.Add(float64(sub.SlotCount))
 	s.metrics.receiptLatency.Observe(time.Since(sub.received).Seconds())
 }

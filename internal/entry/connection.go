@@ -36,6 +36,9 @@ type connection struct {
 	unsent []proto.Message
 	// indexDeadline is the time until which an index may stay in unsent.
 	indexDeadline time.Time
+	// The member's next receipt is expected at nextReceiptTime, one round after that for receiptRound.
+	receiptRound    uint64
+	nextReceiptTime time.Time
 	// isClosed means that no more frames are sent.
 	isClosed bool
 	// pendingCount is the number of submissions that await a refusal or replies.
@@ -88,6 +91,27 @@ func (c *connection) sendIndex(frame *hushpb.ServerFrame) (deadline time.Time) {
 	}
 	c.unsent = append(c.unsent, frame)
 	return c.indexDeadline
+}
+
+func (c *connection) sendReceipt(receipt *hushpb.Receipt, nextReceiptTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.receiptRound, c.nextReceiptTime = receipt.Round, nextReceiptTime
+	c.writeLocked(&hushpb.ServerFrame{Receipt: receipt})
+}
+
+// sendReplies is finishSubmission, but leaves frame to the next round's receipt if that is expected before
+// deadline and no index shares the write. If isDelayed, the caller must call sendFrames at deadline.
+func (c *connection) sendReplies(frame *hushpb.ServerFrame, deadline time.Time) (isDelayed bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	latestReceiptTime := c.nextReceiptTime.Add(receiptJitter)
+	isDelayed = len(c.unsent) == 0 && c.receiptRound == frame.Replies.Round && latestReceiptTime.Before(deadline) && time.Until(latestReceiptTime) > 0
+	if c.unsent = append(c.unsent, frame); !isDelayed {
+		c.writeLocked()
+	}
+	c.finishLocked()
+	return isDelayed
 }
 
 func (c *connection) writeLocked(frames ...*hushpb.ServerFrame) {
@@ -166,6 +190,10 @@ func (c *connection) finishSubmission(frame *hushpb.ServerFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.writeLocked(frame)
+	c.finishLocked()
+}
+
+func (c *connection) finishLocked() {
 	if c.pendingCount--; c.pendingCount == 0 && c.closeCause != nil {
 		c.closeLocked(c.closeCause)
 	}

@@ -137,3 +137,40 @@ func TestIndexSharesAWriteOnlyBeforeItsDeadline(t *testing.T) {
 		time.Sleep(indexFlushInterval)
 	})
 }
+
+func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
+	replies := &hushpb.ServerFrame{Replies: &hushpb.Replies{Round: 7}}
+	for name, test := range map[string]struct {
+		receiptRound        uint64
+		untilNextReceipt    time.Duration
+		hasIndex, isDelayed bool
+	}{
+		"imminent receipt": {receiptRound: 7, untilNextReceipt: maxReplyDelay / 2, isDelayed: true},
+		"distant receipt":  {receiptRound: 7, untilNextReceipt: maxReplyDelay},
+		"overdue receipt":  {receiptRound: 7, untilNextReceipt: -receiptJitter},
+		"late replies":     {receiptRound: 8, untilNextReceipt: maxReplyDelay / 2},
+		"delayed index":    {receiptRound: 7, untilNextReceipt: maxReplyDelay / 2, hasIndex: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, expected := newPipeConnection(t), []*hushpb.ServerFrame{{Receipt: &hushpb.Receipt{Round: test.receiptRound}}}
+			_ = conn.startSubmission()
+			conn.sendReceipt(expected[0].Receipt, time.Now().Add(test.untilNextReceipt))
+			if test.hasIndex {
+				expected = append(expected, &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{}}})
+				conn.setIndexDeadline(time.Now().Add(time.Second))
+				conn.sendIndex(expected[1])
+			}
+			delayed := (&laneResult{round: 7}).sendReplies([]replyRecipient{{conn: conn}}, time.Now().Add(maxReplyDelay))
+			next := &hushpb.Receipt{Round: test.receiptRound + 1}
+			conn.sendReceipt(next, time.Time{})
+			expectedWriteCount := 3
+			if test.isDelayed {
+				expectedWriteCount = 2
+			}
+			if writeCount := conn.link.(*pipeLink).writeCount; writeCount != expectedWriteCount || slices.Contains(delayed, conn) != test.isDelayed {
+				t.Errorf("%s: %d writes and %d delayed connections, expected %d writes", name, writeCount, len(delayed), expectedWriteCount)
+			}
+			expectFrames(t, conn, append(expected, replies, &hushpb.ServerFrame{Receipt: next})...)
+		})
+	}
+}

@@ -80,6 +80,10 @@ const (
 	recipientsPerTask = 128
 	// indexFlushInterval is how often delayed indexes are checked against their deadlines.
 	indexFlushInterval = 20 * time.Millisecond
+	// maxReplyDelay is how long replies may wait to share a write with a receipt.
+	maxReplyDelay = 200 * time.Millisecond
+	// receiptJitter is how much more than a round interval two receipts of a member are normally apart.
+	receiptJitter = 50 * time.Millisecond
 
 	framesPerSecond = 50
 	frameBurst      = 200

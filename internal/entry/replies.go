@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/notify"
 )
 
 // liveRound is one replica's unreplicated state of a round.
@@ -46,7 +47,20 @@ type laneResult struct {
 	replies [][]byte
 }
 
-func (r *laneResult) sendReplies(recipient replyRecipient) {
+// sendReplies returns the connections on which sendFrames must be called at deadline.
+func (r *laneResult) sendReplies(recipients []replyRecipient, deadline time.Time) (delayed []*connection) {
+	var mutex sync.Mutex
+	sendToEach(recipients, func(recipient replyRecipient) {
+		if recipient.conn.sendReplies(r.buildFrame(recipient), deadline) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			delayed = append(delayed, recipient.conn)
+		}
+	})
+	return delayed
+}
+
+func (r *laneResult) buildFrame(recipient replyRecipient) *hushpb.ServerFrame {
 	replies := &hushpb.Replies{Round: r.round}
 	switch {
 	case len(r.replies) == 0:
@@ -55,7 +69,7 @@ func (r *laneResult) sendReplies(recipient replyRecipient) {
 	default:
 		replies.Data = slices.Concat(r.replies[recipient.firstElement:][:recipient.slotCount]...)
 	}
-	recipient.conn.finishSubmission(&hushpb.ServerFrame{Decisions: r.decisions, Replies: replies})
+	return &hushpb.ServerFrame{Decisions: r.decisions, Replies: replies}
 }
 
 // subscribeToReplies finishes a saved submission with its round's decision and its replies. A
@@ -69,7 +83,7 @@ func (s *Shard) subscribeToReplies(ctx context.Context, sub *submission, saved e
 	if lane := &round.lanes[saved.Batch.Lane]; lane.result == nil {
 		lane.recipients = append(lane.recipients, recipient)
 	} else {
-		lane.result.sendReplies(recipient)
+		sub.conn.finishSubmission(lane.result.buildFrame(recipient))
 	}
 }
 
@@ -77,12 +91,17 @@ func (s *Shard) subscribeToReplies(ctx context.Context, sub *submission, saved e
 func (s *Shard) startReplyPass(ctx context.Context, round *liveRound, laneIndex uint32) {
 	round.lanes[laneIndex].startOnce.Do(func() {
 		s.workers.Go(func() {
-			if result, err := s.waitForResult(ctx, round, laneIndex); err == nil {
-				sendToEach(round.setResult(laneIndex, result), result.sendReplies)
-				if laneIndex == s.getLane() {
-					s.load.finishRound(result.round, result.decisionDelay, s.measureAge(result.round))
-				}
+			result, err := s.waitForResult(ctx, round, laneIndex)
+			if err != nil {
+				return
 			}
+			deadline := time.Now().Add(maxReplyDelay)
+			delayed := result.sendReplies(round.setResult(laneIndex, result), deadline)
+			if laneIndex == s.getLane() {
+				s.load.finishRound(result.round, result.decisionDelay, s.measureAge(result.round))
+			}
+			_ = notify.Sleep(ctx, time.Until(deadline))
+			sendToEach(delayed, func(conn *connection) { conn.sendFrames() })
 		})
 	})
 }
