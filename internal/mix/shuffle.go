@@ -109,26 +109,45 @@ func compareSortKeys(a, b origin) int {
 }
 
 // sortOrigins returns, in the order of the sort keys, the least index of each. The keys are uniform in the
-// range of one of partitionCount partitions, so a bucket sort takes linear time. Copies of one onion cost
-// at most a comparison sort.
+// range of one of partitionCount partitions, which it divides among the cores.
 func sortOrigins(origins []origin, partitionCount uint32) []uint32 {
-	offsets := make([]uint32, len(origins))
-	findOffset := func(index int) *uint32 {
-		bucket, _ := bits.Mul64(origins[index].sortKeyHigh*uint64(partitionCount), uint64(len(offsets)))
-		return &offsets[bucket]
-	}
+	const originsPerTask, maxTaskCount = 8192, 8 // Each task scans all origins.
+	orders := make([][]uint32, min(len(origins)/originsPerTask+1, maxTaskCount))
+	parallel.RunTasks(len(orders), func(task int) {
+		indexes := make([]uint32, 0, len(origins)/len(orders)*9/8)
+		for index := range origins {
+			if origins[index].findSubrange(int(partitionCount), len(orders)) == task {
+				indexes = append(indexes, uint32(index))
+			}
+		}
+		orders[task] = sortRange(origins, indexes, int(partitionCount)*len(orders))
+	})
+	return slices.Concat(orders...)
+}
+
+// findSubrange divides the sort keys into rangeCount equal ranges, and o's range into subrangeCount.
+func (o *origin) findSubrange(rangeCount, subrangeCount int) int {
+	subrange, _ := bits.Mul64(o.sortKeyHigh*uint64(rangeCount), uint64(subrangeCount))
+	return int(subrange)
+}
+
+// sortRange is sortOrigins for the ascending indexes whose keys are in one of rangeCount ranges. A bucket
+// sort takes linear time. Copies of one onion cost at most a comparison sort.
+func sortRange(origins []origin, indexes []uint32, rangeCount int) []uint32 {
+	offsets := make([]uint32, len(indexes))
+	findOffset := func(index uint32) *uint32 { return &offsets[origins[index].findSubrange(rangeCount, len(offsets))] }
 	clear(offsets) // A read before the first write would fault each new page twice.
-	for index := range origins {
+	for _, index := range indexes {
 		*findOffset(index)++
 	}
 	var start uint32
 	for bucket, size := range offsets {
 		offsets[bucket], start = start, start+size
 	}
-	buckets := make([]uint32, len(origins))
-	for index := range origins {
+	buckets := make([]uint32, len(indexes))
+	for _, index := range indexes {
 		offset := findOffset(index)
-		buckets[*offset] = uint32(index)
+		buckets[*offset] = index
 		*offset++
 	}
 	order, start := buckets[:0], 0

@@ -36,7 +36,7 @@ func TestBucketSortEqualsComparisonSort(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		partitionCount := rapid.Uint32Range(1, directory.MaxPartitionCount).Draw(t, "partitionCount")
-		origins := generateOrigins(random, rapid.IntRange(0, 500).Draw(t, "count"), rapid.Uint32Max(partitionCount-1).Draw(t, "partition"), partitionCount)
+		origins := generateOrigins(random, rapid.OneOf(rapid.IntRange(0, 500), rapid.IntRange(0, 25_000)).Draw(t, "count"), rapid.Uint32Max(partitionCount-1).Draw(t, "partition"), partitionCount)
 		for range len(origins) / 3 {
 			source, target := origins[random.IntN(len(origins))], &origins[random.IntN(len(origins))]
 			target.sortKeyHigh, target.sortKeyLow = source.sortKeyHigh, source.sortKeyLow+random.Uint64N(2)
