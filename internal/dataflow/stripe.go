@@ -2,6 +2,7 @@ package dataflow
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,8 +14,9 @@ import (
 // One core encrypts all that a connection sends, and networks limit the rate of one flow. So a part
 // may travel as several stripes, each on its own connection: chunk i is in stripe i mod the stripe count.
 const (
-	// maxStripeCount is the number of stripes of a consumer's only part. Several parts share that number.
-	maxStripeCount = 8
+	// A consumer's only part has a stripe for each core, within these bounds. Several parts share that number.
+	minStripeCount = 8
+	maxStripeCount = 16
 	// stripeTimeout covers a stalled connection to a node that answers probes on another.
 	stripeTimeout = time.Second
 	// cancelDelay lets concurrent fetches fail by themselves, as they do in an aborted round.
@@ -22,7 +24,12 @@ const (
 	cancelDelay = 250 * time.Millisecond
 )
 
-func countStripes(partCount int) int { return max(maxStripeCount/partCount, 1) }
+func countStripes(partCount int) int {
+	if 2*partCount > minStripeCount {
+		return 1 // Only such a part announces its digest.
+	}
+	return min(max(runtime.GOMAXPROCS(0), minStripeCount), maxStripeCount) / partCount
+}
 
 // runConcurrently calls run for each index below count, and returns the first error.
 func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
