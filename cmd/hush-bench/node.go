@@ -27,9 +27,8 @@ func newNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx, err := impairment.Follow(command.Context(), filepath.Dir(command.Flag("pid-file").Value.String()), config.Name, files.Store)
-		command.SetContext(ctx)
-		return err
+		command.SetContext(impairment.Follow(command.Context(), filepath.Dir(command.Flag("pid-file").Value.String()), config.Name, files.Store))
+		return nil
 	}
 	return node
 }

@@ -3,10 +3,12 @@ package bench
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/bench/impairment"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
@@ -22,6 +24,11 @@ func StartCluster(ctx context.Context, rootDirectory string, load *workload.Work
 	cluster, err := localcluster.Create(rootDirectory, describeNetwork(load), localcluster.Options{Attached: true})
 	if err != nil {
 		return nil, err
+	}
+	if len(load.Faults)+len(load.RandomFaults.Kinds) > 0 {
+		if err := impairment.NewFile(filepath.Dir(cluster.GetLogPath(""))).Create(); err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, clusterStartTimeout)
 	defer cancel()
@@ -53,6 +60,8 @@ func describeNetwork(load *workload.Workload) provision.TestNetwork {
 			EntryShardCount:   load.Cluster.EntryShards,
 			MailboxShardCount: load.Cluster.MailboxShards,
 			PartitionCount:    load.Cluster.Partitions,
+			ExtraWorkerCount:  load.Cluster.ExtraWorkers,
+			DedicatedControl:  load.Cluster.DedicatedControl,
 			RoundCapacity:     load.Cluster.RoundCapacity,
 			ActiveMemberCount: uint64(load.Members.Count),
 		},

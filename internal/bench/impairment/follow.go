@@ -27,9 +27,12 @@ type follower struct {
 	table          atomic.Pointer[table]
 }
 
-// Follow makes this process, which is the named node, obey the File in runDirectory until it exits.
-// Run the node under the returned context.
-func Follow(ctx context.Context, runDirectory, nodeName string, store *directory.Store) (context.Context, error) {
+// Follow makes this process, which is the named node, obey the File in runDirectory until it exits,
+// if that file exists. Run the node under the returned context.
+func Follow(ctx context.Context, runDirectory, nodeName string, store *directory.Store) context.Context {
+	if !NewFile(runDirectory).IsFollowed() {
+		return ctx
+	}
 	f := &follower{path: filepath.Join(runDirectory, fileName), nodeName: nodeName, store: store}
 	f.table.Store(new(table))
 	f.reloadTable()
@@ -39,12 +42,12 @@ func Follow(ctx context.Context, runDirectory, nodeName string, store *directory
 		}
 	}()
 	wal.BeforeSync = func() { time.Sleep((*f.table.Load())[nodeName].SyncDelay) }
-	return transport.WithDialer(ctx, f.dialNode), os.WriteFile(filepath.Join(runDirectory, markerName), nil, 0o600)
+	return transport.WithDialer(ctx, f.dialNode)
 }
 
 func (f *follower) reloadTable() {
 	content, err := os.ReadFile(f.path)
-	if err != nil || bytes.Equal(content, f.content) { // There is no file before the first fault.
+	if err != nil || bytes.Equal(content, f.content) {
 		return
 	}
 	var next table

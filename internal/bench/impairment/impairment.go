@@ -12,11 +12,7 @@ import (
 	"time"
 )
 
-const (
-	fileName = "impairments-v1.json"
-	// markerName is a file that exists once a node follows fileName.
-	markerName = "impairments-v1.followed"
-)
+const fileName = "impairments-v1.json"
 
 // Impairment describes one node. Members' connections are never affected.
 type Impairment struct {
@@ -55,9 +51,17 @@ type File struct {
 // NewFile returns the File in the directory of a cluster's PID files.
 func NewFile(runDirectory string) *File { return &File{runDirectory: runDirectory, table: table{}} }
 
+// Create makes the nodes that start after it follow the file. Other nodes spend no CPU time on polling.
+func (f *File) Create() error {
+	if err := os.MkdirAll(f.runDirectory, 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(f.runDirectory, fileName), []byte("{}"), 0o600)
+}
+
 // IsFollowed reports whether the cluster's nodes obey the file.
 func (f *File) IsFollowed() bool {
-	_, err := os.Stat(filepath.Join(f.runDirectory, markerName))
+	_, err := os.Stat(filepath.Join(f.runDirectory, fileName))
 	return err == nil
 }
 
