@@ -57,6 +57,7 @@ type InputChunk struct {
 // StreamInput passes the input of this operator's Peel or Unshuffle task to consumer.
 func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32, consumer Consumer) error {
 	sources := Task{e.operator, stage, partition}.listSources(plan.PartitionCount)
+	e.watchStandbySources(plan, stage, partition)
 	target := &dispatcher{consumer: consumer, manifests: make([]*hushpb.Manifest, len(sources)), missingCount: len(sources)}
 	extraCoreCount := max(runtime.GOMAXPROCS(0)-len(sources)*countStripes(len(sources)), 0)
 	target.extraWorkers.SetLimit(2 * extraCoreCount) // One running and one queued for each.
@@ -65,6 +66,19 @@ func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage 
 	err := e.fetchParts(ctx, plan, sources, uint32(maxElementCount), func(index int) sink { return dispatcherSink{target, index} })
 	target.earlyWorker.Wait()
 	return cmp.Or(target.extraWorkers.Wait(), cmp.Or(slices.Concat(target.chunkErrors...)...), err)
+}
+
+// watchStandbySources watches the sources of the preceding partition, for which this node is the second
+// candidate. A copy of that task then finds its routes in use, and its failed sources already suspected.
+func (e *Engine) watchStandbySources(plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32) {
+	if stage == Peel && e.operator == directory.Entry {
+		return // Every candidate holds the sealed lane itself.
+	}
+	preceding := Task{e.operator, stage, (partition + plan.PartitionCount - 1) % plan.PartitionCount}
+	for _, source := range preceding.listSources(plan.PartitionCount) {
+		nodeNames := source.task.listNodes(e.store.Topology(source.task.Operator), plan, e.nodeName)
+		e.pool.WatchNodes(nodeNames[:min(len(nodeNames), 1)]...)
+	}
 }
 
 // dispatcher runs a Consumer. A stripe's goroutine consumes its own chunks, which are in its core's

@@ -18,6 +18,8 @@ const (
 	bulkWriteTimeout  = keepaliveInterval + keepaliveTimeout
 	connectTimeout    = 3 * time.Second
 	maxReconnectDelay = 250 * time.Millisecond
+	// redialDelay is how long a dial may take before a second one starts. TCP resends a lost SYN only after 1 s.
+	redialDelay = 150 * time.Millisecond
 
 	// A node is probed when it has been silent for probeInterval during a call. It is suspected once
 	// a probe has failed, or the silence has continued for the suspicion timeout.
@@ -26,6 +28,10 @@ const (
 	maxSuspicionTimeout = time.Second
 	silenceHalfLife     = 15 * time.Second
 	probeTimeout        = 2 * time.Second
+	// gatedSuspicionMargin lengthens the suspicion timeout of a call whose gate is still pending. Many
+	// nodes make such calls to the same node, and a false suspicion on any of them repeats a task.
+	gatedSuspicionMargin = 150 * time.Millisecond
+	watchRoundCount      = 6
 
 	// pollInterval is how often a waiting call looks at the failure detector.
 	pollInterval = 50 * time.Millisecond

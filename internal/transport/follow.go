@@ -89,6 +89,7 @@ func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscri
 			return err
 		}
 		idleTimer.Stop()
+		pool.WatchNodes(subscription.ListNodes()...) // Otherwise the next stream could be opened on a failed replica.
 		probeDelay.Store(int64(time.Since(start) + pool.store.Network.RoundInterval - minSuspicionTimeout))
 		if err := subscription.Handle(message); err != nil {
 			return err

@@ -73,7 +73,8 @@ func computeRetryTime(callStart time.Time) time.Time {
 // node, in a cycle. It returns the first success or final error, or an error when ctx ends. Before it
 // returns, it cancels the other attempts and waits for them.
 //
-// If gate is not nil, Hedge neither probes nor hedges the first attempt until gate is closed or that attempt fails.
+// If gate is not nil, Hedge neither probes nor hedges the first attempt until gate is closed, that attempt
+// fails, or the pool's background probes find its node unresponsive (see WatchNodes).
 func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-chan struct{}, call func(context.Context, *Attempt) (T, error)) (T, error) {
 	type outcome struct {
 		attempt *Attempt
@@ -81,13 +82,14 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-ch
 		err     error
 	}
 	var (
-		zero      T
-		queue     []candidate
-		running   []*Attempt
-		workers   sync.WaitGroup
-		outcomes  = make(chan outcome, len(nodeNames))
-		start     = time.Now()
-		lastError = errNoAnswer
+		zero         T
+		queue        []candidate
+		running      []*Attempt
+		unresponsive <-chan struct{}
+		workers      sync.WaitGroup
+		outcomes     = make(chan outcome, len(nodeNames))
+		start        = time.Now()
+		lastError    = errNoAnswer
 	)
 	if len(nodeNames) == 0 {
 		return zero, lastError
@@ -109,6 +111,10 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-ch
 				outcomes <- outcome{attempt, zero, err}
 			} else {
 				attempt.Connection, running = attempt.link.connection, append(running, attempt)
+				pool.watchLink(attempt.link)
+				if gate != nil {
+					unresponsive = attempt.link.unresponsive.Changed()
+				}
 				workers.Go(func() {
 					value, err := call(ctx, attempt)
 					outcomes <- outcome{attempt, value, err}
@@ -131,6 +137,8 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-ch
 			}
 		case <-gate:
 			gate = nil
+		case <-unresponsive:
+			gate, unresponsive = nil, nil
 		case <-poll:
 			if startedCount >= len(nodeNames) {
 				pool.reportIsolation(ctx, nodeNames)

@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"hushmarket.example/hush/internal/notify"
 )
 
 // link is the connections to one node, and its failure detector. Suspicion affects only which replica is asked.
@@ -17,17 +19,20 @@ import (
 // takes any received byte as a sign of life, because a probe can queue behind bulk data, and it
 // lengthens its timeout after a silence that ended.
 type link struct {
-	address string
+	nodeName, address string
 	// isLocal is true for a node's link to itself, which is never probed or suspected.
 	isLocal    bool
 	dial       Dialer
 	bulkConfig *tls.Config
 	connection *grpc.ClientConn
+	// unresponsive is broadcast repeatedly once a suspicion has lasted for gatedSuspicionMargin, or a probe has failed.
+	unresponsive notify.Signal
 
 	mutex       sync.Mutex
 	isClosed    bool
 	idleConns   []*BulkConn
 	lastRead    time.Time
+	watchEnd    time.Time
 	probeStart  time.Time
 	isProbing   bool
 	probeFailed bool
@@ -46,12 +51,11 @@ func (l *link) close() {
 
 // monitorReads returns a dialer whose connections report their reads to the link. dial may be nil.
 func (l *link) monitorReads(dial Dialer) Dialer {
-	return func(ctx context.Context, address string) (socket net.Conn, err error) {
-		if dial != nil {
-			socket, err = dial(ctx, address)
-		} else {
-			socket, err = new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+	if dial == nil {
+		dial = dialTCP
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := dialHedged(ctx, dial, address)
 		if err != nil {
 			return nil, err
 		}
@@ -97,10 +101,13 @@ func (l *link) recallSilence(now time.Time) time.Duration {
 
 func (l *link) isSuspected() bool { return l.isSuspectedAt(time.Now()) }
 
-func (l *link) isSuspectedAt(now time.Time) bool {
+func (l *link) isSuspectedAt(now time.Time) bool { return l.isUnresponsiveAt(now, 0) }
+
+// isUnresponsiveAt adds margin to the suspicion timeout.
+func (l *link) isUnresponsiveAt(now time.Time, margin time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.probeFailed || l.measureSilence(now) >= min(minSuspicionTimeout+2*l.recallSilence(now), maxSuspicionTimeout)
+	return l.probeFailed || l.measureSilence(now) >= margin+min(minSuspicionTimeout+2*l.recallSilence(now), maxSuspicionTimeout)
 }
 
 // probe starts a health check if one is due, and reports whether the node is suspected now.

@@ -1,6 +1,11 @@
 package transport
 
 import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -31,4 +36,45 @@ func TestSuspicionFollowsSilenceAndAdapts(t *testing.T) {
 	expectSuspicion(2300, true)
 	detector.probeStart = after(300_000)
 	expectSuspicion(300_250, true)
+}
+
+func TestBackgroundProbeNeedsAMissedRound(t *testing.T) {
+	const maxSilence = 600 * time.Millisecond
+	start := time.Now()
+	detector := &link{probeStart: start, watchEnd: start.Add(6 * time.Second)}
+	expectProbe := func(elapsed time.Duration, expected bool) {
+		t.Helper()
+		if detector.isBackgroundProbeDue(start.Add(elapsed), maxSilence) != expected {
+			t.Errorf("at %v, expected isBackgroundProbeDue to be %t", elapsed, expected)
+		}
+	}
+	for elapsed := time.Duration(0); elapsed <= 4*time.Second; elapsed += 500 * time.Millisecond {
+		expectProbe(elapsed, false)
+		detector.recordRead(start.Add(elapsed))
+	}
+	expectProbe(4*time.Second+maxSilence, true)
+	expectProbe(7*time.Second, false)
+	expectProbe(keepaliveInterval, true)
+}
+
+func TestStalledDialIsHedged(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	late, latePeer := net.Pipe()
+	expected, _ := net.Pipe()
+	var hasDialed atomic.Bool
+	socket, err := dialHedged(ctx, func(ctx context.Context, _ string) (net.Conn, error) {
+		if hasDialed.Swap(true) {
+			return expected, nil
+		}
+		<-ctx.Done()
+		return late, nil
+	}, "")
+	if err != nil || socket != expected {
+		t.Fatalf("got error %v, expected the second dial's socket", err)
+	}
+	_ = latePeer.SetReadDeadline(time.Now().Add(20 * time.Second)) // It fails if late is already closed.
+	if _, err := latePeer.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("got %v, expected the first dial's socket to be closed", err)
+	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"sync"
 
@@ -24,6 +25,8 @@ type Pool struct {
 
 	mutex sync.Mutex
 	links map[string]*link // nil after Close
+	// stopMonitor is set with the first link.
+	stopMonitor context.CancelFunc
 }
 
 // NewPool returns a pool that presents certificate and finds nodes' addresses in store.
@@ -48,6 +51,9 @@ func (p *Pool) Close() {
 		link.close()
 	}
 	p.links = nil
+	if p.stopMonitor != nil {
+		p.stopMonitor()
+	}
 }
 
 func (p *Pool) getLink(nodeName string) (*link, error) {
@@ -69,7 +75,7 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 	}
 	config := NewClientTLSConfig(p.store.Network.IdentityKey(operator), nodeName)
 	config.Certificates = []tls.Certificate{p.certificate}
-	added := &link{address: node.Address, isLocal: nodeName == p.NodeName, bulkConfig: config.Clone()}
+	added := &link{nodeName: nodeName, address: node.Address, isLocal: nodeName == p.NodeName, bulkConfig: config.Clone()}
 	added.dial, added.bulkConfig.NextProtos = added.monitorReads(p.Dialer), []string{bulkProtocol}
 	added.connection, err = grpc.NewClient("passthrough:///"+node.Address,
 		grpc.WithTransportCredentials(newCredentials(config)),
@@ -91,6 +97,11 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 		return nil, err
 	}
 	p.links[nodeName] = added
+	if p.stopMonitor == nil {
+		var ctx context.Context
+		ctx, p.stopMonitor = context.WithCancel(context.Background())
+		go p.monitorLinks(ctx)
+	}
 	return added, nil
 }
 
