@@ -19,6 +19,8 @@ const (
 	readinessInterval = 100 * time.Millisecond
 	// maxStreamDelay is how late a stream's message for a round may be before another replica is tried.
 	maxStreamDelay = 500 * time.Millisecond
+	// maxStagingLag is how long a request for results waits for the local replica to stage the round.
+	maxStagingLag = 200 * time.Millisecond
 	// maxClockSkew is how far the entry's clock may be ahead before its rounds are refused.
 	maxClockSkew = time.Second
 

@@ -122,6 +122,9 @@ func (s *Shard) computeResults(ctx context.Context, plan *hushpb.RoundPlan, shar
 	if err := s.checkShard(shard); err != nil {
 		return nil, err
 	}
+	if err := s.checkStaged(ctx, plan.Round); err != nil {
+		return nil, err
+	}
 	round := shardstate.FindRound(s.group.head.Load().StagedRounds, plan.Round)
 	if round == nil {
 		if err := s.readCommittedRound(ctx, plan, func(_ *kv.Reader, committed *shardstate.Round) { round = committed }); err != nil {
@@ -138,6 +141,18 @@ func (s *Shard) computeResults(ctx context.Context, plan *hushpb.RoundPlan, shar
 		}
 	})
 	return parts, err
+}
+
+// checkStaged sends the caller to another replica if this one lags. A quorum has staged every committed round.
+func (s *Shard) checkStaged(ctx context.Context, round uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, maxStagingLag)
+	defer cancel()
+	if s.group.waitWhileReady(ctx, func(head *shardstate.Head) bool {
+		return head.LastDecision.GetRound() >= round || head.LostRound != 0 || shardstate.FindRound(head.StagedRounds, round) != nil
+	}) != nil {
+		return status.Errorf(codes.Unavailable, "node %s has not staged round %d yet", s.env.NodeName, round)
+	}
+	return nil
 }
 
 // readCommittedRound waits for the decision of plan, and calls read if its results can be computed.

@@ -34,6 +34,7 @@ const (
 	stalledWriteTicks   = 10
 	retryTicks          = 10
 	skipTermTicks       = 20 // recovery waits this long for every member before it forces an election
+	maxReadyLagTicks    = 10
 	refreshFloorTicks   = 40
 )
 

@@ -34,6 +34,8 @@ type requests struct {
 	readRetryTick   int
 	confirmedReads  []confirmedRead // waiting for the state machine, in ID order
 	readinessReadID uint64          // the replica is catching up until this read completes
+	// readinessStartTick is when that read was requested. previousReadinessTicks is how long its predecessor took, or 0.
+	readinessStartTick, previousReadinessTicks int
 }
 
 type proposal struct {
@@ -187,6 +189,19 @@ func (n *Node) confirmReads(states []raft.ReadState) {
 
 func (n *Node) completeReads() {
 	for len(n.confirmedReads) > 0 && n.confirmedReads[0].index <= n.applied.index {
+		wasCatchingUp := n.completedReadID < n.readinessReadID
 		n.completedReadID, n.confirmedReads = n.confirmedReads[0].id, n.confirmedReads[1:]
+		if wasCatchingUp && n.completedReadID >= n.readinessReadID {
+			n.repeatReadinessRead()
+		}
+	}
+}
+
+// repeatReadinessRead follows a slow readiness read, because the replica still lacks what was committed
+// during it. It stops once the reads no longer get faster, so a replica on a slow disk also becomes ready.
+func (n *Node) repeatReadinessRead() {
+	ticks := n.now - n.readinessStartTick
+	if ticks > maxReadyLagTicks && (n.previousReadinessTicks == 0 || ticks < n.previousReadinessTicks) && !n.isLeader() {
+		n.readinessReadID, n.readinessStartTick, n.previousReadinessTicks = n.RequestRead(), n.now, ticks
 	}
 }
