@@ -185,13 +185,16 @@ func checkIndexes(t *testing.T, member *testMember) {
 	for _, link := range []*testLink{foreground, background} {
 		hints := map[uint64][]byte{}
 		for nextRound := uint64(1); nextRound <= writes[1].Round; {
-			for _, signed := range link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Indexes != nil }).Indexes {
+			// A frame holds one range. That is divided where the directory changes, as it does after an aborted first round.
+			indexes := link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Indexes != nil }).Indexes
+			for position, signed := range indexes {
 				var index hushpb.Index
 				testutil.RequireNoError(t, member.cluster.Network.Verify(directory.Mailbox, signed, &index))
 				if index.Bucket == onion.BucketBroadcast && link == foreground {
 					continue
 				}
-				if index.Bucket != 0 || index.FirstRound != nextRound || link == background && index.LastRound%32 != 31 {
+				endsBackgroundRange := link == background && position == len(indexes)-1
+				if index.Bucket != 0 || index.FirstRound != nextRound || endsBackgroundRange && index.LastRound%32 != 31 {
 					t.Fatalf("index of bucket %d covers rounds %d to %d, expected round %d next", index.Bucket, index.FirstRound, index.LastRound, nextRound)
 				}
 				for _, round := range testutil.RequireValue(directory.SplitIndex(&index)) {
