@@ -119,3 +119,14 @@ func TestPartitionsMoveUnderLoad(t *testing.T) {
 	h.runRounds(20)
 	h.checkIntake(1, 3)
 }
+
+func TestLaggingReplicaRefusesResults(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, 1)
+	unstaged := &hushpb.RoundPlan{Round: h.runRounds(1).Round + 1, PartitionCount: mailboxtest.ExitPartitionCount, EntryShards: []uint32{1}}
+	ctx, cancel := context.WithTimeout(h.ctx, 20*time.Second)
+	defer cancel()
+	if _, err := h.chain.getEnvironment(directory.Mailbox).Dataflow.Compute(ctx, unstaged, dataflow.Results, 1); status.Code(err) != codes.Unavailable {
+		t.Fatalf("Results error is %v, expected code Unavailable", err)
+	}
+}
