@@ -16,6 +16,9 @@ Reading its source (v0.2.1) showed three things that its interface does not:
 Encrypting and decrypting 150 bytes, with the state decoded and encoded on both sides, takes 113 µs within a chain and 449 µs with a
 ratchet step (`go test ./client/internal/ratchet -bench Message`, on a loaded machine). Our framing is 43 bytes plus CBC padding.
 
+The wrapper now takes the Diffie-Hellman step itself, through the state's public setters, for [a fifth of the cost](load-generator.md#at-full-size).
+A test runs it against a peer that uses only the library.
+
 Channel keys come from the identity keys and not from the ratchet. Ratcheted addresses would hide past addresses from a thief, but
 a restored backup could then never find its contacts again (judged on paper).
 

@@ -33,7 +33,7 @@ two TLS handshakes, and 0.7 ms for the join. Reusing the join's connection would
 
 ## CPU per onion
 
-The aim was 110 µs, so that 62,000 onions/s fit in 7 cores. **It was missed: the result is about 170 µs.** The runs had 3,125 members, 94 flooding members,
+The aim was 110 µs, so that 62,000 onions/s fit in 7 cores. **It was missed: the result is about 140 µs.** The first changes reached 170. Their runs had 3,125 members, 94 flooding members,
 250 messages/s and 250 reports/s at 500 ms rounds, for 6 s, on 8 reserved cores of a busy machine. Equal builds differed by up to 10%.
 
 | Change | µs per onion, before and after | Kept |
@@ -41,7 +41,7 @@ The aim was 110 µs, so that 62,000 onions/s fit in 7 cores. **It was missed: th
 | Batched timers, one poller, and no goroutine that wakes for each step ([session-timing](session-timing.md)) | 293, 235 | Yes |
 | Two watchdog resets per round, a cached subscription, and no ping to a replica that answers others | 225, 198; and 222, 208 | Yes |
 | Huge pages for the heap, in eight pairs of several sizes | From 3% more to 14% less; 8% less on average | Yes. The servers gained nothing consistent |
-| A pool of Handler goroutines, to reuse their stacks | 198, 192; 158, 180; and 175, 180 | No |
+| A pool of Handler goroutines, to reuse their stacks | 198, 192; 158, 180; and 175, 180 | Not then; see below |
 | All, with faster kernels and client code from the same period, in three alternate pairs | 268, 168; 243, 179; and 236, 156 | |
 
 The remaining cost, from one profile of 6,250 members without huge pages:
@@ -63,6 +63,24 @@ one flat state machine might do that (on paper), but would no longer test the pr
 
 A contact's first message in a run costs its recipient a Diffie-Hellman ratchet step of about 400 µs. The set-up could take that step,
 but real conversations alternate, so it stays in the run.
+
+### At full size
+
+With 25,000 members and the flood on 32 cores, the generator took 176 µs per onion. The gain of each change below is less than the noise between runs,
+so it is read from that code's share of the profiles before and after, in µs per onion.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Frames are decoded in place. Cover replies and cached documents are never copied | 6.3 | 0.9 |
+| An unfranked onion draws its tag and masks at random, and not by 7 HMACs | 5.6 | 1.2 |
+| The ratchet's Diffie-Hellman step is one batch of three multiplications. The library, which has no hook for X25519, ran five | 7.3 | 1.3 |
+| Handler calls and batches reuse goroutines, and so their stacks | 5.6 | 2.2 |
+| Allocation, with the above and with reused submissions | 11.9 | 8.7 |
+
+Limiting each of the two slices to 10 threads gave 136 µs against 152, in one pair. A message costs both ends about 0.7 ms, from about 1.05.
+
+What remains is flat: key set-up 23 µs, socket calls 22, TLS and framing 9, messages 23, the flood 7, sealing 5 and history 4. Hand-written codecs for the
+client's records and for the history would save about 7 µs together (on paper), and were not built.
 
 ## Checking and measuring from the history
 

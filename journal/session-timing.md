@@ -40,7 +40,7 @@ The spread is the share of a round over which members send. One run each, with 4
 | Spread | Receipt p50, p99 | Fill to close p50 | Indexes that missed |
 | --- | --- | --- | --- |
 | 0.18 | 46, 153 ms | 187 ms | 12% |
-| 0.3, kept | 21, 58 ms | 136 ms | 0.4% |
+| 0.3, kept at that time | 21, 58 ms | 136 ms | 0.4% |
 | 0.42 | 51, 165 ms | 256 ms | 40% |
 
 Wrong guess: that a narrower spread shortens the lead. It queues submissions at the entry, and the lead follows the receipts. A wider one presumably
@@ -52,6 +52,30 @@ Judged on paper, and not built:
 | --- | --- |
 | Postpone the fill and the send until a late index arrives | It narrows the spread exactly when the entry is busiest |
 | Build cover completely in advance, and real slots during the fill | A quarter of the onions are built twice, the second time without a batch |
+
+## The lead under load
+
+With 25,000 members and the flood on one 32-core machine, 98% of the indexes missed the next fill, while 6 cores were idle. A profile folded
+by the time within the round showed why. The lead was the spread offset **plus** the recent time to a receipt. Slow receipts thus moved every member's
+send on top of the previous round's mixing and indexes, which kept the receipts slow. The lead is now the **greater** of the two, so only a member who would be late moves.
+
+Each row is one window of 10 s, in two runs that changed the settings as they went. Equal settings differ widely, so these show directions only.
+The p99 leaves out members above 1.3 messages/s, and so is lower than the summary's. The generator ran on 10 threads per slice, or at idle priority.
+
+| Lead | Spread | Key set-up | Generator | Missed | p99, s |
+| --- | --- | --- | --- | --- | --- |
+| Sum | 0.3 | 125 to 460 ms before the send | Idle priority | 81% | 3.3 |
+| Greater | 0.45 | The same | Idle priority; 10 threads | 5%; 5% | 2.6; 2.6 |
+| Greater | 0.45 | In the round's first third | Idle priority; 10 threads | 38%; 32% | 3.1; 3.1 |
+| Greater, second run | 0.33 | 125 to 460 ms before | 10 threads | 92% | 3.4 |
+| Greater, second run | 0.4 | The same | Idle priority; 32 threads; 10 threads | 88%; 91%; 71% | 3.8; 3.9; 3.3 |
+| Greater, second run | 0.4 | 40 to 105 ms before | 10 threads | 8% | 2.6 |
+
+Chosen: a spread of 0.45, the late key set-up and 10 threads. Idle priority gained nothing consistent.
+
+- Wrong guess: that key set-up belongs in the mixing, when the clients have nothing else to do. It delays the index there.
+- Wrong guess: that half of the time to a receipt is lead enough, since the rest is the way back. With that, 14% of the submissions with real slots were refused.
+- The machine has no slack at this load. Five cores of niced builds took the index from 0.4 s after the close to over 1 s.
 
 ## What failed
 

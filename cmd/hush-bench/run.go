@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -177,6 +178,11 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 	}
 
 	adviseHugePages(min(len(plan.Members), defaultSliceSize) * heapSizePerMember)
+	// Beside a local cluster, the slices share two thirds of the cores, so that their bursts do not
+	// displace the servers' serial steps.
+	if o.isChild && o.inviteCode == "" && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)*2/3/o.slice.Count))
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(generatorGCPercent)
 	}

@@ -37,7 +37,7 @@ const (
 	initialFillDuration = 20 * time.Millisecond
 	minSendAllowance    = 10 * time.Millisecond
 	// sendSpread is the fraction of a round over which members' submissions are spread.
-	sendSpread = 0.4
+	sendSpread = 0.45
 	// stallThreshold is the lateness of a send from which its fill has presumably not run either.
 	stallThreshold = 5 * time.Millisecond
 

@@ -54,10 +54,11 @@ func (t *timing) computeIndexDelay(untilNextSend, roundTrip time.Duration) time.
 	return max(untilNextSend-margin, 0).Truncate(t.roundInterval / 20)
 }
 
-// planSteps prepares at a random instant, so that a process with many sessions does that work evenly.
+// planSteps prepares shortly before the fill. Any earlier, a process with many sessions would take
+// cores from the previous round's index.
 func (t *timing) planSteps(round uint64, now, sendAt instant) plan {
 	allowance := min(minFillAllowance+time.Duration(t.queueDelay+t.getFillDuration())*5/4, t.roundInterval*3/4)
-	return plan{round: round, prepareAt: sendAt - t.roundInterval/4 - rand.N(t.roundInterval*2/3), fillAt: max(sendAt-allowance, now), sendAt: sendAt}
+	return plan{round: round, prepareAt: sendAt - t.roundInterval/12 - rand.N(t.roundInterval/8), fillAt: max(sendAt-allowance, now), sendAt: sendAt}
 }
 
 func (t *timing) getFillDuration() delayEstimate {

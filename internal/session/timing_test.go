@@ -21,8 +21,8 @@ func TestSlowReceiptsMoveOnlyTheSendsThatWouldBeLate(t *testing.T) {
 		spreadPosition                   float64
 		roundTrip, answerDelay, expected time.Duration
 	}{
-		{1, 0, 20 * ms, 210 * ms}, {1, 0, 150 * ms, 210 * ms}, {1, 0, 300 * ms, 310 * ms},
-		{0, 0, 20 * ms, 30 * ms}, {0, 0, 150 * ms, 160 * ms}, {0.5, 300 * ms, 320 * ms, 410 * ms},
+		{1, 0, 20 * ms, 235 * ms}, {1, 0, 150 * ms, 235 * ms}, {1, 0, 300 * ms, 310 * ms},
+		{0, 0, 20 * ms, 30 * ms}, {0, 0, 150 * ms, 160 * ms}, {1, 300 * ms, 320 * ms, 535 * ms},
 	} {
 		steps := timing{roundInterval: 500 * ms, spreadPosition: test.spreadPosition, answerDelay: delayEstimate(test.answerDelay)}
 		if actual := steps.computeSendLead(test.roundTrip); actual != test.expected {
