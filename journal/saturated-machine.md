@@ -43,3 +43,17 @@ Two changes were not measured alone: the sort, which took 10 ms per hop, runs on
 
 - **One worker for all rounds at P = 1** would warm one heap and not three. Consecutive rounds could then no longer overlap on different machines.
 - **Faulting pages in while a task waits** helps only a node's first large round.
+
+## Result
+
+Two alternate pairs of `hush-bench round --rounds 4` on 16 cores. The host's noise exceeds the gain.
+
+| | Before | After |
+| --- | --- | --- |
+| Seal to commit, rounds 1 to 3, on new heaps | 1.40 to 1.89 s | 1.45 to 1.66 s |
+| The same, round 4 | 1.36, 1.58 s | 1.32, 1.42 s |
+| Server CPU per onion, round 4 | 170, 181 µs (3.01, 3.11 X) | 167, 159 µs (3.23, 2.85 X) |
+
+Rounds 5 to 16 of the run that compared stripe counts, at a round interval of 3 s, took 1.14 to 1.33 s and 2.52 to 2.92 X.
+
+One 15 s run of the full workload, with the generator's changes of the same period, had a send-to-read p99 of 3.2 s (from 4.3) and a receipt p99 of 223 ms (from 447).
