@@ -73,6 +73,9 @@ The p99 leaves out members above 1.3 messages/s, and so is lower than the summar
 
 Chosen: a spread of 0.45, the late key set-up and 10 threads. Idle priority gained nothing consistent.
 
+**The best windows did not recur in whole runs.** Two runs of 15 s, which also had a faster entry, gave a send-to-read p99 of 3.36 and 3.57 s, and 46 and 74% of the indexes
+missed. Two earlier runs had 3.88 and 4.3 s; they were not alternated with these. Three partitions in place of one gave 3.32 s, for 0.3 more cores at the second hop.
+
 - Wrong guess: that key set-up belongs in the mixing, when the clients have nothing else to do. It delays the index there.
 - Wrong guess: that half of the time to a receipt is lead enough, since the rest is the way back. With that, 14% of the submissions with real slots were refused.
 - The machine has no slack at this load. Five cores of niced builds took the index from 0.4 s after the close to over 1 s.
