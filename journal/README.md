@@ -18,6 +18,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | Entry | Subject |
 | --- | --- |
 | [round-dataflow](round-dataflow.md) | Carrying a round as a graph of pure tasks that consumers fetch |
+| [failure-detection](failure-detection.md) | Detecting simultaneous failures in parallel, and replicas that lag |
 | [entry-admission](entry-admission.md) | Receipts, true refusals, and shards that lost their log |
 | [entry-overload](entry-overload.md) | A capacity controller that distinguishes overload from a failover |
 | [mailbox-storage](mailbox-storage.md) | The layout of records in Pebble |

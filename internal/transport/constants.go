@@ -32,6 +32,8 @@ const (
 	// nodes make such calls to the same node, and a false suspicion on any of them repeats a task.
 	gatedSuspicionMargin = 150 * time.Millisecond
 	watchRoundCount      = 6
+	// slowAnswerWindow is how long a slow answer to a probe counts as evidence of overload.
+	slowAnswerWindow = 5 * time.Second
 
 	// pollInterval is how often a waiting call looks at the failure detector.
 	pollInterval = 50 * time.Millisecond

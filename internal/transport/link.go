@@ -39,6 +39,8 @@ type link struct {
 	// longestSilence is the longest that the node has kept a probe waiting, as of longestSilenceEnd.
 	longestSilence    time.Duration
 	longestSilenceEnd time.Time
+	// lastSlowAnswer is when a silence of probeInterval or more last ended.
+	lastSlowAnswer time.Time
 }
 
 func (l *link) close() {
@@ -82,6 +84,9 @@ func (l *link) recordRead(now time.Time) {
 	// A longer silence was a pause, and says nothing about the node's load.
 	if silence := l.measureSilence(now); silence > l.recallSilence(now) && silence < maxSuspicionTimeout && !l.probeFailed {
 		l.longestSilence, l.longestSilenceEnd = silence, now
+	}
+	if l.measureSilence(now) >= probeInterval && !l.probeFailed {
+		l.lastSlowAnswer = now
 	}
 	l.lastRead = now
 }

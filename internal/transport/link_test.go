@@ -78,3 +78,21 @@ func TestStalledDialIsHedged(t *testing.T) {
 		t.Errorf("got %v, expected the first dial's socket to be closed", err)
 	}
 }
+
+func TestOverloadNeedsSlowAnswersFromSeveralNodes(t *testing.T) {
+	start := time.Now()
+	now := start.Add(minSuspicionTimeout)
+	links := make([]*link, 16)
+	for index := range links {
+		links[index] = &link{isProbing: true, probeStart: start}
+	}
+	for answerCount, expected := range []bool{false, false, false, true} {
+		if isOverloaded(links, now) != expected {
+			t.Errorf("after %d slow answers, expected isOverloaded to be %t", answerCount, expected)
+		}
+		links[answerCount].recordRead(now)
+	}
+	if isOverloaded(links, now.Add(slowAnswerWindow)) {
+		t.Error("expected no overload after slowAnswerWindow")
+	}
+}

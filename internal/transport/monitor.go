@@ -40,6 +40,9 @@ func (p *Pool) monitorLinks(ctx context.Context) {
 		p.mutex.Lock()
 		links = slices.AppendSeq(links[:0], maps.Values(p.links))
 		p.mutex.Unlock()
+		if isOverloaded(links, time.Now()) {
+			continue
+		}
 		for _, link := range links {
 			if link.isBackgroundProbeDue(time.Now(), p.store.Network.RoundInterval+probeInterval) {
 				if current, _ := p.getLink(link.nodeName); current == link { // The node may have left the topology.
@@ -51,6 +54,20 @@ func (p *Pool) monitorLinks(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// isOverloaded reports whether many nodes have recently been slow to answer a probe. A failed node never
+// answers, so the cause is load, to which more probes and more copies of tasks would add.
+func isOverloaded(links []*link, now time.Time) bool {
+	slowCount := 0
+	for _, link := range links {
+		link.mutex.Lock()
+		if now.Sub(link.lastSlowAnswer) < slowAnswerWindow {
+			slowCount++
+		}
+		link.mutex.Unlock()
+	}
+	return slowCount > max(len(links)/8, 2)
 }
 
 func (l *link) isBackgroundProbeDue(now time.Time, maxSilence time.Duration) bool {
