@@ -21,7 +21,7 @@ type sink interface {
 type download struct {
 	sink            sink
 	maxElementCount uint32
-	endInputWait    func()
+	reportSize      func(elementCount uint32)
 
 	// The first call of acceptManifest sets these.
 	once       sync.Once
@@ -35,7 +35,7 @@ func (d *download) acceptManifest(manifest *hushpb.Manifest) error {
 	}
 	d.once.Do(func() {
 		d.manifest, d.isReceived = manifest, make([]atomic.Bool, CountChunks(int(manifest.ElementCount)))
-		d.endInputWait()
+		d.reportSize(manifest.ElementCount)
 		d.sink.receiveManifest(manifest)
 	})
 	if !proto.Equal(d.manifest, manifest) {

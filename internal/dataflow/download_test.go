@@ -14,7 +14,7 @@ import (
 func TestInterleavedAttemptsDeliverEachChunkOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var collected collector
-		target := &download{sink: &collected, maxElementCount: math.MaxUint32, endInputWait: func() {}}
+		target := &download{sink: &collected, maxElementCount: math.MaxUint32, reportSize: func(uint32) {}}
 		const chunkCount = 20
 		if err := target.acceptManifest(&hushpb.Manifest{ElementCount: chunkCount * ChunkSize}); err != nil {
 			t.Fatal(err)

@@ -24,6 +24,10 @@ const (
 	// ReleaseDelay is how long a round stays in memory after its reply pass has become idle here.
 	ReleaseDelay  = 1750 * time.Millisecond
 	sweepInterval = 100 * time.Millisecond
+	// Below minUsualElementCount, a task's duration hardly depends on its size.
+	minUsualElementCount = 1024
+	// usualCountWeight is the weight of one task in its stage's usual input size.
+	usualCountWeight = 0.125
 )
 
 // Engine runs and serves one node's tasks, and fetches the output of other nodes' tasks.
@@ -45,6 +49,8 @@ type Engine struct {
 	// rounds is keyed by plan digest, so that a false plan cannot displace a true one's results.
 	// It is nil once Run has returned.
 	rounds map[[32]byte]*roundState
+	// usualElementCounts holds a moving average of the input size of each stage's completed tasks.
+	usualElementCounts map[hushpb.Stage]float64
 }
 
 // roundState holds a round's memoized tasks. Engine.mutex guards its mutable fields.
@@ -62,12 +68,13 @@ type roundState struct {
 // NewEngine returns an engine with no stages, and registers its service with server.
 func NewEngine(nodeName string, operator directory.Operator, store *directory.Store, server *transport.Server, pool *transport.Pool, metrics prometheus.Registerer) *Engine {
 	engine := &Engine{
-		nodeName: nodeName,
-		operator: operator,
-		store:    store,
-		pool:     pool,
-		handlers: map[hushpb.Stage]Handler{},
-		rounds:   map[[32]byte]*roundState{},
+		nodeName:           nodeName,
+		operator:           operator,
+		store:              store,
+		pool:               pool,
+		handlers:           map[hushpb.Stage]Handler{},
+		rounds:             map[[32]byte]*roundState{},
+		usualElementCounts: map[hushpb.Stage]float64{},
 		taskDuration: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "hush_task_duration_seconds",
 			Help:    "Time from the first byte of a task's last input to its completion.",
@@ -126,7 +133,7 @@ func (e *Engine) Compute(ctx context.Context, plan *hushpb.RoundPlan, stage hush
 	if err != nil {
 		return nil, err
 	}
-	return forward.wait(ctx, e.getOverdueTimeout(), func() {}, func() {
+	return forward.wait(ctx, e.getOverdueTimeout, func() {}, func() {
 		if caller, isTask := ctx.Value(executionKey{}).(*execution); isTask {
 			caller.markIsolated()
 		}
@@ -137,6 +144,13 @@ func (e *Engine) Compute(ctx context.Context, plan *hushpb.RoundPlan, stage hush
 // needs more than a round interval cannot keep up with the rounds.
 func (e *Engine) getOverdueTimeout() time.Duration {
 	return max(e.store.Network.RoundInterval, time.Second)
+}
+
+// scaleOverdueTimeout extends the timeout of a task in proportion to its excess over the usual input
+// size. Such a task is slow on every node, so a copy would only add to the load.
+func (e *Engine) scaleOverdueTimeout(running *execution) time.Duration {
+	timeout, sizeRatio := e.getOverdueTimeout(), float64(running.elementCount.Load())/max(running.usualElementCount, minUsualElementCount)
+	return max(timeout, min(time.Duration(sizeRatio*float64(timeout)), e.store.Network.RoundTimeout/2))
 }
 
 func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error) {
@@ -159,6 +173,7 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error
 		return existing, nil
 	}
 	started := newExecution()
+	started.usualElementCount = e.usualElementCounts[task.Stage]
 	round.executions[task] = started
 	round.runningCount++
 	e.workers.Go(func() {
@@ -175,6 +190,7 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error
 			delete(round.executions, task)
 			return
 		}
+		e.usualElementCounts[task.Stage] += usualCountWeight * (float64(started.elementCount.Load()) - e.usualElementCounts[task.Stage])
 		e.taskDuration.WithLabelValues(FormatStage(task.Stage)).Observe(started.measureComputeTime().Seconds())
 		e.taskLatency.WithLabelValues(FormatStage(task.Stage)).Observe(time.Since(e.store.Network.CloseTime(plan.Round)).Seconds())
 	})

@@ -3,6 +3,7 @@ package dataflow
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,10 @@ type execution struct {
 	// isolated is closed by markIsolated, once this node can reach no source of some input.
 	isolated     chan struct{}
 	markIsolated func()
+	// elementCount is the total size of the inputs that have begun to arrive.
+	elementCount atomic.Int64
+	// usualElementCount is the stage's entry of Engine.usualElementCounts when the task started.
+	usualElementCount float64
 
 	mutex             sync.Mutex
 	pendingInputCount int
@@ -42,6 +47,13 @@ func StartInputWait(ctx context.Context) func() {
 	return sync.OnceFunc(func() { e.addPendingInputs(-1) })
 }
 
+// addInputElements adds count to the input size of the task running under ctx, if any.
+func addInputElements(ctx context.Context, count uint32) {
+	if e, isTask := ctx.Value(executionKey{}).(*execution); isTask {
+		e.elementCount.Add(int64(count))
+	}
+}
+
 func (e *execution) addPendingInputs(delta int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -59,9 +71,9 @@ func (e *execution) measureComputeTime() time.Duration {
 }
 
 // wait returns the task's result. It makes at most one report: that the compute time exceeds
-// overdueTimeout, or that the node is isolated.
-func (e *execution) wait(ctx context.Context, overdueTimeout time.Duration, reportOverdue, reportIsolated func()) (Output, error) {
-	timer := time.NewTimer(max(overdueTimeout-e.measureComputeTime(), time.Millisecond))
+// getTimeout(), or that the node is isolated.
+func (e *execution) wait(ctx context.Context, getTimeout func() time.Duration, reportOverdue, reportIsolated func()) (Output, error) {
+	timer := time.NewTimer(max(getTimeout()-e.measureComputeTime(), time.Millisecond))
 	defer timer.Stop()
 	for isolated := e.isolated; ; {
 		select {
@@ -74,7 +86,7 @@ func (e *execution) wait(ctx context.Context, overdueTimeout time.Duration, repo
 			timer.Stop()
 			reportIsolated()
 		case <-timer.C:
-			if remaining := overdueTimeout - e.measureComputeTime(); remaining > 0 {
+			if remaining := getTimeout() - e.measureComputeTime(); remaining > 0 {
 				timer.Reset(remaining)
 			} else {
 				isolated = nil

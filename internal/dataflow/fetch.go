@@ -64,8 +64,12 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 		if sources[index].isGated && len(sources) > maxAlwaysWatchedCount {
 			gate = gateContext.Done()
 		}
-		target := &download{sink: getSink(index), maxElementCount: maxElementCount, endInputWait: StartInputWait(ctx)}
-		defer target.endInputWait()
+		endInputWait := StartInputWait(ctx)
+		defer endInputWait()
+		target := &download{sink: getSink(index), maxElementCount: maxElementCount, reportSize: func(elementCount uint32) {
+			addInputElements(ctx, elementCount)
+			endInputWait()
+		}}
 		err := e.fetchPart(ctx, plan, sources[index], countStripes(len(sources)), gate, target)
 		if 2*int(completedCount.Add(1)) >= len(sources) {
 			stragglerTimer.Reset(stragglerDelay)

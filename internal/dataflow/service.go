@@ -2,6 +2,7 @@ package dataflow
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -62,7 +63,8 @@ func (e *Engine) computePart(ctx context.Context, request *hushpb.FetchRequest, 
 	if err != nil {
 		return Part{}, err
 	}
-	output, err := execution.wait(ctx, e.getOverdueTimeout(), reportOverdue, reportOverdue)
+	getTimeout := func() time.Duration { return e.scaleOverdueTimeout(execution) }
+	output, err := execution.wait(ctx, getTimeout, reportOverdue, reportOverdue)
 	if err != nil {
 		return Part{}, err
 	}
