@@ -168,7 +168,7 @@ func (s *Shard) dropSubmission(ctx context.Context, sub *submission, cause *refu
 // batchSubmissions groups the queue by round. While every core verifies, the queue grows, and so do batches.
 func (s *Shard) batchSubmissions(ctx context.Context) {
 	cores := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
-	window := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)) * maxUncommittedSlotsPerCore)
+	window := semaphore.NewWeighted(maxUncommittedSlotsPerCore)
 	for {
 		batches, slotCount := map[uint64][]*submission{}, 0
 		for slotCount == 0 || slotCount < maxBatchSlots && len(s.queue) > 0 {
@@ -181,12 +181,15 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 		}
 		for _, batch := range batches {
 			batchSlotCount := int64(countSlots(batch))
-			if window.Acquire(ctx, batchSlotCount) != nil || cores.Acquire(ctx, 1) != nil {
+			// GOMAXPROCS follows changes of the process's CPU limit. With one core's window, only one
+			// full batch would be in flight.
+			slotsPerCore := 1 + (batchSlotCount-1)/int64(max(runtime.GOMAXPROCS(0), 2))
+			if window.Acquire(ctx, slotsPerCore) != nil || cores.Acquire(ctx, 1) != nil {
 				return
 			}
 			s.workers.Go(func() {
 				defer s.bufferSlots.Release(batchSlotCount)
-				defer window.Release(batchSlotCount)
+				defer window.Release(slotsPerCore)
 				// The round may have filled or closed while the batch was queued.
 				batch = slices.DeleteFunc(batch, func(sub *submission) bool { return s.answerFromState(ctx, sub) || s.refuseIfLate(sub) })
 				batch = s.verifyBatch(batch)
@@ -263,7 +266,9 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
 	for _, sub := range batch {
 		sub.Slots, sub.isOnlyCopy = nil, false
 	}
+	start := time.Now()
 	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
+	s.commitDelay.Store(int64(time.Since(start)))
 	sendToEach(batch, func(sub *submission) {
 		if !s.answerFromState(ctx, sub) {
 			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)

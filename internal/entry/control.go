@@ -66,7 +66,7 @@ func (c *Control) Run(ctx context.Context) error {
 	workers.Go(func() {
 		_ = c.decisions.WaitUntil(ctx, func() bool {
 			if !c.group.Status().IsLeader {
-				c.planLimits(c.reports.listReports(exclusionTimeout))
+				c.planLimits(c.reports.listReports(exclusionTimeout), 0)
 			}
 			return false
 		})
@@ -86,9 +86,12 @@ func (c *Control) Run(ctx context.Context) error {
 }
 
 // planLimits gives the governor the rounds that have finished, and returns its limits for the next one.
-func (c *Control) planLimits(reports shardReports) (quota, slotAllowance uint32) {
+func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, slotAllowance uint32) {
 	c.governorMutex.Lock()
 	defer c.governorMutex.Unlock()
+	if skippedCount > 0 {
+		c.governor.observeSkippedRounds(skippedCount)
+	}
 	for _, decided := range c.decisions.listRecent() {
 		if decided.Round <= c.lastSampledRound {
 			continue

@@ -18,11 +18,13 @@ const (
 	// burstFactor, or by idleBurstFactor, which covers every member's catch-up, if its delay was noise.
 	burstFactor     = 1.5
 	idleBurstFactor = 6
+	// The base delay, and a margin for variance, may each take 1/overheadDivisor of a round's undecided period.
+	overheadDivisor = 10
 	// sampleWeight is the weight of one round in the capacity.
 	sampleWeight = 0.25
 	// maxFutileRoundCount is several times the number of rounds in which a backlog drains.
 	maxFutileRoundCount = 16
-	allowanceStepCount  = 8
+	allowanceStepCount  = 32
 	// quotaMargin lets a round exceed the capacity by the rounding of the slot allowance and the variance between shards.
 	quotaMargin = 1.125
 )
@@ -41,13 +43,15 @@ type roundSample struct {
 type governor struct {
 	schedule directory.Schedule
 	// baseDelay is the part of the delay that load does not cause: the least delay observed.
-	baseDelay, delayBudget, roundTimeout time.Duration
+	baseDelay, delayBudget, roundInterval, roundTimeout time.Duration
 	// capacity limits rounds while isThrottling, and burstLimit, unless it is 0, otherwise.
 	capacity, burstLimit float64
 	isThrottling         bool
 	// deficitCount is the number of consecutive rounds that showed a capacity below sustainedDemand.
 	deficitCount                int
 	lastDemand, sustainedDemand demand
+	// lastSize is the expected size of the last round that was planned.
+	lastSize float64
 	// provenSize is the mean size of recent rounds that met the demand. futileCount is the number of
 	// consecutive rounds that were slow at half of that size.
 	provenSize  float64
@@ -57,8 +61,9 @@ type governor struct {
 func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.Duration) *governor {
 	// From half a round more, the limit on undecided rounds skips rounds. Rounds under 500 ms do not
 	// shorten a failover or the scheduler's delays.
-	delayBudget := max(roundInterval, 500*time.Millisecond) * (2*directory.MaxUndecidedRounds - 1) / 2
-	return &governor{schedule: schedule, baseDelay: roundTimeout / 3, delayBudget: delayBudget, roundTimeout: roundTimeout}
+	roundInterval = max(roundInterval, 500*time.Millisecond)
+	delayBudget := roundInterval * (2*directory.MaxUndecidedRounds - 1) / 2
+	return &governor{schedule: schedule, baseDelay: roundTimeout / 3, delayBudget: delayBudget, roundInterval: roundInterval, roundTimeout: roundTimeout}
 }
 
 // observeRound takes finished rounds in order.
@@ -68,10 +73,14 @@ func (g *governor) observeRound(sample roundSample) {
 		return
 	}
 	g.baseDelay = min(g.baseDelay, max(sample.delay, 0))
-	congestion := max(float64(sample.delay-g.baseDelay)/float64(g.delayBudget), idleCongestion)
+	congestion := max(float64(sample.delay-g.baseDelay)/float64(g.computeDelayBudget()), idleCongestion)
 	// Above a congestion of 1, the limit on undecided rounds binds, so by Little's law the estimate is the
 	// throughput. Below 1, that would overestimate a single bottleneck, so the square root applies.
 	estimate := sample.onionCount / max(congestion, math.Sqrt(congestion))
+	if g.isThrottling && congestion < 1 {
+		// A round that opened late is small for that reason alone.
+		estimate = max(estimate, g.capacity/2)
+	}
 
 	if g.deficitCount++; congestion == idleCongestion || quotaMargin*estimate >= g.sustainedDemand.slotCount {
 		g.deficitCount = 0
@@ -89,10 +98,36 @@ func (g *governor) observeRound(sample roundSample) {
 		g.capacity, g.isThrottling = min(g.capacity, estimate), true
 	case congestion == idleCongestion:
 		g.isThrottling = false
-	case quotaMargin*g.capacity < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
+	case !g.isThrottling && quotaMargin*g.capacity < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
 		g.isThrottling = true
+		g.capacity *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
 	}
 	g.detectFixedDelay(sample, congestion)
+}
+
+// observeSkippedRounds ends the period in which a burst may exceed the capacity. A skipped round
+// precedes the first slow sample, which waits for the reply pass, by up to several seconds.
+func (g *governor) observeSkippedRounds(skippedCount uint64) {
+	if g.capacity == 0 {
+		return
+	}
+	throughput := g.lastSize * directory.MaxUndecidedRounds / float64(directory.MaxUndecidedRounds+skippedCount)
+	g.burstLimit = max(quotaMargin*g.capacity, throughput)
+}
+
+// computeDelayBudget aligns the target delay of a throttled network to the round interval. A round
+// counts as undecided for whole intervals, so a delay just above a multiple wastes most of one.
+func (g *governor) computeDelayBudget() time.Duration {
+	if !g.isThrottling {
+		return g.delayBudget
+	}
+	// No round is skipped at this target. If baseDelay takes a large share of it, larger rounds gain more than that.
+	period := directory.MaxUndecidedRounds * g.roundInterval
+	if g.baseDelay > period/overheadDivisor {
+		period += g.roundInterval
+		return max(period-period/overheadDivisor-g.baseDelay, g.delayBudget)
+	}
+	return period - period/overheadDivisor - g.baseDelay
 }
 
 // updateBurstLimit raises burstLimit at once, and lowers it gradually.
@@ -100,6 +135,8 @@ func (g *governor) updateBurstLimit(sample roundSample, congestion, estimate flo
 	limit := burstFactor * estimate
 	if congestion == idleCongestion {
 		limit = idleBurstFactor * estimate
+	} else if congestion > 1 {
+		limit = quotaMargin * estimate
 	}
 	if g.burstLimit = max(limit, g.burstLimit+sampleWeight*(limit-g.burstLimit)); sample.onionCount < minCapacity {
 		g.burstLimit = 0
@@ -130,9 +167,11 @@ func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllo
 	if g.isThrottling = g.isThrottling && g.capacity < min(higher.slotCount, limit); g.isThrottling {
 		limit = min(limit, max(g.capacity, minCapacity))
 	} else if g.burstLimit > 0 {
-		limit = min(limit, max(g.burstLimit, minCapacity))
+		limit = min(limit, max(g.burstLimit, g.capacity, minCapacity))
 	}
-	return uint32(min(quotaMargin*limit, float64(maxCapacity))), computeAllowance(g.schedule, lower, limit)
+	quota = uint32(min(quotaMargin*limit, float64(maxCapacity)))
+	g.lastSize = min(float64(quota), newest.slotCount)
+	return quota, computeAllowance(g.schedule, lower, limit)
 }
 
 // computeAllowance divides capacity with max-min fairness: it slows the members at the slot limit,

@@ -15,6 +15,8 @@ const (
 	modelThroughput  = 20_000 // onions per round interval, at each stage
 	modelMaxCapacity = 400_000
 	modelRoundCount  = 400
+	// modelOpenDeadline is how long after its open time a round can open and still be useful.
+	modelOpenDeadline = modelInterval * 9 / 10
 	// disturbanceStart is the round in which a burst, a stall or an added delay starts.
 	disturbanceStart = 100
 	// idleRoundCount is the number of rounds before the first member connects.
@@ -48,6 +50,7 @@ type modelRound struct {
 	number, stage int
 	// stageWork is the time that the round needs at each stage, and remainingWork that at the current one.
 	stageWork, remainingWork time.Duration
+	workPerTick              time.Duration
 }
 
 // computeDemand returns what members offer to a round under slotAllowance.
@@ -72,8 +75,8 @@ func (m chainModel) simulateRounds() []modelRound {
 	var undecided []*modelRound
 	var unreported []roundSample
 	slotAllowance := uint32(directory.MaxSlotAllowance)
-	for now := time.Duration(0); now < modelRoundCount*modelInterval; now += modelTick {
-		m.advanceRounds(undecided, now)
+	for now, next := time.Duration(0), time.Duration(0); now < modelRoundCount*modelInterval; now = next {
+		next = m.advanceRounds(undecided, now)
 		for ; len(undecided) > 0 && undecided[0].delay > 0; undecided = undecided[1:] {
 			unreported = append(unreported, undecided[0].roundSample)
 		}
@@ -82,7 +85,7 @@ func (m chainModel) simulateRounds() []modelRound {
 				g.observeRound(unreported[0])
 			}
 		}
-		if now%modelInterval != modelInterval*9/10 { // A round is useful if it opens by then.
+		if now%modelInterval != modelOpenDeadline {
 			continue
 		}
 		number := int(now / modelInterval)
@@ -99,35 +102,42 @@ func (m chainModel) simulateRounds() []modelRound {
 			round.onionCount, round.isThrottled = min(offered, float64(quota)), round.isThrottled || offered > float64(quota)
 			round.stageWork = time.Duration((0.9 + 0.2*random.Float64()) * round.onionCount / modelThroughput * float64(modelInterval))
 			round.remainingWork, undecided = round.stageWork, append(undecided, round)
+		} else if !m.hasFixedQuota {
+			g.observeSkippedRounds(uint64(number - undecided[len(undecided)-1].number))
 		}
 	}
 	return rounds
 }
 
-// advanceRounds runs one tick, and sets the delay of each round that finishes or times out.
-func (m chainModel) advanceRounds(undecided []*modelRound, now time.Duration) {
+// advanceRounds sets the delay of each round that has finished or timed out. It then runs the ticks up
+// to the next event, whose time it returns.
+func (m *chainModel) advanceRounds(undecided []*modelRound, now time.Duration) time.Duration {
+	step := modelOpenDeadline - now%modelInterval
+	if step <= 0 {
+		step = modelInterval - now%modelInterval
+	}
 	sinceDisturbance := now - disturbanceStart*modelInterval
 	isStalled := sinceDisturbance >= 0 && sinceDisturbance < m.stallDuration
-	var running []*modelRound
-	var stages []int
+	if isStalled {
+		step = min(step, m.stallDuration-sinceDisturbance)
+	}
+	running := make([]*modelRound, 0, directory.MaxUndecidedRounds)
 	for _, round := range undecided {
 		switch age := now - time.Duration(round.number+1)*modelInterval; {
 		case age < 0 || round.delay > 0:
 		case age >= modelTimeout || round.stage > m.stageCount:
 			round.delay, round.isCommitted = age, age < modelTimeout
 		case !isStalled:
-			running, stages = append(running, round), append(stages, round.stage)
+			running = append(running, round)
 		}
 	}
-	for index, round := range running {
-		switch {
-		case round.stage == m.stageCount || !m.sharesCores && slices.Index(stages, round.stage) == index:
-			round.remainingWork -= modelTick
-		case m.sharesCores:
-			peers := slices.DeleteFunc(slices.Clone(stages), func(stage int) bool { return stage != round.stage })
-			round.remainingWork -= modelTick / time.Duration(len(peers))
+	for _, round := range running {
+		if round.workPerTick = m.computeWorkPerTick(round, running); round.workPerTick > 0 {
+			step = min(step, max((round.remainingWork+round.workPerTick-1)/round.workPerTick, 1)*modelTick)
 		}
-		if round.remainingWork > 0 {
+	}
+	for _, round := range running {
+		if round.remainingWork -= step / modelTick * round.workPerTick; round.remainingWork > 0 {
 			continue
 		}
 		if round.stage++; round.stage < m.stageCount {
@@ -136,6 +146,27 @@ func (m chainModel) advanceRounds(undecided []*modelRound, now time.Duration) {
 			round.remainingWork += m.addedDelay
 		}
 	}
+	return now + step
+}
+
+// computeWorkPerTick returns round's share of its stage in one modelTick.
+func (m *chainModel) computeWorkPerTick(round *modelRound, running []*modelRound) time.Duration {
+	if round.stage == m.stageCount {
+		return modelTick
+	}
+	roundCount := 0
+	for _, other := range running {
+		if other.stage != round.stage {
+			continue
+		}
+		if roundCount++; !m.sharesCores {
+			if other != round {
+				return 0
+			}
+			break
+		}
+	}
+	return modelTick / time.Duration(roundCount)
 }
 
 // computeGoodput returns a multiple of modelThroughput.

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -36,32 +37,31 @@ func requireNoThrottling(t *testing.T, model chainModel) {
 // Goodput counts from the first round of the overload.
 func TestGovernorKeepsGoodputUnderOverload(t *testing.T) {
 	for _, model := range listChains(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12) {
-		peak, losslessPeak := model.findPeakLoads()
-		lowestShare, longestRecovery := 2.0, 0
-		for _, utilization := range []float64{0.1, 0.2, 0.4, 0.5, 0.6} {
-			for duration := 60; duration <= 120; duration += 2 {
-				model.baseLoad, model.burstLoad, model.burstRoundCount = utilization*peak, 3*peak, duration
-				rounds := model.simulateRounds()
-				overloaded := rounds[disturbanceStart:][:duration]
-				lowestShare = min(lowestShare, computeGoodput(overloaded)/peak)
-				longestRecovery = max(longestRecovery, countRecoveryRounds(rounds, disturbanceStart+duration))
-				if !overloaded[duration-1].isThrottled {
-					t.Fatalf("%+v: the last round of the overload is not throttled", model)
-				}
-				if slices.ContainsFunc(rounds, func(round modelRound) bool { return round.delay >= modelTimeout }) {
-					t.Fatalf("%+v: a round timed out, expected only refusals before the receipt", model)
+		t.Run(fmt.Sprintf("stages=%d,sharesCores=%v,isBoosted=%v", model.stageCount, model.sharesCores, model.isBoosted), func(t *testing.T) {
+			t.Parallel()
+			peak, losslessPeak := model.findPeakLoads()
+			lowestShare, longestRecovery := 2.0, 0
+			for _, utilization := range []float64{0.1, 0.2, 0.4, 0.5, 0.6} {
+				for duration := 60; duration <= 120; duration += 2 {
+					model.baseLoad, model.burstLoad, model.burstRoundCount = utilization*peak, 3*peak, duration
+					rounds := model.simulateRounds()
+					overloaded := rounds[disturbanceStart:][:duration]
+					lowestShare = min(lowestShare, computeGoodput(overloaded)/peak)
+					longestRecovery = max(longestRecovery, countRecoveryRounds(rounds, disturbanceStart+duration))
+					if !overloaded[duration-1].isThrottled {
+						t.Fatalf("%+v: the last round of the overload is not throttled", model)
+					}
+					if slices.ContainsFunc(rounds, func(round modelRound) bool { return round.delay >= modelTimeout }) {
+						t.Fatalf("%+v: a round timed out, expected only refusals before the receipt", model)
+					}
 				}
 			}
-		}
-		t.Logf("%d stages, sharesCores=%v, isBoosted=%v: goodput is at least %.0f%% of the peak and %.0f%% of the lossless peak, and recovery takes at most %d rounds",
-			model.stageCount, model.sharesCores, model.isBoosted, 100*lowestShare, 100*lowestShare*peak/losslessPeak, longestRecovery)
-		minShare := 0.8
-		if model.stageCount > 3 {
-			minShare = 0.7 // This misses the target of 80%: see journal/review-design.md.
-		}
-		if lowestShare < minShare || lowestShare*peak < 0.8*losslessPeak || longestRecovery > 5 {
-			t.Errorf("expected at least %.0f%%, at least 80%%, and at most 5 rounds", 100*minShare)
-		}
+			t.Logf("goodput is at least %.0f%% of the peak and %.0f%% of the lossless peak, and recovery takes at most %d rounds",
+				100*lowestShare, 100*lowestShare*peak/losslessPeak, longestRecovery)
+			if lowestShare < 0.8 || lowestShare*peak < 0.8*losslessPeak || longestRecovery > 5 {
+				t.Error("expected at least 80% and at most 5 rounds")
+			}
+		})
 	}
 }
 

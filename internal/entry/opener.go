@@ -72,7 +72,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		}
 	}
 
-	capacity, slotAllowance := o.planLimits(reports)
+	capacity, slotAllowance := o.planLimits(reports, round-state.LastRound-1)
 	command := &hushpb.EntryControlCommand{LastDecision: state.LastDecision, SlotAllowance: slotAllowance, Plan: &hushpb.RoundPlan{
 		Round:           round,
 		PreviousRound:   state.LastRound,

@@ -44,7 +44,9 @@ type Shard struct {
 	// isServing is true while this replica accepts members.
 	isServing     atomic.Bool
 	slotAllowance atomic.Uint32
-	load          loadMeter
+	// commitDelay is the time.Duration that the last admission took to commit.
+	commitDelay atomic.Int64
+	load        loadMeter
 	// sealSignal is broadcast when a round has been sealed.
 	sealSignal notify.Signal
 
