@@ -78,7 +78,7 @@ type delayEstimate time.Duration
 // round to every read. So such an estimate, which an overload or an outage leaves behind, decays quickly.
 // So does one that exceeds four times the sample by more than maxSlowDecayExcess.
 const (
-	maxSlowDecayEstimate = 400 * time.Millisecond
+	maxSlowDecayEstimate = 200 * time.Millisecond
 	maxSlowDecayExcess   = 100 * time.Millisecond
 )
 
