@@ -55,7 +55,7 @@ Another model read every edit to an existing test or workload up to fc0dd25, ben
 | Finding | Change |
 | --- | --- |
 | With `commitment_batch` 1 as the default, no server test built a tree, and `TestExitCommitmentIsIndependentOfOtherOperations` could not fail. No test's diff showed that | Most mix tests, and `smoke.toml`, use 16 |
-| The governor's model test lowered its limit from 80% of the peak goodput to 70% | 80% again for up to 3 equal stages, and for shared cores. **Deeper pipelines still miss it**: see below |
+| The governor's model test lowered its limit from 80% of the peak goodput to 70% | 80% again for up to 3 equal stages, and for shared cores. Deeper pipelines missed it (see below) until [a later change](entry-overload.md#onset-admission-and-deep-pipelines) |
 | The drain boosted members after 5 s, which could shorten a verdict below its target of 10 s | After 10 s |
 | The rates of late slices added up, even if the slices never ran together | Skew beyond the warm-up lengthens the measured period |
 | `TestClosedConnectionHoldsNoEarlySubmission` allows 100 ms, where it allowed none | None: the wait is still bounded, and independent of the round |

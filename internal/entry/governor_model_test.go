@@ -75,7 +75,8 @@ func (m chainModel) simulateRounds() []modelRound {
 	var undecided []*modelRound
 	var unreported []roundSample
 	slotAllowance := uint32(directory.MaxSlotAllowance)
-	for now, next := time.Duration(0), time.Duration(0); now < modelRoundCount*modelInterval; now = next {
+	var next time.Duration
+	for now := time.Duration(0); now < modelRoundCount*modelInterval; now = next {
 		next = m.advanceRounds(undecided, now)
 		for ; len(undecided) > 0 && undecided[0].delay > 0; undecided = undecided[1:] {
 			unreported = append(unreported, undecided[0].roundSample)
