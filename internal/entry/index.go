@@ -126,6 +126,8 @@ func (s *Shard) catchUpIndex(ctx context.Context, conn *connection) {
 		request := subscription.request
 		if frames := s.indexes.replayRounds(subscription); len(frames) > 0 {
 			conn.sendFrames(frames...)
+			subscription.mutex.Unlock()
+			continue
 		}
 		missing, found := subscription.findMissingLocked(s.env.Network, s.decisions.getNewest().GetRound())
 		subscription.isCatchingUp = found

@@ -17,8 +17,12 @@ import (
 	"hushmarket.example/hush/internal/role"
 )
 
-// recentIndexRoundCount covers a member's failover, and the rounds that pass during a slow GetIndexes call.
-const recentIndexRoundCount = 16
+const (
+	// recentIndexRoundCount covers a member's failover, and the rounds that pass during a slow GetIndexes call.
+	recentIndexRoundCount = 16
+	// A replay ends with the frame that reaches maxReplayBytes, so that it fits in maxWriteBacklogSize.
+	maxReplayBytes = 256 << 10
+)
 
 // roundIndexes holds the frames of one decided round.
 type roundIndexes struct {
@@ -79,14 +83,17 @@ func (c *indexCache) addRound(indexes *roundIndexes) {
 	c.recentRounds = append(c.recentRounds[max(len(c.recentRounds)+1-recentIndexRoundCount, 0):], indexes)
 }
 
-// replayRounds advances subscription, which the caller has locked, through the rounds in memory.
+// replayRounds advances subscription, which the caller has locked, through the rounds in memory, up to maxReplayBytes.
 func (c *indexCache) replayRounds(subscription *indexSubscription) (frames []*hushpb.ServerFrame) {
 	c.mutex.Lock()
 	recentRounds := c.recentRounds
 	c.mutex.Unlock()
+	size := 0
 	for _, indexes := range recentRounds {
 		if frame := subscription.advanceLocked(indexes); frame != nil {
-			frames = append(frames, frame)
+			if frames, size = append(frames, frame), size+proto.Size(frame); size >= maxReplayBytes {
+				break
+			}
 		}
 	}
 	return frames

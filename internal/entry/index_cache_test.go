@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/onion"
 )
 
 func TestRecentIndexesAreReplayedFromMemory(t *testing.T) {
@@ -36,6 +37,21 @@ func TestRecentIndexesAreReplayedFromMemory(t *testing.T) {
 		}
 		if string(actual) != test.expected || subscription.nextRound != test.expectedNextRound {
 			t.Errorf("%s: replayed %q up to round %d, expected %q up to %d", name, actual, subscription.nextRound, test.expected, test.expectedNextRound)
+		}
+	}
+}
+
+// Colluding members can direct all hints of a round at one bucket.
+func TestReplayFitsInTheWriteBacklog(t *testing.T) {
+	const indexSize = 200_000 * onion.HintSize
+	cache, response := newIndexCache(nil), &hushpb.WatchDecisionsResponse{Indexes: []*hushpb.Signed{{Payload: make([]byte, indexSize)}}}
+	for round := range uint64(recentIndexRoundCount) {
+		cache.addRound(newRoundIndexes(decision{Decision: &hushpb.Decision{Round: round + 1, PreviousRound: round}}, response))
+	}
+	subscription := &indexSubscription{request: &hushpb.IndexRequest{Foreground: true}, nextRound: 1}
+	for subscription.nextRound <= recentIndexRoundCount {
+		if size := len(cache.replayRounds(subscription)) * indexSize; size == 0 || size > maxWriteBacklogSize {
+			t.Fatalf("one replay has %d bytes, expected 1 to %d", size, maxWriteBacklogSize)
 		}
 	}
 }
