@@ -182,7 +182,7 @@ func NewNode(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.readinessReadID = n.RequestRead()
+	n.startReadinessRead(0)
 	if !n.hasRecovered {
 		n.startProbeRound()
 	}

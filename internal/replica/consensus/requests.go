@@ -202,6 +202,10 @@ func (n *Node) completeReads() {
 func (n *Node) repeatReadinessRead() {
 	ticks := n.now - n.readinessStartTick
 	if ticks > maxReadyLagTicks && (n.previousReadinessTicks == 0 || ticks < n.previousReadinessTicks) && !n.isLeader() {
-		n.readinessReadID, n.readinessStartTick, n.previousReadinessTicks = n.RequestRead(), n.now, ticks
+		n.startReadinessRead(ticks)
 	}
+}
+
+func (n *Node) startReadinessRead(previousTicks int) {
+	n.readinessReadID, n.readinessStartTick, n.previousReadinessTicks = n.RequestRead(), n.now, previousTicks
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"hushmarket.example/hush/internal/hushpb"
 )
 
@@ -237,4 +239,20 @@ func TestRemovedProposalIsRetransmittedToItsProposer(t *testing.T) {
 	s.runUntil("the proposer applies the command", func() bool {
 		return proposer.state.hash != previousHash && proposer.state == leader.process.state
 	})
+}
+
+func TestEverySlowRestoreRepeatsTheReadinessRead(t *testing.T) {
+	_, _, followers := startScenario(1, 3)
+	n := followers[0].process.node
+	for restoreIndex := range 2 {
+		n.acceptSnapshot(&raftpb.Snapshot{Data: mustMarshal(n.checkpoint)})
+		for _, readTicks := range []int{10 * maxReadyLagTicks, 2 * maxReadyLagTicks, maxReadyLagTicks} {
+			n.now += readTicks
+			n.confirmedReads = []confirmedRead{{n.lastReadID, n.applied.index}}
+			n.completeReads()
+			if expected := readTicks <= maxReadyLagTicks; n.Status().IsReady != expected {
+				t.Errorf("restore %d: after a read of %d ticks, expected IsReady to be %t", restoreIndex, readTicks, expected)
+			}
+		}
+	}
 }

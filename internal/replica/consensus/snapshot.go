@@ -79,7 +79,7 @@ func (n *Node) acceptSnapshot(snapshot *raftpb.Snapshot) {
 	n.checkpoint = mustUnmarshal(snapshot.Data, &hushpb.ReplicaCheckpoint{})
 	n.last = position{n.checkpoint.Term, n.checkpoint.Index}
 	n.log.membership = n.checkpoint.Membership
-	n.readinessReadID = n.RequestRead()
+	n.startReadinessRead(0)
 	for _, pending := range n.proposals {
 		pending.term = 0 // If the snapshot covers its entry, only another Apply can give the caller a result.
 	}
