@@ -184,6 +184,7 @@ func checkIndexes(t *testing.T, member *testMember) {
 	writes = append(writes, writer.deliverWrite())
 	for _, link := range []*testLink{foreground, background} {
 		hints := map[uint64][]byte{}
+		var previousDigest []byte
 		for nextRound := uint64(1); nextRound <= writes[1].Round; {
 			// A frame holds one range. That is divided where the directory changes, as it does after an aborted first round.
 			indexes := link.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Indexes != nil }).Indexes
@@ -197,10 +198,13 @@ func checkIndexes(t *testing.T, member *testMember) {
 				if index.Bucket != 0 || index.FirstRound != nextRound || endsBackgroundRange && index.LastRound%32 != 31 {
 					t.Fatalf("index of bucket %d covers rounds %d to %d, expected round %d next", index.Bucket, index.FirstRound, index.LastRound, nextRound)
 				}
+				if link == background && position > 0 && index.FirstRound%32 != 0 && bytes.Equal(index.DirectoryDigest, previousDigest) {
+					t.Fatalf("a background range is divided at round %d, where the directory does not change", index.FirstRound)
+				}
 				for _, round := range testutil.RequireValue(directory.SplitIndex(&index)) {
 					hints[round.Round] = round.Hints
 				}
-				nextRound = index.LastRound + 1
+				nextRound, previousDigest = index.LastRound+1, index.DirectoryDigest
 			}
 		}
 		for _, write := range writes {

@@ -119,7 +119,7 @@ func TestFailoverResubmitsTheSameBytes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			entry := startFakeEntry(t)
-			_, handler := entry.startMember(0, fillRead)
+			session, handler := entry.startMember(0, fillRead)
 			waitForState(t, handler, StateOnline)
 			first := receiveRealSubmission(t, entry)
 			injectFault(entry, first)
@@ -130,6 +130,11 @@ func TestFailoverResubmitsTheSameBytes(t *testing.T) {
 			first.message.FirstAttempt = false
 			if second.link.replicaName == first.link.replicaName || !proto.Equal(first.message, second.message) {
 				t.Fatal("expected the same submission at another replica")
+			}
+			receiptCounts := make(chan int, 1)
+			session.dispatcher.enqueueCall(func() error { receiptCounts <- len(handler.Receipts); return nil })
+			if count := testutil.ReceiveValue(t, receiptCounts); count != 0 {
+				t.Fatalf("the Handler has %d receipts before a valid proof, expected 0", count)
 			}
 			_, replies := entry.mixSubmission(second.message, onion.Result{Kind: onion.ResultRecords, RecordCount: 3})
 			proof := entry.signReceipt(second.link.memberKey, second.message)
