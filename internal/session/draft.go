@@ -83,6 +83,9 @@ func (s *Session) scheduleRound(spareSlots []preparedSlot) {
 		}
 		next.preparation = shared.preparations.addDraft(next.prepareAt, next)
 		shared.fills.addDraft(next.fillAt, next)
+	} else if slotCount > 0 && s.connection != nil {
+		// A wrong clock may be why the round has no directory, and without a submission no refusal corrects it.
+		s.connection.clockSamplesLeft = max(s.connection.clockSamplesLeft, 1)
 	}
 	shared.sends.addDraft(next.sendAt, next)
 }

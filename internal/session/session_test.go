@@ -223,6 +223,36 @@ func TestRoundsFollowTheEntryClock(t *testing.T) {
 	receiveRealSubmission(t, entry)
 }
 
+func TestClockIsSampledWhileItsRoundHasNoDirectory(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	session, _ := entry.startMember(0, fillNothing)
+	var last received[*hushpb.Submission]
+	for range initialClockSampleCount + 1 {
+		last = testutil.ReceiveValue(t, entry.submissions)
+	}
+	entry.clockOffset.Store(int64(entry.network.Parameters.EpochRounds) * int64(entry.network.RoundInterval))
+	last.link.sendFrame(&hushpb.ServerFrame{Refusal: &hushpb.Refusal{Round: last.message.Round, Reason: hushpb.Refusal_REASON_ROUND_CLOSED}})
+	lacksDirectory := func() bool {
+		session.mutex.Lock()
+		defer session.mutex.Unlock()
+		return session.draft != nil && session.draft.keys == nil
+	}
+	for deadline := time.Now().Add(testTimeout); !lacksDirectory(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the session did not follow the entry's clock within %v", testTimeout)
+		}
+	}
+	entry.clockOffset.Store(0)
+	correctionTime := time.Now()
+	for last.message.Round <= entry.network.RoundAt(correctionTime)+directory.MaxUndecidedRounds {
+		last = testutil.ReceiveValue(t, entry.submissions)
+	}
+	if delay := time.Since(correctionTime); delay > clockSampleInterval/2 {
+		t.Errorf("submissions resumed %v after the clock was corrected, expected at most %v", delay, clockSampleInterval/2)
+	}
+}
+
 func TestIndexesAreContiguous(t *testing.T) {
 	t.Parallel()
 	entry := startFakeEntry(t)
