@@ -180,3 +180,14 @@ The test asserts 80% everywhere again. The constants were fitted to it, and the 
 - Other exponents and sample weights gained nothing. A weight of 0.35 took 8 rounds to recover.
 - One variant read 97%, because the new limit also applied to the ungoverned run that defines the peak.
 - A window of 512 slots on one core held only one full batch, and cut a replica's admissions to 260 to 800 slots a round. It is now at least 1,024.
+
+## A repeat on other machines
+
+The same code ran twice on each of four 8-core machines, with `GODEBUG=cpu.avx512f=off`. Only three of the eight runs met both targets.
+
+| Cluster | Peak, onions/s | Goodput, % of the peak | Rounds until p50 is normal |
+| --- | --- | --- | --- |
+| Mix-bound | 5,252; 5,906; 3,761; 4,075 | 67, 72, 98, 84 | 3, 0, 1, 8 |
+| Entry-bound | 7,201; 8,409; 5,912; 6,890 | 87, 67, 84, 81 | 5, 6, 6, 5 |
+
+The three low shares have the highest peaks of their rows, and the peak varies more than the goodput.

@@ -2,7 +2,34 @@
 
 ## Problem
 
-Everything had run only on loopback. The goal was the unscaled burst at a p99 of 3 s. It was not reached, and not attempted at full size; docs/scaling.md has the results. Every figure here is from one run.
+Everything had run only on loopback. The goal was the unscaled burst at a p99 of 3 s. It was not reached, and not attempted at full size; [a later version](full-burst.md) carried it. Every figure here is from one run, with 1 s rounds.
+
+## Results
+
+| Network | Servers | Entry shards | Workers per hop, P | Mailbox shards | Dedicated control nodes | Generator machines |
+| --- | --- | --- | --- | --- | --- | --- |
+| Small | 51 | 4 | 3, 3 | 1 | 21 | 8 or 10 |
+| Medium | 204 | 24 | 18, 18 | 7 | 21 | 40 |
+| Large | 830 | 100 | 90, 45 | 15 | 35 | 170 |
+
+On one-core machines:
+
+| Network | Load, duration | Onions/s | Send to read p50, p99 | Checker |
+| --- | --- | --- | --- | --- |
+| Small | 4%, 20 s | 8,400 | 5.5 s, 7.2 s | No violation |
+| Small | 6%, 20 s | 10,300: saturated | 11.3 s, 19.1 s | No violation |
+| Medium | 15%, 20 s | 31,900 | 6.0 s, 7.7 s | No violation |
+| Medium | 24%, 20 s | 31,000: saturated | 12.3 s, 31.9 s | No wrong answer; 13 reads and 9 verdicts missed a 40 s drain |
+| Large | 30%, 60 s, with 11 power losses and 4 pauses of random nodes | 20,200: throttled | 12.9 s, 54.9 s | All 117,003 messages and 36,172 verdicts right. 120 rounds committed and 2 aborted. 2 generators missed the start, which counts as 2 `interrupted` histories |
+
+The small network on four-core machines:
+
+| Load | Conditions | Send to read p50, p99 | Receipt p99 |
+| --- | --- | --- | --- |
+| 10%, 21,300 onions/s | | 6.2 s, 7.9 s | 60 ms |
+| 4%, 8,500 onions/s | | 3.6 s, 5.4 s | 32 ms |
+| 4% | 20 ms round trips between neighboring operators | 4.4 s, 5.9 s | 43 ms |
+| 4%, 50 s | The same, and one machine of each of the seven groups loses power and stays down | 3.5 s, 5.4 s | 32 ms |
 
 ## What broke
 
