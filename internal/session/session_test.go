@@ -233,10 +233,11 @@ func TestClockIsSampledWhileItsRoundHasNoDirectory(t *testing.T) {
 	}
 	entry.clockOffset.Store(int64(entry.network.Parameters.EpochRounds) * int64(entry.network.RoundInterval))
 	last.link.sendFrame(&hushpb.ServerFrame{Refusal: &hushpb.Refusal{Round: last.message.Round, Reason: hushpb.Refusal_REASON_ROUND_CLOSED}})
+	quietRound := entry.network.RoundAt(entry.readClock()) + 5 // By then, every earlier Ping has its Pong.
 	lacksDirectory := func() bool {
 		session.mutex.Lock()
 		defer session.mutex.Unlock()
-		return session.draft != nil && session.draft.keys == nil
+		return session.draft != nil && session.draft.keys == nil && session.draft.round >= quietRound
 	}
 	for deadline := time.Now().Add(testTimeout); !lacksDirectory(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
