@@ -54,3 +54,58 @@ round, and these were for other slots: cover that replaced an attempt which was 
 
 - Both checkers read events from the project's own client, so they rely on its signature verification. The histories lack 14 decisions; the script took such a round as committed if it stored a write.
 - Power loss, several machines, the full burst, a flood of 2,000 reports/s, the web pages and the performance figures were not measured again.
+
+# Second check, with 500 ms rounds
+
+Another model that wrote none of the code read every change after `fc0dd25`, and then repeated the runs.
+
+## Review
+
+| Change | Finding |
+| --- | --- |
+| The index replay | **Fixed.** It wrote up to 16 rounds at once. Colluding members can make one bucket's index 800 KB a round, and 7 of those exceed a connection's backlog, so a returning member would be disconnected. A replay now waits for the socket after each 256 KiB |
+| Readiness after a catch-up | **Fixed.** A snapshot kept the start time and the duration of an earlier readiness read. After one slow catch-up, a replica became ready straight after each later restore |
+| The ratchet step | The same steps as libsignal's `getOrCreateChainKey`, including the previous counter, which wraps for an empty chain |
+| Random tags and masks, reused submissions, the frame decoder | No defect found. Sealing clears the padding, and nothing retains a decoded frame's memory |
+| Held replies, background probes, refusal of results, the governor, overdue tasks | No defect found. They change only when and where work happens |
+
+| Edit to a test or workload | Judgement |
+| --- | --- |
+| `TestFailoverResubmitsTheSameBytes` compared only the receipt's round | Weaker: the forged receipt has the same round. It now requires that no receipt precedes the valid proof |
+| `TestHealthyCluster` checked only the end of a frame's range | Weaker: any division passed. An unaligned one now needs a change of directory |
+| The governor's model | Stricter: 80% of the peak at every depth, up from 70% |
+| `burst.toml` drains for 5 minutes | Justified. 3,000 messages at 16 slots per second take 188 s. Latencies still count from the scheduled send |
+| `hush-bench overload` | Its criteria are unchanged. They judge recovery by p50 and p90, not p99. It records 24 rounds of recovery, so a figure above 14 is only a lower bound |
+
+## Runs
+
+They ran side by side on pinned cores. None had a violation or a failed message. The separate script agreed on the first two, and again detected five planted errors.
+
+| Workload, seed | Cores | Faults | Messages | Aborted rounds | Send to read: p99, maximum |
+| --- | --- | --- | --- | --- | --- |
+| `mixed-faults.toml`, 6120473 | 10 | 207 | 12,027 | 3 | 35 s, 83 s |
+| The same with P = 9, 8837201 | 10 | 213 | 11,959 | 4 | 40 s, 72 s |
+| With P = 5, 3,000 members, 500 messages/s and 400 reports/s, 2904511 * | 13 | 166 | 42,131 | 2 | 54 s, 116 s |
+| `failover.toml`, 48611 | 3 | 48 | 6,082 | 0 | 2.5 s, 3.4 s |
+| With P = 6 and dedicated control nodes, 33391 * | 6 | 27 | 3,731 | 0 | 2.3 s, 3.4 s |
+| Only pauses of entry nodes, 70919 | 3 | 29 | 3,733 | 0 | 3.5 s, 4.5 s |
+| The same * | 13 | 30 | 3,733 | 0 | 2.1 s, 3.2 s |
+| `simultaneous-failures.toml`, 55103 | 10 | 12 | 509 | 0 | 6.0 s, 6.6 s |
+| `partitions.toml`, 93257 | 2 | 10 | 1,693 | 0 | 4.4 s, 8.0 s |
+| `overload.toml`, 17389 | 10 | 0 | 5,401 | 0 | 3.3 s, 5.4 s |
+| `rollback.toml`, 26183 * | 2 | 10 | 2,090 | 24 | 9.7 s, 12.2 s |
+
+All have the two fixes above, and those marked * also have this one.
+
+**Clients stayed silent after a clock jump.** In a first run of `rollback.toml`, nothing was stored for 26 s after the entry's clocks were corrected, although rounds committed. No checker
+flags a delay; the progress lines showed it. Clients had followed the clock to a round without a directory, so they sent nothing, got no refusal, and sampled the clock only
+after 30 s. They now ping instead of each such submission, and the gap is 0.2 s. That first run also stalled for 8 s while a script shared its two cores. The stall did not recur, and its cause was not isolated.
+
+**A paused entry replica can add more than 2 s if cores are short.** Without a fault, a message is read 0.8 s after its first attempt, and at most 1.5 s. The worst times were 2.65 s and 2.45 s over all replica sets,
+and 2.0 s for entry pauses on 13 cores. On 3 cores it was 4.4 s, and 94 messages exceeded 2.8 s. All were in one minute, in which ordinary receipts took up to 200 ms. Members who failed over then missed
+up to three rounds. This is not fixed.
+
+**Arrival order.** The full-size privacy run met every limit. With five times the samples, real and cover submissions differ in arrival order by an AUC of 0.508 (0.503 to 0.512). The cause was not isolated.
+Selection could explain it: a submission that is sent later is more likely to follow its index and its fill.
+
+The README's local network worked from a fresh clone. Both pages were only fetched; accepting, reading and reporting used the commands.
