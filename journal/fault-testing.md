@@ -77,4 +77,5 @@ Instead all members join a new incarnation together, and ordinary recovery elect
 `soak.toml` ran on separate 8-core machines. With the first four seeds (244 to 247), only one finished: one met the Pebble crash loop
 ([pebble-corruption](pebble-corruption.md)), and two the latent corruption that led to scrubbing. After those fixes, seeds 244 to 259 all passed:
 6,126,113 messages under 12,831 faults, with no violation, failed message or panic.
-Seeds 301 to 316, after the overload and moderation changes, passed too; docs/guarantees.md has their totals.
+Seeds 301 to 316, after the overload and moderation changes, passed too: 6,119,376 messages under 12,721 faults.
+With 500 ms rounds, so did seeds 401 to 406 (5 minutes each) and 501 to 516, whose totals are in docs/guarantees.md.
