@@ -105,7 +105,7 @@ after 30 s. They now ping instead of each such submission, and the gap is 0.2 s.
 and 2.0 s for entry pauses on 13 cores. On 3 cores it was 4.4 s, and 94 messages exceeded 2.8 s. All were in one minute, in which ordinary receipts took up to 200 ms. Members who failed over then missed
 up to three rounds. This is not fixed.
 
-**Arrival order.** The full-size privacy run met every limit. With five times the samples, real and cover submissions differ in arrival order by an AUC of 0.508 (0.503 to 0.512). The cause was not isolated.
+**Arrival order.** The full-size privacy run met every limit. With five times the samples, real and cover submissions differ in arrival order by an AUC of 0.508 (0.503 to 0.512). The cause was not isolated. Sixteen repeats with `--members 4000`, each on its own 8-core machine, gave 0.494 to 0.503, with a mean of 0.500 and a standard error of 0.0024 each. So it is chance, or needs the larger or busier generator.
 Selection could explain it: a submission that is sent later is more likely to follow its index and its fill.
 
 The README's local network worked from a fresh clone. Both pages were only fetched; accepting, reading and reporting used the commands.
