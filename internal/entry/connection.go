@@ -67,7 +67,7 @@ func sendToEach[T any](recipients []T, send func(T)) {
 	_ = workers.Wait()
 }
 
-// sendFrames writes frames together, after any delayed index. Connections may share a frame.
+// sendFrames writes frames together, after any delayed index or replies. Connections may share a frame.
 func (c *connection) sendFrames(frames ...*hushpb.ServerFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
