@@ -3,6 +3,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -20,6 +21,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/localcluster"
 	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/role"
 )
 
 // Schedule holds a workload's listed faults, with their targets resolved, and draws its random ones.
@@ -102,6 +104,7 @@ func (s *Schedule) Run(ctx context.Context, start time.Time, writer *history.Wri
 	for _, fault := range s.faults {
 		running.Go(func() {
 			if notify.Sleep(ctx, time.Until(start.Add(time.Duration(fault.At)))) == nil {
+				fault.recordError(fault.selectByRole(ctx))
 				fault.runSteps(ctx)
 				fault.recordRecovery(time.Now())
 			}
@@ -109,6 +112,28 @@ func (s *Schedule) Run(ctx context.Context, start time.Time, writer *history.Wri
 	}
 	s.runRandomFaults(ctx, start)
 	running.Wait()
+}
+
+// selectByRole applies LeaderOf or FollowerOf, if either is set.
+func (f *injection) selectByRole(ctx context.Context) error {
+	group := role.Group{Name: cmp.Or(f.LeaderOf, f.FollowerOf)}
+	if group.Name == "" {
+		return nil
+	}
+	for _, name := range f.nodeNames {
+		status, _ := f.cluster.GetNodeStatus(ctx, name) // Another node may answer.
+		if status.Detail == nil {
+			continue
+		}
+		replica := status.Detail.FindReplica(group)
+		for _, voter := range replica.Voters {
+			if replica.Leader != "" && (voter == replica.Leader) == (f.LeaderOf != "") {
+				f.nodeNames = []string{voter}
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("none of these nodes knows a leader of the group %q", group.Name)
 }
 
 // runSteps applies each step to all of the fault's nodes at once.

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -22,7 +23,10 @@ const (
 	exitDelay = 300 * time.Millisecond
 )
 
-var syncDelays = []time.Duration{50 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}
+var (
+	syncDelays = []time.Duration{50 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}
+	linkDelays = []time.Duration{20 * time.Millisecond, 80 * time.Millisecond, 300 * time.Millisecond}
+)
 
 // step changes one node. It is called concurrently for all nodes of a fault.
 type step func(ctx context.Context, fault *injection, nodeName string) error
@@ -68,7 +72,10 @@ var kinds = map[string]kind{
 		return impairment.Impairment{BlocksSent: true, BlocksReceived: true, Peers: peers}
 	}),
 	"slow_disk": newImpairmentKind(func(fault *injection) impairment.Impairment {
-		return impairment.Impairment{SyncDelay: drawElement(fault.newRandom(), syncDelays)}
+		return impairment.Impairment{SyncDelay: fault.drawDelay(syncDelays)}
+	}),
+	"slow_link": newImpairmentKind(func(fault *injection) impairment.Impairment {
+		return impairment.Impairment{LinkDelay: fault.drawDelay(linkDelays)}
 	}),
 	// Pebble ends the process if it cannot write its manifest. The last step does what systemd would.
 	"full_disk": newImpairmentKind(func(*injection) impairment.Impairment {
@@ -78,6 +85,10 @@ var kinds = map[string]kind{
 
 func drawElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
+}
+
+func (f *injection) drawDelay(delays []time.Duration) time.Duration {
+	return cmp.Or(time.Duration(f.Delay), drawElement(f.newRandom(), delays))
 }
 
 func wrapMethod(method func(*localcluster.Cluster, string) error) step {

@@ -84,8 +84,14 @@ type connection struct {
 	writeDeadline atomic.Pointer[time.Time]
 }
 
+func (c *connection) applyLinkDelay() {
+	current := *c.follower.table.Load()
+	time.Sleep(max(current[c.follower.nodeName].LinkDelay, current[c.peerName].LinkDelay))
+}
+
 func (c *connection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
+	c.applyLinkDelay()
 	for c.follower.table.Load().isBlocked(c.peerName, c.follower.nodeName, false) {
 		if c.isClosed.Load() {
 			return 0, net.ErrClosed
@@ -105,6 +111,7 @@ func (c *connection) Write(buffer []byte) (int, error) {
 		}
 		time.Sleep(pollInterval)
 	}
+	c.applyLinkDelay()
 	return c.Conn.Write(buffer)
 }
 

@@ -22,6 +22,8 @@ type Impairment struct {
 	BlocksDialed, BlocksAccepted bool
 	// Peers, if not empty, limits the blocking to connections with these nodes.
 	Peers []string
+	// LinkDelay is added to each read and each write of a connection, so it also limits the bandwidth.
+	LinkDelay time.Duration
 	// SyncDelay is added to each sync of a Raft log.
 	SyncDelay time.Duration
 	// IsDiskFull makes the kernel fail the process's file writes.

@@ -135,6 +135,11 @@ type Fault struct {
 	Peers string `toml:"peers"`
 	// ClockOffset is used by the kind clock_skew.
 	ClockOffset Duration `toml:"clock_offset"`
+	// Delay is used by the kinds slow_disk and slow_link. If it is 0, it is drawn from the seed.
+	Delay Duration `toml:"delay"`
+	// LeaderOf or FollowerOf names a Raft group of Target. The fault then hits the node that has that role at the time.
+	LeaderOf   string `toml:"leader_of"`
+	FollowerOf string `toml:"follower_of"`
 }
 
 // RandomFaults describes the faults that are drawn from the seed, throughout the phases.
@@ -242,6 +247,7 @@ func (w *Workload) validate() error {
 	for _, fault := range w.Faults {
 		requireDuration("fault.at", fault.At, 0)
 		requireDuration("fault.duration", fault.Duration, 0)
+		requireDuration("fault.delay", fault.Delay, 0)
 	}
 	requireDuration("random_faults.max_duration", w.RandomFaults.MaxDuration, 0.001)
 	requireDuration("random_faults.gap", w.RandomFaults.Gap, 0)
