@@ -50,7 +50,7 @@ func VerifyTags(network [32]byte, tags []SignedTag, valid []bool) {
 	verifyTags(curvebatch.VerifyCached, network, tags, valid)
 }
 
-// verifyFunc is curvebatch.Verify or curvebatch.VerifyCached.
+// verifyFunc is curvebatch.Verify, or one of its variants with a cache.
 type verifyFunc func(valid []bool, keys [][32]byte, messages [][]byte, signatures [][SignatureSize]byte)
 
 func verifyTags(verify verifyFunc, network [32]byte, tags []SignedTag, valid []bool) {

@@ -142,7 +142,7 @@ func parseReportableContent(encoded []byte) (Content, error) {
 func selectSigned(trailers []*openedTrailer, firstPosition, lastPosition int) (signed []*openedTrailer) {
 	count := lastPosition - firstPosition + 1
 	valid := make([]bool, len(trailers)*count)
-	verifySignatures(curvebatch.VerifyCached, valid, func(i int) ([32]byte, []byte, [SignatureSize]byte) {
+	verifySignatures(curvebatch.VerifyFrequent, valid, func(i int) ([32]byte, []byte, [SignatureSize]byte) {
 		t, position := trailers[i/count], firstPosition+i%count
 		commitment := t.commitments[position-1]
 		return t.verifier.HopKeys[position-1], encodeCommitmentStatement(t.layout, t.verifier.Network, position, t.round, commitment.Root), commitment.Signature

@@ -9,6 +9,7 @@ func runOnEachBackend(t *testing.T, test func(t *testing.T)) {
 	for index, name := range []string{"library", "avx2", "ifma"}[:detectBackend()+1] {
 		activeBackend = backend(index)
 		clear(keyCache.tables)
+		clear(frequentKeyCache.tables)
 		*BasePoint() = *NewFixedPoint([32]byte{9})
 		t.Run(name, test)
 	}

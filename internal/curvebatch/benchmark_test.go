@@ -58,6 +58,21 @@ func BenchmarkVerify(b *testing.B) {
 	})
 }
 
+// BenchmarkVerifyFrequent verifies five signatures, as for one trailer.
+func BenchmarkVerifyFrequent(b *testing.B) {
+	batch, valid := generateSignedBatch(5), make([]bool, 5)
+	for _, isCached := range []bool{true, false} {
+		b.Run(fmt.Sprint("isCached=", isCached), func(b *testing.B) {
+			for b.Loop() {
+				if !isCached {
+					clear(frequentKeyCache.tables)
+				}
+				VerifyFrequent(valid, batch.publicKeys, batch.messages, batch.signatures)
+			}
+		})
+	}
+}
+
 func BenchmarkVerifyUncachedKeys(b *testing.B) {
 	batch, valid := generateSignedBatch(chunkSize), make([]bool, chunkSize)
 	runBatchBenchmarks(b, func(size int) {

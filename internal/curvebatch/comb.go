@@ -1,54 +1,82 @@
 package curvebatch
 
-import "sync"
+import (
+	"math/bits"
+	"sync"
 
-// This file multiplies public keys by public scalars. It is not constant-time.
-
-const (
-	// A comb reads one bit of each word of a scalar at a time.
-	combToothCount = len(scalar{})
-	combSpacing    = 64
-	combEntryCount = 1 << combToothCount
+	"filippo.io/edwards25519"
 )
 
-// A combTable is an Ed25519 public key A, prepared so that a multiplication needs
-// 64 doublings instead of 253. It is immutable.
+// This file multiplies public keys by public scalars, with the comb method of Lim and Lee. It is not constant-time.
+
+const (
+	maxBlockCount = len(scalar{})
+	maxToothCount = 8
+)
+
+// A combShape divides a scalar into blockCount blocks of toothCount teeth, each of spacing bits.
+// A multiplication takes spacing doublings, and spacing * blockCount additions.
+type combShape struct{ blockCount, toothCount, spacing int }
+
+var (
+	smallComb = combShape{blockCount: 1, toothCount: 4, spacing: 64}                        // 2 KB
+	largeComb = combShape{blockCount: maxBlockCount, toothCount: maxToothCount, spacing: 8} // 123 KB
+)
+
+// A combEntry is one lane of an affinePoint.
+type combEntry struct{ yPlusX, yMinusX, t2d laneValue }
+
+// A combTable is an Ed25519 public key A, prepared for multiplication. It is immutable.
 type combTable struct {
-	// entries[j] is the sum of -2^(64i) * A over the bits i of j: one lane of an affinePoint.
-	entries [combEntryCount]struct{ yPlusX, yMinusX, t2d laneValue }
+	// entries[block<<toothCount | j] is the sum of -2^(spacing * (block*toothCount + i)) * A over the bits i of j.
+	entries []combEntry
 	// If isOnCurve is false, entries holds arbitrary field elements.
 	isOnCurve bool
 }
 
+// computeEntryIndex returns the index of the entry for one bit of each tooth in a block of k.
+func (s combShape) computeEntryIndex(k *scalar, block, bit int) uint64 {
+	if s.blockCount == 1 {
+		return k[0]>>bit&1 | k[1]>>bit&1<<1 | k[2]>>bit&1<<2 | k[3]>>bit&1<<3
+	}
+	// The multiplication collects the low bits of the eight bytes in the top byte.
+	return uint64(block)<<maxToothCount | (k[block]>>bit&0x0101010101010101)*0x0102040810204080>>56
+}
+
 // A combCache maps public keys to their tables. When it is full, a new key evicts
 // an arbitrary one: members recur in a cycle, for which LRU would never hit.
-// A nil *combCache holds nothing.
 type combCache struct {
+	shape    combShape
 	capacity int
 
 	mutex  sync.RWMutex
-	tables map[[32]byte]*combTable
+	tables map[[32]byte]combTable
 }
 
-var keyCache = &combCache{capacity: 1 << 16, tables: map[[32]byte]*combTable{}}
+func newCombCache(shape combShape, capacity int) *combCache {
+	return &combCache{shape: shape, capacity: capacity, tables: map[[32]byte]combTable{}}
+}
+
+var (
+	emptyCache       = newCombCache(smallComb, 0)
+	keyCache         = newCombCache(smallComb, 1<<16)
+	frequentKeyCache = newCombCache(largeComb, 512)
+)
 
 // loadTables sets tables[i] to the table of keys[i], and returns the indexes that have none.
-func (c *combCache) loadTables(tables []*combTable, keys [][32]byte) (missingIndexes []int) {
-	if c == nil {
-		c = new(combCache)
-	}
+func (c *combCache) loadTables(tables []combTable, keys [][32]byte) (missingIndexes []int) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for i := range keys {
-		if tables[i] = c.tables[keys[i]]; tables[i] == nil {
+		if tables[i] = c.tables[keys[i]]; tables[i].entries == nil {
 			missingIndexes = append(missingIndexes, i)
 		}
 	}
 	return missingIndexes
 }
 
-func (c *combCache) storeTable(key [32]byte, table *combTable) {
-	if c == nil {
+func (c *combCache) storeTable(key [32]byte, table combTable) {
+	if c.capacity == 0 {
 		return
 	}
 	c.mutex.Lock()
@@ -62,69 +90,107 @@ func (c *combCache) storeTable(key [32]byte, table *combTable) {
 	c.tables[key] = table
 }
 
-// getCombTables sets tables[i] to the table of keys[i]. It builds and caches the missing ones.
-func (w *workspace) getCombTables(cache *combCache, tables []*combTable, keys [][32]byte) {
+// getCombTables sets tables[i] to the table of keys[i], for up to laneCount keys. It builds and caches the missing ones.
+func (w *workspace) getCombTables(cache *combCache, tables []combTable, keys [][32]byte) {
 	missingIndexes := cache.loadTables(tables, keys)
-	for start, end := range splitRange(len(missingIndexes), laneCount) {
-		var missingKeys [laneCount][32]byte
-		for lane, i := range missingIndexes[start:end] {
-			missingKeys[lane] = keys[i]
-		}
-		newTables := w.buildCombTables(missingKeys[:end-start])
-		for lane, i := range missingIndexes[start:end] {
-			tables[i] = newTables[lane]
-			cache.storeTable(keys[i], tables[i])
-		}
+	if missingIndexes == nil {
+		return
+	}
+	var missingKeys [laneCount][32]byte
+	for lane, i := range missingIndexes {
+		missingKeys[lane] = keys[i]
+	}
+	newTables := w.buildCombTables(cache.shape, missingKeys[:len(missingIndexes)])
+	for lane, i := range missingIndexes {
+		tables[i] = newTables[lane]
+		cache.storeTable(keys[i], tables[i])
 	}
 }
 
+// getGeneratorTables returns, for every lane, the largeComb table whose entries are multiples of the generator.
+var getGeneratorTables = sync.OnceValue(func() *[laneCount]combTable {
+	negated := new(edwards25519.Point).Negate(edwards25519.NewGeneratorPoint())
+	tables := new(workspace).buildCombTables(largeComb, [][32]byte{[32]byte(negated.Bytes())})
+	for lane := range tables {
+		tables[lane] = tables[0]
+	}
+	return &tables
+})
+
 // buildCombTables returns the tables of up to laneCount keys.
-func (w *workspace) buildCombTables(keys [][32]byte) (tables [laneCount]*combTable) {
+func (w *workspace) buildCombTables(shape combShape, keys [][32]byte) (tables [laneCount]combTable) {
 	var tooth point
 	validLanes := tooth.decodeNegated(keys)
 	for lane := range keys {
-		tables[lane] = &combTable{isOnCurve: validLanes>>lane&1 == 1}
+		tables[lane] = combTable{make([]combEntry, 0, shape.blockCount<<shape.toothCount), validLanes>>lane&1 == 1}
 	}
-
-	storeEntry := func(j int, p *point) { w.x[j], w.y[j], w.z[j], w.scratch[j] = p.x, p.y, p.z, p.t }
-	storeEntry(0, &identityPoint)
-	for i := range combToothCount {
-		if i > 0 {
-			doublePoint(&tooth, combSpacing)
+	for block := range shape.blockCount {
+		var teeth [maxToothCount]cachedPoint
+		for i := range shape.toothCount {
+			if block > 0 || i > 0 {
+				doublePoint(&tooth, shape.spacing)
+			}
+			teeth[i].setPoint(&tooth)
 		}
-		w.addend.setPoint(&tooth)
-		for j := range 1 << i {
-			w.sum = point{w.x[j], w.y[j], w.z[j], w.scratch[j]}
-			addCachedPoint(&w.sum, &w.addend)
-			storeEntry(1<<i+j, &w.sum)
-		}
-	}
-
-	w.divideByZ(combEntryCount*laneCount, &w.x, &w.y)
-	for j := range combEntryCount {
-		w.sum.x, w.sum.y, w.sum.z = w.x[j], w.y[j], oneElement
-		multiplyElements(&w.sum.t, &w.sum.x, &w.sum.y)
-		w.addend.setPoint(&w.sum)
-		for lane := range keys {
-			entry := &tables[lane].entries[j]
-			entry.yPlusX, entry.yMinusX, entry.t2d = w.addend.yPlusX.getLane(lane), w.addend.yMinusX.getLane(lane), w.addend.t2d.getLane(lane)
+		// sums[n] is the newest entry of n teeth. Entry j is that of one tooth fewer, plus its lowest tooth.
+		sums := [maxToothCount + 1]point{identityPoint}
+		for j := range uint(1) << shape.toothCount {
+			n := bits.OnesCount(j)
+			if n > 0 {
+				sums[n] = sums[n-1]
+				addCachedPoint(&sums[n], &teeth[bits.TrailingZeros(j)])
+			}
+			i := j % vectorsPerChunk
+			if w.x[i], w.y[i], w.z[i] = sums[n].x, sums[n].y, sums[n].z; i == vectorsPerChunk-1 {
+				w.appendCombEntries(tables[:len(keys)])
+			}
 		}
 	}
 	return tables
 }
 
-// multiplyCombTables sets each lane of w.sum to -scalars[lane] times the key of tables[lane].
-func (w *workspace) multiplyCombTables(tables []*combTable, scalars *[laneCount]scalar) {
-	w.sum = identityPoint
-	for bit := combSpacing - 1; bit >= 0; bit-- {
-		for lane, table := range tables {
-			k := &scalars[lane]
-			entry := &table.entries[k[0]>>bit&1|k[1]>>bit&1<<1|k[2]>>bit&1<<2|k[3]>>bit&1<<3]
-			w.addend.yPlusX.setLane(lane, &entry.yPlusX)
-			w.addend.yMinusX.setLane(lane, &entry.yMinusX)
-			w.addend.t2d.setLane(lane, &entry.t2d)
+// appendCombEntries appends each lane of the points in w.x, w.y and w.z to that lane's table.
+func (w *workspace) appendCombEntries(tables []combTable) {
+	w.divideByZ(chunkSize, &w.x, &w.y)
+	for i := range vectorsPerChunk {
+		w.sum.x, w.sum.y, w.sum.z = w.x[i], w.y[i], oneElement
+		multiplyElements(&w.sum.t, &w.sum.x, &w.sum.y)
+		w.addend.setPoint(&w.sum)
+		for lane := range tables {
+			entry := combEntry{w.addend.yPlusX.getLane(lane), w.addend.yMinusX.getLane(lane), w.addend.t2d.getLane(lane)}
+			tables[lane].entries = append(tables[lane].entries, entry)
 		}
+	}
+}
+
+// selectCombEntries sets one of addends for each block, to the entries for bit, and returns their number.
+func selectCombEntries(addends []affinePoint, shape combShape, tables []combTable, scalars *[laneCount]scalar, bit int) int {
+	if bit >= shape.spacing {
+		return 0
+	}
+	for block := range shape.blockCount {
+		addend := &addends[block]
+		for lane := range min(len(tables), laneCount) {
+			entry := &tables[lane].entries[shape.computeEntryIndex(&scalars[lane], block, bit)]
+			addend.yPlusX.setLane(lane, &entry.yPlusX)
+			addend.yMinusX.setLane(lane, &entry.yMinusX)
+			addend.t2d.setLane(lane, &entry.t2d)
+		}
+	}
+	return shape.blockCount
+}
+
+// multiplyCombTables sets each lane of w.sum to s[lane] times the generator, minus k[lane] times the key of tables[lane].
+func (w *workspace) multiplyCombTables(shape combShape, tables []combTable, s, k *[laneCount]scalar) {
+	generatorTables := getGeneratorTables()[:len(tables)]
+	w.sum = identityPoint
+	for bit := shape.spacing - 1; bit >= 0; bit-- {
+		// All entries of a step are loaded before any is used, so that their cache misses overlap.
+		addendCount := selectCombEntries(w.combAddends[:], shape, tables, k, bit)
+		addendCount += selectCombEntries(w.combAddends[addendCount:], largeComb, generatorTables, s, bit)
 		doublePoint(&w.sum, 1)
-		addAffinePoint(&w.sum, &w.addend.affinePoint)
+		for i := range addendCount {
+			addAffinePoint(&w.sum, &w.combAddends[i])
+		}
 	}
 }

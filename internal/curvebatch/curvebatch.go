@@ -131,7 +131,7 @@ func Sign(signatures [][ed25519.SignatureSize]byte, keys []ed25519.PrivateKey, m
 // encodings of curve points, and the equation is multiplied by the cofactor.
 // Its running time is independent of earlier calls.
 func Verify(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte, signatures [][ed25519.SignatureSize]byte) {
-	verifyWithCache(nil, valid, keys, messages, signatures)
+	verifyWithCache(emptyCache, valid, keys, messages, signatures)
 }
 
 // VerifyCached is Verify for keys that recur. It caches a table of 2 KB for each of up to 65,536
@@ -139,6 +139,12 @@ func Verify(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte,
 // has passed a key to VerifyCached before, so use it only where that is no secret.
 func VerifyCached(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte, signatures [][ed25519.SignatureSize]byte) {
 	verifyWithCache(keyCache, valid, keys, messages, signatures)
+}
+
+// VerifyFrequent is VerifyCached for a few keys that sign most messages. It is faster, and caches
+// a table of 123 KB for each of up to 512 keys. Building the tables of eight keys takes about 1 ms.
+func VerifyFrequent(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte, signatures [][ed25519.SignatureSize]byte) {
+	verifyWithCache(frequentKeyCache, valid, keys, messages, signatures)
 }
 
 func verifyWithCache(cache *combCache, valid []bool, keys [][32]byte, messages [][]byte, signatures [][64]byte) {
@@ -150,9 +156,12 @@ func verifyWithCache(cache *combCache, valid []bool, keys [][32]byte, messages [
 		return
 	}
 	w := acquireWorkspace()
-	defer w.release()
-	for start, end := range splitRange(len(valid), chunkSize) {
-		w.verifyChunk(cache, valid[start:end], keys[start:end], messages[start:end], signatures[start:end])
+	defer workspacePool.Put(w) // Verification leaves no secret to erase.
+	for start, end := range splitRange(len(valid), laneCount) {
+		validLanes := w.verifyVector(cache, keys[start:end], messages[start:end], signatures[start:end])
+		for lane := range end - start {
+			valid[start+lane] = validLanes>>lane&1 == 1
+		}
 	}
 }
 

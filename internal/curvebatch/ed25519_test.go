@@ -53,7 +53,7 @@ func checkVerify(t *testing.T, b *signedBatch) (validCount int) {
 		}
 	}
 	runOnEachBackend(t, func(t *testing.T) {
-		for pass, verify := range []func([]bool, [][32]byte, [][]byte, [][64]byte){Verify, VerifyCached, VerifyCached} {
+		for pass, verify := range []func([]bool, [][32]byte, [][]byte, [][64]byte){Verify, VerifyCached, VerifyCached, VerifyFrequent, VerifyFrequent} {
 			valid := make([]bool, len(expected))
 			verify(valid, b.publicKeys, b.messages, b.signatures)
 			for i := range valid {
@@ -184,7 +184,7 @@ func TestVerifyRejectsNonCanonicalS(t *testing.T) {
 
 func TestVerifyDuringConcurrentEviction(t *testing.T) {
 	defer func(original *combCache) { keyCache = original }(keyCache)
-	keyCache = &combCache{capacity: 20, tables: map[[32]byte]*combTable{}}
+	keyCache = newCombCache(smallComb, 20)
 	b, expected := generateSignedBatch(50), slices.Repeat([]bool{true, false}, 25)
 	for i := 1; i < len(expected); i += 2 {
 		b.messages[i][0]++

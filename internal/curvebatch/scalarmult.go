@@ -85,20 +85,16 @@ func (w *workspace) addFixedMultiples(scalars [][32]byte, selections ...tableSel
 	}
 }
 
-func (w *workspace) addBaseMultiples(scalars [][32]byte) {
-	w.addFixedMultiples(scalars, tableSelection{table: BasePoint().table, lanes: ^digitVector(0)})
-}
-
 // multiplyBase sets each lane of w.sum to its scalar times the generator. A single
 // scalar's windows are divided among the lanes, which takes 10 additions instead of 52.
 func (w *workspace) multiplyBase(scalars [][32]byte) {
 	w.sum = identityPoint
+	table := BasePoint().table
 	if len(scalars) > 1 {
-		w.addBaseMultiples(scalars)
+		w.addFixedMultiples(scalars, tableSelection{table: table, lanes: ^digitVector(0)})
 		return
 	}
 	recodeScalars(&w.digits, scalars)
-	table := BasePoint().table
 	for start, end := range splitRange(windowCount, laneCount) {
 		w.addend.affinePoint = affinePoint{yPlusX: oneElement, yMinusX: oneElement}
 		for lane := range end - start {

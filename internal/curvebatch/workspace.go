@@ -13,13 +13,14 @@ const (
 // line. Alignment affects speed only.
 type workspace struct {
 	// Results are the fractions x/z and y/z until divideByZ is called.
-	x, y, z  [vectorsPerChunk]element
-	scratch  [vectorsPerChunk]element
-	sum      point
-	addend   cachedPoint
-	hasher   laneHasher
-	swapBits [4]vector
-	digits   [windowCount]digitVector
+	x, y, z     [vectorsPerChunk]element
+	scratch     [vectorsPerChunk]element
+	sum         point
+	addend      cachedPoint
+	combAddends [2 * maxBlockCount]affinePoint
+	hasher      laneHasher
+	swapBits    [4]vector
+	digits      [windowCount]digitVector
 
 	secretScalars, nonces [chunkSize]scalar
 	noncePrefixes         [laneCount][32]byte
