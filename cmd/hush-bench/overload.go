@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/internal/bench"
 	"hushmarket.example/hush/internal/bench/overload"
@@ -51,13 +52,19 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 				return err
 			}
 			defer func() { err = errors.Join(err, options.ownCluster.Stop()) }()
-			if err := confineNodes(ctx, options.ownCluster, nodePattern, cpuList); err != nil {
+			pid, err := confineNodes(ctx, options.ownCluster, nodePattern, cpuList)
+			if err != nil {
 				return err
 			}
-			result, err := overload.Measure(options.ownCluster.Network, load.Members.Count, func(load *workload.Workload) (string, error) {
+			var bottleneck overload.Bottleneck
+			var sampler errgroup.Group
+			samplerContext, stopSampler := context.WithCancel(ctx)
+			sampler.Go(func() error { return bottleneck.SampleCPUs(samplerContext, pid) })
+			result, err := overload.Measure(options.ownCluster.Network, load.Members.Count, &bottleneck, func(load *workload.Workload) (string, error) {
 				return options.historyPath, options.runSlice(ctx, load, command.ErrOrStderr())
 			})
-			if err != nil {
+			stopSampler()
+			if err := errors.Join(err, sampler.Wait()); err != nil {
 				return err
 			}
 			return printResult(command.OutOrStdout(), isJSON, result, result.ViolationCount)
@@ -71,22 +78,22 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 	return command
 }
 
-func confineNodes(ctx context.Context, cluster *localcluster.Cluster, nodePattern, cpuList string) error {
+// confineNodes returns the process ID of one of the nodes.
+func confineNodes(ctx context.Context, cluster *localcluster.Cluster, nodePattern, cpuList string) (pid int, err error) {
 	nodeNames := slices.DeleteFunc(cluster.ListNodes(), func(name string) bool {
 		isMatch, _ := path.Match(nodePattern, name) // A malformed pattern matches nothing.
 		return !isMatch
 	})
 	if len(nodeNames) == 0 {
-		return fmt.Errorf("--nodes %q matches none of %v", nodePattern, cluster.ListNodes())
+		return 0, fmt.Errorf("--nodes %q matches none of %v", nodePattern, cluster.ListNodes())
 	}
 	for _, name := range nodeNames {
-		pid, err := cluster.FindProcess(name)
-		if err != nil {
-			return err
+		if pid, err = cluster.FindProcess(name); err != nil {
+			return 0, err
 		}
 		if output, err := exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", cpuList, strconv.Itoa(pid)).CombinedOutput(); err != nil {
-			return fmt.Errorf("confine node %s to CPUs %q: %w: %s", name, cpuList, err, output)
+			return 0, fmt.Errorf("confine node %s to CPUs %q: %w: %s", name, cpuList, err, output)
 		}
 	}
-	return nil
+	return pid, nil
 }

@@ -33,7 +33,7 @@ type Runner func(*workload.Workload) (historyPath string, err error)
 
 // Measure starts with memberCount members. It repeats the ramp with another count until their
 // unboosted load is about half of the peak, so that the peak and the overload have the same members.
-func Measure(network *directory.Network, memberCount int, run Runner) (*Result, error) {
+func Measure(network *directory.Network, memberCount int, bottleneck *Bottleneck, run Runner) (*Result, error) {
 	slots := network.Schedule
 	maxFactor := float64(slots.SlotLimit) / float64(slots.ForegroundSlots)
 	memberRate := float64(slots.ForegroundSlots) / network.RoundInterval.Seconds()
@@ -51,7 +51,7 @@ func Measure(network *directory.Network, memberCount int, run Runner) (*Result, 
 		if err != nil {
 			return nil, err
 		}
-		recorded, violationCount, err := readRecording(network, historyPath)
+		recorded, violationCount, err := readRecording(network, bottleneck, historyPath)
 		result.ViolationCount += violationCount
 		return recorded, err
 	}
@@ -65,7 +65,8 @@ func Measure(network *directory.Network, memberCount int, run Runner) (*Result, 
 		if err != nil {
 			return nil, err
 		}
-		result.MemberCount, result.BaseRate, result.PeakRate = memberCount, float64(memberCount)*memberRate, ramp.findPeakRate()
+		result.MemberCount, result.BaseRate, result.RampRounds = memberCount, float64(memberCount)*memberRate, ramp.describeRounds(0)
+		result.PeakRate, result.PeakCPU = ramp.findPeak()
 		slotFactor := overloadFactor * result.PeakRate / result.BaseRate
 		if slotFactor > maxFactor || result.BaseRate > maxUtilization*result.PeakRate {
 			memberCount = int(result.PeakRate / 2 / memberRate)

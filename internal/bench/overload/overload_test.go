@@ -9,7 +9,7 @@ import (
 
 // recordRounds returns 40 rounds of 100 onions, one a second, each with a message that takes 1 s.
 func recordRounds() *recording {
-	recorded := newRecording(&directory.Network{RoundInterval: time.Second})
+	recorded := newRecording(&directory.Network{RoundInterval: time.Second}, new(Bottleneck))
 	for number := range uint64(40) {
 		closed := time.Duration(number) * time.Second
 		recorded.rounds[number] = &round{closed: closed, lastReply: closed, onionCount: 100, repliedCount: 4}
@@ -23,8 +23,21 @@ func TestPeakExcludesAGrowingBacklog(t *testing.T) {
 	for number := uint64(30); number < 40; number++ {
 		recorded.rounds[number].onionCount, recorded.rounds[number].lastReply = 300, recorded.rounds[number-1].lastReply+2*time.Second
 	}
-	if rate := recorded.findPeakRate(); rate != 150 {
+	if rate, _ := recorded.findPeak(); rate != 150 {
 		t.Fatalf("peak rate is %v, expected 150", rate)
+	}
+}
+
+func TestCPUUsageCoversOnlyItsPeriod(t *testing.T) {
+	bottleneck := Bottleneck{samples: []cpuSample{
+		{time.Unix(0, 0), 0, 0, 2, time.Second},
+		{time.Unix(1, 0), 2, 0, 2, time.Millisecond},
+		{time.Unix(3, 0), 3, 2, 2, 2 * time.Millisecond},
+		{time.Unix(4, 0), 5, 2, 2, time.Second},
+	}}
+	usage := bottleneck.computeUsage(time.Unix(1, 0), time.Unix(3, 0))
+	if expected := (CPUUsage{0.25, 0.5, 750}); usage != expected || usage.computeSpeed() != 375 {
+		t.Fatalf("usage is %v and speed is %v, expected %v and 375", usage, usage.computeSpeed(), expected)
 	}
 }
 

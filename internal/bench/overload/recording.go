@@ -25,10 +25,11 @@ const (
 
 // recording is a history.Visitor for one file. Its times count from the start of the first phase.
 type recording struct {
-	network *directory.Network
-	origin  time.Time
-	start   time.Duration
-	rounds  map[uint64]*round
+	network    *directory.Network
+	bottleneck *Bottleneck
+	origin     time.Time
+	start      time.Duration
+	rounds     map[uint64]*round
 	// messages is keyed by message number.
 	messages map[uint64]*message
 	// peakMemory is the largest resident size of any node, in bytes.
@@ -46,16 +47,16 @@ type round struct {
 
 type message struct{ sent, latency time.Duration }
 
-func readRecording(network *directory.Network, historyPath string) (recorded *recording, violationCount int, err error) {
-	recorded, checker := newRecording(network), check.New()
+func readRecording(network *directory.Network, bottleneck *Bottleneck, historyPath string) (recorded *recording, violationCount int, err error) {
+	recorded, checker := newRecording(network, bottleneck), check.New()
 	if err := history.VisitFiles([]string{historyPath}, recorded, checker); err != nil {
 		return nil, 0, err
 	}
 	return recorded, checker.FinishRun().ViolationCount, nil
 }
 
-func newRecording(network *directory.Network) *recording {
-	return &recording{network: network, rounds: map[uint64]*round{}, messages: map[uint64]*message{}}
+func newRecording(network *directory.Network, bottleneck *Bottleneck) *recording {
+	return &recording{network: network, bottleneck: bottleneck, rounds: map[uint64]*round{}, messages: map[uint64]*message{}}
 }
 
 // StartFile implements history.Visitor.
@@ -124,21 +125,27 @@ func (r *round) estimateRepliedOnions() int {
 	return r.onionCount - r.onionCount*r.unansweredCount/max(r.repliedCount+r.unansweredCount, 1)
 }
 
-// findPeakRate returns the highest goodput of consecutive rounds that span peakWindow. It divides by
+func (r *recording) computeCPUUsage(from, to time.Duration) CPUUsage {
+	return r.bottleneck.computeUsage(r.origin.Add(r.start+from), r.origin.Add(r.start+to))
+}
+
+// findPeak returns the highest goodput of consecutive rounds that span peakWindow. It divides by
 // the longer of the spans of their closes and of their replies, so a change of the backlog adds nothing.
-func (r *recording) findPeakRate() (peakRate float64) {
+func (r *recording) findPeak() (peakRate float64, usage CPUUsage) {
 	rounds := slices.DeleteFunc(r.listRounds(), func(round *round) bool { return round.repliedCount == 0 })
 	for index, previous := range rounds {
 		onionCount := 0
 		for _, last := range rounds[index+1:] {
 			onionCount += last.estimateRepliedOnions()
 			if span := last.closed - previous.closed; span >= peakWindow {
-				peakRate = max(peakRate, float64(onionCount)/max(span, last.lastReply-previous.lastReply).Seconds())
+				if rate := float64(onionCount) / max(span, last.lastReply-previous.lastReply).Seconds(); rate > peakRate {
+					peakRate, usage = rate, r.computeCPUUsage(previous.closed, last.lastReply)
+				}
 				break
 			}
 		}
 	}
-	return peakRate
+	return peakRate, usage
 }
 
 // computeLatency returns a percentile of the messages that were sent in [from, to), or 0 if there are none.
