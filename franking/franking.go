@@ -21,7 +21,7 @@
 // buffer. Where one takes a buffer and a stride, element i starts at byte
 // i*stride, and the bytes between elements are not touched.
 // Verification caches 2 KB for each of up to 65,536 member keys, but never a report's sender,
-// and 123 KB for each of up to 512 hop keys.
+// and 128 KB for each of up to 512 hop keys.
 // docs/protocol.md specifies the formats.
 package franking
 

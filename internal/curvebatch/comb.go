@@ -10,8 +10,9 @@ import (
 // This file multiplies public keys by public scalars, with the comb method of Lim and Lee. It is not constant-time.
 
 const (
-	maxBlockCount = len(scalar{})
-	maxToothCount = 8
+	maxBlockCount    = len(scalar{})
+	maxToothCount    = 8
+	maxAdditionCount = 64
 )
 
 // A combShape divides a scalar into blockCount blocks of toothCount teeth, each of spacing bits.
@@ -20,11 +21,14 @@ type combShape struct{ blockCount, toothCount, spacing int }
 
 var (
 	smallComb = combShape{blockCount: 1, toothCount: 4, spacing: 64}                        // 2 KB
-	largeComb = combShape{blockCount: maxBlockCount, toothCount: maxToothCount, spacing: 8} // 123 KB
+	largeComb = combShape{blockCount: maxBlockCount, toothCount: maxToothCount, spacing: 8} // 128 KB
 )
 
-// A combEntry is one lane of an affinePoint.
-type combEntry struct{ yPlusX, yMinusX, t2d laneValue }
+// A combEntry is one lane of an affinePoint, padded to two cache lines.
+type combEntry struct {
+	yPlusX, yMinusX, t2d laneValue
+	_                    uint64
+}
 
 // A combTable is an Ed25519 public key A, prepared for multiplication. It is immutable.
 type combTable struct {
@@ -35,7 +39,8 @@ type combTable struct {
 }
 
 // computeEntryIndex returns the index of the entry for one bit of each tooth in a block of k.
-func (s combShape) computeEntryIndex(k *scalar, block, bit int) uint64 {
+func (s combShape) computeEntryIndex(k *scalar, block int, bit uint) uint64 {
+	bit %= 64 // It already is. The compiler then omits the shifts' range checks.
 	if s.blockCount == 1 {
 		return k[0]>>bit&1 | k[1]>>bit&1<<1 | k[2]>>bit&1<<2 | k[3]>>bit&1<<3
 	}
@@ -157,37 +162,57 @@ func (w *workspace) appendCombEntries(tables []combTable) {
 		multiplyElements(&w.sum.t, &w.sum.x, &w.sum.y)
 		w.addend.setPoint(&w.sum)
 		for lane := range tables {
-			entry := combEntry{w.addend.yPlusX.getLane(lane), w.addend.yMinusX.getLane(lane), w.addend.t2d.getLane(lane)}
+			entry := combEntry{yPlusX: w.addend.yPlusX.getLane(lane), yMinusX: w.addend.yMinusX.getLane(lane), t2d: w.addend.t2d.getLane(lane)}
 			tables[lane].entries = append(tables[lane].entries, entry)
 		}
 	}
 }
 
-// selectCombEntries sets one of addends for each block, to the entries for bit, and returns their number.
-func selectCombEntries(addends []affinePoint, shape combShape, tables []combTable, scalars *[laneCount]scalar, bit int) int {
-	if bit >= shape.spacing {
+// A combProduct is each lane's scalar times the point of that lane's table.
+type combProduct struct {
+	shape  combShape
+	tables []combTable
+	// indexes[bit*blockCount + block] selects each lane's entry.
+	indexes [maxAdditionCount][laneCount]uint16
+}
+
+// setFactors also prefetches the selected entries, which are seldom in the processor's cache.
+func (p *combProduct) setFactors(shape combShape, tables []combTable, scalars *[laneCount]scalar) {
+	p.shape, p.tables = shape, tables
+	for lane, table := range tables {
+		for bit := range shape.spacing {
+			for block := range shape.blockCount {
+				index := shape.computeEntryIndex(&scalars[lane], block, uint(bit))
+				p.indexes[bit*shape.blockCount+block][lane] = uint16(index)
+				prefetchEntry(&table.entries[index])
+			}
+		}
+	}
+}
+
+// selectAddends sets one of addends for each block that has bit, and returns their number.
+func (p *combProduct) selectAddends(addends []affinePoint, bit int) int {
+	if bit >= p.shape.spacing {
 		return 0
 	}
-	for block := range shape.blockCount {
+	for block := range p.shape.blockCount {
 		addend := &addends[block]
-		for lane := range min(len(tables), laneCount) {
-			entry := &tables[lane].entries[shape.computeEntryIndex(&scalars[lane], block, bit)]
+		for lane, index := range p.indexes[bit*p.shape.blockCount+block][:len(p.tables)] {
+			entry := &p.tables[lane].entries[index]
 			addend.yPlusX.setLane(lane, &entry.yPlusX)
 			addend.yMinusX.setLane(lane, &entry.yMinusX)
 			addend.t2d.setLane(lane, &entry.t2d)
 		}
 	}
-	return shape.blockCount
+	return p.shape.blockCount
 }
 
-// multiplyCombTables sets each lane of w.sum to s[lane] times the generator, minus k[lane] times the key of tables[lane].
-func (w *workspace) multiplyCombTables(shape combShape, tables []combTable, s, k *[laneCount]scalar) {
-	generatorTables := getGeneratorTables()[:len(tables)]
+// sumProducts sets w.sum = a + b. They share their doublings.
+func (w *workspace) sumProducts(a, b *combProduct) {
 	w.sum = identityPoint
-	for bit := shape.spacing - 1; bit >= 0; bit-- {
-		// All entries of a step are loaded before any is used, so that their cache misses overlap.
-		addendCount := selectCombEntries(w.combAddends[:], shape, tables, k, bit)
-		addendCount += selectCombEntries(w.combAddends[addendCount:], largeComb, generatorTables, s, bit)
+	for bit := max(a.shape.spacing, b.shape.spacing) - 1; bit >= 0; bit-- {
+		addendCount := a.selectAddends(w.combAddends[:], bit)
+		addendCount += b.selectAddends(w.combAddends[addendCount:], bit)
 		doublePoint(&w.sum, 1)
 		for i := range addendCount {
 			addAffinePoint(&w.sum, &w.combAddends[i])

@@ -98,6 +98,9 @@ func selectAffinePoint(result *affinePoint, multiples *[2]affinePoint, digits, l
 	}
 }
 
+//go:noescape
+func prefetchEntry(entry *combEntry)
+
 // compressBlocksAVX512 updates the SHA-512 states with eight consecutive messages, and
 // encodes them in digests. messageSize is a positive multiple of the block size.
 //

@@ -16,4 +16,6 @@ func addAffinePoint(_ *point, _ *affinePoint)                                { p
 func addCachedPoint(_ *point, _ *cachedPoint)                                { panic(noKernelText) }
 func selectAffinePoint(_ *affinePoint, _ *[2]affinePoint, _, _ *digitVector) { panic(noKernelText) }
 
+func prefetchEntry(*combEntry) { panic(noKernelText) }
+
 func compressBlocksAVX512(*[8]vector, *[laneCount][64]byte, *byte, int) { panic(noKernelText) }

@@ -18,9 +18,12 @@ func (w *workspace) verifyVector(cache *combCache, keys [][32]byte, messages [][
 		}
 	}
 
-	w.multiplyCombTables(cache.shape, tables[:len(keys)], &s, &k)
+	var sB, negatedKA combProduct
+	sB.setFactors(largeComb, getGeneratorTables()[:len(keys)], &s)
+	negatedKA.setFactors(cache.shape, tables[:len(keys)], &k)
 	var negatedR point
-	validLanes &= negatedR.decodeNegated(r[:])
+	validLanes &= negatedR.decodeNegated(r[:]) // This overlaps the prefetches.
+	w.sumProducts(&sB, &negatedKA)
 	w.addend.setPoint(&negatedR)
 	addCachedPoint(&w.sum, &w.addend)
 	doublePoint(&w.sum, 3)
