@@ -41,14 +41,15 @@ type Client struct {
 	events       []Event
 	subscribers  map[chan Event]bool
 
-	profile       profileRecord
-	progress      progressRecord
-	conversations map[identifier]*conversationRecord
-	links         map[identifier]*linkRecord
-	readers       readerTable
-	outbox        []*outboxEntry  // In order of Number.
-	openReports   []*reportRecord // Those without a final answer.
-	requestCount  int
+	profile        profileRecord
+	progress       progressRecord
+	storedProgress progressRecord
+	conversations  map[identifier]*conversationRecord
+	links          map[identifier]*linkRecord
+	readers        readerTable
+	outbox         []*outboxEntry  // In order of Number.
+	openReports    []*reportRecord // Those without a final answer.
+	requestCount   int
 	// nextExpiryMs is at most the earliest expiry of a disappearing message.
 	nextExpiryMs int64
 
@@ -60,7 +61,8 @@ type Client struct {
 	syncCount       int // The number of calls of Sync in progress.
 }
 
-// profileVersion is the version of the records in a store, and so of a backup.
+// profileVersion is the version of the records in a store, and so of a backup. The records that
+// each message writes are CBOR arrays, so the number and order of their fields are part of the format.
 const profileVersion = 1
 
 type profileRecord struct {
@@ -84,6 +86,8 @@ func (*profileRecord) getKey() []byte { return tableProfile.buildKey() }
 
 // progressRecord is saved with every other record, so a round that changes nothing else costs no write.
 type progressRecord struct {
+	_ struct{} `cbor:",toarray"`
+
 	// The cursors account for every write in the member's bucket up to IndexRound, and for every
 	// broadcast write up to BroadcastRound.
 	IndexRound, BroadcastRound uint64

@@ -13,6 +13,8 @@ import (
 )
 
 type conversationRecord struct {
+	_ struct{} `cbor:",toarray"`
+
 	ID            identifier
 	State         ConversationState
 	Name          string

@@ -15,6 +15,8 @@ const maxReorderDistance = 256
 
 // messageRecord is a text, a name or a request.
 type messageRecord struct {
+	_ struct{} `cbor:",toarray"`
+
 	ID             identifier
 	ConversationID identifier
 	// A conversation's messages are ordered by Position, which follows arrival, and then by the
@@ -23,13 +25,13 @@ type messageRecord struct {
 	Author             [32]byte
 	Content            franking.Content
 	State              MessageState
-	ReplyTo            identifier `cbor:",omitzero"`
+	ReplyTo            identifier
 	TimeMs             int64
 	Round              uint64
 	Tag                []byte
-	IsUnread           bool   `cbor:",omitzero"`
-	TimerSeconds       uint32 `cbor:",omitzero"`
-	ExpiryMs           int64  `cbor:",omitzero"`
+	IsUnread           bool
+	TimerSeconds       uint32
+	ExpiryMs           int64
 
 	// evidence is set on a new incoming message.
 	evidence []byte
@@ -45,6 +47,8 @@ func (m *messageRecord) buildKey() []byte {
 
 // authorRecord is what one conversation knows of one author.
 type authorRecord struct {
+	_ struct{} `cbor:",toarray"`
+
 	// TextSequence and NameSequence are the highest sequence numbers of the author's texts and names.
 	TextSequence, NameSequence uint64
 	Name                       string
@@ -178,8 +182,9 @@ func (c *Client) clearUnread(message *messageRecord) {
 		message.IsUnread = false
 		conversation.UnreadCount--
 		c.store.Delete(tableUnread.buildKey(message.buildKey()))
+		c.saveRecord(conversation)
 	}
-	c.saveConversation(conversation)
+	c.emitEvent(Event{Kind: EventConversation, ConversationID: conversation.ID.String()})
 }
 
 func (c *Client) deleteMessage(message *messageRecord) {

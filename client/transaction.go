@@ -55,9 +55,11 @@ func (c *Client) commitRecords() {
 	if len(c.dirtyRecords) > 0 {
 		c.saveRecord(&c.progress)
 		for dirty := range c.dirtyRecords {
-			c.store.Put(dirty.getKey(), store.Encode(dirty))
+			if dirty != &c.progress || c.progress != c.storedProgress {
+				c.store.Put(dirty.getKey(), store.Encode(dirty))
+			}
 		}
-		c.dirtyRecords = nil
+		c.dirtyRecords, c.storedProgress = nil, c.progress
 	}
 	if err := c.store.Commit(); err != nil {
 		c.stopClient(fmt.Errorf("the profile's store failed, and must be opened again: %w", err))

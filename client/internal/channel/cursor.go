@@ -17,6 +17,8 @@ const (
 // Cursor decides which records of one mailbox to read, and yields each once, in the mailbox's order,
 // whichever replies are lost or reordered. The exported fields are its durable state.
 type Cursor struct {
+	_ struct{} `cbor:",toarray"`
+
 	Period Period
 	// NextIndex is the index of the first record that has not been consumed.
 	NextIndex uint64

@@ -28,6 +28,8 @@ type Digest [16]byte
 // Fragment is the part of an envelope that fits one record. Each names the next by its digest, so
 // another writer on the channel cannot substitute a fragment, and the order of arrival is irrelevant.
 type Fragment struct {
+	_ struct{} `cbor:",toarray"`
+
 	IsHead, IsLast bool
 	// IsChannelBound tells a reader of several channels to assemble the envelope from one of them only.
 	IsChannelBound bool

@@ -49,6 +49,8 @@ type Parties struct {
 
 // Session is one run of the ratchet.
 type Session struct {
+	_ struct{} `cbor:",toarray"`
+
 	// BaseKey is the initiator's ephemeral key, which identifies the session.
 	BaseKey      [32]byte
 	PreKeyPrefix byte

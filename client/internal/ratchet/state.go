@@ -24,6 +24,8 @@ const (
 // state holds the variables of the Double Ratchet specification, whose names are in the comments.
 // Its methods never write through Skipped, so an assignment makes an independent copy.
 type state struct {
+	_ struct{} `cbor:",toarray"`
+
 	OwnKey  KeyPair  // DHs
 	RootKey [32]byte // RK
 	Sending chainKey // CKs and Ns
@@ -36,6 +38,8 @@ type state struct {
 }
 
 type chainKey struct {
+	_ struct{} `cbor:",toarray"`
+
 	Key   [32]byte
 	Index uint32
 }
@@ -49,7 +53,7 @@ type skippedKey struct {
 // takeMessageKeys returns the keys of message k.Index, and advances k.
 func (k *chainKey) takeMessageKeys() *message.Keys {
 	current := chain.NewKey(kdf.DeriveSecrets, slices.Clone(k.Key[:]), k.Index)
-	*k = chainKey{[32]byte(current.NextKey().Key()), k.Index + 1}
+	*k = chainKey{Key: [32]byte(current.NextKey().Key()), Index: k.Index + 1}
 	return current.MessageKeys()
 }
 
