@@ -48,11 +48,16 @@ const (
 )
 
 func (t table) buildKey(parts ...[]byte) []byte {
-	var buffer [8][]byte // It keeps the list of parts off the heap.
-	return slices.Concat(append(append(buffer[:0], []byte{byte(t)}), parts...)...)
+	key := append(make([]byte, 0, 128), byte(t))
+	for _, part := range parts {
+		key = append(key, part...)
+	}
+	return append(make([]byte, 0, len(key)), key...) // Only this copy is on the heap.
 }
 
-func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
+func encodeUint64(value uint64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), value)
+}
 
 // identifier is the ID of a conversation, message, link, report or notice. The zero value means none.
 type identifier [8]byte
