@@ -21,44 +21,44 @@ import (
 // Client is one member.
 type Client struct {
 	session *session.Session
-	network *directory.Network
-	trace   Trace
 	// getLocalTime is time.Now outside tests.
 	getLocalTime func() time.Time
+	running      sync.WaitGroup
+	network      *directory.Network
+	trace        Trace
 	// changed is broadcast after each transaction.
 	changed notify.Signal
-	running sync.WaitGroup
 
 	// mutex guards the remaining fields. An unexported method requires it, unless it starts a
 	// transaction or waits. Between transactions, the records below equal the store.
 	mutex sync.Mutex
 	store store.Store
 	// err is ErrClosed, or the failure after which memory and store may differ. It fails every call.
-	err       error
-	cancelRun context.CancelFunc
-	// dirtyRecords and events belong to the current transaction.
-	dirtyRecords map[record]bool
-	events       []Event
-	subscribers  map[chan Event]bool
-
-	profile        profileRecord
-	progress       progressRecord
-	storedProgress progressRecord
-	conversations  map[identifier]*conversationRecord
-	links          map[identifier]*linkRecord
-	readers        readerTable
-	outbox         []*outboxEntry  // In order of Number.
-	openReports    []*reportRecord // Those without a final answer.
-	requestCount   int
+	err error
+	// transaction is nil between transactions.
+	transaction *transaction
 	// nextExpiryMs is at most the earliest expiry of a disappearing message.
 	nextExpiryMs int64
 
+	progress        progressRecord
+	readers         readerTable
+	outbox          []*outboxEntry  // In order of Number.
+	openReports     []*reportRecord // Those without a final answer.
 	scheduler       scheduler
 	sessionStatus   session.Status
 	publishedStatus Status
 	isBackground    bool
 	readCount       uint64
-	syncCount       int // The number of calls of Sync in progress.
+
+	// An idle round reads none of the remaining fields.
+	storedProgress progressRecord
+	conversations  map[identifier]*conversationRecord
+	links          map[identifier]*linkRecord
+	subscribers    map[chan Event]bool
+	profile        profileRecord
+	requestCount   int
+	syncCount      int // The number of calls of Sync in progress.
+	cancelRun      context.CancelFunc
 }
 
 // profileVersion is the version of the records in a store, and so of a backup. The records that
@@ -236,8 +236,8 @@ func (c *Client) Run(ctx context.Context) error {
 	runErr := c.session.Run(ctx)
 	return c.runTransaction(func() error {
 		c.cancelRun, c.sessionStatus = nil, session.Status{State: session.StateOffline}
-		for round := range c.scheduler.tasks {
-			c.finishRound(round, nil)
+		for len(c.scheduler.plans) > 0 {
+			c.finishRound(c.scheduler.plans[0].round, nil)
 		}
 		return runErr
 	})

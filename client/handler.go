@@ -26,7 +26,7 @@ func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
 			h.trace.Receipt(receipt.Round, receipt.SlotCount, receipt.Latency)
 		}
 		h.scheduler.receiptRound = max(h.scheduler.receiptRound, receipt.Round)
-		for _, started := range h.scheduler.tasks[receipt.Round] {
+		for _, started := range h.scheduler.listTasks(receipt.Round) {
 			if started.handleReceipt != nil {
 				started.handleReceipt()
 			}

@@ -126,13 +126,13 @@ func (c *Client) insertMessage(conversation *conversationRecord, message *messag
 	}
 	c.saveRecord(conversation)
 	c.putMessage(message)
-	id := message.ID
-	c.store.Put(tableMessageKeys.buildKey(id[:]), message.buildKey())
+	id, key := message.ID, message.buildKey()
+	c.store.Put(tableMessageKeys.buildKey(id[:]), key)
 	if message.evidence != nil {
 		c.store.Put(tableEvidence.buildKey(id[:]), message.evidence)
 	}
 	if message.IsUnread {
-		c.store.Put(tableUnread.buildKey(message.buildKey()), id[:])
+		c.store.Put(tableUnread.buildKey(key), id[:])
 	}
 }
 

@@ -116,6 +116,9 @@ func (c *Client) removeEntries(entries ...*outboxEntry) {
 }
 
 func (c *Client) appendWriteFlows(flows []flow) []flow {
+	if len(c.outbox) == 0 {
+		return flows
+	}
 	type flowKey struct {
 		conversationID identifier
 		isBulk         bool

@@ -130,7 +130,7 @@ func (c *Client) isPaused(r *reader) bool {
 // appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
 // among the probes of a catch-up.
 func (c *Client) appendReadFlows(flows []flow) []flow {
-	var unpinned []flow
+	unpinned := make([]flow, 0, 4)
 	for _, r := range c.readers.pending {
 		if c.isPaused(r) {
 			continue

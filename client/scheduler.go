@@ -42,24 +42,31 @@ type roundPlan struct {
 	round uint64
 	keys  *directory.Directory
 	tasks []*task
-	// nextOrdinals holds the next hint ordinal of each channel that has a write among tasks.
-	nextOrdinals map[channel.Key]int
+	// ordinals holds the hint ordinal of each write among tasks.
+	ordinals []channelOrdinal
+}
+
+type channelOrdinal struct {
+	key     channel.Key
+	ordinal int
 }
 
 // takeOrdinal returns the hint ordinal of a write. Each channel starts at a random one, so that its
 // writers seldom collide, and its hints reveal nothing about a writer's other slots.
 func (p *roundPlan) takeOrdinal(key channel.Key) int {
-	ordinal, found := p.nextOrdinals[key]
-	if !found {
-		ordinal = rand.N(channel.OrdinalCount)
+	ordinal := rand.N(channel.OrdinalCount)
+	for _, taken := range p.ordinals {
+		if taken.key == key {
+			ordinal = (taken.ordinal + 1) % channel.OrdinalCount
+		}
 	}
-	p.nextOrdinals[key] = (ordinal + 1) % channel.OrdinalCount
+	p.ordinals = append(p.ordinals, channelOrdinal{key, ordinal})
 	return ordinal
 }
 
 type scheduler struct {
-	// tasks holds the tasks of the rounds that have no outcome yet.
-	tasks                                     map[uint64][]*task
+	// plans holds the rounds that have tasks and no outcome yet.
+	plans                                     []*roundPlan
 	starvedRoundCount                         int
 	verdictServedRound, resolutionServedRound uint64
 	// receiptRound and replyRound are the newest rounds with a receipt, and with an authentic reply.
@@ -72,7 +79,7 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 		c.scheduler.verdictServedRound = 0
 	}
 	c.progress.FilledRound = round
-	flows := c.appendReportFlows(c.appendWriteFlows(c.appendReadFlows(nil)), round)
+	flows := c.appendReportFlows(c.appendWriteFlows(c.appendReadFlows(make([]flow, 0, 4))), round)
 	if len(flows) == 0 {
 		c.scheduler.starvedRoundCount = 0
 		return nil
@@ -80,7 +87,7 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 	slices.SortStableFunc(flows, func(a, b flow) int {
 		return cmp.Compare(max(a.readyRound, *a.servedRound), max(b.readyRound, *b.servedRound))
 	})
-	plan := &roundPlan{round: round, keys: keys, nextOrdinals: map[channel.Key]int{}}
+	plan := &roundPlan{round: round, keys: keys}
 	isBulkServed := c.scheduler.starvedRoundCount >= maxStarvedRounds && plan.serveFlows(flows, true, min(slotCount, 1))
 	plan.serveFlows(flows, false, slotCount)
 	hasBulkFlow := slices.ContainsFunc(flows, func(candidate flow) bool { return candidate.isBulk })
@@ -92,10 +99,7 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 		return nil
 	}
 
-	if c.scheduler.tasks == nil {
-		c.scheduler.tasks = map[uint64][]*task{}
-	}
-	c.scheduler.tasks[round] = plan.tasks
+	c.scheduler.plans = append(c.scheduler.plans, plan)
 	slots := make([]session.Slot, len(plan.tasks))
 	for i, started := range plan.tasks {
 		slots[i] = started.slot
@@ -122,16 +126,23 @@ func (p *roundPlan) serveFlows(flows []flow, isBulk bool, taskLimit int) bool {
 
 // finishRound ends the tasks of round. results is nil if no replies arrived.
 func (c *Client) finishRound(round uint64, results []onion.Result) {
-	for i, started := range c.scheduler.tasks[round] {
+	for i, started := range c.scheduler.listTasks(round) {
 		result := &onion.Result{}
 		if i < len(results) && results[i].Kind != onion.ResultNone {
 			result, c.scheduler.replyRound = &results[i], max(c.scheduler.replyRound, round)
 		}
 		started.handleResult(result)
 	}
-	if delete(c.scheduler.tasks, round); len(c.scheduler.tasks) == 0 {
-		c.scheduler.tasks = nil // An idle round then reads no map.
+	c.scheduler.plans = slices.DeleteFunc(c.scheduler.plans, func(plan *roundPlan) bool { return plan.round == round })
+}
+
+func (s *scheduler) listTasks(round uint64) []*task {
+	for _, plan := range s.plans {
+		if plan.round == round {
+			return plan.tasks
+		}
 	}
+	return nil
 }
 
 // getCurrentRound returns the newest round that the mailbox tier is known to have reached.

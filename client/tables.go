@@ -69,8 +69,10 @@ func generateIdentifier() (id identifier) {
 
 // deriveIdentifier returns the ID of data. A message's ID is that of its envelope.
 func deriveIdentifier(data []byte) identifier {
-	sum := sha256.Sum256(append([]byte("hush/v1/identifier\x00"), data...))
-	return identifier(sum[:])
+	hash := sha256.New()
+	hash.Write([]byte("hush/v1/identifier\x00"))
+	hash.Write(data)
+	return identifier(hash.Sum(make([]byte, 0, sha256.Size)))
 }
 
 // parseIdentifier returns the zero identifier if text is not an ID.
@@ -95,14 +97,13 @@ type record interface{ getKey() []byte }
 
 // saveRecord stores r as it is at the end of the transaction.
 func (c *Client) saveRecord(r record) {
-	if c.dirtyRecords == nil {
-		c.dirtyRecords = map[record]bool{}
+	if !slices.Contains(c.transaction.dirtyRecords, r) {
+		c.transaction.dirtyRecords = append(c.transaction.dirtyRecords, r)
 	}
-	c.dirtyRecords[r] = true
 }
 
 func (c *Client) deleteRecord(r record) {
-	delete(c.dirtyRecords, r)
+	c.transaction.dirtyRecords = slices.DeleteFunc(c.transaction.dirtyRecords, func(dirty record) bool { return dirty == r })
 	c.store.Delete(r.getKey())
 }
 

@@ -3,9 +3,26 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"hushmarket.example/hush/client/internal/store"
 )
+
+// transaction holds what is stored and published when a transaction ends.
+type transaction struct {
+	dirtyRecords []record
+	events       []Event
+}
+
+var transactionPool = sync.Pool{New: func() any { return new(transaction) }}
+
+func (c *Client) releaseTransaction() {
+	t := c.transaction
+	t.dirtyRecords, t.events = slices.Delete(t.dirtyRecords, 0, len(t.dirtyRecords)), slices.Delete(t.events, 0, len(t.events))
+	transactionPool.Put(t)
+	c.transaction = nil
+}
 
 // runTransaction runs change as one transaction, and then publishes its events. There is no rollback, so
 // change validates before it modifies. A failure of the store stops the client.
@@ -16,6 +33,8 @@ func (c *Client) runTransaction(change func() error) error {
 	if c.err != nil {
 		return c.err
 	}
+	c.transaction = transactionPool.Get().(*transaction)
+	defer c.releaseTransaction()
 	c.deleteExpiredMessages()
 	err := change()
 	c.commitRecords()
@@ -52,14 +71,14 @@ func (c *Client) commitRecords() {
 	if c.err != nil {
 		return
 	}
-	if len(c.dirtyRecords) > 0 {
+	if len(c.transaction.dirtyRecords) > 0 {
 		c.saveRecord(&c.progress)
-		for dirty := range c.dirtyRecords {
+		for _, dirty := range c.transaction.dirtyRecords {
 			if dirty != &c.progress || c.progress != c.storedProgress {
 				c.store.Put(dirty.getKey(), store.Encode(dirty))
 			}
 		}
-		c.dirtyRecords, c.storedProgress = nil, c.progress
+		c.storedProgress = c.progress
 	}
 	if err := c.store.Commit(); err != nil {
 		c.stopClient(fmt.Errorf("the profile's store failed, and must be opened again: %w", err))
@@ -107,8 +126,8 @@ func (c *Client) removeSubscriber(events chan Event) {
 }
 
 func (c *Client) emitEvent(event Event) {
-	if count := len(c.events); count == 0 || c.events[count-1] != event {
-		c.events = append(c.events, event)
+	if t := c.transaction; len(t.events) == 0 || t.events[len(t.events)-1] != event {
+		t.events = append(t.events, event)
 	}
 }
 
@@ -117,7 +136,7 @@ func (c *Client) publishEvents() {
 		c.publishedStatus = status
 		c.emitEvent(Event{Kind: EventStatus, Status: new(status)})
 	}
-	for _, event := range c.events {
+	for _, event := range c.transaction.events {
 		if c.trace.Event != nil {
 			c.trace.Event(event)
 		}
@@ -129,5 +148,4 @@ func (c *Client) publishEvents() {
 			}
 		}
 	}
-	c.events = nil
 }

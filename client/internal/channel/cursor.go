@@ -29,8 +29,9 @@ type Cursor struct {
 	// OldestRound is a lower bound on the round of record NextIndex, while CountPending is not 0.
 	OldestRound uint64
 
-	inFlight map[uint64]bool
-	buffered map[uint64]*onion.Record
+	// inFlight holds the start indexes of unfinished reads, and buffered the records that await their turn.
+	inFlight []uint64
+	buffered []*onion.Record
 }
 
 // CountPending returns the number of records that are expected and not consumed.
@@ -66,13 +67,10 @@ func (c *Cursor) expectRecord(firstRound, lastRound uint64) {
 // StartRead returns the start index of a read to send, if one is needed. FinishRead must follow.
 func (c *Cursor) StartRead(recordsPerReply int) (startIndex uint64, ok bool) {
 	for index, end := c.NextIndex, c.NextIndex+min(c.CountPending(), readWindow); index < end; index++ {
-		if c.inFlight[index] {
+		if slices.Contains(c.inFlight, index) {
 			index += uint64(recordsPerReply) - 1
-		} else if c.buffered[index] == nil {
-			if c.inFlight == nil {
-				c.inFlight, c.buffered = map[uint64]bool{}, map[uint64]*onion.Record{}
-			}
-			c.inFlight[index] = true
+		} else if c.findRecord(index) == nil {
+			c.inFlight = append(c.inFlight, index)
 			return index, true
 		}
 	}
@@ -81,7 +79,7 @@ func (c *Cursor) StartRead(recordsPerReply int) (startIndex uint64, ok bool) {
 
 // FinishRead takes the result of a read in round. Any kind but onion.ResultRecords makes it repeat.
 func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
-	delete(c.inFlight, startIndex)
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(index uint64) bool { return index == startIndex })
 	if result.Kind != onion.ResultRecords {
 		return
 	}
@@ -93,9 +91,9 @@ func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
 	firstRetained := result.RecordCount
 	for _, record := range result.Records {
 		firstRetained = min(firstRetained, record.Index)
-		if record.Index >= c.NextIndex {
+		if record.Index >= c.NextIndex && c.findRecord(record.Index) == nil {
 			record.Body, record.Trailer = bytes.Clone(record.Body), bytes.Clone(record.Trailer)
-			c.buffered[record.Index] = &record
+			c.buffered = append(c.buffered, &record)
 		}
 	}
 	if firstRetained > startIndex {
@@ -105,13 +103,22 @@ func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
 }
 
 // PeekRecord returns record NextIndex, or nil if it has not arrived.
-func (c *Cursor) PeekRecord() *onion.Record { return c.buffered[c.NextIndex] }
+func (c *Cursor) PeekRecord() *onion.Record { return c.findRecord(c.NextIndex) }
+
+func (c *Cursor) findRecord(index uint64) *onion.Record {
+	for _, record := range c.buffered {
+		if record.Index == index {
+			return record
+		}
+	}
+	return nil
+}
 
 // ConsumeRecord advances past the record that PeekRecord returned.
 func (c *Cursor) ConsumeRecord() {
 	round := c.PeekRecord().Round
-	delete(c.buffered, c.NextIndex)
 	c.NextIndex++
+	c.buffered = slices.DeleteFunc(c.buffered, func(record *onion.Record) bool { return record.Index < c.NextIndex })
 	c.raiseOldestRound(round)
 }
 
