@@ -24,6 +24,7 @@ func newOverloadCommand() *cobra.Command {
 	var (
 		load                 workload.Workload
 		nodePattern, cpuList string
+		bottleneck           overload.Bottleneck
 		isJSON               bool
 	)
 	command := &cobra.Command{
@@ -56,15 +57,14 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 			if err != nil {
 				return err
 			}
-			var bottleneck overload.Bottleneck
-			var sampler errgroup.Group
-			samplerContext, stopSampler := context.WithCancel(ctx)
-			sampler.Go(func() error { return bottleneck.SampleCPUs(samplerContext, pid) })
+			ctx, stopMonitor := context.WithCancel(ctx)
+			monitor, ctx := errgroup.WithContext(ctx)
+			monitor.Go(func() error { return bottleneck.MonitorCPUs(ctx, pid) })
 			result, err := overload.Measure(options.ownCluster.Network, load.Members.Count, &bottleneck, func(load *workload.Workload) (string, error) {
 				return options.historyPath, options.runSlice(ctx, load, command.ErrOrStderr())
 			})
-			stopSampler()
-			if err := errors.Join(err, sampler.Wait()); err != nil {
+			stopMonitor()
+			if err := errors.Join(err, monitor.Wait()); err != nil {
 				return err
 			}
 			return printResult(command.OutOrStdout(), isJSON, result, result.ViolationCount)
@@ -74,6 +74,7 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 	set.StringVar(&nodePattern, "nodes", "*", "`pattern` of the names of the nodes to confine")
 	set.StringVar(&cpuList, "cpus", "0", "`list` of the CPUs for those nodes, such as 0-1")
 	set.IntVar(&load.Members.Count, "members", 2000, "number of members in the first ramp; a good estimate saves further ramps")
+	set.Float64Var(&bottleneck.MaxSpeed, "max-speed", 0, "limit each of those CPUs to this `rate` of X25519 operations per second, for a host whose speed varies")
 	set.BoolVar(&isJSON, "json", false, "print the result as JSON, with a time series of the rounds")
 	return command
 }

@@ -75,7 +75,7 @@ func measureRound(ctx context.Context, driver *round.Driver, processes []sampled
 			}
 			previousCPU[sampled], result.PeakBytes[sampled.role] = cpu, max(result.PeakBytes[sampled.role], residentSize)
 		}
-		reference, err := MeasureReference()
+		reference, err := measureReference()
 		references = append(references, reference)
 		return err
 	}

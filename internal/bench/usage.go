@@ -35,7 +35,7 @@ func recordUsage(ctx context.Context, writer *history.Writer, listProcesses func
 				previousCPU[sampled] = cpu
 			}
 		}
-		if reference, err := MeasureReference(); err == nil {
+		if reference, err := measureReference(); err == nil {
 			writer.RecordEvent(history.Event{Type: history.TypeReference, CPU: reference})
 		}
 	}
@@ -54,8 +54,8 @@ func readUsage(ctx context.Context, pid int) (cpu time.Duration, residentSize ui
 	return time.Duration((times.User + times.System) * float64(time.Second)), memory.RSS, nil
 }
 
-// MeasureReference returns X: the median time of one crypto/ecdh X25519 operation with a parsed key.
-func MeasureReference() (time.Duration, error) {
+// measureReference returns X: the median time of one crypto/ecdh X25519 operation with a parsed key.
+func measureReference() (time.Duration, error) {
 	key, err := ecdh.X25519().GenerateKey(rand.Reader)
 	if err != nil {
 		return 0, err

@@ -8,16 +8,16 @@ import (
 
 // Bottleneck holds samples of the CPUs of the confined nodes. They tell a slower host from a worse controller.
 type Bottleneck struct {
+	// MaxSpeed, unless it is 0, limits each CPU to that many X25519 operations per second.
+	MaxSpeed float64
+
 	mutex   sync.Mutex
 	samples []cpuSample
 }
 
 type cpuSample struct {
-	time time.Time
-	// The seconds are cumulative, and summed over the CPUs.
-	idleSeconds, stolenSeconds float64
-	cpuCount                   int
-	reference                  time.Duration
+	end                                                time.Time
+	seconds, idleSeconds, stolenSeconds, referenceRate float64
 }
 
 // CPUUsage describes the bottleneck during one period.
@@ -25,7 +25,7 @@ type CPUUsage struct {
 	IdleShare float64 `json:"idle_share"`
 	// StolenShare is the time for which the hypervisor ran something else.
 	StolenShare float64 `json:"stolen_share"`
-	// ReferenceRate is the number of X25519 operations that one CPU does in a second that is not stolen.
+	// ReferenceRate is the number of X25519 operations for which one CPU has time, per second that is not stolen.
 	ReferenceRate float64 `json:"reference_rate"`
 }
 
@@ -36,24 +36,27 @@ func (u CPUUsage) String() string {
 // computeSpeed returns the reference operations that the host allowed per second.
 func (u CPUUsage) computeSpeed() float64 { return u.ReferenceRate * (1 - u.StolenShare) }
 
-// computeUsage returns the zero value if [from, to] has fewer than two samples.
-func (b *Bottleneck) computeUsage(from, to time.Time) (usage CPUUsage) {
+func (b *Bottleneck) addSample(sample cpuSample) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	var samples []cpuSample
+	b.samples = append(b.samples, sample)
+}
+
+// computeUsage averages the samples that end in (from, to]. It returns the zero value if there are none.
+func (b *Bottleneck) computeUsage(from, to time.Time) CPUUsage {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var seconds, idleSeconds, stolenSeconds, operationCount float64
 	for _, sample := range b.samples {
-		if !sample.time.Before(from) && !sample.time.After(to) {
-			samples = append(samples, sample)
+		if sample.end.After(from) && !sample.end.After(to) {
+			seconds += sample.seconds
+			idleSeconds += sample.idleSeconds
+			stolenSeconds += sample.stolenSeconds
+			operationCount += sample.referenceRate * sample.seconds
 		}
 	}
-	if len(samples) < 2 {
-		return usage
+	if seconds == 0 {
+		return CPUUsage{}
 	}
-	for _, sample := range samples {
-		usage.ReferenceRate += 1 / sample.reference.Seconds() / float64(len(samples))
-	}
-	first, last := samples[0], samples[len(samples)-1]
-	cpuSeconds := last.time.Sub(first.time).Seconds() * float64(last.cpuCount)
-	usage.IdleShare, usage.StolenShare = (last.idleSeconds-first.idleSeconds)/cpuSeconds, (last.stolenSeconds-first.stolenSeconds)/cpuSeconds
-	return usage
+	return CPUUsage{idleSeconds / seconds, stolenSeconds / seconds, operationCount / seconds}
 }

@@ -30,12 +30,12 @@ func TestPeakExcludesAGrowingBacklog(t *testing.T) {
 
 func TestCPUUsageCoversOnlyItsPeriod(t *testing.T) {
 	bottleneck := Bottleneck{samples: []cpuSample{
-		{time.Unix(0, 0), 0, 0, 2, time.Second},
-		{time.Unix(1, 0), 2, 0, 2, time.Millisecond},
-		{time.Unix(3, 0), 3, 2, 2, 2 * time.Millisecond},
-		{time.Unix(4, 0), 5, 2, 2, time.Second},
+		{time.Unix(1, 0), 1, 1, 0, 1},
+		{time.Unix(2, 0), 1, 1, 0, 1500},
+		{time.Unix(5, 0), 3, 0, 2, 500},
+		{time.Unix(6, 0), 1, 1, 0, 1},
 	}}
-	usage := bottleneck.computeUsage(time.Unix(1, 0), time.Unix(3, 0))
+	usage := bottleneck.computeUsage(time.Unix(1, 0), time.Unix(5, 0))
 	if expected := (CPUUsage{0.25, 0.5, 750}); usage != expected || usage.computeSpeed() != 375 {
 		t.Fatalf("usage is %v and speed is %v, expected %v and 375", usage, usage.computeSpeed(), expected)
 	}
