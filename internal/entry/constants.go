@@ -28,6 +28,8 @@ const (
 	abortTimeout     = 4 * time.Second
 	// evictionTimeout is how long a replica may be unable to serve before it disconnects its members.
 	evictionTimeout = 3 * time.Second
+	// isolatedEvictionTimeout applies instead if no peer answers, so that there is no election to wait for.
+	isolatedEvictionTimeout = 350 * time.Millisecond
 )
 
 // The life of a round on a shard replica.

@@ -6,17 +6,21 @@ import (
 
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/outlier"
 )
 
-// monitorHealth sends members to other replicas while this one has no leader, or lacks a decision
-// on which its peers have already acted.
+// monitorHealth sends members to other replicas while this one has no leader, lacks a decision on
+// which its peers have already acted, or is much slower than they are.
 func (s *Shard) monitorHealth(ctx context.Context) {
 	var lastHealthy time.Time
 	for {
+		timeout := evictionTimeout
 		if s.group.Status().Ready && s.decisions.isSettled(s.state.GetReleasedRound()) {
 			lastHealthy = time.Now()
+		} else if s.env.Pool.IsIsolatedFrom(s.env.Topology().FindShard(s.number).GetReplicas()) {
+			timeout = isolatedEvictionTimeout
 		}
-		isServing := time.Since(lastHealthy) < evictionTimeout
+		isServing := time.Since(lastHealthy) < timeout && s.env.Outlier.GetLevel() != outlier.LevelEjected
 		s.isServing.Store(isServing)
 		if !isServing {
 			for _, conn := range s.members.listConnections() {

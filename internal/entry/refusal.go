@@ -15,7 +15,7 @@ var (
 	errJoinRate     = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "too many join requests: try again in a minute")
 	errReplaced     = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the member has too many newer connections")
 	errWrongShard   = entrystate.NewRefusal(hushpb.Refusal_REASON_WRONG_SHARD, "the topology assigns the member to another shard")
-	errNotServing   = entrystate.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this replica is recovering or partitioned")
+	errNotServing   = entrystate.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this replica is recovering, partitioned or slow")
 	errNoModeration = entrystate.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "moderation is unreachable: try again later")
 	errInvalidFrame = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "the frame is too large, malformed or out of sequence")
 	errInvalidHello = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "the certificate or the signature in Hello is invalid")

@@ -24,6 +24,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/gossip"
 	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/outlier"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/transport"
@@ -144,7 +145,11 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	env.Dataflow = dataflow.NewEngine(config.Name, n.operator, env.Store, env.Server, env.Pool, metrics)
 	env.Replicas = replica.NewHost(replica.HostConfig{NodeName: config.Name, Dial: env.Pool.Dial, Logger: config.Logger, Metrics: metrics})
 	env.Replicas.Register(env.Server.AllowCallers(n.operator))
-	sharedRoles := []role.Role{gossip.New(env), env.Dataflow}
+	env.Outlier = outlier.NewDetector(outlier.Config{
+		Operator: n.operator, ListNodes: func() []string { return role.ListSimilarNodes(env.Topology(), config.Name) },
+		Server: env.Server, Pool: env.Pool, Replicas: env.Replicas, Logger: config.Logger, Metrics: metrics,
+	})
+	sharedRoles := []role.Role{gossip.New(env), env.Dataflow, env.Outlier}
 	roles, err := config.BuildRoles(env)
 	if err != nil {
 		return errors.Join(err, env.Replicas.Close())

@@ -116,6 +116,13 @@ func (h *Host) Statuses() []Status {
 	return statuses
 }
 
+// TransferLeaderships calls TransferLeadership on every group.
+func (h *Host) TransferLeaderships() {
+	for _, group := range h.listGroups() {
+		group.TransferLeadership()
+	}
+}
+
 // Failed delivers the first fatal disk or state machine error of a group, which has then stopped. Close the Host
 // and start a new one. If the error wraps ErrCorrupt, the next StartGroup discards the group's directory.
 func (h *Host) Failed() <-chan error { return h.failures }

@@ -41,6 +41,15 @@ func ListGroups(topology *directory.Topology, nodeName string) []Group {
 	return slices.DeleteFunc(groups, func(group Group) bool { return !slices.Contains(group.ListMembers(topology), nodeName) })
 }
 
+// ListSimilarNodes returns the nodes that have the same work as the named one, and includes it: the
+// replicas of its shard, or else of its control group, or else the workers.
+func ListSimilarNodes(topology *directory.Topology, nodeName string) []string {
+	if groups := ListGroups(topology, nodeName); len(groups) > 0 {
+		return groups[len(groups)-1].ListMembers(topology)
+	}
+	return topology.Workers
+}
+
 // ListMembers returns the names of the group's replicas.
 func (g Group) ListMembers(topology *directory.Topology) []string {
 	if g.Shard == 0 {

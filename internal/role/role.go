@@ -14,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/clock"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/outlier"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/transport"
 )
@@ -45,6 +46,7 @@ type Environment struct {
 	Pool     *transport.Pool
 	Dataflow *dataflow.Engine
 	Replicas *replica.Host
+	Outlier  *outlier.Detector
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
 }

@@ -27,7 +27,7 @@ type Subscription[T any] struct {
 }
 
 // Follow keeps one stream open, and moves to another replica when the stream fails, is idle or is
-// on a suspected node. It calls Open and Handle on its own goroutine, until ctx ends or an error is final.
+// on a suspected or avoided node. It calls Open and Handle on its own goroutine, until ctx ends or an error is final.
 func Follow[T any](ctx context.Context, pool *Pool, subscription Subscription[T]) error {
 	for start := rand.IntN(1 << 16); ; start++ {
 		if nodeNames := subscription.ListNodes(); len(nodeNames) > 0 {
@@ -72,7 +72,8 @@ func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscri
 	var probeDelay atomic.Int64
 	go func() {
 		for notify.Sleep(ctx, max(computePollDelay(), time.Duration(probeDelay.Load())-time.Since(start))) == nil {
-			if time.Since(start) > time.Duration(probeDelay.Load()) && link.probe() {
+			if time.Since(start) > time.Duration(probeDelay.Load()) && link.probe() ||
+				link.isAvoided.Load() && pool.sortByHealth(append([]string{nodeName}, subscription.ListNodes()...))[0] != nodeName {
 				cancel()
 			}
 		}

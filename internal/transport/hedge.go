@@ -40,7 +40,9 @@ type Attempt struct {
 // MarkSlow asks Hedge to start another attempt while this one continues.
 func (a *Attempt) MarkSlow() { a.isSlow.Store(true) }
 
-func (a *Attempt) isHealthy() bool { return !a.isSlow.Load() && !a.link.probe() }
+func (a *Attempt) isHealthy() bool {
+	return !a.isSlow.Load() && !a.link.probe() && !a.link.isAvoided.Load()
+}
 
 // Call runs a short idempotent call on any of the named replicas, as Hedge does.
 func Call[T any](ctx context.Context, pool *Pool, nodeNames []string, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
@@ -68,8 +70,8 @@ func computeRetryTime(callStart time.Time) time.Time {
 	return time.Now().Add(min(max(time.Since(callStart)/4, minRetryDelay), maxRetryDelay))
 }
 
-// Hedge runs an idempotent call on the first of nodeNames that is not suspected. Whenever every
-// running attempt has failed, is marked slow or is on a suspected node, it starts one on the next
+// Hedge runs an idempotent call on the first of nodeNames that is neither suspected nor avoided. Whenever
+// every running attempt has failed, is marked slow or is on such a node, it starts one on the next
 // node, in a cycle. It returns the first success or final error, or an error when ctx ends. Before it
 // returns, it cancels the other attempts and waits for them.
 //

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,6 +28,8 @@ type link struct {
 	connection *grpc.ClientConn
 	// unresponsive is broadcast repeatedly once a suspicion has lasted for gatedSuspicionMargin, or a probe has failed.
 	unresponsive notify.Signal
+	// isAvoided is the node's last argument of Server.SetAvoided, and false without a status stream.
+	isAvoided, hasStatusStream atomic.Bool
 
 	mutex       sync.Mutex
 	isClosed    bool
@@ -121,6 +124,9 @@ func (l *link) probe() bool {
 	if !l.isLocal && !l.isProbing && time.Since(l.probeStart) >= probeInterval && (l.probeFailed || time.Since(l.lastRead) >= probeInterval) {
 		l.isProbing, l.probeStart = true, time.Now()
 		go l.checkHealth()
+	}
+	if !l.probeFailed {
+		l.startStatusStream()
 	}
 	l.mutex.Unlock()
 	return l.isSuspected()

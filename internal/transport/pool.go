@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -111,15 +112,17 @@ func (p *Pool) isSuspected(nodeName string) bool {
 	return err != nil || link.isSuspected() && link.probe()
 }
 
-// sortByHealth returns nodeNames with the suspected nodes last.
+// sortByHealth returns nodeNames with the avoided nodes after the healthy ones, and the suspected nodes last.
 func (p *Pool) sortByHealth(nodeNames []string) []string {
-	var healthy, suspected []string
+	var healthy, avoided, suspected []string
 	for _, name := range nodeNames {
 		if p.isSuspected(name) {
 			suspected = append(suspected, name)
+		} else if link, err := p.getLink(name); err == nil && link.isAvoided.Load() {
+			avoided = append(avoided, name)
 		} else {
 			healthy = append(healthy, name)
 		}
 	}
-	return append(healthy, suspected...)
+	return slices.Concat(healthy, avoided, suspected)
 }

@@ -23,6 +23,7 @@ import (
 type Server struct {
 	store       *directory.Store
 	server      *grpc.Server
+	health      *health.Server
 	bulkHandler BulkHandler
 	stopBulk    context.CancelFunc
 	// callers maps a service name to its allowed operators. It does not change after Serve.
@@ -32,7 +33,7 @@ type Server struct {
 // NewServer returns a server that presents certificate and admits the nodes listed in store.
 func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 	bulkContext, stopBulk := context.WithCancel(context.Background())
-	s := &Server{store: store, stopBulk: stopBulk, callers: map[string][]directory.Operator{}}
+	s := &Server{store: store, health: health.NewServer(), stopBulk: stopBulk, callers: map[string][]directory.Operator{}}
 	serveBulk := func(conn net.Conn, authInfo credentials.AuthInfo) { s.serveBulk(bulkContext, conn, authInfo) }
 	s.server = grpc.NewServer(
 		grpc.Creds(dispatchingCredentials{newCredentials(newMutualTLSConfig(store.Network, certificate)), serveBulk}),
@@ -58,7 +59,7 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 			return handler(service, stream)
 		}),
 	)
-	grpc_health_v1.RegisterHealthServer(s.AllowCallers(directory.Operators...), health.NewServer())
+	grpc_health_v1.RegisterHealthServer(s.AllowCallers(directory.Operators...), s.health)
 	return s
 }
 

@@ -30,6 +30,8 @@ type Options struct {
 	// ShardCount (for the entry and the mailbox tier) and PartitionCount default to 1.
 	ShardCount     int
 	PartitionCount uint32
+	// NewDialer, if not nil, returns the named node's dialer.
+	NewDialer func(nodeName string) transport.Dialer
 }
 
 // Cluster is a running test network. An operator's nodes are named OPERATOR-1, OPERATOR-2 and so
@@ -168,6 +170,9 @@ func (c *Cluster) StartNode(nodeName string) {
 	})
 	testutil.RequireNoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
+	if c.options.NewDialer != nil {
+		ctx = transport.WithDialer(ctx, c.options.NewDialer(nodeName))
+	}
 	var done sync.WaitGroup
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -1,0 +1,82 @@
+package outlier
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// windowSize is the number of samples whose median is a node's lag.
+	windowSize = 7
+	// A node is an outlier if its lag exceeds minOutlierLag, and outlierRatio times each peer's.
+	minOutlierLag = 25 * time.Millisecond
+	outlierRatio  = 8
+	// maxLag caps a sample. So a node is no outlier while a peer's lag is minOutlierLag or more: that
+	// peer has no capacity for its work.
+	maxLag = outlierRatio * minOutlierLag
+	// Without work, a slow node may have no lag. So it stays avoided for holdPerSample after each sample
+	// at which it was an outlier, up to a total of maxHold.
+	holdPerSample = 3 * time.Second
+	maxHold       = 30 * time.Second
+	// ejectionScore exceeds windowSize/2, the samples for which the median outlasts its cause.
+	ejectionScore = 8
+)
+
+// Level says how much of its work a node leaves to its peers.
+type Level int32
+
+const (
+	// LevelNormal is the level of a node that does its share.
+	LevelNormal Level = iota
+	// LevelAvoided means that the node leads no group, and is asked last for tasks, calls and streams.
+	LevelAvoided
+	// LevelEjected means that the node is an outlier even without that work. It also disconnects its
+	// members, which costs each of them a handshake.
+	LevelEjected
+)
+
+// window holds the latest values, oldest first.
+type window [windowSize]time.Duration
+
+func (w *window) addValue(value time.Duration) {
+	copy(w[:], w[1:])
+	w[windowSize-1] = value
+}
+
+// classifier derives a node's Level from its lag samples. It has no clock.
+type classifier struct {
+	samples, peerLags window
+	holdEnd time.Time
+	// score rises by 1 with each sample at which the node is an outlier, and otherwise falls by 1.
+	score int
+}
+
+func (c *classifier) computeLag() time.Duration {
+	sorted := c.samples
+	slices.Sort(sorted[:])
+	return sorted[windowSize/2]
+}
+
+// addSample returns the new level. peerLag is that of the slower peer, or maxLag if one is unreachable.
+func (c *classifier) addSample(now time.Time, sample, peerLag time.Duration) Level {
+	c.samples.addValue(min(sample, maxLag))
+	c.peerLags.addValue(peerLag)
+	// The comparison covers the whole window, or the last node to recover from a common stall would be an outlier.
+	switch lag := c.computeLag(); {
+	case lag > max(minOutlierLag, outlierRatio*slices.Max(c.peerLags[:])):
+		c.holdEnd = now.Add(min(max(c.holdEnd.Sub(now), 0)+holdPerSample, maxHold))
+		c.score = min(c.score+1, 2*ejectionScore)
+	case peerLag >= max(minOutlierLag, lag): // A peer is now the worse choice.
+		c.holdEnd, c.score = now, 0
+	default:
+		c.score = max(c.score-1, 0)
+	}
+	switch {
+	case c.score >= ejectionScore:
+		return LevelEjected
+	case now.Before(c.holdEnd):
+		return LevelAvoided
+	default:
+		return LevelNormal
+	}
+}
