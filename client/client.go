@@ -61,8 +61,7 @@ type Client struct {
 	cancelRun      context.CancelFunc
 }
 
-// profileVersion is the version of the records in a store, and so of a backup. The records that
-// each message writes are CBOR arrays, so the number and order of their fields are part of the format.
+// profileVersion is the version of the records in a store, and so of a backup.
 const profileVersion = 1
 
 type profileRecord struct {
@@ -86,8 +85,6 @@ func (*profileRecord) getKey() []byte { return tableProfile.buildKey() }
 
 // progressRecord is saved with every other record, so a round that changes nothing else costs no write.
 type progressRecord struct {
-	_ struct{} `cbor:",toarray"`
-
 	// The cursors account for every write in the member's bucket up to IndexRound, and for every
 	// broadcast write up to BroadcastRound.
 	IndexRound, BroadcastRound uint64

@@ -28,8 +28,6 @@ const (
 )
 
 type contactRecord struct {
-	_ struct{} `cbor:",toarray"`
-
 	MemberKey, IdentityKey [32]byte
 	BucketValue            uint32
 	// The channel keys depend only on the two members' permanent keys. So they survive the loss of

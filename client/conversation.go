@@ -13,8 +13,6 @@ import (
 )
 
 type conversationRecord struct {
-	_ struct{} `cbor:",toarray"`
-
 	ID            identifier
 	State         ConversationState
 	Name          string

@@ -15,8 +15,6 @@ const maxReorderDistance = 256
 
 // messageRecord is a text, a name or a request.
 type messageRecord struct {
-	_ struct{} `cbor:",toarray"`
-
 	ID             identifier
 	ConversationID identifier
 	// A conversation's messages are ordered by Position, which follows arrival, and then by the
@@ -47,8 +45,6 @@ func (m *messageRecord) buildKey() []byte {
 
 // authorRecord is what one conversation knows of one author.
 type authorRecord struct {
-	_ struct{} `cbor:",toarray"`
-
 	// TextSequence and NameSequence are the highest sequence numbers of the author's texts and names.
 	TextSequence, NameSequence uint64
 	Name                       string
@@ -61,7 +57,7 @@ func (c *Client) loadAuthor(conversationID identifier, memberKey [32]byte) (auth
 }
 
 func (c *Client) putAuthor(conversationID identifier, memberKey [32]byte, author authorRecord) {
-	c.store.Put(tableAuthors.buildKey(conversationID[:], memberKey[:]), store.Encode(author))
+	c.store.Put(tableAuthors.buildKey(conversationID[:], memberKey[:]), store.Encode(&author))
 }
 
 // insertText adds a text to the history in its author's order. It never waits for an earlier message.

@@ -38,8 +38,6 @@ type route struct {
 
 // outboxEntry is an envelope that is not yet stored in its mailbox (I7).
 type outboxEntry struct {
-	_ struct{} `cbor:",toarray"`
-
 	Number         uint64
 	ConversationID identifier
 	// MessageID is set for a text, which can fail. Any other envelope is retried without limit.
@@ -59,8 +57,6 @@ type outboxEntry struct {
 func (e *outboxEntry) getKey() []byte { return tableOutbox.buildKey(encodeUint64(e.Number)) }
 
 type outboxFragment struct {
-	_ struct{} `cbor:",toarray"`
-
 	Fragment channel.Fragment
 	// AttemptRound is the round of the newest attempt, or 0 if every attempt is known to have failed.
 	// It is durable before the attempt is sent. Mailbox and Generation, which determine the address

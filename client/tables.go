@@ -43,7 +43,7 @@ const (
 	tableIdleCursors table = 19 // owner, channel key, period -> channel.Cursor
 	tableFragments   table = 20 // owner, channel key or zeros, digest -> channel.Fragment
 	tableHeads       table = 21 // the same for the missing fragment, write ID -> headRecord
-	tableReceived    table = 22 // message -> true
+	tableReceived    table = 22 // message -> emptyRecord
 	tableEnd         table = 23
 )
 
@@ -153,8 +153,10 @@ type transientValue[T any] struct {
 	Value T
 }
 
-func putTransient[T any](c *Client, key []byte, round uint64, value T) {
-	c.store.Put(key, store.Encode(transientValue[T]{round, value}))
+type emptyRecord struct{}
+
+func putTransient[T any](c *Client, key []byte, round uint64, value *T) {
+	c.store.Put(key, store.Encode(&transientValue[T]{round, *value}))
 }
 
 func findTransient[T any](c *Client, key []byte) *T {
@@ -173,8 +175,7 @@ func (c *Client) sweepTransients() {
 	}
 	var expiredKeys [][]byte
 	for key, encoded := range c.store.Scan(store.Span{Start: tableIdleCursors.buildKey(), End: tableEnd.buildKey()}) {
-		var stored struct{ Round uint64 }
-		if c.decodeValue(encoded, &stored) && stored.Round+c.network.CountRounds(directory.ReportWindow) < round {
+		if storedRound, _ := binary.Uvarint(encoded); storedRound+c.network.CountRounds(directory.ReportWindow) < round {
 			expiredKeys = append(expiredKeys, key)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/onion"
 )
 
@@ -17,8 +18,6 @@ const (
 // Cursor decides which records of one mailbox to read, and yields each once, in the mailbox's order,
 // whichever replies are lost or reordered. The exported fields are its durable state.
 type Cursor struct {
-	_ struct{} `cbor:",toarray"`
-
 	Period Period
 	// NextIndex is the index of the first record that has not been consumed.
 	NextIndex uint64
@@ -32,6 +31,12 @@ type Cursor struct {
 	// inFlight holds the start indexes of unfinished reads, and buffered the records that await their turn.
 	inFlight []uint64
 	buffered []*onion.Record
+}
+
+// CodeFields implements store.Record.
+func (c *Cursor) CodeFields(coder *store.Coder) {
+	coder.CodeUint64s(&c.Period.FirstRound, &c.Period.LastRound, &c.NextIndex, &c.RecordCount, &c.CountRound, &c.OldestRound)
+	store.CodeSlice(coder, &c.HintRounds, func(round *uint64, coder *store.Coder) { coder.CodeUint64s(round) })
 }
 
 // CountPending returns the number of records that are expected and not consumed.

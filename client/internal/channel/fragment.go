@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"hushmarket.example/hush/client/internal/store"
 )
 
 const (
@@ -28,8 +30,6 @@ type Digest [16]byte
 // Fragment is the part of an envelope that fits one record. Each names the next by its digest, so
 // another writer on the channel cannot substitute a fragment, and the order of arrival is irrelevant.
 type Fragment struct {
-	_ struct{} `cbor:",toarray"`
-
 	IsHead, IsLast bool
 	// IsChannelBound tells a reader of several channels to assemble the envelope from one of them only.
 	IsChannelBound bool
@@ -37,6 +37,13 @@ type Fragment struct {
 	// the fragments of different envelopes distinct. An envelope's only fragment has none.
 	Next Digest
 	Data []byte
+}
+
+// CodeFields implements store.Record.
+func (f *Fragment) CodeFields(c *store.Coder) {
+	c.CodeFlags(&f.IsHead, &f.IsLast, &f.IsChannelBound)
+	c.CodeArrays(f.Next[:])
+	c.CodeBytes(&f.Data)
 }
 
 // Split returns the fragments of envelope, the head first, for records of bodySize bytes.

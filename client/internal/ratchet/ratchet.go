@@ -15,6 +15,7 @@ import (
 	"go.mau.fi/libsignal/keys/session"
 	signalratchet "go.mau.fi/libsignal/ratchet"
 
+	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/onion"
 )
 
@@ -49,8 +50,6 @@ type Parties struct {
 
 // Session is one run of the ratchet.
 type Session struct {
-	_ struct{} `cbor:",toarray"`
-
 	// BaseKey is the initiator's ephemeral key, which identifies the session.
 	BaseKey      [32]byte
 	PreKeyPrefix byte
@@ -61,6 +60,16 @@ type Session struct {
 
 // Sessions holds the sessions with one peer. The first is used for sending.
 type Sessions []Session
+
+// CodeFields implements store.Record.
+func (s *Sessions) CodeFields(c *store.Coder) {
+	store.CodeSlice(c, s, func(s *Session, c *store.Coder) {
+		c.CodeArrays(s.BaseKey[:])
+		c.CodeFlags(&s.IsReceiveOnly)
+		store.CodeInteger(c, &s.PreKeyPrefix)
+		s.State.codeFields(c)
+	})
+}
 
 // Initiate starts a new sending session with the peer's preKey.
 func (s Sessions) Initiate(parties Parties, preKey [32]byte) (Sessions, error) {

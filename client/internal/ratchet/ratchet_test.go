@@ -123,14 +123,14 @@ func TestSkipLimitAndStoredKeys(t *testing.T) {
 		t.Fatal("a message skipped more than maxSkipCount keys")
 	}
 	for _, i := range []int{maxSkipCount, 7, 0, maxSkipCount + 1, maxSkipCount - 1} {
-		previous, encoded := bob.sessions, store.Encode(bob.sessions)
+		previous, encoded := bob.sessions, store.Encode(&bob.sessions)
 		if text, err := bob.decryptText(ciphertexts[i]); text != fmt.Sprint(i) {
 			t.Fatalf("message %d decrypted to %q with error %v", i, text, err)
 		}
-		if !slices.Equal(store.Encode(previous), encoded) {
+		if !slices.Equal(store.Encode(&previous), encoded) {
 			t.Fatalf("decrypting message %d modified the previous state", i)
 		}
-		encoded, bob.sessions = store.Encode(bob.sessions), nil
+		encoded, bob.sessions = store.Encode(&bob.sessions), nil
 		testutil.PanicOnError(store.Decode(encoded, &bob.sessions))
 	}
 }
@@ -169,7 +169,7 @@ func TestPeerCannotInflateState(t *testing.T) {
 		alice.sessions[0].State.PreviousCount = 1 << 30
 		testutil.RequireValue(bob.decryptText(alice.encryptText("pong")))
 	}
-	if size := len(store.Encode(bob.sessions)); size > 1<<20 {
+	if size := len(store.Encode(&bob.sessions)); size > 1<<20 {
 		t.Fatalf("the state has %d bytes, expected at most 1 MiB", size)
 	}
 }

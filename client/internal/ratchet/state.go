@@ -11,6 +11,7 @@ import (
 	"go.mau.fi/libsignal/keys/message"
 	"go.mau.fi/libsignal/keys/root"
 
+	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/curvebatch"
 )
 
@@ -24,8 +25,6 @@ const (
 // state holds the variables of the Double Ratchet specification, whose names are in the comments.
 // Its methods never write through Skipped, so an assignment makes an independent copy.
 type state struct {
-	_ struct{} `cbor:",toarray"`
-
 	OwnKey  KeyPair  // DHs
 	RootKey [32]byte // RK
 	Sending chainKey // CKs and Ns
@@ -38,16 +37,28 @@ type state struct {
 }
 
 type chainKey struct {
-	_ struct{} `cbor:",toarray"`
-
 	Key   [32]byte
 	Index uint32
 }
 
 type skippedKey struct {
-	_          struct{} `cbor:",toarray"`
 	RatchetKey [32]byte
 	message.KeysStructure
+}
+
+func (s *state) codeFields(c *store.Coder) {
+	c.CodeArrays(s.OwnKey.Private[:], s.OwnKey.Public[:], s.RootKey[:], s.Sending.Key[:], s.PeerKey[:], s.Receiving.Key[:])
+	c.CodeFlags(&s.HasPeerKey)
+	store.CodeInteger(c, &s.Sending.Index)
+	store.CodeInteger(c, &s.Receiving.Index)
+	store.CodeInteger(c, &s.PreviousCount)
+	store.CodeSlice(c, &s.Skipped, func(k *skippedKey, c *store.Coder) {
+		c.CodeArrays(k.RatchetKey[:])
+		c.CodeBytes(&k.CipherKey)
+		c.CodeBytes(&k.MacKey)
+		c.CodeBytes(&k.IV)
+		store.CodeInteger(c, &k.Index)
+	})
 }
 
 // takeMessageKeys returns the keys of message k.Index, and advances k.
