@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
@@ -136,6 +137,19 @@ func (d dispatcherSink) receiveChunk(index int, received *chunk) {
 	}
 }
 
+// coreShareCount is divided among the cores on each use, because GOMAXPROCS follows the process's CPU limit.
+const coreShareCount = 1 << 20
+
+var coreShares = semaphore.NewWeighted(coreShareCount)
+
+// acquireCore limits the chunks in computation to one per core. Each further runnable goroutine would delay
+// every step of an answer to a probe by a time slice, until peers suspect the node and copy its tasks.
+func acquireCore() (release func()) {
+	shareCount := coreShareCount / int64(runtime.GOMAXPROCS(0))
+	_ = coreShares.Acquire(context.Background(), shareCount) // It fails only when the context ends.
+	return func() { coreShares.Release(shareCount) }
+}
+
 func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 	frame, flat := received.frame, received.flat
 	if frame == nil {
@@ -146,5 +160,6 @@ func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 		flat = frame
 	}
 	defer releaseFrame(frame)
+	defer acquireCore()()
 	d.chunkErrors[d.part][index] = d.consumer.ConsumeChunk(InputChunk{d.part, index, d.partStarts[d.part] + index*ChunkSize, received.elements, flat})
 }
