@@ -8,7 +8,6 @@ import (
 	"encoding/base32"
 	"errors"
 	"slices"
-	"strings"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
@@ -42,9 +41,11 @@ func ValidatePublicKey(publicKey [32]byte) error {
 // FormatFingerprint returns the identifier of memberKey that members and
 // moderators see: 160 bits as 32 lowercase base32 characters.
 func FormatFingerprint(memberKey [32]byte) string {
-	sum := sha256.Sum256(append([]byte(labelFingerprint), memberKey[:]...))
-	return strings.ToLower(base32.StdEncoding.EncodeToString(sum[:20]))
+	sum := sha256.Sum256(append(append(make([]byte, 0, 64), labelFingerprint...), memberKey[:]...))
+	return string(fingerprintEncoding.AppendEncode(make([]byte, 0, 32), sum[:20]))
 }
+
+var fingerprintEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567")
 
 // smallOrderCoordinates holds the y coordinates of the eight small-order
 // points, which are the multiples of a point of order 8. P and -P share one.

@@ -77,7 +77,7 @@ type ReportInput struct {
 // in one call: the signatures of eight can cost as little as those of one.
 func VerifyReports(network [32]byte, inputs []ReportInput) []Outcome {
 	outcomes, contents := make([]Outcome, len(inputs)), make([]Content, len(inputs))
-	var trailers []*openedTrailer
+	trailers := make([]openedTrailer, 0, len(inputs))
 	for i, input := range inputs {
 		outcomes[i].Verdict = VerdictRejected
 		var err error
@@ -85,7 +85,8 @@ func VerifyReports(network [32]byte, inputs []ReportInput) []Outcome {
 			continue
 		}
 		if opened, err := (Verifier{network, input.HopKeys}).unmaskTrailer(input.Report, nil); err == nil {
-			opened.inputIndex, trailers = i, append(trailers, opened)
+			opened.inputIndex = i
+			trailers = append(trailers, opened)
 		}
 	}
 	// The last signature covers all others, so a forgery costs only that verification.
@@ -139,37 +140,38 @@ func parseReportableContent(encoded []byte) (Content, error) {
 
 // selectSigned removes the trailers that have an invalid signature at any of
 // the positions from firstPosition to lastPosition.
-func selectSigned(trailers []*openedTrailer, firstPosition, lastPosition int) (signed []*openedTrailer) {
+func selectSigned(trailers []openedTrailer, firstPosition, lastPosition int) []openedTrailer {
 	count := lastPosition - firstPosition + 1
 	valid := make([]bool, len(trailers)*count)
 	verifySignatures(curvebatch.VerifyFrequent, valid, func(i int) ([32]byte, []byte, [SignatureSize]byte) {
-		t, position := trailers[i/count], firstPosition+i%count
+		t, position := &trailers[i/count], firstPosition+i%count
 		commitment := t.commitments[position-1]
 		return t.verifier.HopKeys[position-1], encodeCommitmentStatement(t.layout, t.verifier.Network, position, t.round, commitment.Root), commitment.Signature
 	})
-	for i, t := range trailers {
+	signed := trailers[:0]
+	for i := range trailers {
 		if !slices.Contains(valid[i*count:][:count], false) {
-			signed = append(signed, t)
+			signed = append(signed, trailers[i])
 		}
 	}
 	return signed
 }
 
 // openTrailer verifies one chain.
-func (v Verifier) openTrailer(report Report, maskedBinding []byte) (*openedTrailer, error) {
+func (v Verifier) openTrailer(report Report, maskedBinding []byte) (openedTrailer, error) {
 	opened, err := v.unmaskTrailer(report, maskedBinding)
-	if err == nil && selectSigned([]*openedTrailer{opened}, 1, HopCount) == nil {
-		return nil, fmt.Errorf("%w: a hop's signature is invalid", ErrInvalidChain)
+	if err == nil && len(selectSigned([]openedTrailer{opened}, 1, HopCount)) == 0 {
+		return openedTrailer{}, fmt.Errorf("%w: a hop's signature is invalid", ErrInvalidChain)
 	}
 	return opened, err
 }
 
 // unmaskTrailer runs the symmetric checks, for recipients and moderation alike.
 // maskedBinding, which may be empty, is unmasked with the chain.
-func (v Verifier) unmaskTrailer(report Report, maskedBinding []byte) (*openedTrailer, error) {
+func (v Verifier) unmaskTrailer(report Report, maskedBinding []byte) (openedTrailer, error) {
 	layout, ok := inferLayout(len(report.Chain))
 	if !ok {
-		return nil, fmt.Errorf("%w: no layout has a chain of %d bytes", ErrInvalidChain, len(report.Chain))
+		return openedTrailer{}, fmt.Errorf("%w: no layout has a chain of %d bytes", ErrInvalidChain, len(report.Chain))
 	}
 
 	maskSeeds := report.Seed.DeriveMaskSeeds(report.Round)
@@ -181,7 +183,7 @@ func (v Verifier) unmaskTrailer(report Report, maskedBinding []byte) (*openedTra
 		commitment := trailer[start:end]
 		leafIndex, path := int(commitment[SignatureSize]), commitment[commitmentHeaderSize:]
 		if commitments[position-1].Root, ok = merkle.ComputeRoot(leafIndex, trailer[:start], path); !ok {
-			return nil, fmt.Errorf("%w: leaf index of position %d is out of range", ErrInvalidChain, position)
+			return openedTrailer{}, fmt.Errorf("%w: leaf index of position %d is out of range", ErrInvalidChain, position)
 		}
 		commitments[position-1].Signature = [SignatureSize]byte(commitment)
 		trailer = slices.Delete(trailer, start, end)
@@ -189,9 +191,9 @@ func (v Verifier) unmaskTrailer(report Report, maskedBinding []byte) (*openedTra
 
 	tag := report.Seed.ComputeTag(report.Round, report.Content)
 	if !hmac.Equal(tag[:], trailer[:TagSize]) {
-		return nil, fmt.Errorf("%w: tag does not match the content", ErrInvalidChain)
+		return openedTrailer{}, fmt.Errorf("%w: tag does not match the content", ErrInvalidChain)
 	}
-	return &openedTrailer{
+	return openedTrailer{
 		verifier:      v,
 		layout:        layout,
 		round:         report.Round,

@@ -176,10 +176,10 @@ type combProduct struct {
 	indexes [maxAdditionCount][laneCount]uint16
 }
 
-// setFactors also prefetches the selected entries, which are seldom in the processor's cache.
-func (p *combProduct) setFactors(shape combShape, tables []combTable, scalars *[laneCount]scalar) {
-	p.shape, p.tables = shape, tables
-	for lane, table := range tables {
+// setScalars also prefetches the selected entries, which are seldom in the processor's cache.
+func (p *combProduct) setScalars(scalars *[laneCount]scalar) {
+	shape := p.shape
+	for lane, table := range p.tables {
 		for bit := range shape.spacing {
 			for block := range shape.blockCount {
 				index := shape.computeEntryIndex(&scalars[lane], block, uint(bit))

@@ -18,9 +18,10 @@ func (w *workspace) verifyVector(cache *combCache, keys [][32]byte, messages [][
 		}
 	}
 
-	var sB, negatedKA combProduct
-	sB.setFactors(largeComb, getGeneratorTables()[:len(keys)], &s)
-	negatedKA.setFactors(cache.shape, tables[:len(keys)], &k)
+	sB := combProduct{shape: largeComb, tables: getGeneratorTables()[:len(keys)]}
+	negatedKA := combProduct{shape: cache.shape, tables: tables[:len(keys)]}
+	sB.setScalars(&s)
+	negatedKA.setScalars(&k)
 	var negatedR point
 	validLanes &= negatedR.decodeNegated(r[:]) // This overlaps the prefetches.
 	w.sumProducts(&sB, &negatedKA)

@@ -45,7 +45,7 @@ type Mailbox struct {
 func (m Mailbox) DeriveAddress() [onion.AddressSize]byte { return m.deriveValue(labelAddress) }
 
 func (m Mailbox) deriveValue(label string) [32]byte {
-	input := binary.BigEndian.AppendUint64([]byte(label), m.Period.FirstRound)
+	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), label...), m.Period.FirstRound)
 	return symmetric.ComputeMAC(m.Key[:], binary.BigEndian.AppendUint64(input, m.Period.LastRound))
 }
 

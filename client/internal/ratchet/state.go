@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"go.mau.fi/libsignal/cipher"
-	"go.mau.fi/libsignal/kdf"
 	"go.mau.fi/libsignal/keys/chain"
 	"go.mau.fi/libsignal/keys/message"
 	"go.mau.fi/libsignal/keys/root"
@@ -63,7 +62,7 @@ func (s *state) codeFields(c *store.Coder) {
 
 // takeMessageKeys returns the keys of message k.Index, and advances k.
 func (k *chainKey) takeMessageKeys() *message.Keys {
-	current := chain.NewKey(kdf.DeriveSecrets, slices.Clone(k.Key[:]), k.Index)
+	current := chain.NewKey(deriveSecrets, slices.Clone(k.Key[:]), k.Index)
 	*k = chainKey{Key: [32]byte(current.NextKey().Key()), Index: k.Index + 1}
 	return current.MessageKeys()
 }
@@ -138,7 +137,7 @@ var basePoint = [32]byte{9}
 
 // advanceRootKey mixes sharedSecret into the root key, and returns the first key of a new chain.
 func (s *state) advanceRootKey(sharedSecret [32]byte) chainKey {
-	secrets, err := kdf.DeriveSecrets(sharedSecret[:], s.RootKey[:], []byte(root.KdfInfo), root.DerivedSecretsSize)
+	secrets, err := deriveSecrets(sharedSecret[:], s.RootKey[:], []byte(root.KdfInfo), root.DerivedSecretsSize)
 	if err != nil {
 		panic(err) // Unreachable: the output size is fixed.
 	}
