@@ -72,7 +72,7 @@ type profileRecord struct {
 	// Identity is the X3DH identity key.
 	Identity    ratchet.KeyPair
 	BucketValue uint32
-	// Membership is nil until Join has succeeded.
+	// Membership is nil until Join has succeeded. It lacks the fields that are in tableDocuments.
 	Membership *session.Membership
 	// BlockedMembers holds fingerprints.
 	BlockedMembers []string
@@ -131,11 +131,23 @@ func (c *Client) createProfile(name string) error {
 }
 
 func (c *Client) completeProfile(membership session.Membership, shared *session.Shared) error {
-	c.profile.Membership = &membership
 	c.progress.IndexRound = max(membership.JoinRound, 1) - 1
 	c.progress.BroadcastRound = c.progress.IndexRound
-	c.saveRecord(&c.profile)
+	c.saveMembership(membership)
 	return c.createSession(shared)
+}
+
+var genesisKey, publicStateKey = tableDocuments.buildKey([]byte("genesis")), tableDocuments.buildKey([]byte("public-state"))
+
+// saveMembership stores the network's documents unencoded, so the memory stores of a process share one copy.
+func (c *Client) saveMembership(membership session.Membership) {
+	c.store.Put(genesisKey, membership.Genesis)
+	if len(membership.PublicState) > 0 {
+		c.store.Put(publicStateKey, membership.PublicState)
+	}
+	membership.Genesis, membership.PublicState = nil, nil
+	c.profile.Membership = &membership
+	c.saveRecord(&c.profile)
 }
 
 // HasProfile reports whether Join or Restore has created a store in profileDirectory. It needs no passphrase.
@@ -209,8 +221,10 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 }
 
 func (c *Client) createSession(shared *session.Shared) (err error) {
+	membership := *c.profile.Membership
+	membership.Genesis, membership.PublicState = c.store.Get(genesisKey), c.store.Get(publicStateKey)
 	c.session, err = session.New(session.Config{
-		Shared: shared, Membership: *c.profile.Membership, MemberKey: ed25519.NewKeyFromSeed(c.profile.MemberSeed[:]),
+		Shared: shared, Membership: membership, MemberKey: ed25519.NewKeyFromSeed(c.profile.MemberSeed[:]),
 		Handler: sessionHandler{c}, BucketValue: c.profile.BucketValue,
 		NextIndexRound: c.progress.IndexRound + 1, LastFilledRound: c.progress.FilledRound,
 	})

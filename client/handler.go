@@ -72,8 +72,7 @@ func (h sessionHandler) HandleIndex(index session.Index) error {
 
 func (h sessionHandler) HandleMembership(membership session.Membership) error {
 	return h.runTransaction(func() error {
-		h.profile.Membership = &membership
-		h.saveRecord(&h.profile)
+		h.saveMembership(membership)
 		return nil
 	})
 }

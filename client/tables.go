@@ -38,13 +38,14 @@ const (
 	tableMessageKeys   table = 16 // message -> key in tableHistory or tableNames
 	tableEvidence      table = 17 // message -> encoded franking.Report
 	tableExpiries      table = 18 // Unix milliseconds, message -> message
+	tableDocuments     table = 19 // "genesis" or "public-state" -> that field of session.Membership
 
 	// The values of the remaining tables are transientValues.
-	tableIdleCursors table = 19 // owner, channel key, period -> channel.Cursor
-	tableFragments   table = 20 // owner, channel key or zeros, digest -> channel.Fragment
-	tableHeads       table = 21 // the same for the missing fragment, write ID -> headRecord
-	tableReceived    table = 22 // message -> emptyRecord
-	tableEnd         table = 23
+	tableIdleCursors table = 20 // owner, channel key, period -> channel.Cursor
+	tableFragments   table = 21 // owner, channel key or zeros, digest -> channel.Fragment
+	tableHeads       table = 22 // the same for the missing fragment, write ID -> headRecord
+	tableReceived    table = 23 // message -> emptyRecord
+	tableEnd         table = 24
 )
 
 func (t table) buildKey(parts ...[]byte) []byte {

@@ -2,7 +2,6 @@ package channel
 
 import (
 	"crypto/aes"
-	"crypto/cipher"
 	"encoding/binary"
 	"slices"
 
@@ -21,28 +20,26 @@ const dailyFlag = 1
 type keystream [aes.BlockSize]byte
 
 // HintKey computes and recognizes the hints of one channel.
-type HintKey struct{ block cipher.Block }
+type HintKey [16]byte
 
 // DeriveHintKey returns the channel's hint key.
 func (k Key) DeriveHintKey() HintKey {
 	key := symmetric.ComputeMAC(k[:], []byte(labelHint))
-	block, err := aes.NewCipher(key[:16])
-	if err != nil {
-		panic(err) // Unreachable: the key size is fixed.
-	}
-	return HintKey{block}
+	return HintKey(key[:])
 }
 
-func (k HintKey) fillKeystream(stream *keystream, round uint64) {
-	*stream = keystream{}
-	binary.BigEndian.PutUint64(stream[:], round)
-	k.block.Encrypt(stream[:], stream[:])
+// fillKeystreams writes the keystreams of consecutive rounds to output.
+func (k HintKey) fillKeystreams(output []byte, firstRound uint64) {
+	var counter [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[8:], firstRound)
+	clear(output)
+	symmetric.XORKeyStream(k, counter, output)
 }
 
 // ComputeHint returns the hint of the write with the given ordinal in round.
 func (k HintKey) ComputeHint(round uint64, ordinal int, isDaily bool) [onion.HintSize]byte {
 	var stream keystream
-	k.fillKeystream(&stream, round)
+	k.fillKeystreams(stream[:], round)
 	hint := [onion.HintSize]byte(stream[ordinal*onion.HintSize:])
 	if isDaily {
 		hint[onion.HintSize-1] ^= dailyFlag
@@ -57,7 +54,7 @@ const windowRounds = 16
 type Matcher struct {
 	keys []HintKey
 	// streams is empty, or holds the keystreams of the windowRounds rounds from firstRound, by round and
-	// then by key. A round thus reads adjacent bytes, and no AES key schedule.
+	// then by key. A round thus reads adjacent bytes.
 	streams    []keystream
 	firstRound uint64
 }
@@ -74,11 +71,16 @@ func (m *Matcher) DeleteKey(index int) {
 // foreign hint matches a given channel with probability 2^-29.
 func (m *Matcher) Match(round uint64, hints []byte, handleMatch func(keyIndex int, isDaily bool)) {
 	keyCount := len(m.keys)
-	if len(m.streams) == 0 || round-m.firstRound >= windowRounds { // An earlier round wraps around.
+	if keyCount == 0 {
+		return
+	}
+	if len(m.streams) == 0 || round < m.firstRound || round-m.firstRound >= windowRounds {
 		m.firstRound, m.streams = round, slices.Grow(m.streams[:0], windowRounds*keyCount)[:windowRounds*keyCount]
+		var window [windowRounds * aes.BlockSize]byte
 		for keyIndex, key := range m.keys {
+			key.fillKeystreams(window[:], round)
 			for offset := range windowRounds {
-				key.fillKeystream(&m.streams[offset*keyCount+keyIndex], round+uint64(offset))
+				m.streams[offset*keyCount+keyIndex] = keystream(window[offset*aes.BlockSize:])
 			}
 		}
 	}

@@ -23,7 +23,7 @@ var (
 type Store interface {
 	// Get returns the value of key, or nil. The caller must not modify it.
 	Get(key []byte) []byte
-	// Put sets key to the non-empty value. It takes ownership of both slices.
+	// Put sets key to the non-empty value. It may retain both slices, so nobody may modify them.
 	Put(key, value []byte)
 	Delete(key []byte)
 	// Scan yields the keys in span with their values. The caller must not modify them, and must not
