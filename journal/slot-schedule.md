@@ -111,6 +111,4 @@ opens. Three rounds leave 1 s from the report's close, as two rounds of 1 s did.
 With thousands of clients in one process, an idle round costs cache misses, which a microbenchmark does not show. Listing the readers that have work, and computing
 hints 16 rounds at a time, took filling and index matching from 6.3 to 2.4 µs per member and round (5,000 members, one profile each).
 
-A message costs both ends about 0.9 ms there, and was left so. In one profile, the two trailer checks had 0.2 ms, CBOR 0.2 ms, the ratchet's X25519 0.16 ms, and
-libsignal's formatting of debug messages, which it does for any logger, 0.08 ms. The last two need a fork of the library. Caching decoded ratchet state would
-save 0.08 ms on paper, and give the garbage collector many more objects.
+A message cost both ends about 0.9 ms there. [client-cpu.md](client-cpu.md) describes how that was reduced.
