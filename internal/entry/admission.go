@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
@@ -85,11 +86,12 @@ func (s *Shard) holdEarlySubmission(ctx context.Context, sub *submission) {
 	}
 }
 
-// releaseEarlySubmissions queues the submissions that are held for round, once it opens or its close
-// time passes. It queues those of a closed connection earlier, or one member could fill bufferSlots by reconnecting.
+// releaseEarlySubmissions queues the submissions that are held for round, once it opens or can no
+// longer open. It queues those of a closed connection earlier, or one member could fill bufferSlots by reconnecting.
 func (s *Shard) releaseEarlySubmissions(ctx context.Context, round uint64) {
 	for isDue := false; !isDue; {
-		remaining := s.env.Network.CloseTime(round).Sub(s.env.Clock.Now())
+		// A plan takes two commits: in the control group, and in this one.
+		remaining := min(s.computeMaxExtension(), 2*time.Duration(s.commitDelay.Load())) - s.measureAge(round)
 		isDue = s.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) || remaining <= retryInterval || ctx.Err() != nil
 		s.earlyMutex.Lock()
 		s.earlySubmissions[round] = slices.DeleteFunc(s.earlySubmissions[round], func(sub *submission) bool {
@@ -192,9 +194,10 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 				defer window.Release(slotsPerCore)
 				// The round may have filled or closed while the batch was queued.
 				batch = slices.DeleteFunc(batch, func(sub *submission) bool { return s.answerFromState(ctx, sub) || s.refuseIfLate(sub) })
+				start := time.Now()
 				batch = s.verifyBatch(batch)
 				cores.Release(1)
-				s.commitBatch(ctx, batch)
+				s.commitBatch(ctx, batch, start)
 			})
 		}
 		if slotCount < maxBatchSlots {
@@ -210,9 +213,40 @@ func (s *Shard) computeBatchDelay() time.Duration {
 	return network.CloseTime(network.RoundAt(now)).Sub(now) % batchInterval
 }
 
+// computeMaxExtension returns how long after its close a round may still admit. A throttled round often
+// opens just before its close, and would otherwise count against MaxUndecidedRounds almost empty.
+func (s *Shard) computeMaxExtension() time.Duration {
+	if s.slotAllowance.Load() < directory.MaxSlotAllowance {
+		return s.env.Network.RoundInterval
+	}
+	return 0
+}
+
+func (s *Shard) isSealDue(round uint64) bool {
+	return s.measureAge(round) >= sealDelay+s.computeMaxExtension()
+}
+
+// waitForAdmissions returns once round's seal is due, or once no replica has added to the round for
+// as long as a batch takes. After the seal, their batches would be replicated only to be refused.
+func (s *Shard) waitForAdmissions(ctx context.Context, round uint64) {
+	lastSize, lastGrowth := 0, time.Now()
+	for !s.isSealDue(round) && ctx.Err() == nil {
+		size := 0
+		for _, lane := range s.state.ViewRound(round).Lanes {
+			size += len(lane)
+		}
+		if size > lastSize {
+			lastSize, lastGrowth = size, time.Now()
+		}
+		if time.Since(lastGrowth) > batchInterval+time.Duration(s.commitDelay.Load()) || s.waitForPhase(ctx, round, entrystate.PhaseSealed, batchInterval) {
+			return
+		}
+	}
+}
+
 // refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.
 func (s *Shard) refuseIfLate(sub *submission) bool {
-	isLate := sub.isOnlyCopy && s.env.Clock.Now().After(s.env.Network.CloseTime(sub.Round).Add(sealDelay))
+	isLate := sub.isOnlyCopy && s.isSealDue(sub.Round)
 	if isLate {
 		s.refuseSubmission(sub, errRoundNotOpen)
 	}
@@ -254,7 +288,7 @@ func (s *Shard) verifyBatch(batch []*submission) []*submission {
 }
 
 // commitBatch proposes verified submissions of one round, and answers each from the resulting state.
-func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
+func (s *Shard) commitBatch(ctx context.Context, batch []*submission, start time.Time) {
 	if len(batch) == 0 {
 		return
 	}
@@ -266,9 +300,8 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
 	for _, sub := range batch {
 		sub.Slots, sub.isOnlyCopy = nil, false
 	}
-	start := time.Now()
 	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
-	s.commitDelay.Store(int64(time.Since(start)))
+	s.commitDelay.Store(max(int64(time.Since(start)), s.commitDelay.Load()*3/4))
 	sendToEach(batch, func(sub *submission) {
 		if !s.answerFromState(ctx, sub) {
 			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)

@@ -31,6 +31,7 @@ const (
 
 // roundSample describes one finished round.
 type roundSample struct {
+	number     uint64
 	onionCount float64
 	// delay is defined by hushpb.ShardReport.DelaysNs.
 	delay       time.Duration
@@ -77,10 +78,6 @@ func (g *governor) observeRound(sample roundSample) {
 	// Above a congestion of 1, the limit on undecided rounds binds, so by Little's law the estimate is the
 	// throughput. Below 1, that would overestimate a single bottleneck, so the square root applies.
 	estimate := sample.onionCount / max(congestion, math.Sqrt(congestion))
-	if g.isThrottling && congestion < 1 {
-		// A round that opened late is small for that reason alone.
-		estimate = max(estimate, g.capacity/2)
-	}
 
 	if g.deficitCount++; congestion == idleCongestion || quotaMargin*estimate >= g.sustainedDemand.slotCount {
 		g.deficitCount = 0

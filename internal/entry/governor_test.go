@@ -201,7 +201,7 @@ func TestSampleRoundIgnoresOneSlowReplica(t *testing.T) {
 		}
 		reports[uint32(index%2)][index/2].DelaysNs = map[uint64]int64{round: int64(delay)}
 	}
-	if sample, _ := reports.sampleRound(decided); sample != (roundSample{200, time.Second, true}) {
+	if sample, _ := reports.sampleRound(decided); sample != (roundSample{round, 200, time.Second, true}) {
 		t.Fatalf("sample is %+v, expected 200 committed onions after 1 s", sample)
 	}
 }

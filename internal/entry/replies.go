@@ -99,6 +99,7 @@ func (s *Shard) startReplyPass(ctx context.Context, round *liveRound, laneIndex 
 			delayed := result.sendReplies(round.setResult(laneIndex, result), deadline)
 			if laneIndex == s.getLane() {
 				s.load.finishRound(result.round, result.decisionDelay, s.measureAge(result.round))
+				s.sealSignal.Broadcast()
 			}
 			_ = notify.Sleep(ctx, time.Until(deadline))
 			sendToEach(delayed, func(conn *connection) { conn.sendFrames() })
