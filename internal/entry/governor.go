@@ -57,6 +57,10 @@ type governor struct {
 	// consecutive rounds that were slow at half of that size.
 	provenSize  float64
 	futileCount int
+	// meanSize and meanGap are moving averages of a round's size, and of the intervals from lastFinish to its finish.
+	meanSize, meanGap, lastFinish float64
+	// bestRate is the highest recent ratio of a round's size to its delay in intervals.
+	bestRate float64
 }
 
 func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.Duration) *governor {
@@ -99,7 +103,22 @@ func (g *governor) observeRound(sample roundSample) {
 		g.isThrottling = true
 		g.capacity *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
 	}
+	// Rounds that would hardly overlap at the capacity meet one bottleneck, which a short queue keeps busy.
+	if g.updateThroughput(sample); g.isThrottling && g.capacity < 1.5*g.bestRate {
+		congestion = float64(sample.delay-g.baseDelay) / (1.85 * float64(g.roundInterval))
+		g.capacity = g.meanSize / max(g.meanGap, 0.5) / math.Pow(congestion, 0.25)
+	}
 	g.detectFixedDelay(sample, congestion)
+}
+
+func (g *governor) updateThroughput(sample roundSample) {
+	delay := float64(sample.delay) / float64(g.roundInterval)
+	finish := max(float64(sample.number)+delay, g.lastFinish)
+	g.meanGap += sampleWeight * (min(finish-g.lastFinish, 2) - g.meanGap)
+	g.meanSize += sampleWeight * (sample.onionCount - g.meanSize)
+	if g.lastFinish = finish; sample.onionCount >= minCapacity {
+		g.bestRate = max(0.999*g.bestRate, sample.onionCount/delay)
+	}
 }
 
 // observeSkippedRounds ends the period in which a burst may exceed the capacity. A skipped round
