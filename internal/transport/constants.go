@@ -28,6 +28,10 @@ const (
 	maxSuspicionTimeout = time.Second
 	silenceHalfLife     = 15 * time.Second
 	probeTimeout        = 2 * time.Second
+	// silenceStep is the most that one silence adds to a link's longestSilence.
+	silenceStep = 100 * time.Millisecond
+	// warmupDuration is how long after an outage a node is asked only after the other responsive ones.
+	warmupDuration = 2 * time.Second
 	// gatedSuspicionMargin lengthens the suspicion timeout of a call whose gate is still pending. Many
 	// nodes make such calls to the same node, and a false suspicion on any of them repeats a task.
 	gatedSuspicionMargin = 150 * time.Millisecond

@@ -18,7 +18,7 @@ import (
 //
 // A false suspicion repeats a task, which adds load and so causes more of them. The detector therefore
 // takes any received byte as a sign of life, because a probe can queue behind bulk data, and it
-// lengthens its timeout after a silence that ended.
+// lengthens its timeout after silences that ended.
 type link struct {
 	nodeName, address string
 	// isLocal is true for a node's link to itself, which is never probed or suspected.
@@ -39,11 +39,13 @@ type link struct {
 	probeStart  time.Time
 	isProbing   bool
 	probeFailed bool
-	// longestSilence is the longest that the node has kept a probe waiting, as of longestSilenceEnd.
+	// longestSilence follows the longest that the node has kept a probe waiting, as of longestSilenceEnd.
 	longestSilence    time.Duration
 	longestSilenceEnd time.Time
 	// lastSlowAnswer is when a silence of probeInterval or more last ended.
 	lastSlowAnswer time.Time
+	// warmupEnd is warmupDuration after the end of the node's last outage.
+	warmupEnd time.Time
 }
 
 func (l *link) close() {
@@ -84,9 +86,12 @@ func (s monitoredSocket) Read(buffer []byte) (int, error) {
 func (l *link) recordRead(now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	// A longer silence was a pause, and says nothing about the node's load.
-	if silence := l.measureSilence(now); silence > l.recallSilence(now) && silence < maxSuspicionTimeout && !l.probeFailed {
-		l.longestSilence, l.longestSilenceEnd = silence, now
+	if silence, recalled := l.measureSilence(now), l.recallSilence(now); silence >= maxSuspicionTimeout || l.probeFailed {
+		// That was a pause, a partition or a restart, and says nothing about the node's load.
+		l.warmupEnd = now.Add(warmupDuration)
+	} else if silence > recalled {
+		// Load causes many silences. One short pause must not delay the detection of the next failure.
+		l.longestSilence, l.longestSilenceEnd = min(silence, recalled+silenceStep), now
 	}
 	if l.measureSilence(now) >= probeInterval && !l.probeFailed {
 		l.lastSlowAnswer = now
@@ -105,6 +110,13 @@ func (l *link) measureSilence(now time.Time) time.Duration {
 // recallSilence returns longestSilence, halved for each silenceHalfLife of its age.
 func (l *link) recallSilence(now time.Time) time.Duration {
 	return l.longestSilence >> max(now.Sub(l.longestSilenceEnd)/silenceHalfLife, 0)
+}
+
+// isDeprioritized reports whether the node has asked to be avoided, or may still be catching up after an outage.
+func (l *link) isDeprioritized(now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isAvoided.Load() || now.Before(l.warmupEnd)
 }
 
 func (l *link) isSuspected() bool { return l.isSuspectedAt(time.Now()) }

@@ -38,6 +38,31 @@ func TestSuspicionFollowsSilenceAndAdapts(t *testing.T) {
 	expectSuspicion(300_250, true)
 }
 
+func TestOnlyRepeatedSilencesMaximizeTheSuspicionTimeout(t *testing.T) {
+	const silence = 900 * time.Millisecond
+	now := time.Now()
+	detector := &link{isProbing: true, probeStart: now}
+	for _, expectedMs := range []time.Duration{400, 600, 800, 1000, 1000} {
+		now = now.Add(silence)
+		detector.recordRead(now)
+		if deadline := now.Add(expectedMs * time.Millisecond); detector.isSuspectedAt(deadline.Add(-1)) || !detector.isSuspectedAt(deadline) {
+			t.Errorf("expected a suspicion timeout of %d ms", expectedMs)
+		}
+		if detector.isDeprioritized(now) {
+			t.Errorf("a silence of %v deprioritized the node", silence)
+		}
+	}
+}
+
+func TestNodeIsDeprioritizedAfterAnOutage(t *testing.T) {
+	detector := &link{isProbing: true, probeStart: time.Now()}
+	resumed := detector.probeStart.Add(maxSuspicionTimeout)
+	detector.recordRead(resumed)
+	if !detector.isDeprioritized(resumed.Add(warmupDuration-1)) || detector.isDeprioritized(resumed.Add(warmupDuration)) {
+		t.Error("expected the node to be deprioritized for exactly warmupDuration")
+	}
+}
+
 func TestBackgroundProbeNeedsAMissedRound(t *testing.T) {
 	const maxSilence = 600 * time.Millisecond
 	start := time.Now()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
@@ -112,17 +113,17 @@ func (p *Pool) isSuspected(nodeName string) bool {
 	return err != nil || link.isSuspected() && link.probe()
 }
 
-// sortByHealth returns nodeNames with the avoided nodes after the healthy ones, and the suspected nodes last.
+// sortByHealth returns nodeNames with the deprioritized nodes after the healthy ones, and the suspected nodes last.
 func (p *Pool) sortByHealth(nodeNames []string) []string {
-	var healthy, avoided, suspected []string
+	var healthy, deprioritized, suspected []string
 	for _, name := range nodeNames {
 		if p.isSuspected(name) {
 			suspected = append(suspected, name)
-		} else if link, err := p.getLink(name); err == nil && link.isAvoided.Load() {
-			avoided = append(avoided, name)
+		} else if link, err := p.getLink(name); err == nil && link.isDeprioritized(time.Now()) {
+			deprioritized = append(deprioritized, name)
 		} else {
 			healthy = append(healthy, name)
 		}
 	}
-	return slices.Concat(healthy, avoided, suspected)
+	return slices.Concat(healthy, deprioritized, suspected)
 }
