@@ -24,15 +24,21 @@ func (e refusalError) Error() string {
 // maintainConnection keeps a connection to some replica of the member's shard until ctx ends.
 func (s *Session) maintainConnection(ctx context.Context) {
 	dialer := &dialer{shared: s.config.Shared, entryKey: s.network.IdentityKey(directory.Entry), traffic: &s.traffic}
+	defer dialer.closeHomeConnection()
 	var retries backoff
 	var lostAt instant
 	for {
 		startedAt := readMonotonic()
 		shardNumber, addresses := s.selectShard()
+		if len(addresses) > 0 {
+			dialer.homeAddress = addresses[s.homeIndex%len(addresses)]
+		}
 		connection, err := dialer.dialAny(ctx, addresses)
 		if err == nil {
 			connection.shardNumber = shardNumber
+			stopFailback := dialer.startFailback(ctx, connection)
 			err = s.serveConnection(ctx, connection)
+			stopFailback()
 		}
 		if s.detachConnection(err) {
 			if lostAt = readMonotonic(); lostAt-startedAt > s.network.RoundInterval {
@@ -143,8 +149,9 @@ func (s *Session) updateFailureDetector(connection *connection) {
 		probeDelay = receiptProbeDelay + s.network.RoundInterval
 	} else if count > 0 {
 		// A ping costs the replica as much I/O as a submission, so pings back off while receipts are slow.
+		// However late they are, a running replica sends one in every round.
 		lateness := max(time.Duration(s.timing.answerDelay), readMonotonic()-s.pending[count-1].sentAt)
-		probeDelay = min(max(2*lateness, receiptProbeDelay), maxReceiptProbeDelay) + 2*s.clock.estimateRoundTrip()
+		probeDelay = max(min(2*lateness, s.network.RoundInterval), receiptProbeDelay+2*s.clock.estimateRoundTrip())
 	}
 	connection.expectAnswer(probeDelay, s.computeSuspicionTimeout())
 }

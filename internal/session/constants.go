@@ -13,8 +13,6 @@ const (
 	// that it expires, so that a slow link settles on one replica.
 	receiptProbeDelay   = 150 * time.Millisecond
 	minSuspicionTimeout = 300 * time.Millisecond
-	// maxReceiptProbeDelay bounds the growth of the probe delay while receipts are slow.
-	maxReceiptProbeDelay = time.Second
 	// ioTimeout bounds a dial, a write, and the wait for a Pong or a certificate.
 	ioTimeout = 10 * time.Second
 
@@ -22,6 +20,8 @@ const (
 	failoverTimeout = 5 * time.Second
 	minBackoff      = 100 * time.Millisecond
 	maxBackoff      = 5 * time.Second
+	// After a failover, a member tries its home replica again within maxFailbackDelay.
+	maxFailbackDelay = 100 * time.Second
 
 	// outcomeTimeout is how long after the round timeout a submission still waits for its replies.
 	outcomeTimeout = 5 * time.Second

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"hushmarket.example/hush/internal/memberlink"
@@ -24,16 +25,36 @@ type dialer struct {
 	traffic  *trafficCounter
 	// lastAddress is that of the previous link, which has presumably failed.
 	lastAddress string
+	// homeAddress, if not empty, is the replica that this dialer prefers.
+	homeAddress string
+	// homeConnection is set by startFailback, and is the next result of dialAny.
+	homeConnection *connection
 }
 
-// dialAny tries addresses in random order, with lastAddress last. It starts the next attempt as soon
-// as one fails or its replica stays silent, and returns the first link that completes its handshake.
-func (d *dialer) dialAny(ctx context.Context, addresses []string) (*connection, error) {
+var errFailback = errors.New("the member is returning to its home replica")
+
+// orderAddresses returns addresses in random order, with homeAddress first, and above all lastAddress last.
+func (d *dialer) orderAddresses(addresses []string) []string {
 	addresses = slices.Clone(addresses)
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	if index := slices.Index(addresses, d.homeAddress); index >= 0 {
+		addresses[0], addresses[index] = addresses[index], addresses[0]
+	}
 	if index := slices.Index(addresses, d.lastAddress); index >= 0 {
 		addresses = append(slices.Delete(addresses, index, index+1), d.lastAddress)
 	}
+	return addresses
+}
+
+// dialAny starts the next attempt as soon as one fails or its replica stays silent, and returns the
+// first link that completes its handshake.
+func (d *dialer) dialAny(ctx context.Context, addresses []string) (*connection, error) {
+	if home := d.homeConnection; home != nil && slices.Contains(addresses, home.address) {
+		d.homeConnection, d.lastAddress = nil, home.address
+		return home, nil
+	}
+	d.closeHomeConnection()
+	addresses = d.orderAddresses(addresses)
 	ctx, cancel := context.WithTimeout(ctx, ioTimeout)
 	defer cancel()
 	opened, failed := make(chan *connection), make(chan error, len(addresses))
@@ -66,6 +87,40 @@ func (d *dialer) dialAny(ctx context.Context, addresses []string) (*connection, 
 		}
 	}
 	return nil, fmt.Errorf("cannot reach the entry: %w", err)
+}
+
+// startFailback dials homeAddress at random times, unless current leads there. After a handshake, it sets
+// homeConnection and closes current. The dialer must not be used until stop has returned.
+//
+// Otherwise a recovered replica would stay empty, and each failure would move more members than the last.
+func (d *dialer) startFailback(ctx context.Context, current *connection) (stop func()) {
+	if current.address == d.homeAddress {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for maxDelay := d.shared.maxFailbackDelay; notify.Sleep(ctx, maxDelay-rand.N(maxDelay*9/10)) == nil; {
+			dialContext, cancelDial := context.WithTimeout(ctx, ioTimeout)
+			home, err := d.dialAddress(dialContext, d.homeAddress)
+			if cancelDial(); err == nil {
+				d.homeConnection = home
+				current.close(errFailback)
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (d *dialer) closeHomeConnection() {
+	if d.homeConnection != nil {
+		d.homeConnection.close(net.ErrClosed)
+		d.homeConnection = nil
+	}
 }
 
 // offerConnection sends exactly one value, on opened or on failed.

@@ -20,6 +20,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -53,6 +54,8 @@ type Session struct {
 	certificate *hushpb.Signed
 	traffic     trafficCounter
 	dispatcher  dispatcher
+	// homeIndex, modulo the number of the shard's replicas, selects the one that the session prefers.
+	homeIndex int
 
 	// mutex guards the fields below. It is never held during blocking I/O or a Handler call.
 	mutex     sync.Mutex
@@ -98,6 +101,7 @@ func New(config Config) (*Session, error) {
 		memberKey:        [32]byte(config.MemberKey.Public().(ed25519.PublicKey)),
 		certificate:      certificate,
 		dispatcher:       dispatcher{workers: config.Shared.handlerWorkers},
+		homeIndex:        rand.Int(),
 		schedule:         newSchedule(store.Network.Schedule, config.IsBackground),
 		timing:           newTiming(store.Network.RoundInterval, &config.Shared.fillDuration),
 		suspicionTimeout: minSuspicionTimeout,

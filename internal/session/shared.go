@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,7 @@ var errOtherNetwork = errors.New("this process is already connected to another n
 type Shared struct {
 	preparations, fills, sends *batcher
 	handlerWorkers             *parallel.Pool
+	maxFailbackDelay           time.Duration
 
 	poller       netpoll.Poller
 	receiptRoots documentCache[*hushpb.ReceiptRoot]
@@ -42,10 +44,11 @@ type Shared struct {
 // NewShared returns an empty Shared.
 func NewShared() *Shared {
 	return &Shared{
-		preparations:   newBatcher(preparationTick, prepareDrafts),
-		fills:          newBatcher(sendTick, requestFills),
-		sends:          newBatcher(sendTick, sendDrafts),
-		handlerWorkers: parallel.NewPool(),
+		preparations:     newBatcher(preparationTick, prepareDrafts),
+		fills:            newBatcher(sendTick, requestFills),
+		sends:            newBatcher(sendTick, sendDrafts),
+		handlerWorkers:   parallel.NewPool(),
+		maxFailbackDelay: maxFailbackDelay,
 	}
 }
 
