@@ -1,0 +1,81 @@
+# The client's CPU per message
+
+## Problem
+
+The load generator shares its machine with the servers. A direct message cost its two clients 0.7 to 0.9 ms there, or 6 cores at 8,000 messages/s.
+The aim was 0.3 ms, with every check kept. It was met in one of three runs.
+
+A profile of 4,000 members at 1,280 messages/s gave about 750 µs per message in client transactions. The ratchet had 190 µs, of which libsignal's
+debug formatting was 58. The two trailer checks had 145, CBOR outside the ratchet 100, and the memory store 90. The allocator, counted within those, had 100.
+
+## Roofline
+
+On paper, from the warm kernels: two trailers of 72 vector point operations and one square root take 25 µs, a ratchet step in about every second
+message 15 µs, and hashing about 15 µs. That is 55 µs. The rest is bookkeeping and cache misses: a message is nine transactions, each on a member whose state is cold.
+
+## Result
+
+The host was shared, and one X25519 operation took 52 to 79 µs in these runs. Sequential runs differed by more than most changes gain, so the old and the
+new build ran at the same time, each with its own cluster, on the same 8 cores: 2,500 members, 800 messages/s, 15 s, no flood. All had 0 violations.
+
+| Measure | Before | After |
+| --- | --- | --- |
+| CPU in client transactions per message sent, idle rounds and the generator's hooks included, µs | 546, 663, 699 | 306, 427, 378 |
+| The same, less 31 µs for idle rounds | 515, 632, 668 | 275, 396, 347 |
+| The whole generator per onion, µs | 211, 282, 302 | 173, 234, 221 |
+| The generator's peak resident size, MB | 800, 901, 1,076 | 528, 605, 668 |
+| Client transactions per member and round at 1 message/s, µs (one pair, 37 samples each) | 4.9 | 4.9 |
+| The generator's live heap in that pair, MiB | 109 | 73 |
+| Its live objects, sampled | 322,000 | 328,000 |
+
+So neither the idle round nor the object count improved measurably. Under load, index matching fell from 240, 230 and 280 ms to 130, 180 and 200 ms.
+Nine tenths of the idle objects are allocated outside client transactions.
+
+## Each change
+
+The middle columns are `BenchmarkMessage/Answers`, which includes the simulated network's allocations: three alternated runs of 1,000 messages after
+each change. It has two members and warm caches, and its noise exceeds the small gains. The last column compares single generator profiles at 4,000 members,
+in ms per 15 s. Those were taken before the first change and after the second, sixth and ninth.
+
+| Change | µs | Allocations, kB | In the generator |
+| --- | --- | --- | --- |
+| None | 573, 585, 591 | 1,137, 101 | |
+| 1. Comb tables of 128 KB for the hops' keys and the generator | 592, 564, 581 | 1,137, 101 | Signature checks: 2,000 to 1,790 |
+| 2. The ratchet's state as a plain value | 534, 497, 477 | 939, 88 | Ratchet: 3,460 to 1,730 |
+| 3. Prefetching the comb entries | 410, 461, 424 | 941, 88 | Copying entries: 830 to 260, plus 100 for the prefetch pass |
+| 4. CBOR arrays in place of maps; no writes of unchanged records | 412, 432, 427 | 934, 86 | Codec: 1,930 to 1,830 |
+| 5. Inline key prefixes and pooled undo logs in the memory store | 428, 468, 376 | 840, 81 | Store: 1,120 to 940 |
+| 6. Slices in place of maps; pooled transactions | 401, 435, 407 | 809, 78 | Not isolated |
+| 7. Field lists in place of CBOR arrays | 366, 341, 276 | 813, 77 | Codec: 1,830 to 680 |
+| 8. HKDF without hash allocations; opened trailers on the stack | 350, 377, 239 | 715, 68 | Message keys: 660 to 390 |
+| 9. One copy of the network's documents; hints as AES-CTR | 372, 390, 233 | 714, 68 | Matching: 520 to 280. Peak size: 1,153 to 945 MB |
+
+Two wrong guesses:
+
+- That fewer point operations would halve a trailer check. They did with warm tables, but in the generator each entry was a cache miss, and copying them took half of the time.
+  The prefetches now overlap the decoding of R.
+- That field names were the cost of CBOR. Arrays gained almost nothing: with cold caches, reflection itself is the cost. Records that are seldom written remain CBOR.
+
+Building the large tables of five keys takes 1.5 ms, once per epoch. The cache holds 512 keys. A network with more than about 100 epochs in the report window would
+rebuild tables for old reports.
+
+## The ratchet
+
+libsignal's `session.Cipher` formats every key and ciphertext, and walks the stack, for any logger. Its state is private, so each message also decoded, rebuilt and
+encoded it. The wrapper already took the Diffie-Hellman step and managed ended chains.
+
+| Option | Result |
+| --- | --- |
+| Fork the library | Ruled out |
+| Cache the decoded state | On paper: the formatting remains, and a rejected message needs a deep copy |
+| **Hold the specification's variables in a struct** | Half the cost. The library still does X3DH, the chain keys, the cipher and the MAC. The wire format is unchanged |
+
+The price is that the selection of message keys, and the HKDF that the library is given, are our code. `TestInteroperatesWithTheLibrary` runs them against `session.Cipher`, in both directions
+and with reordering.
+
+## Not tried
+
+| Option | On paper |
+| --- | --- |
+| Verify the trailers of several members in one vector | Five of eight lanes are used, so at most 30 µs. It must wait outside the client's transaction |
+| A memory store of typed values | It would make the generator cheaper than a real client |
