@@ -29,7 +29,7 @@ new build ran at the same time, each with its own cluster, on the same 8 cores: 
 | Its live objects, sampled | 322,000 | 328,000 |
 
 So neither the idle round nor the object count improved measurably. Under load, index matching fell from 240, 230 and 280 ms to 130, 180 and 200 ms.
-Nine tenths of the idle objects are allocated outside client transactions.
+Nine tenths of the idle objects are allocated outside client transactions. `BenchmarkMemory` fell from 18.7 to 9.9 kB per client.
 
 ## Each change
 
