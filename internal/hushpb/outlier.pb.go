@@ -22,7 +22,9 @@ const (
 )
 
 type GetProgressRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's last sample was high, so it needs the callee to sample at the full rate too.
+	IsLagging     bool `protobuf:"varint,1,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,12 +59,20 @@ func (*GetProgressRequest) Descriptor() ([]byte, []int) {
 	return file_hush_v1_outlier_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetProgressRequest) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
+}
+
 type NodeProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The commit index of each of the node's replicas, by group name.
 	CommitIndexes map[string]uint64 `protobuf:"bytes,1,rep,name=commit_indexes,json=commitIndexes,proto3" json:"commit_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The median of the node's recent lag samples.
-	LagNs         int64 `protobuf:"varint,2,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"`
+	// The medians of the node's recent samples.
+	ResponseLagNs int64 `protobuf:"varint,2,opt,name=response_lag_ns,json=responseLagNs,proto3" json:"response_lag_ns,omitempty"`
+	ApplyLagNs    int64 `protobuf:"varint,3,opt,name=apply_lag_ns,json=applyLagNs,proto3" json:"apply_lag_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,9 +114,16 @@ func (x *NodeProgress) GetCommitIndexes() map[string]uint64 {
 	return nil
 }
 
-func (x *NodeProgress) GetLagNs() int64 {
+func (x *NodeProgress) GetResponseLagNs() int64 {
 	if x != nil {
-		return x.LagNs
+		return x.ResponseLagNs
+	}
+	return 0
+}
+
+func (x *NodeProgress) GetApplyLagNs() int64 {
+	if x != nil {
+		return x.ApplyLagNs
 	}
 	return 0
 }
@@ -115,11 +132,15 @@ var File_hush_v1_outlier_proto protoreflect.FileDescriptor
 
 const file_hush_v1_outlier_proto_rawDesc = "" +
 	"\n" +
-	"\x15hush/v1/outlier.proto\x12\ahush.v1\"\x14\n" +
-	"\x12GetProgressRequest\"\xb8\x01\n" +
+	"\x15hush/v1/outlier.proto\x12\ahush.v1\"3\n" +
+	"\x12GetProgressRequest\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x01 \x01(\bR\tisLagging\"\xeb\x01\n" +
 	"\fNodeProgress\x12O\n" +
-	"\x0ecommit_indexes\x18\x01 \x03(\v2(.hush.v1.NodeProgress.CommitIndexesEntryR\rcommitIndexes\x12\x15\n" +
-	"\x06lag_ns\x18\x02 \x01(\x03R\x05lagNs\x1a@\n" +
+	"\x0ecommit_indexes\x18\x01 \x03(\v2(.hush.v1.NodeProgress.CommitIndexesEntryR\rcommitIndexes\x12&\n" +
+	"\x0fresponse_lag_ns\x18\x02 \x01(\x03R\rresponseLagNs\x12 \n" +
+	"\fapply_lag_ns\x18\x03 \x01(\x03R\n" +
+	"applyLagNs\x1a@\n" +
 	"\x12CommitIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012L\n" +

@@ -46,8 +46,8 @@ func (w *window) addValue(value time.Duration) {
 // classifier derives a node's Level from its lag samples. It has no clock.
 type classifier struct {
 	samples, peerLags window
-	holdEnd time.Time
-	// score rises by 1 with each sample at which the node is an outlier, and otherwise falls by 1.
+	holdEnd           time.Time
+	// score rises by 1 with each sample at which the node is an outlier, and falls by 1 with each without lag.
 	score int
 }
 
@@ -68,7 +68,7 @@ func (c *classifier) addSample(now time.Time, sample, peerLag time.Duration) Lev
 		c.score = min(c.score+1, 2*ejectionScore)
 	case peerLag >= max(minOutlierLag, lag): // A peer is now the worse choice.
 		c.holdEnd, c.score = now, 0
-	default:
+	case lag <= minOutlierLag:
 		c.score = max(c.score-1, 0)
 	}
 	switch {

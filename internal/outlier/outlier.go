@@ -1,10 +1,11 @@
 // Package outlier makes a node that is much slower than its peers leave its work to them. Such a node
 // answers probes, so no failure detector suspects it, and yet every round would wait for it.
 //
-// A node's lag is the time from a timer's deadline until one of two peers has told it its commit
-// indexes, and it has applied them. That includes its scheduling delay, its links, its log's syncs and
-// its state machines, and a slow peer does not add to it. Only a comparison of lags makes an outlier,
-// so an overload of all nodes moves no work. No safety property depends on this package.
+// At a timer's deadline, a node asks two peers for their commit indexes. Its response lag ends with the
+// first answer, and so covers its scheduling delay and its links. Its apply lag ends once it has applied
+// those indexes, and also covers its syncs and state machines. The two are compared separately, because
+// a leader with a slow link gives its followers an apply lag too. Only a comparison with both peers makes
+// an outlier, so an overload of all nodes moves no work. No safety property depends on this package.
 package outlier
 
 import (
@@ -30,6 +31,10 @@ const (
 	peerCount = 2
 	// sampleInterval is a mean. Intervals are random, so that samples fall in every phase of a round.
 	sampleInterval = 200 * time.Millisecond
+	// idleSampleDivisor reduces the rate, and so the CPU cost, while neither this node nor a peer lags.
+	idleSampleDivisor = 4
+	// tickInterval is that of the node's other periodic tasks, whose wake-ups a sample shares.
+	tickInterval = 50 * time.Millisecond
 	// peerTimeout is how long after its last answer a peer counts as unreachable.
 	peerTimeout       = 1500 * time.Millisecond
 	applyPollInterval = 2 * time.Millisecond
@@ -50,16 +55,18 @@ type Config struct {
 // Detector keeps one node's Level.
 type Detector struct {
 	hushpb.UnimplementedOutlierServer
-	config Config
-	level  atomic.Int32
-	lag    atomic.Int64
-	calls  sync.WaitGroup
+	config                Config
+	level                 atomic.Int32
+	responseLag, applyLag atomic.Int64
+	calls                 sync.WaitGroup
+	// isPeerLagging requests a sample in the next interval.
+	isPeerLagging atomic.Bool
 	// peerReports holds each peer's last answer, or nil.
 	peerReports [peerCount]atomic.Pointer[peerReport]
 }
 
 type peerReport struct {
-	lag      time.Duration
+	*hushpb.NodeProgress
 	received time.Time
 }
 
@@ -78,8 +85,11 @@ func NewDetector(config Config) *Detector {
 func (d *Detector) GetLevel() Level { return Level(d.level.Load()) }
 
 // GetProgress implements hushpb.OutlierServer.
-func (d *Detector) GetProgress(context.Context, *hushpb.GetProgressRequest) (*hushpb.NodeProgress, error) {
-	progress := &hushpb.NodeProgress{LagNs: d.lag.Load(), CommitIndexes: map[string]uint64{}}
+func (d *Detector) GetProgress(_ context.Context, request *hushpb.GetProgressRequest) (*hushpb.NodeProgress, error) {
+	if request.IsLagging {
+		d.isPeerLagging.Store(true)
+	}
+	progress := &hushpb.NodeProgress{ResponseLagNs: d.responseLag.Load(), ApplyLagNs: d.applyLag.Load(), CommitIndexes: map[string]uint64{}}
 	for _, status := range d.config.Replicas.Statuses() {
 		progress.CommitIndexes[status.Name] = status.CommitIndex
 	}
@@ -89,71 +99,92 @@ func (d *Detector) GetProgress(context.Context, *hushpb.GetProgressRequest) (*hu
 // Run samples the lag and applies the level until ctx ends.
 func (d *Detector) Run(ctx context.Context) error {
 	defer d.calls.Wait()
-	var samples classifier
-	for deadline := time.Now(); notify.Sleep(ctx, time.Until(deadline)) == nil; {
-		d.waitForPeerProgress(ctx, deadline.Add(maxLag))
-		now, peerLag := time.Now(), d.findPeerLag()
-		level := samples.addSample(now, now.Sub(deadline), peerLag)
-		d.lag.Store(int64(samples.computeLag()))
+	var response, apply classifier
+	deadline, isLagging := time.Now(), false
+	for intervalIndex := 0; ; intervalIndex++ {
+		deadline = drawDeadline(deadline)
+		if notify.Sleep(ctx, time.Until(deadline)) != nil {
+			return nil
+		}
+		if !d.isPeerLagging.Swap(false) && !isLagging && intervalIndex%idleSampleDivisor != 0 {
+			continue
+		}
+		progress := d.fetchFirstProgress(ctx, deadline.Add(maxLag), &hushpb.GetProgressRequest{IsLagging: isLagging})
+		responseSample := time.Since(deadline)
+		d.waitUntilApplied(progress.GetCommitIndexes(), deadline.Add(maxLag))
+		now := time.Now()
+		peerResponseLag, peerApplyLag := d.findPeerLags()
+		level := max(response.addSample(now, responseSample, peerResponseLag), apply.addSample(now, now.Sub(deadline), peerApplyLag))
+		isLagging = max(now.Sub(deadline), apply.computeLag()) > minOutlierLag || level == LevelEjected
+		d.responseLag.Store(int64(response.computeLag()))
+		d.applyLag.Store(int64(apply.computeLag()))
 		if Level(d.level.Swap(int32(level))) != level {
-			d.config.Logger.Warn("outlier level changed", "outlier_level", level, "lag", samples.computeLag(), "peer_lag", peerLag)
+			d.config.Logger.Warn("outlier level changed", "outlier_level", level,
+				"response_lag", response.computeLag(), "peer_response_lag", peerResponseLag, "apply_lag", apply.computeLag(), "peer_apply_lag", peerApplyLag)
 			d.config.Server.SetAvoided(level != LevelNormal)
 		}
 		if level != LevelNormal {
 			d.config.Replicas.TransferLeaderships()
 		}
-		if deadline = deadline.Add(sampleInterval/2 + rand.N(sampleInterval)); deadline.Before(now) {
-			deadline = now
-		}
 	}
-	return nil
 }
 
-// waitForPeerProgress returns once this node has applied the commit indexes of the first peer to answer,
-// or at deadline. It returns at once if there are too few peers for a comparison.
-func (d *Detector) waitForPeerProgress(ctx context.Context, deadline time.Time) {
+// drawDeadline returns a future tick, on average sampleInterval after previous.
+func drawDeadline(previous time.Time) time.Time {
+	remaining := max(sampleInterval/2+rand.N(sampleInterval)-time.Since(previous), 0)
+	return time.Now().Add(remaining.Truncate(tickInterval) + notify.ComputeTickDelay(tickInterval))
+}
+
+// fetchFirstProgress returns the first answer of a peer, or nil at deadline or if there are too few peers.
+// The other call continues, and updates peerReports.
+func (d *Detector) fetchFirstProgress(ctx context.Context, deadline time.Time, request *hushpb.GetProgressRequest) *hushpb.NodeProgress {
 	nodeNames := transport.PreferNode(d.config.ListNodes(), d.config.Pool.NodeName)
 	if len(nodeNames) <= peerCount {
-		return
+		return nil
 	}
 	answers := make(chan *hushpb.NodeProgress, peerCount)
 	for index, name := range nodeNames[1:][:peerCount] {
 		d.calls.Go(func() {
-			if progress, err := d.fetchProgress(ctx, name); err == nil {
-				d.peerReports[index].Store(&peerReport{time.Duration(progress.LagNs), time.Now()})
+			if progress, err := d.fetchProgress(ctx, name, request); err == nil {
+				d.peerReports[index].Store(&peerReport{progress, time.Now()})
 				answers <- progress
 			}
 		})
 	}
-	waitContext, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
 	select {
 	case progress := <-answers:
-		isBehind := func(status replica.Status) bool { return status.AppliedIndex < progress.CommitIndexes[status.Name] }
-		for slices.ContainsFunc(d.config.Replicas.Statuses(), isBehind) && waitContext.Err() == nil {
-			time.Sleep(applyPollInterval)
-		}
-	case <-waitContext.Done():
+		return progress
+	case <-time.After(time.Until(deadline)):
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+func (d *Detector) waitUntilApplied(commitIndexes map[string]uint64, deadline time.Time) {
+	isBehind := func(status replica.Status) bool { return status.AppliedIndex < commitIndexes[status.Name] }
+	for slices.ContainsFunc(d.config.Replicas.Statuses(), isBehind) && time.Now().Before(deadline) {
+		time.Sleep(applyPollInterval)
 	}
 }
 
-func (d *Detector) fetchProgress(ctx context.Context, nodeName string) (*hushpb.NodeProgress, error) {
+func (d *Detector) fetchProgress(ctx context.Context, nodeName string, request *hushpb.GetProgressRequest) (*hushpb.NodeProgress, error) {
 	connection, err := d.config.Pool.Dial(nodeName)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	return hushpb.NewOutlierClient(connection).GetProgress(ctx, new(hushpb.GetProgressRequest))
+	return hushpb.NewOutlierClient(connection).GetProgress(ctx, request)
 }
 
-func (d *Detector) findPeerLag() (lag time.Duration) {
+// findPeerLags returns the greatest lags of the peers, or maxLag if one is unreachable.
+func (d *Detector) findPeerLags() (responseLag, applyLag time.Duration) {
 	for index := range d.peerReports {
 		report := d.peerReports[index].Load()
 		if report == nil || time.Since(report.received) > peerTimeout {
-			return maxLag
+			return maxLag, maxLag
 		}
-		lag = max(lag, report.lag)
+		responseLag, applyLag = max(responseLag, time.Duration(report.ResponseLagNs)), max(applyLag, time.Duration(report.ApplyLagNs))
 	}
-	return lag
+	return responseLag, applyLag
 }

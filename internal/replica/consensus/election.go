@@ -17,6 +17,8 @@ type election struct {
 	// syncTicks is the duration of the last sync, rounded down. It is 0 on a healthy disk. An election
 	// takes several syncs in sequence, so a timeout that ignored it would interrupt every one.
 	syncTicks int
+	// forcedTransferTick is when the target of TransferLeadership campaigns even if it has not caught up.
+	forcedTransferTick int
 }
 
 // resetElectionTimer backs off linearly, so that an election completes even if a sync exceeds the base timeout.
@@ -33,6 +35,11 @@ func (n *Node) tickElection() {
 		if len(n.pendingWrites) > 0 && n.now-n.writeProgressTick >= stalledWriteTicks+2*n.syncTicks {
 			n.transferLeadership(n.getMatchIndex(n.id) + 1)
 		}
+		// Over a slow link, the target may never receive the whole log. The followers can elect it without the
+		// uncommitted entries, whose proposers retry them.
+		if status := n.raft.BasicStatus(); n.now == n.forcedTransferTick && status.LeadTransferee != raft.None {
+			n.deliverMessages(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id, To: &status.LeadTransferee, Term: new(status.GetTerm())})
+		}
 		return
 	}
 	if n.now-n.timerStartTick >= leaseTicks {
@@ -46,7 +53,12 @@ func (n *Node) tickElection() {
 
 // TransferLeadership starts a transfer to the most current active voter. It returns false if this replica is not
 // the leader or there is no such voter.
-func (n *Node) TransferLeadership() bool { return n.isLeader() && n.transferLeadership(1) }
+func (n *Node) TransferLeadership() bool {
+	if n.raft.BasicStatus().LeadTransferee == raft.None {
+		n.forcedTransferTick = n.now + transferCatchUpTicks
+	}
+	return n.isLeader() && n.transferLeadership(1)
+}
 
 func (n *Node) transferLeadership(minMatchIndex uint64) bool {
 	target, desired := raft.None, n.config.Members()

@@ -36,6 +36,8 @@ const (
 	skipTermTicks       = 20 // recovery waits this long for every member before it forces an election
 	maxReadyLagTicks    = 10
 	refreshFloorTicks   = 40
+
+	transferCatchUpTicks = 6 // a leader waits this long for its successor to catch up
 )
 
 // Flow control limits.

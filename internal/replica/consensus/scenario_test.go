@@ -94,6 +94,22 @@ func TestFiveVotersRecoverOneWhileAnotherIsDown(t *testing.T) {
 	s.commitCommand(followers[1])
 }
 
+// Over a slow link, a leader's heartbeats arrive while its appends stay queued.
+func TestTransferCompletesWithoutTheLeadersAppends(t *testing.T) {
+	s, leader, followers := startScenario(1, 3)
+	s.proposeCommand(followers[0])
+	for step := range (transferCatchUpTicks + 20) * stepsPerTick {
+		if step == 2*stepsPerTick && !leader.process.node.TransferLeadership() {
+			t.Fatal("the transfer did not start")
+		}
+		s.packets = slices.DeleteFunc(s.packets, func(p packet) bool { return p.message.FromName == leader.name && p.message.IsBulk })
+		s.runStep()
+	}
+	if followers[0].process.resultCount == 0 {
+		t.Error("no successor committed the command")
+	}
+}
+
 func TestFailoverDuration(t *testing.T) {
 	var tickCounts []int
 	for seed := range uint64(200) {
