@@ -16,14 +16,13 @@ import (
 
 	"hushmarket.example/hush/internal/bench"
 	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/gctune"
 	"hushmarket.example/hush/internal/localcluster"
 )
 
 const (
 	// generatorGCPercent trades memory for fewer collections, each of which scans every member's state.
 	generatorGCPercent = 300
-	// heapSizePerMember is about the peak heap at that setting, in bytes.
-	heapSizePerMember = 200_000
 	// defaultSliceSize keeps a process within a limit of 16,384 file descriptors.
 	defaultSliceSize = 15_000
 	allSlices        = -1
@@ -177,7 +176,7 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 		}
 	}
 
-	adviseHugePages(min(len(plan.Members), defaultSliceSize) * heapSizePerMember)
+	gctune.AdviseHugePages()
 	// Beside a local cluster, the slices share two thirds of the cores, so that their bursts do not
 	// displace the servers' serial steps.
 	if o.isChild && o.inviteCode == "" && os.Getenv("GOMAXPROCS") == "" {

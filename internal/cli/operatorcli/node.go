@@ -15,6 +15,7 @@ import (
 
 	"hushmarket.example/hush/internal/cli"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/gctune"
 	"hushmarket.example/hush/internal/node/daemon"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/provision"
@@ -61,6 +62,8 @@ func newNodeRunCommand() *cobra.Command {
 			}()
 		}
 		options.LogOutput = command.ErrOrStderr()
+		gctune.AdviseHugePages()
+		gctune.FollowPeakHeap()
 		return daemon.Run(ctx, config, options)
 	})
 }
