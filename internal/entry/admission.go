@@ -29,6 +29,8 @@ type submission struct {
 	// isOnlyCopy is true while no replica can have proposed the submission.
 	isOnlyCopy bool
 	received   time.Time
+	// logged estimates when this replica's proposal reached the leader's log. It is zero without one.
+	logged time.Time
 }
 
 func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request *hushpb.Submission) {
@@ -126,9 +128,13 @@ func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
 }
 
 func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
-	sub.conn.sendReceipt(saved.SignReceipt(s.env.Network, s.env.IdentityKey), time.Now().Add(s.env.Network.RoundInterval))
+	frame, now := &hushpb.ServerFrame{Receipt: saved.SignReceipt(s.env.Network, s.env.IdentityKey)}, time.Now()
+	if !sub.logged.IsZero() {
+		frame.AdmissionAgeMs = uint32(now.Sub(sub.logged).Milliseconds())
+	}
+	sub.conn.sendReceipt(frame, now.Add(s.env.Network.RoundInterval))
 	s.metrics.receiptedOnions.Add(float64(sub.SlotCount))
-	s.metrics.receiptLatency.Observe(time.Since(sub.received).Seconds())
+	s.metrics.receiptLatency.Observe(now.Sub(sub.received).Seconds())
 }
 
 // refuseSubmission requires a cause that holds on every replica.
@@ -300,10 +306,12 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission, start time
 	for _, sub := range batch {
 		sub.Slots, sub.isOnlyCopy = nil, false
 	}
+	proposed := time.Now()
 	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
 	s.commitDelay.Store(max(int64(time.Since(start)), s.commitDelay.Load()*3/4))
+	logged := proposed.Add(time.Since(proposed) / 2)
 	sendToEach(batch, func(sub *submission) {
-		if !s.answerFromState(ctx, sub) {
+		if sub.logged = logged; !s.answerFromState(ctx, sub) {
 			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
 		}
 	})

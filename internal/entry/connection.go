@@ -94,7 +94,7 @@ func (c *connection) setIndexDeadline(deadline time.Time) {
 func (c *connection) sendIndex(frame *hushpb.ServerFrame) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.pendingCount == 0 || time.Until(c.indexDeadline) < indexFlushInterval {
+	if c.pendingCount == 0 || time.Until(c.indexDeadline) < flushInterval {
 		c.writeLocked(frame)
 		return time.Time{}
 	}
@@ -102,25 +102,26 @@ func (c *connection) sendIndex(frame *hushpb.ServerFrame) (deadline time.Time) {
 	return c.indexDeadline
 }
 
-func (c *connection) sendReceipt(receipt *hushpb.Receipt, nextReceiptTime time.Time) {
+func (c *connection) sendReceipt(frame *hushpb.ServerFrame, nextReceiptTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.receiptRound, c.nextReceiptTime = receipt.Round, nextReceiptTime
-	c.writeLocked(&hushpb.ServerFrame{Receipt: receipt})
+	c.receiptRound, c.nextReceiptTime = frame.Receipt.Round, nextReceiptTime
+	c.writeLocked(frame)
 }
 
-// sendReplies is finishSubmission, but leaves frame to the next round's receipt if that is expected before
-// deadline and no index shares the write. If isDelayed, the caller must call sendFrames at deadline.
-func (c *connection) sendReplies(frame *hushpb.ServerFrame, deadline time.Time) (isDelayed bool) {
+// sendReplies is finishSubmission, but leaves frame to the next round's receipt if that is expected within
+// maxReplyDelay and no index shares the write. The deadline is as for sendIndex.
+func (c *connection) sendReplies(frame *hushpb.ServerFrame) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	latestReceiptTime := c.nextReceiptTime.Add(receiptJitter)
-	isDelayed = len(c.unsent) == 0 && c.receiptRound == frame.Replies.Round && latestReceiptTime.Before(deadline) && time.Until(latestReceiptTime) > 0
-	if c.unsent = append(c.unsent, frame); !isDelayed {
-		c.writeLocked()
+	defer c.finishLocked()
+	deadline = c.nextReceiptTime.Add(receiptJitter)
+	if delay := time.Until(deadline); len(c.unsent) > 0 || c.receiptRound != frame.Replies.Round || delay < flushInterval || delay > maxReplyDelay {
+		c.writeLocked(frame)
+		return time.Time{}
 	}
-	c.finishLocked()
-	return isDelayed
+	c.unsent = append(c.unsent, frame)
+	return deadline
 }
 
 func (c *connection) writeLocked(frames ...*hushpb.ServerFrame) {

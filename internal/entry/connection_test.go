@@ -105,7 +105,7 @@ func TestIndexSharesAWriteOnlyBeforeItsDeadline(t *testing.T) {
 	index, replies := &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{}}}, &hushpb.ServerFrame{Replies: &hushpb.Replies{Round: 7}}
 	synctest.Test(t, func(t *testing.T) {
 		early, late, idle, undelayed := newPipeConnection(t), newPipeConnection(t), newPipeConnection(t), newPipeConnection(t)
-		connections, delayed := []*connection{early, late, idle, undelayed}, new(delayedIndexes)
+		connections, flushes := []*connection{early, late, idle, undelayed}, new(flushSchedule)
 		for _, conn := range connections {
 			if conn != idle {
 				_ = conn.startSubmission()
@@ -113,7 +113,7 @@ func TestIndexSharesAWriteOnlyBeforeItsDeadline(t *testing.T) {
 			if conn != undelayed {
 				conn.setIndexDeadline(time.Now().Add(indexDelay))
 			}
-			delayed.sendIndex(conn, index)
+			flushes.scheduleFlush(conn, conn.sendIndex(index))
 		}
 		expectWriteCounts := func(expected ...int) {
 			t.Helper()
@@ -126,15 +126,13 @@ func TestIndexSharesAWriteOnlyBeforeItsDeadline(t *testing.T) {
 				conn.mutex.Unlock()
 			}
 		}
-		go delayed.flushAtDeadlines(t.Context())
-		time.Sleep(indexDelay - 2*indexFlushInterval)
+		time.Sleep(indexDelay - 2*flushInterval)
 		expectWriteCounts(0, 0, 1, 1)
 		early.finishSubmission(replies)
-		time.Sleep(2 * indexFlushInterval)
+		time.Sleep(2 * flushInterval)
 		expectWriteCounts(1, 1, 1, 1)
 		expectFrames(t, early, index, replies)
 		expectFrames(t, late, index)
-		time.Sleep(indexFlushInterval)
 	})
 }
 
@@ -154,23 +152,23 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			conn, expected := newPipeConnection(t), []*hushpb.ServerFrame{{Receipt: &hushpb.Receipt{Round: test.receiptRound}}}
 			_ = conn.startSubmission()
-			conn.sendReceipt(expected[0].Receipt, time.Now().Add(test.untilNextReceipt))
+			conn.sendReceipt(expected[0], time.Now().Add(test.untilNextReceipt))
 			if test.hasIndex {
 				expected = append(expected, &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{}}})
 				conn.setIndexDeadline(time.Now().Add(time.Second))
 				conn.sendIndex(expected[1])
 			}
-			delayed := (&laneResult{round: 7}).sendReplies([]replyRecipient{{conn: conn}}, time.Now().Add(maxReplyDelay))
-			next := &hushpb.Receipt{Round: test.receiptRound + 1}
+			deadline := conn.sendReplies(replies)
+			next := &hushpb.ServerFrame{Receipt: &hushpb.Receipt{Round: test.receiptRound + 1}}
 			conn.sendReceipt(next, time.Time{})
 			expectedWriteCount := 3
 			if test.isDelayed {
 				expectedWriteCount = 2
 			}
-			if writeCount := conn.link.(*pipeLink).writeCount; writeCount != expectedWriteCount || slices.Contains(delayed, conn) != test.isDelayed {
-				t.Errorf("%s: %d writes and %d delayed connections, expected %d writes", name, writeCount, len(delayed), expectedWriteCount)
+			if writeCount := conn.link.(*pipeLink).writeCount; writeCount != expectedWriteCount || deadline.IsZero() == test.isDelayed {
+				t.Errorf("%s: %d writes and deadline %v, expected %d writes", name, writeCount, deadline, expectedWriteCount)
 			}
-			expectFrames(t, conn, append(expected, replies, &hushpb.ServerFrame{Receipt: next})...)
+			expectFrames(t, conn, append(expected, replies, next)...)
 		})
 	}
 }

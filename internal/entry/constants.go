@@ -80,12 +80,12 @@ const (
 	directoriesPerFrame = 64
 	// recipientsPerTask is the number of writes that justifies another thread.
 	recipientsPerTask = 128
-	// indexFlushInterval is how often delayed indexes are checked against their deadlines.
-	indexFlushInterval = 20 * time.Millisecond
+	// flushInterval is the resolution of the deadlines of delayed frames.
+	flushInterval = 20 * time.Millisecond
 	// maxReplyDelay is how long replies may wait to share a write with a receipt.
-	maxReplyDelay = 200 * time.Millisecond
+	maxReplyDelay = 220 * time.Millisecond
 	// receiptJitter is how much more than a round interval two receipts of a member are normally apart.
-	receiptJitter = 50 * time.Millisecond
+	receiptJitter = 70 * time.Millisecond
 
 	framesPerSecond = 50
 	frameBurst      = 200

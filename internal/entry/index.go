@@ -3,9 +3,7 @@ package entry
 import (
 	"context"
 	"math/bits"
-	"slices"
 	"sync"
-	"time"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
@@ -54,7 +52,6 @@ func (s *Shard) subscribeToIndex(ctx context.Context, conn *connection, request 
 func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *hushpb.WatchDecisionsResponse) {
 	indexes := newRoundIndexes(decided, response)
 	s.indexes.addRound(indexes)
-	delayed := new(delayedIndexes)
 	sendToEach(s.members.listConnections(), func(conn *connection) {
 		subscription := &conn.subscription
 		subscription.mutex.Lock()
@@ -64,51 +61,13 @@ func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *
 				subscription.nextRound = decided.PreviousRound + 1
 			}
 			if frame := subscription.advanceLocked(indexes); frame != nil {
-				delayed.sendIndex(conn, frame)
+				s.flushes.scheduleFlush(conn, conn.sendIndex(frame))
 			} else if request.Foreground {
 				conn.sendFrames(indexes.broadcastFrame)
 			}
 			s.startCatchUpLocked(ctx, conn, decided.Round)
 		}
 	})
-	s.workers.Go(func() { delayed.flushAtDeadlines(ctx) })
-}
-
-// delayedIndexes lists the connections on which one round's index waits to share a write, and so a
-// packet, with replies or a receipt.
-type delayedIndexes struct {
-	mutex   sync.Mutex
-	entries []delayedIndex
-}
-
-type delayedIndex struct {
-	conn     *connection
-	deadline time.Time
-}
-
-func (d *delayedIndexes) sendIndex(conn *connection, frame *hushpb.ServerFrame) {
-	if deadline := conn.sendIndex(frame); !deadline.IsZero() {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.entries = append(d.entries, delayedIndex{conn, deadline})
-	}
-}
-
-// flushAtDeadlines follows the last call of sendIndex.
-func (d *delayedIndexes) flushAtDeadlines(ctx context.Context) {
-	for len(d.entries) > 0 && ctx.Err() == nil {
-		var due []*connection
-		nextFlushTime := time.Now().Add(indexFlushInterval)
-		d.entries = slices.DeleteFunc(d.entries, func(entry delayedIndex) bool {
-			isDue := entry.deadline.Before(nextFlushTime)
-			if isDue {
-				due = append(due, entry.conn)
-			}
-			return isDue
-		})
-		sendToEach(due, func(conn *connection) { conn.sendFrames() })
-		time.Sleep(time.Until(nextFlushTime))
-	}
 }
 
 func (s *Shard) startCatchUpLocked(ctx context.Context, conn *connection, decidedRound uint64) {

@@ -12,7 +12,6 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/notify"
 )
 
 // liveRound is one replica's unreplicated state of a round.
@@ -45,19 +44,6 @@ type laneResult struct {
 	decisions     []*hushpb.Signed
 	// replies has one element for each of the lane's onions, or none.
 	replies [][]byte
-}
-
-// sendReplies returns the connections on which sendFrames must be called at deadline.
-func (r *laneResult) sendReplies(recipients []replyRecipient, deadline time.Time) (delayed []*connection) {
-	var mutex sync.Mutex
-	sendToEach(recipients, func(recipient replyRecipient) {
-		if recipient.conn.sendReplies(r.buildFrame(recipient), deadline) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			delayed = append(delayed, recipient.conn)
-		}
-	})
-	return delayed
 }
 
 func (r *laneResult) buildFrame(recipient replyRecipient) *hushpb.ServerFrame {
@@ -95,14 +81,13 @@ func (s *Shard) startReplyPass(ctx context.Context, round *liveRound, laneIndex 
 			if err != nil {
 				return
 			}
-			deadline := time.Now().Add(maxReplyDelay)
-			delayed := result.sendReplies(round.setResult(laneIndex, result), deadline)
+			sendToEach(round.setResult(laneIndex, result), func(recipient replyRecipient) {
+				s.flushes.scheduleFlush(recipient.conn, recipient.conn.sendReplies(result.buildFrame(recipient)))
+			})
 			if laneIndex == s.getLane() {
 				s.load.finishRound(result.round, result.decisionDelay, s.measureAge(result.round))
 				s.sealSignal.Broadcast()
 			}
-			_ = notify.Sleep(ctx, time.Until(deadline))
-			sendToEach(delayed, func(conn *connection) { conn.sendFrames() })
 		})
 	})
 }

@@ -38,6 +38,7 @@ type Shard struct {
 	indexes   *indexCache
 	joins     *joinForwarder
 	members   memberTable
+	flushes   flushSchedule
 	poller    netpoll.Poller
 	// hasRecovered is true once the state includes everything committed before this replica started.
 	hasRecovered atomic.Bool
