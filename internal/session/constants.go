@@ -35,9 +35,9 @@ const (
 
 	minFillAllowance    = 6 * time.Millisecond
 	initialFillDuration = 20 * time.Millisecond
-	minSendAllowance    = 10 * time.Millisecond
+	minSendAllowance    = 5 * time.Millisecond
 	// sendSpread is the fraction of a round over which members' submissions are spread.
-	sendSpread = 0.45
+	sendSpread = 0.5
 	// stallThreshold is the lateness of a send from which its fill has presumably not run either.
 	stallThreshold = 5 * time.Millisecond
 

@@ -43,6 +43,8 @@ func (d *frameDecoder) decodeFrame(body []byte) (*hushpb.ServerFrame, error) {
 			frame.Replies = d.decodeReplies(reader.readMessage())
 		case 10<<3 | wireVarint:
 			frame.SlotAllowance = uint32(reader.readVarint())
+		case 12<<3 | wireVarint:
+			frame.AdmissionAgeMs = uint32(reader.readVarint())
 		default:
 			reader.abortDecoding()
 		}

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
@@ -40,7 +41,7 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 		s.clock.addSample(frame.Pong.UnixNs, sent, readMonotonic())
 	}
 	if frame.Receipt != nil {
-		if err := s.handleReceipt(frame.Receipt); err != nil {
+		if err := s.handleReceipt(frame.Receipt, time.Duration(frame.AdmissionAgeMs)*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -101,7 +102,7 @@ func parseReceiptRoot(network *directory.Network, signed *hushpb.Signed) (*hushp
 	return root, network.Verify(directory.Entry, signed, root)
 }
 
-func (s *Session) handleReceipt(proof *hushpb.Receipt) error {
+func (s *Session) handleReceipt(proof *hushpb.Receipt, admissionAge time.Duration) error {
 	pending := s.findSubmission(proof.Round)
 	if pending == nil || pending.hasReceipt {
 		return nil
@@ -114,7 +115,7 @@ func (s *Session) handleReceipt(proof *hushpb.Receipt) error {
 		return err
 	}
 	pending.hasReceipt = true
-	s.sampleAnswerDelay(pending)
+	s.sampleAnswerDelay(pending, admissionAge)
 	s.suspicionTimeout -= (s.suspicionTimeout - minSuspicionTimeout) / 8
 	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt}
 	s.dispatcher.deferCall(func() error { return s.config.Handler.HandleReceipt(receipt) })
@@ -124,10 +125,12 @@ func (s *Session) handleReceipt(proof *hushpb.Receipt) error {
 	return nil
 }
 
-func (s *Session) sampleAnswerDelay(answered *submission) {
+func (s *Session) sampleAnswerDelay(answered *submission, admissionAge time.Duration) {
 	if !answered.isDelayedByFailover {
 		// The send lead is bounded, so a larger sample would only lengthen the decay.
-		s.timing.answerDelay.addSample(min(readMonotonic()-answered.sendAt, s.clock.estimateRoundTrip()+s.network.RoundInterval))
+		delay, maxDelay := readMonotonic()-answered.sendAt, s.clock.estimateRoundTrip()+s.network.RoundInterval
+		s.timing.answerDelay.addSample(min(delay, maxDelay))
+		s.timing.admissionDelay.addSample(min(max(delay-admissionAge, 0), maxDelay))
 	}
 }
 
@@ -146,7 +149,7 @@ func (s *Session) handleRefusal(refusal *hushpb.Refusal) error {
 		}
 	} else if !pending.hasReceipt {
 		kind = OutcomeRefused
-		s.sampleAnswerDelay(pending)
+		s.sampleAnswerDelay(pending, 0)
 	}
 	s.finishSubmissions(kind, func(round uint64) bool { return round == refusal.Round })
 	return nil

@@ -25,8 +25,8 @@ type timing struct {
 	roundInterval time.Duration
 	// spreadPosition is this session's share of the spread, from 0 to 1.
 	spreadPosition float64
-	// answerDelay runs from plan.sendAt to the receipt or the refusal.
-	answerDelay delayEstimate
+	// answerDelay runs from plan.sendAt to the receipt or the refusal, and admissionDelay only to the shard's log.
+	answerDelay, admissionDelay delayEstimate
 	// queueDelay runs from plan.fillAt to the call of FillSlots.
 	queueDelay delayEstimate
 	// fillDuration is the running time of the FillSlots calls that returned slots. Until the first, it
@@ -36,14 +36,15 @@ type timing struct {
 }
 
 func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) timing {
-	return timing{roundInterval: roundInterval, spreadPosition: rand.Float64(), answerDelay: delayEstimate(roundInterval / 10), sharedFillDuration: sharedFillDuration}
+	initialDelay := delayEstimate(roundInterval / 10)
+	return timing{roundInterval: roundInterval, spreadPosition: rand.Float64(), answerDelay: initialDelay, admissionDelay: initialDelay, sharedFillDuration: sharedFillDuration}
 }
 
-// computeSendLead takes the greater of the session's offset in the spread and its answerDelay. With their
+// computeSendLead takes the greater of the session's offset in the spread and its admissionDelay. With their
 // sum, slow receipts would move all members into the previous round's mixing, and so stay slow.
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	spreadOffset := time.Duration(t.spreadPosition * sendSpread * float64(t.roundInterval))
-	return minSendAllowance + roundTrip + min(max(spreadOffset, time.Duration(t.answerDelay)-roundTrip), t.roundInterval)
+	return minSendAllowance + roundTrip + min(max(spreadOffset, time.Duration(t.admissionDelay)-roundTrip), t.roundInterval)
 }
 
 // computeIndexDelay returns how long after reading a submission the entry may delay an index. Under load,
@@ -54,11 +55,11 @@ func (t *timing) computeIndexDelay(untilNextSend, roundTrip time.Duration) time.
 	return max(untilNextSend-margin, 0).Truncate(t.roundInterval / 20)
 }
 
-// planSteps prepares shortly before the fill. Any earlier, a process with many sessions would take
-// cores from the previous round's index.
+// planSteps prepares while the previous round is mixed. During the spread, a process with many sessions
+// needs its cores for sends and replies.
 func (t *timing) planSteps(round uint64, now, sendAt instant) plan {
 	allowance := min(minFillAllowance+time.Duration(t.queueDelay+t.getFillDuration())*5/4, t.roundInterval*3/4)
-	return plan{round: round, prepareAt: sendAt - t.roundInterval/12 - rand.N(t.roundInterval/8), fillAt: max(sendAt-allowance, now), sendAt: sendAt}
+	return plan{round: round, prepareAt: sendAt - t.roundInterval*2/5 - rand.N(t.roundInterval/16), fillAt: max(sendAt-allowance, now), sendAt: sendAt}
 }
 
 func (t *timing) getFillDuration() delayEstimate {

@@ -6,9 +6,9 @@ import (
 )
 
 func TestSendLeadRecoversWithinFiveRoundsOfAnOverload(t *testing.T) {
-	timing := timing{roundInterval: time.Second, answerDelay: delayEstimate(4 * time.Second)}
+	timing := timing{roundInterval: time.Second, admissionDelay: delayEstimate(4 * time.Second)}
 	for range 5 {
-		timing.answerDelay.addSample(20 * time.Millisecond)
+		timing.admissionDelay.addSample(20 * time.Millisecond)
 	}
 	if lead := timing.computeSendLead(0); lead > timing.roundInterval/2 {
 		t.Errorf("the send lead is %v, expected at most half a round", lead)
@@ -18,13 +18,13 @@ func TestSendLeadRecoversWithinFiveRoundsOfAnOverload(t *testing.T) {
 func TestSlowReceiptsMoveOnlyTheSendsThatWouldBeLate(t *testing.T) {
 	const ms = time.Millisecond
 	for _, test := range []struct {
-		spreadPosition                   float64
-		roundTrip, answerDelay, expected time.Duration
+		spreadPosition                      float64
+		roundTrip, admissionDelay, expected time.Duration
 	}{
-		{1, 0, 20 * ms, 235 * ms}, {1, 0, 150 * ms, 235 * ms}, {1, 0, 300 * ms, 310 * ms},
-		{0, 0, 20 * ms, 30 * ms}, {0, 0, 150 * ms, 160 * ms}, {1, 300 * ms, 320 * ms, 535 * ms},
+		{1, 0, 20 * ms, 255 * ms}, {1, 0, 150 * ms, 255 * ms}, {1, 0, 300 * ms, 305 * ms},
+		{0, 0, 20 * ms, 25 * ms}, {0, 0, 150 * ms, 155 * ms}, {1, 300 * ms, 320 * ms, 555 * ms},
 	} {
-		steps := timing{roundInterval: 500 * ms, spreadPosition: test.spreadPosition, answerDelay: delayEstimate(test.answerDelay)}
+		steps := timing{roundInterval: 500 * ms, spreadPosition: test.spreadPosition, admissionDelay: delayEstimate(test.admissionDelay)}
 		if actual := steps.computeSendLead(test.roundTrip); actual != test.expected {
 			t.Errorf("%+v: send lead is %v", test, actual)
 		}
