@@ -19,6 +19,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Raft group {{ $labels.raft_group }} has no leader."}
+      - alert: HushNodeSlow
+        expr: hush_outlier_level > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is much slower than its peers, which do its work. Check its CPU, disk and link."}
       - alert: HushNodeDown
         expr: up{job="hush"} == 0
         for: 2m

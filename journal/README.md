@@ -19,6 +19,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | --- | --- |
 | [round-dataflow](round-dataflow.md) | Carrying a round as a graph of pure tasks that consumers fetch |
 | [failure-detection](failure-detection.md) | Detecting simultaneous failures in parallel, and replicas that lag |
+| [slow-replica](slow-replica.md) | Moving work off a slow node, and where a failover's time goes |
 | [entry-admission](entry-admission.md) | Receipts, true refusals, and shards that lost their log |
 | [entry-overload](entry-overload.md) | A capacity controller that distinguishes overload from a failover |
 | [mailbox-storage](mailbox-storage.md) | The layout of records in Pebble |
