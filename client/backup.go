@@ -41,7 +41,7 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 		return err
 	}
 	for _, item := range items {
-		if _, err := encrypted.Write(store.Encode(&item)); err != nil {
+		if _, err := encrypted.Write(store.Encode(item)); err != nil {
 			return err
 		}
 	}

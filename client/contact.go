@@ -159,7 +159,7 @@ func (c *Client) encryptForContact(contact *contactRecord, plaintext []byte) (ci
 		contact.Sessions, err = contact.Sessions.Initiate(c.getParties(contact), contact.IdentityKey)
 	}
 	if err == nil {
-		contact.Sessions, ciphertext, err = contact.Sessions.Encrypt(c.getParties(contact), plaintext)
+		contact.Sessions, ciphertext, err = contact.Sessions.Encrypt(plaintext)
 	}
 	if err != nil {
 		c.stopClient(fmt.Errorf("the profile is corrupt: %w", err))

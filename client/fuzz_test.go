@@ -65,7 +65,7 @@ func FuzzPayload(f *testing.F) {
 		payload, _ := hushpb.Unmarshal[hushpb.Payload](encoded)
 		testutil.PanicOnError(sender.updateContact(id, func(conversation *conversationRecord) error {
 			contact := conversation.Contact
-			_, initial, err := testutil.RequireValue(contact.Sessions.Initiate(sender.getParties(contact), body.PreKey)).Encrypt(sender.getParties(contact), encoded)
+			_, initial, err := testutil.RequireValue(contact.Sessions.Initiate(sender.getParties(contact), body.PreKey)).Encrypt(encoded)
 			for destination, envelope := range map[route][]byte{
 				{Kind: routeContact, Key: contact.SendingKey}:                            sender.encryptForContact(contact, encoded),
 				{Kind: routeSnapshot, Key: sender.getGroup(groupID).state.Key}:           sender.signPost(groupID, sender, encoded),

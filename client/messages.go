@@ -23,13 +23,13 @@ type messageRecord struct {
 	Author             [32]byte
 	Content            franking.Content
 	State              MessageState
-	ReplyTo            identifier
+	ReplyTo            identifier `cbor:",omitzero"`
 	TimeMs             int64
 	Round              uint64
 	Tag                []byte
-	IsUnread           bool
-	TimerSeconds       uint32
-	ExpiryMs           int64
+	IsUnread           bool   `cbor:",omitzero"`
+	TimerSeconds       uint32 `cbor:",omitzero"`
+	ExpiryMs           int64  `cbor:",omitzero"`
 
 	// evidence is set on a new incoming message.
 	evidence []byte
@@ -57,7 +57,7 @@ func (c *Client) loadAuthor(conversationID identifier, memberKey [32]byte) (auth
 }
 
 func (c *Client) putAuthor(conversationID identifier, memberKey [32]byte, author authorRecord) {
-	c.store.Put(tableAuthors.buildKey(conversationID[:], memberKey[:]), store.Encode(&author))
+	c.store.Put(tableAuthors.buildKey(conversationID[:], memberKey[:]), store.Encode(author))
 }
 
 // insertText adds a text to the history in its author's order. It never waits for an earlier message.

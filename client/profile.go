@@ -123,7 +123,7 @@ func (c *Client) DismissNotice(noticeID string) error {
 // addNotice replaces any notice of the same kind and conversation, which bounds their number.
 func (c *Client) addNotice(kind NoticeKind, conversationID identifier, at time.Time) {
 	id := deriveIdentifier(append(conversationID[:], kind...))
-	c.store.Put(tableNotices.buildKey(id[:]), store.Encode(&Notice{id.String(), kind, conversationID.String(), at}))
+	c.store.Put(tableNotices.buildKey(id[:]), store.Encode(Notice{id.String(), kind, conversationID.String(), at}))
 	c.saveRecord(&c.progress)
 	c.emitEvent(Event{Kind: EventNotices})
 }

@@ -37,7 +37,7 @@ func (c *Client) receiveRecord(r *reader, mailbox channel.Mailbox, stored *onion
 		return
 	}
 	digest := fragment.ComputeDigest()
-	putTransient(c, r.buildFragmentKey(tableFragments, fragment, digest), stored.Round, &fragment)
+	putTransient(c, r.buildFragmentKey(tableFragments, fragment, digest), stored.Round, fragment)
 	waitingPrefix := r.buildFragmentKey(tableHeads, fragment, digest)
 	waitingHeads := listValues[transientValue[headRecord]](c, waitingPrefix)
 	c.deletePrefix(waitingPrefix)
@@ -66,7 +66,7 @@ func (c *Client) assembleEnvelope(r *reader, head headRecord, round uint64) {
 		return findTransient[channel.Fragment](c, key)
 	})
 	if missing != nil {
-		putTransient(c, append(r.buildFragmentKey(tableHeads, head.Fragment, *missing), head.WriteID[:]...), head.Round, &head)
+		putTransient(c, append(r.buildFragmentKey(tableHeads, head.Fragment, *missing), head.WriteID[:]...), head.Round, head)
 		return
 	}
 	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round}
@@ -105,7 +105,7 @@ func (c *Client) isReceived(id identifier) bool {
 }
 
 func (c *Client) markReceived(id identifier) {
-	putTransient(c, tableReceived.buildKey(id[:]), c.getCurrentRound(), &emptyRecord{})
+	putTransient(c, tableReceived.buildKey(id[:]), c.getCurrentRound(), true)
 }
 
 // verifyContent is the only source of incoming messages, and so enforces I1. It returns nil unless

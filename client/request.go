@@ -95,7 +95,7 @@ func (c *Client) getRequest(requestID string) (*messageRecord, requestRecord, er
 func (c *Client) putRequest(message *messageRecord, request requestRecord) {
 	c.deleteRequests(buildRequestKey(message))
 	request.MessageID = message.ID
-	c.store.Put(buildRequestKey(message), store.Encode(&request))
+	c.store.Put(buildRequestKey(message), store.Encode(request))
 	c.requestCount++
 }
 

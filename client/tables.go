@@ -44,7 +44,7 @@ const (
 	tableIdleCursors table = 20 // owner, channel key, period -> channel.Cursor
 	tableFragments   table = 21 // owner, channel key or zeros, digest -> channel.Fragment
 	tableHeads       table = 22 // the same for the missing fragment, write ID -> headRecord
-	tableReceived    table = 23 // message -> emptyRecord
+	tableReceived    table = 23 // message -> true
 	tableEnd         table = 24
 )
 
@@ -154,10 +154,8 @@ type transientValue[T any] struct {
 	Value T
 }
 
-type emptyRecord struct{}
-
-func putTransient[T any](c *Client, key []byte, round uint64, value *T) {
-	c.store.Put(key, store.Encode(&transientValue[T]{round, *value}))
+func putTransient[T any](c *Client, key []byte, round uint64, value T) {
+	c.store.Put(key, store.Encode(transientValue[T]{round, value}))
 }
 
 func findTransient[T any](c *Client, key []byte) *T {
@@ -176,7 +174,8 @@ func (c *Client) sweepTransients() {
 	}
 	var expiredKeys [][]byte
 	for key, encoded := range c.store.Scan(store.Span{Start: tableIdleCursors.buildKey(), End: tableEnd.buildKey()}) {
-		if storedRound, _ := binary.Uvarint(encoded); storedRound+c.network.CountRounds(directory.ReportWindow) < round {
+		var stored struct{ Round uint64 }
+		if c.decodeValue(encoded, &stored) && stored.Round+c.network.CountRounds(directory.ReportWindow) < round {
 			expiredKeys = append(expiredKeys, key)
 		}
 	}

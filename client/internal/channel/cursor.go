@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/onion"
 )
 
@@ -31,12 +30,6 @@ type Cursor struct {
 	// inFlight holds the start indexes of unfinished reads, and buffered the records that await their turn.
 	inFlight []uint64
 	buffered []*onion.Record
-}
-
-// CodeFields implements store.Record.
-func (c *Cursor) CodeFields(coder *store.Coder) {
-	coder.CodeUint64s(&c.Period.FirstRound, &c.Period.LastRound, &c.NextIndex, &c.RecordCount, &c.CountRound, &c.OldestRound)
-	store.CodeSlice(coder, &c.HintRounds, func(round *uint64, coder *store.Coder) { coder.CodeUint64s(round) })
 }
 
 // CountPending returns the number of records that are expected and not consumed.

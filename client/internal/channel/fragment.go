@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-
-	"hushmarket.example/hush/client/internal/store"
 )
 
 const (
@@ -37,13 +35,6 @@ type Fragment struct {
 	// the fragments of different envelopes distinct. An envelope's only fragment has none.
 	Next Digest
 	Data []byte
-}
-
-// CodeFields implements store.Record.
-func (f *Fragment) CodeFields(c *store.Coder) {
-	c.CodeFlags(&f.IsHead, &f.IsLast, &f.IsChannelBound)
-	c.CodeArrays(f.Next[:])
-	c.CodeBytes(&f.Data)
 }
 
 // Split returns the fragments of envelope, the head first, for records of bodySize bytes.

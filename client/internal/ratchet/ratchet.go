@@ -1,21 +1,23 @@
-// Package ratchet runs X3DH and the Double Ratchet, with a compact wire format and with all state in one
-// plain value. The key agreement, key derivations, cipher and MAC are those of go.mau.fi/libsignal. This
-// package holds the chains and selects each message's key, and is tested against the library's session.Cipher.
+// Package ratchet runs the X3DH key agreement and the Double Ratchet of go.mau.fi/libsignal, with a
+// compact wire format and with all state in one plain value.
 //
-// A message decrypts once, in any order, unless it is more than maxSkipCount messages ahead in its
-// chain, or maxSkippedKeys newer messages are missing too. Operations return new state and
+// A message decrypts once, in any order, unless it is more than 2,000 messages ahead in its chain or
+// the gaps since then exceed maxIncompleteChains or maxEndedChainKeys. Operations return new state and
 // never modify their receiver, so a caller can discard the effect of a message that it rejects.
 package ratchet
 
 import (
+	"context"
 	"errors"
 	"slices"
 
 	"go.mau.fi/libsignal/ecc"
-	"go.mau.fi/libsignal/keys/session"
+	"go.mau.fi/libsignal/keys/identity"
+	"go.mau.fi/libsignal/protocol"
 	signalratchet "go.mau.fi/libsignal/ratchet"
+	"go.mau.fi/libsignal/session"
+	"go.mau.fi/libsignal/state/record"
 
-	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/onion"
 )
 
@@ -53,78 +55,87 @@ type Session struct {
 	// BaseKey is the initiator's ephemeral key, which identifies the session.
 	BaseKey      [32]byte
 	PreKeyPrefix byte
+	// IsUnanswered is set at the initiator until it decrypts a message in this session.
+	IsUnanswered bool
 	// IsReceiveOnly is set on state that may have been rolled back, whose sending keys may be used.
 	IsReceiveOnly bool
-	State         state
+	State         []byte
 }
 
 // Sessions holds the sessions with one peer. The first is used for sending.
 type Sessions []Session
 
-// CodeFields implements store.Record.
-func (s *Sessions) CodeFields(c *store.Coder) {
-	store.CodeSlice(c, s, func(s *Session, c *store.Coder) {
-		c.CodeArrays(s.BaseKey[:])
-		c.CodeFlags(&s.IsReceiveOnly)
-		store.CodeInteger(c, &s.PreKeyPrefix)
-		s.State.codeFields(c)
-	})
-}
-
 // Initiate starts a new sending session with the peer's preKey.
 func (s Sessions) Initiate(parties Parties, preKey [32]byte) (Sessions, error) {
-	baseKey, ratchetKey, peerKey := GenerateKeyPair(), GenerateKeyPair(), ecc.NewDjbECPublicKey(preKey)
+	baseKey, ratchetKey, peerKey := GenerateKeyPair(), convertKeyPair(GenerateKeyPair()), ecc.NewDjbECPublicKey(preKey)
+	state := newState(parties, baseKey.Public)
 	parameters := signalratchet.NewEmptySenderParameters()
 	parameters.SetOurBaseKey(convertKeyPair(baseKey))
 	parameters.SetOurIdentityKey(convertIdentity(parties.Own))
-	parameters.SetTheirIdentityKey(convertIdentityKey(parties.Peer))
+	parameters.SetTheirIdentityKey(state.RemoteIdentityKey())
 	parameters.SetTheirSignedPreKey(peerKey)
 	keys, err := signalratchet.CalculateSenderSession(parameters)
 	if err != nil {
 		return nil, err
 	}
-	sending, err := keys.RootKey.CreateChain(peerKey, convertKeyPair(ratchetKey))
+	sending, err := keys.RootKey.CreateChain(peerKey, ratchetKey)
 	if err != nil {
 		return nil, err
 	}
-	return s.Prepend(Session{BaseKey: baseKey.Public, PreKeyPrefix: preKey[0], State: newState(ratchetKey, sending)}), nil
+	state.SetSenderChain(ratchetKey, sending.ChainKey)
+	state.SetRootKey(sending.RootKey)
+	return s.Prepend(Session{BaseKey: baseKey.Public, PreKeyPrefix: preKey[0], IsUnanswered: true, State: state.Serialize()}), nil
 }
 
 // acceptSession returns the session that a peer initiated with baseKey.
 func acceptSession(parties Parties, preKey KeyPair, baseKey [32]byte) (Session, error) {
+	state := newState(parties, baseKey)
 	parameters := signalratchet.NewEmptyReceiverParameters()
 	parameters.SetOurIdentityKeyPair(convertIdentity(parties.Own))
 	parameters.SetOurSignedPreKey(convertKeyPair(preKey))
 	parameters.SetTheirBaseKey(ecc.NewDjbECPublicKey(baseKey))
-	parameters.SetTheirIdentityKey(convertIdentityKey(parties.Peer))
+	parameters.SetTheirIdentityKey(state.RemoteIdentityKey())
 	keys, err := signalratchet.CalculateReceiverSession(parameters)
 	if err != nil {
 		return Session{}, err
 	}
-	return Session{BaseKey: baseKey, State: newState(preKey, keys)}, nil
+	state.SetSenderChain(convertKeyPair(preKey), keys.ChainKey)
+	state.SetRootKey(keys.RootKey)
+	return Session{BaseKey: baseKey, State: state.Serialize()}, nil
 }
 
-func newState(ownKey KeyPair, keys *session.KeyPair) state {
-	return state{OwnKey: ownKey, RootKey: [32]byte(keys.RootKey.Bytes()), Sending: chainKey{Key: [32]byte(keys.ChainKey.Key())}}
+func newState(parties Parties, baseKey [32]byte) *record.State {
+	state := record.NewState(stateSerializer{})
+	state.SetVersion(protocol.CurrentVersion)
+	state.SetLocalIdentityKey(convertIdentity(parties.Own).PublicKey())
+	state.SetRemoteIdentityKey(identity.NewKey(ecc.NewDjbECPublicKey(parties.Peer)))
+	state.SetSenderBaseKey(ecc.NewDjbECPublicKey(baseKey).Serialize())
+	return state
 }
 
 // CanSend reports whether there is a sending session.
 func (s Sessions) CanSend() bool { return len(s) > 0 && !s[0].IsReceiveOnly }
 
 // Encrypt encrypts plaintext in the first session.
-func (s Sessions) Encrypt(parties Parties, plaintext []byte) (updated Sessions, ciphertext []byte, err error) {
+func (s Sessions) Encrypt(plaintext []byte) (updated Sessions, ciphertext []byte, err error) {
 	if !s.CanSend() {
 		return nil, nil, errors.New("ratchet: no sending session")
 	}
-	updated = slices.Clone(s)
-	message, err := updated[0].State.encryptMessage(parties, plaintext)
+	state, err := record.NewStateFromBytes(s[0].State, stateSerializer{})
 	if err != nil {
 		return nil, nil, err
 	}
-	if !s[0].State.HasPeerKey {
-		return updated, slices.Concat([]byte{typeInitial, s[0].PreKeyPrefix}, s[0].BaseKey[:], message), nil
+	stores := singleSessionStores{record: record.NewSessionFromState(state, nil)}
+	message, err := session.NewCipherFromSession(nil, stores, nil, stores, nil, messageSerializer{}).Encrypt(context.Background(), slices.Clip(plaintext))
+	if err != nil {
+		return nil, nil, err
 	}
-	return updated, append([]byte{typeNormal}, message...), nil
+	updated = slices.Clone(s)
+	updated[0].State = state.Serialize()
+	if s[0].IsUnanswered {
+		return updated, slices.Concat([]byte{typeInitial, s[0].PreKeyPrefix}, s[0].BaseKey[:], message.Serialize()), nil
+	}
+	return updated, append([]byte{typeNormal}, message.Serialize()...), nil
 }
 
 // Decryption is the result of Sessions.Decrypt.
@@ -139,7 +150,7 @@ type Decryption struct {
 func (s Sessions) Decrypt(parties Parties, preKeys []KeyPair, ciphertext []byte) (Decryption, error) {
 	if len(ciphertext) > 0 && ciphertext[0] == typeNormal {
 		for index := range s {
-			if decryption, err := s.decryptInSession(parties, index, ciphertext[1:]); err == nil {
+			if decryption, err := s.decryptInSession(index, ciphertext[1:]); err == nil {
 				return decryption, nil
 			}
 		}
@@ -149,7 +160,7 @@ func (s Sessions) Decrypt(parties Parties, preKeys []KeyPair, ciphertext []byte)
 	}
 	preKeyPrefix, baseKey, message := ciphertext[1], [32]byte(ciphertext[2:]), ciphertext[initialHeaderSize:]
 	if index := s.findSession(baseKey); index >= 0 {
-		return s.decryptInSession(parties, index, message)
+		return s.decryptInSession(index, message)
 	}
 	for _, preKey := range preKeys {
 		if preKey.Public[0] != preKeyPrefix {
@@ -159,7 +170,7 @@ func (s Sessions) Decrypt(parties Parties, preKeys []KeyPair, ciphertext []byte)
 		if err != nil {
 			return Decryption{}, err
 		}
-		if decryption, err := s.Prepend(created).decryptInSession(parties, 0, message); err == nil {
+		if decryption, err := s.Prepend(created).decryptInSession(0, message); err == nil {
 			return decryption, nil
 		}
 	}
@@ -170,12 +181,17 @@ func (s Sessions) findSession(baseKey [32]byte) int {
 	return slices.IndexFunc(s, func(candidate Session) bool { return candidate.BaseKey == baseKey })
 }
 
-func (s Sessions) decryptInSession(parties Parties, index int, encoded []byte) (Decryption, error) {
-	s = slices.Clone(s)
-	plaintext, err := s[index].State.decryptMessage(parties, encoded)
+func (s Sessions) decryptInSession(index int, encoded []byte) (Decryption, error) {
+	message, err := protocol.NewSignalMessageFromBytes(encoded, messageSerializer{})
 	if err != nil {
 		return Decryption{}, ErrUndecryptable
 	}
+	state, plaintext, err := decryptWithState(s[index].State, message)
+	if err != nil {
+		return Decryption{}, ErrUndecryptable
+	}
+	s = slices.Clone(s)
+	s[index].State, s[index].IsUnanswered = state, false
 	return Decryption{Plaintext: plaintext, Sessions: s, SessionIndex: index}, nil
 }
 

@@ -5,9 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"go.mau.fi/libsignal/protocol"
+	"go.mau.fi/libsignal/state/record"
 	"pgregory.net/rapid"
 
-	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -26,7 +27,7 @@ func newEndpoints() (initiator, responder *endpoint) {
 
 func (e *endpoint) encryptText(text string) (ciphertext []byte) {
 	var err error
-	e.sessions, ciphertext, err = e.sessions.Encrypt(e.parties, []byte(text))
+	e.sessions, ciphertext, err = e.sessions.Encrypt([]byte(text))
 	return testutil.RequireValue(ciphertext, err)
 }
 
@@ -77,8 +78,8 @@ func TestMessageOvertakenByManyRoundTrips(t *testing.T) {
 	if text, err := bob.decryptText(late); text != "late" {
 		t.Fatalf("decrypted %q with error %v", text, err)
 	}
-	if count := len(bob.sessions[0].State.Skipped); count != 0 {
-		t.Fatalf("the state keeps %d skipped keys, expected 0", count)
+	if chains := testutil.RequireValue(stateSerializer{}.Deserialize(bob.sessions[0].State)).ReceiverChains; len(chains) != 1 {
+		t.Fatalf("the state keeps %d receiving chains, expected 1", len(chains))
 	}
 }
 
@@ -97,41 +98,12 @@ func TestAlteredCiphertextIsRejected(t *testing.T) {
 
 func TestPartialBlockUnderValidMACIsRejected(t *testing.T) {
 	alice, bob := newEndpoints()
-	sender := alice.sessions[0].State
-	keys := sender.Sending.takeMessageKeys()
-	message := testutil.RequireValue(encodeMessage(header{sender.OwnKey.Public, keys.Index(), 0}, make([]byte, 17), keys, alice.parties.Own.Public, alice.parties.Peer))
-	if _, err := bob.decryptText(append([]byte{typeNormal}, message...)); err == nil {
+	state := testutil.RequireValue(record.NewStateFromBytes(alice.sessions[0].State, stateSerializer{}))
+	key := state.SenderChainKey()
+	message := testutil.RequireValue(protocol.NewSignalMessage(protocol.CurrentVersion, key.Index(), 0, key.MessageKeys().MacKey(),
+		state.SenderRatchetKey(), make([]byte, 17), state.LocalIdentityKey(), state.RemoteIdentityKey(), messageSerializer{}))
+	if _, err := bob.decryptText(append([]byte{typeNormal}, message.Serialize()...)); err == nil {
 		t.Fatal("a ciphertext of 17 bytes decrypted")
-	}
-}
-
-func TestUnansweredSessionHasNoReceivingChain(t *testing.T) {
-	alice, bob := newEndpoints()
-	forged := testutil.RequireValue(new(state).encryptMessage(bob.parties, []byte("text")))
-	if _, err := alice.decryptText(append([]byte{typeNormal}, forged...)); err == nil {
-		t.Fatal("a message under the zero chain key decrypted")
-	}
-}
-
-func TestSkipLimitAndStoredKeys(t *testing.T) {
-	alice, bob := newEndpoints()
-	var ciphertexts [maxSkipCount + 2][]byte
-	for i := range ciphertexts {
-		ciphertexts[i] = alice.encryptText(fmt.Sprint(i))
-	}
-	if _, err := bob.decryptText(ciphertexts[maxSkipCount+1]); err == nil {
-		t.Fatal("a message skipped more than maxSkipCount keys")
-	}
-	for _, i := range []int{maxSkipCount, 7, 0, maxSkipCount + 1, maxSkipCount - 1} {
-		previous, encoded := bob.sessions, store.Encode(&bob.sessions)
-		if text, err := bob.decryptText(ciphertexts[i]); text != fmt.Sprint(i) {
-			t.Fatalf("message %d decrypted to %q with error %v", i, text, err)
-		}
-		if !slices.Equal(store.Encode(&previous), encoded) {
-			t.Fatalf("decrypting message %d modified the previous state", i)
-		}
-		encoded, bob.sessions = store.Encode(&bob.sessions), nil
-		testutil.PanicOnError(store.Decode(encoded, &bob.sessions))
 	}
 }
 
@@ -166,10 +138,12 @@ func TestPeerCannotInflateState(t *testing.T) {
 	alice, bob := newEndpoints()
 	for range 8 {
 		testutil.RequireValue(alice.decryptText(bob.encryptText("ping")))
-		alice.sessions[0].State.PreviousCount = 1 << 30
+		state := testutil.RequireValue(stateSerializer{}.Deserialize(alice.sessions[0].State))
+		state.PreviousCounter = 1 << 30
+		alice.sessions[0].State = stateSerializer{}.Serialize(state)
 		testutil.RequireValue(bob.decryptText(alice.encryptText("pong")))
 	}
-	if size := len(store.Encode(&bob.sessions)); size > 1<<20 {
+	if size := len(bob.sessions[0].State); size > 1<<20 {
 		t.Fatalf("the state has %d bytes, expected at most 1 MiB", size)
 	}
 }
