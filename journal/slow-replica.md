@@ -17,6 +17,8 @@ On [real machines](full-burst.md), one starved entry replica delayed every round
 | Mailbox control leader's disk | 1.8, 2.8 | 1.2, 2.0 | 2.6 | 2.2 |
 | Entry leader paused for 90 of every 100 ms | 2.9, 7.1 | 1.1, 1.7 | 11.9 | 3.1 |
 
+A worker without a replica behaves alike. With 1,000 members and a slow link, the second half's p50 went from 2.6 to 1.1 s.
+
 ## Options
 
 | Option | Result |
@@ -42,9 +44,9 @@ Two overloaded clusters, with a p50 of 7 s and 53 s, had no outlier. A replica t
 | --- | --- | --- |
 | One pause of under 1 s raised the node's suspicion timeout to 1 s, for half a minute | A 4 s pause of an entry replica, 5 s after one of 0.9 s: p99 2.4, 2.6 and 2.9 s | Each silence adds at most 200 ms: 1.9, 1.9 and 2.0 s |
 | A resumed node got its tasks while it caught up | With 6,000 members, the next decisions were 0.60 and 0.72 s late | It is asked last for 2 s: 0.51 and 0.43 s, which is within the noise |
-| A partitioned entry replica kept its members for 3 s | Maximum 6.4 s | It releases them 350 ms after it loses its leader, if no peer answers |
+| A partitioned entry replica kept its members for 3 s | Maximum 6.4 s; and 14.2 s, with 1,000 members on 4 busy cores | It releases them 350 ms after it loses its leader, if no peer answers: 4.5 s in the second case, with all changes |
 | Members never returned to a recovered replica | Three pauses in turn moved 4,100, 6,300 and 9,200 of 12,500 members | Each returns after 10 to 100 s |
-| Under overload, a member pinged only after 1 s and two round trips | Members left 1.3 to 2.5 s after the pause | The wait is at most a round. Not measured by itself |
+| Under overload, a member pinged only after 1 s and two round trips | Members left 1.3 to 2.5 s after the pause | None. A limit of one round showed no gain, and was reverted: with 4,000 members on 3 cores, where both builds collapse, members went offline for an unresponsive replica 3,918 times against 3,156 |
 | A reconnection takes 1.1 ms of the client's CPU and 0.85 ms of the entry's | 4,400 members took 1.5 s to reconnect on 16 busy cores | None |
 
 None of this showed in 18 pauses of entry nodes on 3 cores that were 80% busy: p99 was 2.9 s in both builds, and the maximum 3.5 s before and 4.0 s after. The slowest messages there lose two rounds while their member detects the pause, and then wait for a slot.

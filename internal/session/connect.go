@@ -149,9 +149,8 @@ func (s *Session) updateFailureDetector(connection *connection) {
 		probeDelay = receiptProbeDelay + s.network.RoundInterval
 	} else if count > 0 {
 		// A ping costs the replica as much I/O as a submission, so pings back off while receipts are slow.
-		// However late they are, a running replica sends one in every round.
 		lateness := max(time.Duration(s.timing.answerDelay), readMonotonic()-s.pending[count-1].sentAt)
-		probeDelay = max(min(2*lateness, s.network.RoundInterval), receiptProbeDelay+2*s.clock.estimateRoundTrip())
+		probeDelay = min(max(2*lateness, receiptProbeDelay), maxReceiptProbeDelay) + 2*s.clock.estimateRoundTrip()
 	}
 	connection.expectAnswer(probeDelay, s.computeSuspicionTimeout())
 }

@@ -13,6 +13,8 @@ const (
 	// that it expires, so that a slow link settles on one replica.
 	receiptProbeDelay   = 150 * time.Millisecond
 	minSuspicionTimeout = 300 * time.Millisecond
+	// maxReceiptProbeDelay bounds the growth of the probe delay while receipts are slow.
+	maxReceiptProbeDelay = time.Second
 	// ioTimeout bounds a dial, a write, and the wait for a Pong or a certificate.
 	ioTimeout = 10 * time.Second
 
