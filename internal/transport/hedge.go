@@ -40,8 +40,9 @@ type Attempt struct {
 // MarkSlow asks Hedge to start another attempt while this one continues.
 func (a *Attempt) MarkSlow() { a.isSlow.Store(true) }
 
+// isHealthy ignores avoidance: the attempt itself may be why the node lags, and a copy would repeat its work.
 func (a *Attempt) isHealthy() bool {
-	return !a.isSlow.Load() && !a.link.probe() && !a.link.isAvoided.Load()
+	return !a.isSlow.Load() && !a.link.probe()
 }
 
 // Call runs a short idempotent call on any of the named replicas, as Hedge does.
@@ -71,7 +72,7 @@ func computeRetryTime(callStart time.Time) time.Time {
 }
 
 // Hedge runs an idempotent call on the first of nodeNames that is neither suspected nor avoided. Whenever
-// every running attempt has failed, is marked slow or is on such a node, it starts one on the next
+// every running attempt has failed, is marked slow or is on a suspected node, it starts one on the next
 // node, in a cycle. It returns the first success or final error, or an error when ctx ends. Before it
 // returns, it cancels the other attempts and waits for them.
 //
