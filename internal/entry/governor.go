@@ -20,6 +20,12 @@ const (
 	idleBurstFactor = 6
 	// The base delay, and a margin for variance, may each take 1/overheadDivisor of a round's undecided period.
 	overheadDivisor = 10
+	// If a round of the capacity alone takes less than maxBottleneckIntervals, rounds gain little from
+	// overlapping, so they meet one bottleneck. The delay budget is then bottleneckBudgetIntervals.
+	maxBottleneckIntervals    = 1.5
+	bottleneckBudgetIntervals = 1.85
+	// queueGain is about the share of an excess queue that one round removes. Feedback takes four rounds.
+	queueGain = 0.25
 	// sampleWeight is the weight of one round in the capacity.
 	sampleWeight = 0.25
 	// maxFutileRoundCount is several times the number of rounds in which a backlog drains.
@@ -57,10 +63,7 @@ type governor struct {
 	// consecutive rounds that were slow at half of that size.
 	provenSize  float64
 	futileCount int
-	// meanSize and meanGap are moving averages of a round's size, and of the intervals from lastFinish to its finish.
-	meanSize, meanGap, lastFinish float64
-	// bestRate is the highest recent ratio of a round's size to its delay in intervals.
-	bestRate float64
+	throughput  throughputMeter
 }
 
 func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.Duration) *governor {
@@ -103,22 +106,14 @@ func (g *governor) observeRound(sample roundSample) {
 		g.isThrottling = true
 		g.capacity *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
 	}
-	// Rounds that would hardly overlap at the capacity meet one bottleneck, which a short queue keeps busy.
-	if g.updateThroughput(sample); g.isThrottling && g.capacity < 1.5*g.bestRate {
-		congestion = float64(sample.delay-g.baseDelay) / (1.85 * float64(g.roundInterval))
-		g.capacity = g.meanSize / max(g.meanGap, 0.5) / math.Pow(congestion, 0.25)
+	g.throughput.addRound(sample, g.roundInterval)
+	// Behind one bottleneck, the delay is the integral of the excess load, so the estimates oscillate.
+	// There, the throughput is the capacity, and a short queue suffices to keep the bottleneck busy.
+	if g.isThrottling && g.capacity < maxBottleneckIntervals*g.throughput.soloRate {
+		congestion = float64(sample.delay-g.baseDelay) / (bottleneckBudgetIntervals * float64(g.roundInterval))
+		g.capacity = g.throughput.computeRate() / math.Pow(congestion, queueGain)
 	}
 	g.detectFixedDelay(sample, congestion)
-}
-
-func (g *governor) updateThroughput(sample roundSample) {
-	delay := float64(sample.delay) / float64(g.roundInterval)
-	finish := max(float64(sample.number)+delay, g.lastFinish)
-	g.meanGap += sampleWeight * (min(finish-g.lastFinish, 2) - g.meanGap)
-	g.meanSize += sampleWeight * (sample.onionCount - g.meanSize)
-	if g.lastFinish = finish; sample.onionCount >= minCapacity {
-		g.bestRate = max(0.999*g.bestRate, sample.onionCount/delay)
-	}
 }
 
 // observeSkippedRounds ends the period in which a burst may exceed the capacity. A skipped round
