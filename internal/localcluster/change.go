@@ -129,9 +129,14 @@ func (c *Cluster) startNewNode(previous, next *directory.Topology, nodeName stri
 	return c.StartNode(nodeName)
 }
 
-// findControlReplica returns the admin address of a control replica that answers: a ready one if possible.
+// findControlReplica returns the admin address of a control replica that answers and that the editable
+// topology retains: a ready one if possible.
 func (c *Cluster) findControlReplica(ctx context.Context, topology *directory.Topology) (adminAddress string, _ error) {
-	for _, name := range topology.Control {
+	retained, err := c.Deployment.ListRetainedControl(topology)
+	if err != nil {
+		return "", err
+	}
+	for _, name := range retained {
 		status, err := c.GetNodeStatus(ctx, name)
 		if err != nil || status.State == StateReady {
 			return status.AdminAddress, err
@@ -140,7 +145,7 @@ func (c *Cluster) findControlReplica(ctx context.Context, topology *directory.To
 		}
 	}
 	if adminAddress == "" {
-		return "", fmt.Errorf("no control replica of %s answers: start the cluster first", directory.FormatOperator(topology.Operator))
+		return "", fmt.Errorf("no control replica of %s answers and keeps its name and address in the edit: start the cluster, and change one replica at a time", directory.FormatOperator(topology.Operator))
 	}
 	return adminAddress, nil
 }

@@ -26,6 +26,22 @@ func (d Deployment) WriteTopology(topology *hushpb.Topology) error {
 }
 
 // loadSignedTopology reads and verifies an operator's signed topology.
+// ListRetainedControl returns the control replicas of current that the operator's editable topology
+// keeps, at the same address. Only they can distribute that topology, because nodes fetch it from
+// the addresses in current, and a node applies it at once.
+func (d Deployment) ListRetainedControl(current *directory.Topology) (nodeNames []string, _ error) {
+	edited, err := parseFile(d.GetTopologyPath(current.Operator), parseTopology)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range edited.Nodes {
+		if slices.Contains(current.Control, node.Name) && slices.Contains(edited.Control, node.Name) && node.Address == current.FindNode(node.Name).Address {
+			nodeNames = append(nodeNames, node.Name)
+		}
+	}
+	return nodeNames, nil
+}
+
 func (d Deployment) loadSignedTopology(network *directory.Network, operator directory.Operator) (*directory.Topology, error) {
 	return parseFile(d.GetSignedTopologyPath(operator), func(data []byte) (*directory.Topology, error) {
 		signed, err := hushpb.Unmarshal[hushpb.Signed](data)

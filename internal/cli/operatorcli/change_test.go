@@ -60,8 +60,13 @@ func TestReplaceWorkersAndReplicasUnderLoad(t *testing.T) {
 				}
 			}))
 		}
+		// hop3-1 still runs, and cannot distribute the topology that removes it.
+		testutil.PanicOnError(cluster.ChangeTopology(f.ctx, directory.Hops[2], func(topology *hushpb.Topology) {
+			name := provision.AddNodes(topology, 1)[0]
+			topology.Control[0], topology.Workers[0], topology.Nodes = name, name, topology.Nodes[1:]
+		}))
 		testutil.PanicOnError(cluster.WaitReady(f.ctx))
-		for _, group := range []string{"hop1", "mailbox"} {
+		for _, group := range []string{"hop1", "hop3", "mailbox"} {
 			nodetest.WaitUntil(t, "the replacement has succeeded the dead voter", func() bool {
 				for _, replica := range testutil.RequireValue(cluster.GetNodeStatus(f.ctx, group+"-4")).Detail.Replicas {
 					if !slices.Equal(replica.Voters, []string{group + "-2", group + "-3", group + "-4"}) {

@@ -169,4 +169,22 @@ func TestSeparateOperators(t *testing.T) {
 		}
 	}
 	s.checkAlertRules()
+	s.checkPublishRequiresRetainedReplica()
+}
+
+func (s *separateOperators) checkPublishRequiresRetainedReplica() {
+	deployment, operator := provision.Deployment(s.getDirectory("hop4")), directory.Hops[3]
+	original := testutil.RequireValue(deployment.LoadStore()).Topology(operator)
+	for oldText, newText := range map[string]string{
+		"hop4-1":                            "hop4-new",
+		"control = ['hop4-1', ":             "control = [",
+		original.FindNode("hop4-1").Address: testutil.RequireValue(provision.AllocateLoopback("")),
+	} {
+		testutil.PanicOnError(deployment.WriteTopology(original.Topology))
+		s.editTopology("hop4", func(text string) string { return strings.ReplaceAll(text, oldText, newText) })
+		s.expectFailure("publish through one of [hop4-2 hop4-3]", "operator", "publish", "hop4", "--dir", string(deployment), "--admin-address", s.adminAddresses["hop4-1"])
+	}
+	if version := testutil.RequireValue(deployment.LoadStore()).Topology(operator).Version; version != original.Version {
+		s.Errorf("a refused publish signed version %d", version)
+	}
 }

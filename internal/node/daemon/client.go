@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
@@ -80,6 +81,13 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if version := store.Topology(operator).Version; version != baseVersion {
 		return fmt.Errorf("%s was based on version %d, and now holds the network's version %d: repeat the edit, which is saved in topology.toml.old",
 			deployment.GetTopologyPath(operator), baseVersion, version)
+	}
+	retained, err := deployment.ListRetainedControl(store.Topology(operator))
+	if err != nil {
+		return err
+	}
+	if slices.Contains(store.Topology(operator).Control, status.Name) && !slices.Contains(retained, status.Name) {
+		return fmt.Errorf("the edit removes or moves control replica %s, so no other node would fetch the topology from it: publish through one of %v", status.Name, retained)
 	}
 	topology, err := deployment.SignTopology(store.Network, operator, status.OccupiedShards)
 	if err != nil {
