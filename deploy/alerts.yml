@@ -20,7 +20,8 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Raft group {{ $labels.raft_group }} has no leader."}
       - alert: HushNodeSlow
-        expr: hush_outlier_level > 0
+        # A node that is slow only under load returns to level 0 within 30 s, and then becomes an outlier again.
+        expr: avg_over_time((hush_outlier_level > bool 0)[5m:5s]) > 0.25
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is much slower than its peers, which do its work. Check its CPU, disk and link."}

@@ -19,7 +19,7 @@ import (
 
 const (
 	watchInterval = time.Second
-	// maxWatchedRows is the node count above which --watch lists only the nodes that are not ready.
+	// maxWatchedRows is the node count above which --watch lists only outliers and nodes that are not ready.
 	maxWatchedRows = 40
 	clearScreen    = "\x1b[H\x1b[2J"
 )
@@ -67,7 +67,7 @@ func newClusterStatusCommand() *cobra.Command {
 	})
 }
 
-func (s clusterStatus) writeText(output io.Writer, store *directory.Store, omitsReadyNodes bool) {
+func (s clusterStatus) writeText(output io.Writer, store *directory.Store, omitsHealthyNodes bool) {
 	fmt.Fprintln(output, "NODE\tHOST\tPID\tROLES (* LEADER)\tSTATE")
 	readyCount := 0
 	for _, node := range s.Nodes {
@@ -77,7 +77,9 @@ func (s clusterStatus) writeText(output io.Writer, store *directory.Store, omits
 		}
 		if node.State != localcluster.StateReady {
 			state += ": " + safetext.Escape(node.Reason)
-		} else if readyCount++; omitsReadyNodes {
+		} else if readyCount++; node.Detail.OutlierLevel > 0 {
+			state += fmt.Sprintf(": outlier level %d, %s", node.Detail.OutlierLevel, outlierDescription)
+		} else if omitsHealthyNodes {
 			continue
 		}
 		operator, _ := directory.ParseOperator(node.Group) // GetStatus formatted it.

@@ -22,6 +22,8 @@ import (
 	"hushmarket.example/hush/internal/role"
 )
 
+const outlierDescription = "much slower than its peers"
+
 // NewNodeCommand returns the node command. A binary that uses package localcluster must mount it at its root.
 func NewNodeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Run one server from its configuration file", Example: "  hush node run --config /etc/hush/node.toml"}
@@ -166,6 +168,9 @@ func writeNodeStatus(output io.Writer, status *daemon.Status) {
 	fmt.Fprintf(output, "Node\t%s\nReady\t%t\nOpen round\t%d\n", status.Name, status.Ready, status.Round)
 	if status.IsControlReplica() {
 		fmt.Fprintf(output, "Decided round\t%d\nCommitted round\t%d\n", status.DecidedRound, status.CommittedRound)
+	}
+	if status.OutlierLevel > 0 {
+		fmt.Fprintf(output, "Outlier level\t%d, %s\n", status.OutlierLevel, outlierDescription)
 	}
 	if len(status.OccupiedShards) > 0 {
 		fmt.Fprintf(output, "Shards with addresses\t%v\n", status.OccupiedShards)

@@ -10,6 +10,7 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/outlier"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -29,6 +30,8 @@ type Status struct {
 	CommittedRound uint64 `json:"committed_round,omitempty"`
 	// LostRound is positive while a mailbox group is halted. See Topology.accepted_loss_round.
 	LostRound uint64 `json:"lost_round,omitempty"`
+	// OutlierLevel is positive while the node leaves its work to faster peers. It does not affect Ready.
+	OutlierLevel outlier.Level `json:"outlier_level,omitempty"`
 	// OccupiedShards lists, on a mailbox control replica, the shards that hold addresses.
 	OccupiedShards   []uint32          `json:"occupied_shards,omitempty"`
 	TopologyVersions map[string]uint64 `json:"topology_versions"`
@@ -89,11 +92,13 @@ func (d *daemon) getStatus() *Status {
 	return status
 }
 
-// readGauge copies the state that the mailbox roles export as metrics.
+// readGauge copies the state that the roles export as metrics.
 func (s *Status) readGauge(name string, metric *dto.Metric) {
 	switch value := uint64(metric.GetGauge().GetValue()); name {
 	case "hush_mailbox_control_lost_round", "hush_mailbox_shard_lost_round":
 		s.LostRound = max(s.LostRound, value)
+	case "hush_outlier_level":
+		s.OutlierLevel = outlier.Level(value)
 	case "hush_mailbox_shard_partitions":
 		if shard, err := strconv.ParseUint(metric.Label[0].GetValue(), 10, 32); err == nil && value > 0 {
 			s.OccupiedShards = append(s.OccupiedShards, uint32(shard))
