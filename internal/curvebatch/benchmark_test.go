@@ -58,16 +58,13 @@ func BenchmarkVerify(b *testing.B) {
 	})
 }
 
-// BenchmarkVerifyFrequent verifies five signatures, as for one trailer.
+// BenchmarkVerifyFrequent verifies five signatures, as for one trailer. It cycles through keyCount keys.
 func BenchmarkVerifyFrequent(b *testing.B) {
-	batch, valid := generateSignedBatch(5), make([]bool, 5)
-	for _, isCached := range []bool{true, false} {
-		b.Run(fmt.Sprint("isCached=", isCached), func(b *testing.B) {
-			for b.Loop() {
-				if !isCached {
-					clear(frequentKeyCache.tables)
-				}
-				VerifyFrequent(valid, batch.publicKeys, batch.messages, batch.signatures)
+	batch, valid := generateSignedBatch(2000), make([]bool, 5)
+	for _, keyCount := range []int{5, 2000} {
+		b.Run(fmt.Sprint("keyCount=", keyCount), func(b *testing.B) {
+			for start := 0; b.Loop(); start = (start + 5) % keyCount {
+				VerifyFrequent(valid, batch.publicKeys[start:][:5], batch.messages[:5], batch.signatures[:5])
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package curvebatch
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"filippo.io/edwards25519"
 )
@@ -53,19 +54,26 @@ func (s combShape) computeEntryIndex(k *scalar, block int, bit uint) uint64 {
 type combCache struct {
 	shape    combShape
 	capacity int
+	// fallback, if set, serves all but one in missesPerBuild misses.
+	fallback  *combCache
+	missCount atomic.Uint64
 
 	mutex  sync.RWMutex
 	tables map[[32]byte]combTable
 }
 
-func newCombCache(shape combShape, capacity int) *combCache {
-	return &combCache{shape: shape, capacity: capacity, tables: map[[32]byte]combTable{}}
+// missesPerBuild amortizes the building of largeComb tables, which costs as much as about 50 calls of
+// verifyVector. A forged report selects its keys, from a set that can exceed the cache's capacity.
+const missesPerBuild = 256
+
+func newCombCache(shape combShape, capacity int, fallback *combCache) *combCache {
+	return &combCache{shape: shape, capacity: capacity, fallback: fallback, tables: map[[32]byte]combTable{}}
 }
 
 var (
-	emptyCache       = newCombCache(smallComb, 0)
-	keyCache         = newCombCache(smallComb, 1<<16)
-	frequentKeyCache = newCombCache(largeComb, 512)
+	emptyCache       = newCombCache(smallComb, 0, nil)
+	keyCache         = newCombCache(smallComb, 1<<16, nil)
+	frequentKeyCache = newCombCache(largeComb, 512, keyCache)
 )
 
 // loadTables sets tables[i] to the table of keys[i], and returns the indexes that have none.
@@ -95,11 +103,15 @@ func (c *combCache) storeTable(key [32]byte, table combTable) {
 	c.tables[key] = table
 }
 
-// getCombTables sets tables[i] to the table of keys[i], for up to laneCount keys. It builds and caches the missing ones.
-func (w *workspace) getCombTables(cache *combCache, tables []combTable, keys [][32]byte) {
+// getCombTables sets tables[i] to the table of keys[i], for up to laneCount keys, and returns their common shape.
+// It builds and caches the missing ones.
+func (w *workspace) getCombTables(cache *combCache, tables []combTable, keys [][32]byte) combShape {
 	missingIndexes := cache.loadTables(tables, keys)
 	if missingIndexes == nil {
-		return
+		return cache.shape
+	}
+	if cache.fallback != nil && cache.missCount.Add(1)%missesPerBuild != 0 {
+		return w.getCombTables(cache.fallback, tables, keys)
 	}
 	var missingKeys [laneCount][32]byte
 	for lane, i := range missingIndexes {
@@ -110,6 +122,7 @@ func (w *workspace) getCombTables(cache *combCache, tables []combTable, keys [][
 		tables[i] = newTables[lane]
 		cache.storeTable(keys[i], tables[i])
 	}
+	return cache.shape
 }
 
 // getGeneratorTables returns, for every lane, the largeComb table whose entries are multiples of the generator.

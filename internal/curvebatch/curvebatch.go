@@ -142,7 +142,8 @@ func VerifyCached(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][
 }
 
 // VerifyFrequent is VerifyCached for a few keys that sign most messages. It is faster, and caches
-// a table of 128 KB for each of up to 512 keys. Building the tables of eight keys takes about 1 ms.
+// a table of 128 KB for each of up to 512 keys. It builds these so seldom that no sequence of keys
+// makes it much slower than VerifyCached.
 func VerifyFrequent(valid []bool, keys [][ed25519.PublicKeySize]byte, messages [][]byte, signatures [][ed25519.SignatureSize]byte) {
 	verifyWithCache(frequentKeyCache, valid, keys, messages, signatures)
 }

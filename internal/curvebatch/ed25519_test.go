@@ -42,8 +42,15 @@ func generateSignedBatch(size int) *signedBatch {
 	return b
 }
 
-// checkVerify compares every backend with ed25519consensus: without the key cache,
-// with an empty one and with a filled one. It counts the valid signatures.
+// verifyWithLargeTables is VerifyFrequent without the fallback, so it builds every missing table.
+func verifyWithLargeTables(valid []bool, keys [][32]byte, messages [][]byte, signatures [][64]byte) {
+	defer func(original *combCache) { frequentKeyCache.fallback = original }(frequentKeyCache.fallback)
+	frequentKeyCache.fallback = nil
+	VerifyFrequent(valid, keys, messages, signatures)
+}
+
+// checkVerify compares every backend with ed25519consensus: without a key cache,
+// and with each cache empty and filled. It counts the valid signatures.
 func checkVerify(t *testing.T, b *signedBatch) (validCount int) {
 	t.Helper()
 	expected := make([]bool, len(b.messages))
@@ -53,7 +60,7 @@ func checkVerify(t *testing.T, b *signedBatch) (validCount int) {
 		}
 	}
 	runOnEachBackend(t, func(t *testing.T) {
-		for pass, verify := range []func([]bool, [][32]byte, [][]byte, [][64]byte){Verify, VerifyCached, VerifyCached, VerifyFrequent, VerifyFrequent} {
+		for pass, verify := range []func([]bool, [][32]byte, [][]byte, [][64]byte){Verify, VerifyCached, VerifyCached, verifyWithLargeTables, VerifyFrequent} {
 			valid := make([]bool, len(expected))
 			verify(valid, b.publicKeys, b.messages, b.signatures)
 			for i := range valid {
@@ -183,8 +190,7 @@ func TestVerifyRejectsNonCanonicalS(t *testing.T) {
 }
 
 func TestVerifyDuringConcurrentEviction(t *testing.T) {
-	defer func(original *combCache) { keyCache = original }(keyCache)
-	keyCache = newCombCache(smallComb, 20)
+	replaceCaches(t, 20, 10)
 	b, expected := generateSignedBatch(50), slices.Repeat([]bool{true, false}, 25)
 	for i := 1; i < len(expected); i += 2 {
 		b.messages[i][0]++
@@ -193,14 +199,40 @@ func TestVerifyDuringConcurrentEviction(t *testing.T) {
 	for range 16 {
 		group.Go(func() {
 			valid := make([]bool, len(expected))
-			if VerifyCached(valid, b.publicKeys, b.messages, b.signatures); !slices.Equal(valid, expected) {
-				t.Errorf("valid = %v, expected %v", valid, expected)
+			for _, cache := range slices.Repeat([]*combCache{keyCache, frequentKeyCache}, 10) {
+				if verifyWithCache(cache, valid, b.publicKeys, b.messages, b.signatures); !slices.Equal(valid, expected) {
+					t.Errorf("valid = %v, expected %v", valid, expected)
+				}
 			}
 		})
 	}
 	group.Wait()
-	if len(keyCache.tables) > keyCache.capacity {
-		t.Errorf("the cache holds %d tables, above its capacity of %d", len(keyCache.tables), keyCache.capacity)
+	for _, cache := range []*combCache{keyCache, frequentKeyCache} {
+		if len(cache.tables) > cache.capacity {
+			t.Errorf("the cache holds %d tables, above its capacity of %d", len(cache.tables), cache.capacity)
+		}
+	}
+}
+
+// replaceCaches installs empty caches until the test ends.
+func replaceCaches(t testing.TB, capacity, frequentCapacity int) {
+	original, originalFrequent := keyCache, frequentKeyCache
+	t.Cleanup(func() { keyCache, frequentKeyCache = original, originalFrequent })
+	keyCache = newCombCache(smallComb, capacity, nil)
+	frequentKeyCache = newCombCache(largeComb, frequentCapacity, keyCache)
+}
+
+func TestVerifyFrequentAmortizesTableBuilding(t *testing.T) {
+	if !canUseKernels(laneCount) {
+		t.Skip("this backend has no key cache")
+	}
+	const expectedTableCount = 3
+	clear(frequentKeyCache.tables)
+	for _, key := range generateSignedBatch(expectedTableCount * missesPerBuild).publicKeys {
+		VerifyFrequent(make([]bool, laneCount), slices.Repeat([][32]byte{key}, laneCount), make([][]byte, laneCount), make([][64]byte, laneCount))
+	}
+	if tableCount := len(frequentKeyCache.tables); tableCount != expectedTableCount {
+		t.Errorf("forged signatures added %d large tables, expected %d", tableCount, expectedTableCount)
 	}
 }
 

@@ -4,7 +4,7 @@ package curvebatch
 // lane evaluates its own equation, so an invalid signature costs the same as a valid one.
 func (w *workspace) verifyVector(cache *combCache, keys [][32]byte, messages [][]byte, signatures [][64]byte) (validLanes uint8) {
 	var tables [laneCount]combTable
-	w.getCombTables(cache, tables[:len(keys)], keys)
+	shape := w.getCombTables(cache, tables[:len(keys)], keys)
 	digests := w.hasher.hashMessages(len(keys), func(lane int) hashInput {
 		return hashInput{signatures[lane][:32], keys[lane][:], messages[lane]}
 	})
@@ -19,7 +19,7 @@ func (w *workspace) verifyVector(cache *combCache, keys [][32]byte, messages [][
 	}
 
 	sB := combProduct{shape: largeComb, tables: getGeneratorTables()[:len(keys)]}
-	negatedKA := combProduct{shape: cache.shape, tables: tables[:len(keys)]}
+	negatedKA := combProduct{shape: shape, tables: tables[:len(keys)]}
 	sB.setScalars(&s)
 	negatedKA.setScalars(&k)
 	var negatedR point
