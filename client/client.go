@@ -51,7 +51,7 @@ type Client struct {
 	readCount       uint64
 
 	// An idle round reads none of the remaining fields.
-	storedProgress progressRecord
+	storedProgress progressRecord // It equals the store's record. progress may be newer.
 	conversations  map[identifier]*conversationRecord
 	links          map[identifier]*linkRecord
 	subscribers    map[chan Event]bool
@@ -201,6 +201,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 		return fmt.Errorf("the profile has version %d, expected %d", c.profile.Version, profileVersion)
 	}
 	c.loadValue(c.progress.getKey(), &c.progress)
+	c.storedProgress = c.progress
 	if err := c.createSession(shared); err != nil {
 		return err
 	}

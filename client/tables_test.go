@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strings"
 	"testing"
 
 	"hushmarket.example/hush/internal/directory"
@@ -19,4 +20,28 @@ func TestSweepDeletesOnlyExpiredTransients(t *testing.T) {
 	}))
 	expectEqual(t, "presence of the expired value", m.isReceived(expiredID), false)
 	expectEqual(t, "presence of the live value", m.isReceived(liveID), true)
+}
+
+// Unchanged progress and conversation records are not written again.
+func TestSkippedWritesLoseNothingInACrash(t *testing.T) {
+	s, sender, recipient, id, _ := newSingleSlotPair(t)
+	for _, text := range []string{"first", "second", "third"} {
+		sender.sendText(id, text)
+	}
+	s.runUntil(s.isIdle)
+	messages := testutil.RequireValue(recipient.ListMessages(id, Page{}))
+	checkAfterCrash := func(err error, expectedTexts string, expectedUnreadCount int) {
+		t.Helper()
+		testutil.PanicOnError(err)
+		expectedProgress := recipient.progress
+		s.restartMember(recipient)
+		expectEqual(t, "progress", recipient.progress, expectedProgress)
+		expectEqual(t, "texts", strings.Join(recipient.listTexts(id), " "), expectedTexts)
+		expectEqual(t, "unread count", recipient.findConversation(id).UnreadCount, expectedUnreadCount)
+	}
+	s.runRounds(3)
+	checkAfterCrash(recipient.MarkRead(id, messages[0].ID), "first second third", 2)
+	checkAfterCrash(recipient.DeleteMessage(messages[0].ID), "second third", 2)
+	s.runRounds(3)
+	checkAfterCrash(recipient.DeleteMessage(messages[1].ID), "third", 1)
 }

@@ -2,11 +2,17 @@ package channel
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
 
@@ -125,4 +131,42 @@ func TestCursorYieldsEachRecordOnceInOrder(t *testing.T) {
 			}
 		}
 	})
+}
+
+// AES is a permutation, so this also shows that no two rounds share a block, and no two ordinals a byte of it.
+func TestHintsMatchTheSpecification(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		key, round := Key(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "key")), rapid.Uint64().Draw(t, "round")
+		mac := hmac.New(sha256.New, key[:])
+		mac.Write([]byte("hush/v1/channel/hint\x00"))
+		expected := binary.BigEndian.AppendUint64(make([]byte, 8), round)
+		testutil.RequireValue(aes.NewCipher(mac.Sum(nil)[:16])).Encrypt(expected, expected)
+		var hints []byte
+		for ordinal := range OrdinalCount {
+			hint := key.DeriveHintKey().ComputeHint(round, ordinal, false)
+			hints = append(hints, hint[:]...)
+		}
+		if !bytes.Equal(hints, expected) {
+			t.Fatalf("the hints are %x, expected %x", hints, expected)
+		}
+	})
+}
+
+func TestDishonestRepliesCannotInflateCursor(t *testing.T) {
+	var stalled, advancing Cursor
+	for round := uint64(1); round <= 10*readWindow; round++ {
+		stalled.FinishRead(0, round, &onion.Result{Kind: onion.ResultRecords, Records: []onion.Record{{Index: round}}})
+		advancing.FinishRead(advancing.NextIndex, round, &onion.Result{Kind: onion.ResultRecords, RecordCount: 2 * round, Records: []onion.Record{{Index: 2*round + 1}}})
+	}
+	if max(len(stalled.buffered), len(advancing.buffered)) > readWindow {
+		t.Fatalf("the cursors buffer %d and %d records, expected at most %d", len(stalled.buffered), len(advancing.buffered), readWindow)
+	}
+}
+
+func TestCursorRejectsRecordAtMaximumIndex(t *testing.T) {
+	var cursor Cursor
+	cursor.FinishRead(0, 1, &onion.Result{Kind: onion.ResultRecords, RecordCount: math.MaxUint64, Records: []onion.Record{{Index: math.MaxUint64}}})
+	if record := cursor.PeekRecord(); record != nil {
+		t.Fatalf("the cursor yields record %d, after which NextIndex overflows", record.Index)
+	}
 }

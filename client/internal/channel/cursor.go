@@ -89,13 +89,17 @@ func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
 	firstRetained := result.RecordCount
 	for _, record := range result.Records {
 		firstRetained = min(firstRetained, record.Index)
-		if record.Index >= c.NextIndex && c.findRecord(record.Index) == nil {
+	}
+	if firstRetained > startIndex {
+		c.raiseNextIndex(firstRetained)
+	}
+	for _, record := range result.Records {
+		// The comparison with RecordCount also keeps ConsumeRecord from overflowing NextIndex.
+		isInWindow := record.Index >= c.NextIndex && record.Index < result.RecordCount && record.Index-c.NextIndex < readWindow+uint64(len(result.Records))
+		if isInWindow && c.findRecord(record.Index) == nil {
 			record.Body, record.Trailer = bytes.Clone(record.Body), bytes.Clone(record.Trailer)
 			c.buffered = append(c.buffered, &record)
 		}
-	}
-	if firstRetained > startIndex {
-		c.NextIndex = max(c.NextIndex, firstRetained)
 	}
 	c.raiseOldestRound(0)
 }
@@ -115,9 +119,13 @@ func (c *Cursor) findRecord(index uint64) *onion.Record {
 // ConsumeRecord advances past the record that PeekRecord returned.
 func (c *Cursor) ConsumeRecord() {
 	round := c.PeekRecord().Round
-	c.NextIndex++
-	c.buffered = slices.DeleteFunc(c.buffered, func(record *onion.Record) bool { return record.Index < c.NextIndex })
+	c.raiseNextIndex(c.NextIndex + 1)
 	c.raiseOldestRound(round)
+}
+
+func (c *Cursor) raiseNextIndex(index uint64) {
+	c.NextIndex = max(c.NextIndex, index)
+	c.buffered = slices.DeleteFunc(c.buffered, func(record *onion.Record) bool { return record.Index < c.NextIndex })
 }
 
 func (c *Cursor) raiseOldestRound(round uint64) {
