@@ -3,7 +3,7 @@
 ## Problem
 
 The load generator shares its machine with the servers. A direct message cost its two clients 0.7 to 0.9 ms there, or 6 cores at 8,000 messages/s.
-The aim was 0.3 ms, with every check kept. It was met in one of three runs.
+The aim was 0.3 ms, with every check kept. The fastest build met it in one of three runs, and was rejected. The chosen build misses it.
 
 A profile of 4,000 members at 1,280 messages/s gave about 750 µs per message in client transactions. The ratchet had 190 µs, of which libsignal's
 debug formatting was 58. The two trailer checks had 145, CBOR outside the ratchet 100, and the memory store 90. The allocator, counted within those, had 100.
@@ -15,10 +15,31 @@ message 15 µs, and hashing about 15 µs. That is 55 µs. The rest is bookkeepin
 
 ## Result
 
+Nine changes were built, and are listed below. Three replaced library code with our own, and 0c44e05 reverted them, with the CBOR arrays.
+
+| Rejected design | Commit | Reason |
+| --- | --- | --- |
+| Our own ratchet state machine, in place of libsignal's `session.Cipher` | b504725 | The selection of message keys belongs in a maintained library |
+| Our own HKDF | 2b6ce47 | So does key derivation |
+| Positional records: CBOR arrays, and then our own codec | 98f3a48, b24006d | Field names keep later migrations easy, and the codec was another parser to maintain |
+
+`go test ./client -run '^$' -bench 'Message$' -benchtime 3000x -benchmem` ran alternately, three times for each build, on 4 cores of a host with a load average near 40.
+
+| Build | `Series`, µs | `Answers`, µs | Allocations and kB per answer | `BenchmarkMemory`, kB per client (one run) |
+| --- | --- | --- | --- | --- |
+| Before (9ac1113) | 496, 478, 553 | 523, 534, 521 | 1,193, 105 | 19.1 |
+| All nine changes (d679cb5) | 317, 316, 330 | 285, 324, 321 | 771, 72 | 10.2 |
+| **The libraries restored** | 329, 465, 477 | 308, 478, 463 | 1,042, 94 | 15.8 |
+
+By the medians, the libraries cost 0.14 to 0.15 ms per message, or about 45%, and 5.6 kB per client. The remaining changes gain 6% and 11%, which is within
+the spread of the runs; their allocation counts are exact. The chosen build was not profiled in the generator, where cold caches should raise the libraries' cost.
+
+## All nine changes in the generator
+
 The host was shared, and one X25519 operation took 52 to 79 µs in these runs. Sequential runs differed by more than most changes gain, so the old and the
 new build ran at the same time, each with its own cluster, on the same 8 cores: 2,500 members, 800 messages/s, 15 s, no flood. All had 0 violations.
 
-| Measure | Before | After |
+| Measure | Before | All nine changes |
 | --- | --- | --- |
 | CPU in client transactions per message sent, idle rounds and the generator's hooks included, µs | 546, 663, 699 | 306, 427, 378 |
 | The same, less 31 µs for idle rounds | 515, 632, 668 | 275, 396, 347 |
@@ -41,23 +62,33 @@ in ms per 15 s. Those were taken before the first change and after the second, s
 | --- | --- | --- | --- |
 | None | 573, 585, 591 | 1,137, 101 | |
 | 1. Comb tables of 128 KB for the hops' keys and the generator | 592, 564, 581 | 1,137, 101 | Signature checks: 2,000 to 1,790 |
-| 2. The ratchet's state as a plain value | 534, 497, 477 | 939, 88 | Ratchet: 3,460 to 1,730 |
+| 2. The ratchet's state as a plain value (reverted) | 534, 497, 477 | 939, 88 | Ratchet: 3,460 to 1,730 |
 | 3. Prefetching the comb entries | 410, 461, 424 | 941, 88 | Copying entries: 830 to 260, plus 100 for the prefetch pass |
-| 4. CBOR arrays in place of maps; no writes of unchanged records | 412, 432, 427 | 934, 86 | Codec: 1,930 to 1,830 |
+| 4. CBOR arrays in place of maps (reverted); no writes of unchanged records | 412, 432, 427 | 934, 86 | Codec: 1,930 to 1,830 |
 | 5. Inline key prefixes and pooled undo logs in the memory store | 428, 468, 376 | 840, 81 | Store: 1,120 to 940 |
 | 6. Slices in place of maps; pooled transactions | 401, 435, 407 | 809, 78 | Not isolated |
-| 7. Field lists in place of CBOR arrays | 366, 341, 276 | 813, 77 | Codec: 1,830 to 680 |
-| 8. HKDF without hash allocations; opened trailers on the stack | 350, 377, 239 | 715, 68 | Message keys: 660 to 390 |
+| 7. Field lists in place of CBOR arrays (reverted) | 366, 341, 276 | 813, 77 | Codec: 1,830 to 680 |
+| 8. HKDF without hash allocations (reverted); opened trailers on the stack | 350, 377, 239 | 715, 68 | Message keys: 660 to 390 |
 | 9. One copy of the network's documents; hints as AES-CTR | 372, 390, 233 | 714, 68 | Matching: 520 to 280. Peak size: 1,153 to 945 MB |
 
 Two wrong guesses:
 
 - That fewer point operations would halve a trailer check. They did with warm tables, but in the generator each entry was a cache miss, and copying them took half of the time.
   The prefetches now overlap the decoding of R.
-- That field names were the cost of CBOR. Arrays gained almost nothing: with cold caches, reflection itself is the cost. Records that are seldom written remain CBOR.
+- That field names were the cost of CBOR. Arrays gained almost nothing: with cold caches, reflection itself is the cost.
 
-Building the large tables of five keys takes 1.5 ms, once per epoch. The cache holds 512 keys. A network with more than about 100 epochs in the report window would
-rebuild tables for old reports.
+## Forged reports and the large tables
+
+Building the large tables of five keys takes 1.5 ms, and the cache holds 512 keys. At first every miss built tables. But a forged report names its round, and so
+selects among the keys of 64 days. Those exceed the cache if epochs are short, or if one hop replaces its keys up to the limit of 32 times per epoch.
+
+Now one miss in 256 builds large tables, and the others use the 2 KB tables. A frequent key is soon chosen, and the building adds at most about 6 µs per miss.
+
+| Option | Five signatures, cycling through 2,000 keys (`BenchmarkVerifyFrequent`, consecutive runs), µs |
+| --- | --- |
+| Build on every miss | 1,639, 1,385, 1,383 |
+| A cache for every key | On paper: 64 × 32 keys take 260 MB |
+| **Build on one miss in 256** | 62, 52, 60. With 5 keys: 21, 32, 30 |
 
 ## The ratchet
 
@@ -68,10 +99,10 @@ encoded it. The wrapper already took the Diffie-Hellman step and managed ended c
 | --- | --- |
 | Fork the library | Ruled out |
 | Cache the decoded state | On paper: the formatting remains, and a rejected message needs a deep copy |
-| **Hold the specification's variables in a struct** | Half the cost. The library still does X3DH, the chain keys, the cipher and the MAC. The wire format is unchanged |
+| Hold the specification's variables in a struct (b504725) | Half the cost. The library still does X3DH, the chain keys, the cipher and the MAC. The wire format is unchanged |
+| **Keep `session.Cipher`** | Its cost remains |
 
-The price is that the selection of message keys, and the HKDF that the library is given, are our code. `TestInteroperatesWithTheLibrary` runs them against `session.Cipher`, in both directions
-and with reordering.
+The struct passed a property test against `session.Cipher`, in both directions and with reordering. It was rejected because it made the selection of message keys our code.
 
 ## Not tried
 

@@ -18,7 +18,7 @@ ratchet step (`go test ./client/internal/ratchet -bench Message`, on a loaded ma
 
 The wrapper now takes the Diffie-Hellman step itself, through the state's public setters, for [a fifth of the cost](load-generator.md#at-full-size).
 A test runs it against a peer that uses only the library.
-Later, [the whole state moved into the wrapper](client-cpu.md#the-ratchet), which replaced the first and the last answer above.
+Moving the whole state into the wrapper was [built, measured and rejected](client-cpu.md#the-ratchet).
 
 Channel keys come from the identity keys and not from the ratchet. Ratcheted addresses would hide past addresses from a thief, but
 a restored backup could then never find its contacts again (judged on paper).
