@@ -7,5 +7,5 @@ import (
 	"errors"
 )
 
-// SampleCPUs needs Linux.
-func (*Bottleneck) SampleCPUs(context.Context, int) error { return errors.ErrUnsupported }
+// MonitorCPUs needs Linux.
+func (*Bottleneck) MonitorCPUs(context.Context, int) error { return errors.ErrUnsupported }
