@@ -6,18 +6,23 @@
 package gctune
 
 import (
+	"context"
 	"math"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"hushmarket.example/hush/internal/notify"
 )
 
 const (
 	// peakHalfLife is how fast the heap shrinks after a burst.
 	peakHalfLife = 2 * time.Minute
+	// pollInterval bounds the time for which the percentage of a small heap applies to a large one. A cleanup
+	// would not: it waits for the end of the sweep, and an object allocated during a collection survives it.
+	pollInterval = 50 * time.Millisecond
 	// defaultGCPercent is the runtime's.
 	defaultGCPercent = 100
 	// minLiveSize is the runtime's least heap goal at defaultGCPercent. The runtime scales it by the percentage too.
@@ -28,7 +33,13 @@ const (
 // twice its last value, until the process exits. It does nothing if GOGC is set. GOMEMLIMIT still applies.
 var FollowPeakHeap = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
-		new(heapPeak).adjustAfterCollection()
+		var peak heapPeak
+		peak.adjustGCPercent()
+		go func() {
+			for notify.WaitForTick(context.Background(), pollInterval) == nil {
+				peak.adjustGCPercent()
+			}
+		}()
 	}
 })
 
@@ -36,18 +47,22 @@ var FollowPeakHeap = sync.OnceFunc(func() {
 type heapPeak struct {
 	size       float64
 	sampleTime time.Time
+	// lastLiveSize changes only with a collection.
+	lastLiveSize uint64
 }
 
-// adjustAfterCollection runs again after the next collection, which frees an unreachable object.
-func (p *heapPeak) adjustAfterCollection() {
+// adjustGCPercent does nothing unless the live heap has changed, because debug.SetGCPercent stops the world.
+func (p *heapPeak) adjustGCPercent() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
 	metrics.Read(samples)
 	var liveSize uint64
 	for _, sample := range samples {
 		liveSize += sample.Value.Uint64()
 	}
-	debug.SetGCPercent(p.addSample(liveSize, time.Now()))
-	runtime.AddCleanup(new(*byte), (*heapPeak).adjustAfterCollection, p)
+	if liveSize != p.lastLiveSize {
+		p.lastLiveSize = liveSize
+		debug.SetGCPercent(p.addSample(liveSize, time.Now()))
+	}
 }
 
 // addSample returns the percentage by which a heap of liveSize bytes may grow.

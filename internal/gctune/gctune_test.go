@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestGCPercentFollowsTheDecayingPeak(t *testing.T) {
@@ -24,18 +24,34 @@ func TestGCPercentFollowsTheDecayingPeak(t *testing.T) {
 	}
 }
 
-func TestHeapGoalOutlastsABurst(t *testing.T) {
+func TestHeapGoalStaysTwiceThePeak(t *testing.T) {
 	const burstSize = 64 << 20
 	t.Setenv("GOGC", "")
+	// With one core, other goroutines cannot run between two consecutive collections.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	burst := make([]byte, burstSize)
 	runtime.GC()
 	FollowPeakHeap()
 	runtime.KeepAlive(burst)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
-	nodetest.WaitUntil(t, "the goal is about twice the freed burst", func() bool {
+	waitForGoal := func(isBurstLive bool) {
+		t.Helper()
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+		var liveSize, goalSize uint64
+		if !testutil.PollUntil(20*time.Second, time.Millisecond, func() bool {
+			metrics.Read(samples)
+			liveSize, goalSize = samples[0].Value.Uint64(), samples[1].Value.Uint64()
+			return liveSize >= burstSize/8 == isBurstLive && burstSize < goalSize && goalSize < 3*burstSize
+		}) {
+			t.Fatalf("the goal is %d MiB with %d MiB live, expected about twice the burst of %d MiB", goalSize>>20, liveSize>>20, burstSize>>20)
+		}
+	}
+	for range 5 {
 		runtime.GC()
-		metrics.Read(samples)
-		liveSize, goalSize := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		return liveSize < burstSize/8 && burstSize < goalSize && goalSize < 3*burstSize
-	})
+		waitForGoal(false)
+		runtime.GC()
+		burst = make([]byte, burstSize)
+		runtime.GC()
+		waitForGoal(true)
+		runtime.KeepAlive(burst)
+	}
 }
