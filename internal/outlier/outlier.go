@@ -4,8 +4,9 @@
 // At a timer's deadline, a node asks two peers for their commit indexes. Its response lag ends with the
 // first answer, and so covers its scheduling delay and its links. Its apply lag ends once it has applied
 // those indexes, and also covers its syncs and state machines. The two are compared separately, because
-// a leader with a slow link gives its followers an apply lag too. Only a comparison with both peers makes
-// an outlier, so an overload of all nodes moves no work. No safety property depends on this package.
+// a leader with a slow link gives its followers an apply lag too. Both exclude the least round trip to
+// that peer, so distance makes no outlier. Only a comparison with both peers makes one, so an overload
+// of all nodes moves no work. No safety property depends on this package.
 package outlier
 
 import (
@@ -67,7 +68,10 @@ type Detector struct {
 
 type peerReport struct {
 	*hushpb.NodeProgress
+	nodeName string
 	received time.Time
+	// minRoundTrip is the least duration of any call to nodeName.
+	minRoundTrip time.Duration
 }
 
 // NewDetector returns a detector, and registers its service with config.Server.
@@ -109,13 +113,11 @@ func (d *Detector) Run(ctx context.Context) error {
 		if !d.isPeerLagging.Swap(false) && !isLagging && intervalIndex%idleSampleDivisor != 0 {
 			continue
 		}
-		progress := d.fetchFirstProgress(ctx, deadline.Add(maxLag), &hushpb.GetProgressRequest{IsLagging: isLagging})
-		responseSample := time.Since(deadline)
-		d.waitUntilApplied(progress.GetCommitIndexes(), deadline.Add(maxLag))
+		responseSample, applySample := d.measureLags(ctx, deadline, &hushpb.GetProgressRequest{IsLagging: isLagging})
 		now := time.Now()
 		peerResponseLag, peerApplyLag := d.findPeerLags()
-		level := max(response.addSample(now, responseSample, peerResponseLag), apply.addSample(now, now.Sub(deadline), peerApplyLag))
-		isLagging = max(now.Sub(deadline), apply.computeLag()) > minOutlierLag || level == LevelEjected
+		level := max(response.addSample(now, responseSample, peerResponseLag), apply.addSample(now, applySample, peerApplyLag))
+		isLagging = max(applySample, apply.computeLag()) > minOutlierLag || level == LevelEjected
 		d.responseLag.Store(int64(response.computeLag()))
 		d.applyLag.Store(int64(apply.computeLag()))
 		if Level(d.level.Swap(int32(level))) != level {
@@ -135,29 +137,39 @@ func drawDeadline(previous time.Time) time.Time {
 	return time.Now().Add(remaining.Truncate(tickInterval) + notify.ComputeTickDelay(tickInterval))
 }
 
-// fetchFirstProgress returns the first answer of a peer, or nil at deadline or if there are too few peers.
-// The other call continues, and updates peerReports.
-func (d *Detector) fetchFirstProgress(ctx context.Context, deadline time.Time, request *hushpb.GetProgressRequest) *hushpb.NodeProgress {
+// measureLags returns the lags since start, by the first answer of a peer. Both are maxLag if none answers in
+// time, or there are too few peers. The other call continues, and updates peerReports.
+func (d *Detector) measureLags(ctx context.Context, start time.Time, request *hushpb.GetProgressRequest) (responseLag, applyLag time.Duration) {
 	nodeNames := transport.PreferNode(d.config.ListNodes(), d.config.Pool.NodeName)
 	if len(nodeNames) <= peerCount {
-		return nil
+		return maxLag, maxLag
 	}
-	answers := make(chan *hushpb.NodeProgress, peerCount)
+	reports, timeout := make(chan *peerReport, peerCount), maxLag
 	for index, name := range nodeNames[1:][:peerCount] {
+		lastReport := &d.peerReports[index]
+		if previous := lastReport.Load(); previous != nil {
+			timeout = max(timeout, previous.minRoundTrip+maxLag)
+		}
 		d.calls.Go(func() {
-			if progress, err := d.fetchProgress(ctx, name, request); err == nil {
-				d.peerReports[index].Store(&peerReport{progress, time.Now()})
-				answers <- progress
+			if report, err := d.fetchReport(ctx, name, request); err == nil {
+				if previous := lastReport.Load(); previous != nil && previous.nodeName == name {
+					report.minRoundTrip = min(report.minRoundTrip, previous.minRoundTrip)
+				}
+				lastReport.Store(report)
+				reports <- report
 			}
 		})
 	}
 	select {
-	case progress := <-answers:
-		return progress
-	case <-time.After(time.Until(deadline)):
+	case report := <-reports:
+		start = start.Add(report.minRoundTrip)
+		responseLag = time.Since(start)
+		d.waitUntilApplied(report.CommitIndexes, start.Add(maxLag))
+		return responseLag, time.Since(start)
+	case <-time.After(timeout - time.Since(start)):
 	case <-ctx.Done():
 	}
-	return nil
+	return maxLag, maxLag
 }
 
 func (d *Detector) waitUntilApplied(commitIndexes map[string]uint64, deadline time.Time) {
@@ -167,14 +179,16 @@ func (d *Detector) waitUntilApplied(commitIndexes map[string]uint64, deadline ti
 	}
 }
 
-func (d *Detector) fetchProgress(ctx context.Context, nodeName string, request *hushpb.GetProgressRequest) (*hushpb.NodeProgress, error) {
+func (d *Detector) fetchReport(ctx context.Context, nodeName string, request *hushpb.GetProgressRequest) (*peerReport, error) {
 	connection, err := d.config.Pool.Dial(nodeName)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	return hushpb.NewOutlierClient(connection).GetProgress(ctx, request)
+	start := time.Now()
+	progress, err := hushpb.NewOutlierClient(connection).GetProgress(ctx, request)
+	return &peerReport{progress, nodeName, time.Now(), time.Since(start)}, err
 }
 
 // findPeerLags returns the greatest lags of the peers, or maxLag if one is unreachable.
