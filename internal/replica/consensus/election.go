@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -17,7 +18,7 @@ type election struct {
 	// syncTicks is the duration of the last sync, rounded down. It is 0 on a healthy disk. An election
 	// takes several syncs in sequence, so a timeout that ignored it would interrupt every one.
 	syncTicks int
-	// forcedTransferTick is when the target of TransferLeadership campaigns even if it has not caught up.
+	// forcedTransferTick is when TransferLeadership stops waiting for its target to catch up.
 	forcedTransferTick int
 }
 
@@ -35,10 +36,8 @@ func (n *Node) tickElection() {
 		if len(n.pendingWrites) > 0 && n.now-n.writeProgressTick >= stalledWriteTicks+2*n.syncTicks {
 			n.transferLeadership(n.getMatchIndex(n.id) + 1)
 		}
-		// Over a slow link, the target may never receive the whole log. The followers can elect it without the
-		// uncommitted entries, whose proposers retry them.
-		if status := n.raft.BasicStatus(); n.now == n.forcedTransferTick && status.LeadTransferee != raft.None {
-			n.deliverMessages(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id, To: &status.LeadTransferee, Term: new(status.GetTerm())})
+		if n.now == n.forcedTransferTick {
+			n.forceTransfer()
 		}
 		return
 	}
@@ -61,6 +60,29 @@ func (n *Node) TransferLeadership() bool {
 }
 
 func (n *Node) transferLeadership(minMatchIndex uint64) bool {
+	target := n.findSuccessor(minMatchIndex)
+	if target != raft.None && n.raft.BasicStatus().LeadTransferee == raft.None {
+		n.raft.TransferLeader(target)
+	}
+	return target != raft.None
+}
+
+// forceTransfer ends a pending transfer, whose target may never receive the whole log over a slow link. The
+// followers can elect one of them without the uncommitted entries, whose proposers retry them. That campaign
+// has no pre-vote and deposes this leader, so only the most current follower may start it.
+func (n *Node) forceTransfer() {
+	status := n.raft.BasicStatus()
+	if status.LeadTransferee == raft.None {
+		return
+	}
+	target := cmp.Or(n.findSuccessor(n.getMatchIndex(status.LeadTransferee)+1), status.LeadTransferee)
+	if n.getMatchIndex(target) >= status.GetCommit() {
+		n.deliverMessages(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id, To: &target, Term: new(status.GetTerm())})
+	}
+}
+
+// findSuccessor returns the most current active voter that has acknowledged minMatchIndex, or raft.None.
+func (n *Node) findSuccessor(minMatchIndex uint64) uint64 {
 	target, desired := raft.None, n.config.Members()
 	for _, member := range n.log.membership.GetMembers() {
 		isEligible := member.Id != n.id && !member.IsLearner && n.isActive(member) && slices.Contains(desired, member.Name)
@@ -68,10 +90,7 @@ func (n *Node) transferLeadership(minMatchIndex uint64) bool {
 			target, minMatchIndex = member.Id, matchIndex+1
 		}
 	}
-	if target != raft.None && n.raft.BasicStatus().LeadTransferee == raft.None {
-		n.raft.TransferLeader(target)
-	}
-	return target != raft.None
+	return target
 }
 
 // advanceTerm raises the current term to term. A leader steps down and campaigns at once, overriding its

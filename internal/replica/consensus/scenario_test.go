@@ -110,6 +110,24 @@ func TestTransferCompletesWithoutTheLeadersAppends(t *testing.T) {
 	}
 }
 
+// A successor that lacks a committed entry would depose the leader, and lose the election.
+func TestTransferSkipsATargetThatFallsBehind(t *testing.T) {
+	s, leader, followers := startScenario(1, 3)
+	expectedTerm := leader.process.node.Status().Term + 1
+	s.proposeCommand(leader)
+	leader.process.node.TransferLeadership()
+	targetName := leader.process.node.resolveName(leader.process.node.raft.BasicStatus().LeadTransferee)
+	for range (transferCatchUpTicks + 20) * stepsPerTick {
+		s.packets = slices.DeleteFunc(s.packets, func(p packet) bool {
+			return p.message.FromName == leader.name && p.message.ToName == targetName && p.message.IsBulk
+		})
+		s.runStep()
+	}
+	if successor := s.findLeader(); !slices.Contains(followers, successor) || successor.process.node.Status().Term != expectedTerm {
+		t.Errorf("expected a follower to win the election of term %d", expectedTerm)
+	}
+}
+
 func TestFailoverDuration(t *testing.T) {
 	var tickCounts []int
 	for seed := range uint64(200) {
