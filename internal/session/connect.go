@@ -24,7 +24,6 @@ func (e refusalError) Error() string {
 // maintainConnection keeps a connection to some replica of the member's shard until ctx ends.
 func (s *Session) maintainConnection(ctx context.Context) {
 	dialer := &dialer{shared: s.config.Shared, entryKey: s.network.IdentityKey(directory.Entry), traffic: &s.traffic}
-	defer dialer.closeHomeConnection()
 	var retries backoff
 	var lostAt instant
 	for {
@@ -36,7 +35,7 @@ func (s *Session) maintainConnection(ctx context.Context) {
 		connection, err := dialer.dialAny(ctx, addresses)
 		if err == nil {
 			connection.shardNumber = shardNumber
-			stopFailback := dialer.startFailback(ctx, connection)
+			stopFailback := s.startFailback(ctx, dialer, connection)
 			err = s.serveConnection(ctx, connection)
 			stopFailback()
 		}
@@ -76,20 +75,13 @@ func (s *Session) selectShard() (shardNumber uint32, addresses []string) {
 // serveConnection authenticates the member, and handles frames until the connection fails.
 func (s *Session) serveConnection(ctx context.Context, connection *connection) error {
 	defer connection.closeWithContext(ctx)()
-	signature, err := connection.link.SignHello(s.network, s.config.MemberKey)
-	if err != nil {
-		return err
-	}
 	s.mutex.Lock()
 	connection.expectAnswer(receiptProbeDelay, s.computeSuspicionTimeout())
 	s.mutex.Unlock()
 	helloSentAt := readMonotonic()
-	connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{
-		Certificate:      s.certificate,
-		Signature:        signature,
-		TopologyVersion:  s.store.Topology(directory.Entry).Version,
-		DirectorySerials: s.store.Summarize().DirectorySerials,
-	}}})
+	if err := s.sendHello(connection); err != nil {
+		return err
+	}
 
 	isAttached := false
 	return connection.serveFrames(ctx, &s.config.Shared.poller, &s.dispatcher, func(frame *hushpb.ServerFrame) error {
@@ -110,6 +102,20 @@ func (s *Session) serveConnection(ctx context.Context, connection *connection) e
 		}
 		return s.handleFrame(connection, frame)
 	})
+}
+
+func (s *Session) sendHello(connection *connection) error {
+	signature, err := connection.link.SignHello(s.network, s.config.MemberKey)
+	if err != nil {
+		return err
+	}
+	connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{
+		Certificate:      s.certificate,
+		Signature:        signature,
+		TopologyVersion:  s.store.Topology(directory.Entry).Version,
+		DirectorySerials: s.store.Summarize().DirectorySerials,
+	}}})
+	return nil
 }
 
 // attachConnection makes connection the session's, and resubmits the same bytes for every round that

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"hushmarket.example/hush/internal/memberlink"
@@ -27,11 +26,7 @@ type dialer struct {
 	lastAddress string
 	// homeAddress, if not empty, is the replica that this dialer prefers.
 	homeAddress string
-	// homeConnection is set by startFailback, and is the next result of dialAny.
-	homeConnection *connection
 }
-
-var errFailback = errors.New("the member is returning to its home replica")
 
 // orderAddresses returns addresses in random order, with homeAddress first, and above all lastAddress last.
 func (d *dialer) orderAddresses(addresses []string) []string {
@@ -49,11 +44,6 @@ func (d *dialer) orderAddresses(addresses []string) []string {
 // dialAny starts the next attempt as soon as one fails or its replica stays silent, and returns the
 // first link that completes its handshake.
 func (d *dialer) dialAny(ctx context.Context, addresses []string) (*connection, error) {
-	if home := d.homeConnection; home != nil && slices.Contains(addresses, home.address) {
-		d.homeConnection, d.lastAddress = nil, home.address
-		return home, nil
-	}
-	d.closeHomeConnection()
 	addresses = d.orderAddresses(addresses)
 	ctx, cancel := context.WithTimeout(ctx, ioTimeout)
 	defer cancel()
@@ -87,40 +77,6 @@ func (d *dialer) dialAny(ctx context.Context, addresses []string) (*connection, 
 		}
 	}
 	return nil, fmt.Errorf("cannot reach the entry: %w", err)
-}
-
-// startFailback dials homeAddress at random times, unless current leads there. After a handshake, it sets
-// homeConnection and closes current. The dialer must not be used until stop has returned.
-//
-// Otherwise a recovered replica would stay empty, and each failure would move more members than the last.
-func (d *dialer) startFailback(ctx context.Context, current *connection) (stop func()) {
-	if current.address == d.homeAddress {
-		return func() {}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	running.Go(func() {
-		for maxDelay := d.shared.maxFailbackDelay; notify.Sleep(ctx, maxDelay-rand.N(maxDelay*9/10)) == nil; {
-			dialContext, cancelDial := context.WithTimeout(ctx, ioTimeout)
-			home, err := d.dialAddress(dialContext, d.homeAddress)
-			if cancelDial(); err == nil {
-				d.homeConnection = home
-				current.close(errFailback)
-				return
-			}
-		}
-	})
-	return func() {
-		cancel()
-		running.Wait()
-	}
-}
-
-func (d *dialer) closeHomeConnection() {
-	if d.homeConnection != nil {
-		d.homeConnection.close(net.ErrClosed)
-		d.homeConnection = nil
-	}
 }
 
 // offerConnection sends exactly one value, on opened or on failed.

@@ -33,6 +33,9 @@ type fakeEntry struct {
 	directoryDigest [32]byte
 	clockOffset     atomic.Int64
 	isSuspending    atomic.Bool
+	// The replica named unavailableName refuses each Hello, and counts it in refusalCount.
+	unavailableName atomic.Value
+	refusalCount    atomic.Int64
 
 	submissions   chan received[*hushpb.Submission]
 	subscriptions chan received[*hushpb.IndexRequest]
@@ -126,6 +129,9 @@ func (e *fakeEntry) serveLink(link *fakeLink) {
 		case link.isPaused.Load():
 		case frame.GetHello() != nil && e.isSuspending.Load():
 			link.sendFrame(&hushpb.ServerFrame{Refusal: &hushpb.Refusal{Reason: hushpb.Refusal_REASON_SUSPENDED}})
+		case frame.GetHello() != nil && e.unavailableName.Load() == link.replicaName:
+			link.sendFrame(&hushpb.ServerFrame{Refusal: &hushpb.Refusal{Reason: hushpb.Refusal_REASON_UNAVAILABLE}})
+			e.refusalCount.Add(1)
 		case frame.GetHello() != nil:
 			var err error
 			if link.memberKey, err = link.VerifyHello(e.network, frame.GetHello()); err != nil {

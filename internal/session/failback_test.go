@@ -24,7 +24,14 @@ func TestMemberReturnsToItsHomeReplica(t *testing.T) {
 		t.Fatalf("no submission arrived with isAtHome = %t", isAtHome)
 		return nil
 	}
-	waitForSubmission(true).Close()
-	waitForSubmission(false)
+	homeLink := waitForSubmission(true)
+	entry.unavailableName.Store(homeName)
+	homeLink.Close()
+	for failoverLink := waitForSubmission(false); entry.refusalCount.Load() < 4; {
+		if waitForSubmission(false) != failoverLink {
+			t.Fatal("the member closed a working connection while its home replica refused members")
+		}
+	}
+	entry.unavailableName.Store("")
 	waitForSubmission(true)
 }
