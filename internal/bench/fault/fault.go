@@ -104,7 +104,10 @@ func (s *Schedule) Run(ctx context.Context, start time.Time, writer *history.Wri
 	for _, fault := range s.faults {
 		running.Go(func() {
 			if notify.Sleep(ctx, time.Until(start.Add(time.Duration(fault.At)))) == nil {
-				fault.recordError(fault.selectByRole(ctx))
+				if err := fault.selectByRole(ctx); err != nil {
+					fault.recordError(err)
+					return
+				}
 				fault.runSteps(ctx)
 				fault.recordRecovery(time.Now())
 			}
@@ -116,11 +119,11 @@ func (s *Schedule) Run(ctx context.Context, start time.Time, writer *history.Wri
 
 // selectByRole applies LeaderOf or FollowerOf, if either is set.
 func (f *injection) selectByRole(ctx context.Context) error {
-	group := role.Group{Name: cmp.Or(f.LeaderOf, f.FollowerOf)}
+	group := role.Group{Name: strings.ToLower(strings.TrimSpace(cmp.Or(f.LeaderOf, f.FollowerOf)))}
 	if group.Name == "" {
 		return nil
 	}
-	for _, name := range f.nodeNames {
+	for _, name := range listOperatorNodes(f.cluster.ListNodes(), f.nodeNames[0]) {
 		status, _ := f.cluster.GetNodeStatus(ctx, name) // Another node may answer.
 		if status.Detail == nil {
 			continue
@@ -133,7 +136,13 @@ func (f *injection) selectByRole(ctx context.Context) error {
 			}
 		}
 	}
-	return fmt.Errorf("none of these nodes knows a leader of the group %q", group.Name)
+	return fmt.Errorf("no node of that operator knows a leader of the group %q", group.Name)
+}
+
+// listOperatorNodes returns the nodes that have the operator of targetName, which need not host a given group.
+func listOperatorNodes(nodeNames []string, targetName string) []string {
+	operatorName, _, _ := strings.Cut(targetName, "-")
+	return selectNodes(nil, nodeNames, operatorName+"-*")
 }
 
 // runSteps applies each step to all of the fault's nodes at once.

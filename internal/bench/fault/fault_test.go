@@ -28,3 +28,10 @@ func TestSelectNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestRoleIsResolvedAmongAllNodesOfTheOperator(t *testing.T) {
+	nodeNames := []string{"hop1-1", "hop1-4", "mailbox-1"}
+	if actual := listOperatorNodes(nodeNames, "hop1-4"); !slices.Equal(actual, nodeNames[:2]) {
+		t.Errorf("the nodes are %q, expected %q", actual, nodeNames[:2])
+	}
+}

@@ -248,6 +248,7 @@ func (w *Workload) validate() error {
 		requireDuration("fault.at", fault.At, 0)
 		requireDuration("fault.duration", fault.Duration, 0)
 		requireDuration("fault.delay", fault.Delay, 0)
+		require(fault.LeaderOf == "" || fault.FollowerOf == "", "a fault sets both leader_of and follower_of, expected at most one")
 	}
 	requireDuration("random_faults.max_duration", w.RandomFaults.MaxDuration, 0.001)
 	requireDuration("random_faults.gap", w.RandomFaults.Gap, 0)
