@@ -49,7 +49,7 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 		received:   time.Now(),
 	}
 	if request.FirstAttempt {
-		conn.setIndexDeadline(sub.received.Add(min(time.Duration(request.IndexDelayMs)*time.Millisecond, s.env.Network.RoundInterval)))
+		conn.setIndexDeadline(sub.received.Add(min(time.Duration(request.IndexDelayMs)*time.Millisecond, memberlink.MaxIndexDelayRounds*s.env.Network.RoundInterval)))
 	}
 	if cause := conn.startSubmission(); cause != nil {
 		s.dropSubmission(ctx, sub, cause)

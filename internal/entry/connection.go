@@ -89,12 +89,12 @@ func (c *connection) setIndexDeadline(deadline time.Time) {
 	c.indexDeadline = deadline
 }
 
-// sendIndex leaves frame to the next write, if one is expected and the member allows the delay. The
-// caller must then call sendFrames at deadline, which is otherwise zero.
-func (c *connection) sendIndex(frame *hushpb.ServerFrame) (deadline time.Time) {
+// sendIndex leaves frame to the next write, if the member allows the delay and either an answer or the next
+// index, after roundInterval, is expected by then. The caller must then call sendFrames at deadline, which is otherwise zero.
+func (c *connection) sendIndex(frame *hushpb.ServerFrame, roundInterval time.Duration) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.pendingCount == 0 || time.Until(c.indexDeadline) < flushInterval {
+	if delay := time.Until(c.indexDeadline); delay < flushInterval || c.pendingCount == 0 && delay < roundInterval {
 		c.writeLocked(frame)
 		return time.Time{}
 	}

@@ -113,7 +113,7 @@ func TestIndexSharesAWriteOnlyBeforeItsDeadline(t *testing.T) {
 			if conn != undelayed {
 				conn.setIndexDeadline(time.Now().Add(indexDelay))
 			}
-			flushes.scheduleFlush(conn, conn.sendIndex(index))
+			flushes.scheduleFlush(conn, conn.sendIndex(index, time.Second))
 		}
 		expectWriteCounts := func(expected ...int) {
 			t.Helper()
@@ -133,6 +133,23 @@ func TestIndexSharesAWriteOnlyBeforeItsDeadline(t *testing.T) {
 		expectWriteCounts(1, 1, 1, 1)
 		expectFrames(t, early, index, replies)
 		expectFrames(t, late, index)
+	})
+}
+
+func TestIndexesOfSkippedRoundsShareOneWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, flushes := newPipeConnection(t), new(flushSchedule)
+		conn.setIndexDeadline(time.Now().Add(2500 * time.Millisecond))
+		var expected []*hushpb.ServerFrame
+		for round := range byte(3) {
+			expected = append(expected, &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{Payload: []byte{round}}}})
+			flushes.scheduleFlush(conn, conn.sendIndex(expected[round], time.Second))
+			time.Sleep(time.Second)
+		}
+		expectFrames(t, conn, expected...)
+		if writeCount := conn.link.(*pipeLink).writeCount; writeCount != 1 {
+			t.Errorf("3 indexes took %d writes, expected 1", writeCount)
+		}
 	})
 }
 
@@ -156,7 +173,7 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 			if test.hasIndex {
 				expected = append(expected, &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{}}})
 				conn.setIndexDeadline(time.Now().Add(time.Second))
-				conn.sendIndex(expected[1])
+				conn.sendIndex(expected[1], time.Second)
 			}
 			deadline := conn.sendReplies(replies)
 			next := &hushpb.ServerFrame{Receipt: &hushpb.Receipt{Round: test.receiptRound + 1}}

@@ -61,7 +61,7 @@ func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *
 				subscription.nextRound = decided.PreviousRound + 1
 			}
 			if frame := subscription.advanceLocked(indexes); frame != nil {
-				s.flushes.scheduleFlush(conn, conn.sendIndex(frame))
+				s.flushes.scheduleFlush(conn, conn.sendIndex(frame, s.env.Network.RoundInterval))
 			} else if request.Foreground {
 				conn.sendFrames(indexes.broadcastFrame)
 			}

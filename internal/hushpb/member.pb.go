@@ -637,7 +637,7 @@ type Submission struct {
 	SlotAllowance      uint32 `protobuf:"varint,5,opt,name=slot_allowance,json=slotAllowance,proto3" json:"slot_allowance,omitempty"`
 	ScheduledSlotCount uint32 `protobuf:"varint,7,opt,name=scheduled_slot_count,json=scheduledSlotCount,proto3" json:"scheduled_slot_count,omitempty"`
 	// For this long after a first attempt's arrival, the member needs no index, so the entry may delay one
-	// until its next write. It must not depend on the member's conversations. At most a round interval applies.
+	// until its next write. It must not depend on the member's conversations. At most 16 rounds apply.
 	IndexDelayMs  uint32 `protobuf:"varint,6,opt,name=index_delay_ms,json=indexDelayMs,proto3" json:"index_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

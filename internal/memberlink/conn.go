@@ -29,6 +29,8 @@ const (
 	MaxClientFrameSize = 128 << 10
 	// MaxServerFrameSize bounds an encoded ServerFrame.
 	MaxServerFrameSize = 4 << 20
+	// MaxIndexDelayRounds bounds Submission.index_delay_ms.
+	MaxIndexDelayRounds = 16
 
 	headerSize = 4
 )

@@ -266,7 +266,11 @@ func (s *Session) finishDraft(d *draft, sealed *submission) {
 	}
 	sealed.sentAt, s.pending = readMonotonic(), append(s.pending, sealed)
 	if s.scheduleRound(d.slots); s.draft != nil {
-		sealed.message.IndexDelayMs = uint32(s.timing.computeIndexDelay(s.draft.sendAt-sealed.sentAt, s.clock.estimateRoundTrip()).Milliseconds())
+		untilNextSend := s.draft.sendAt - sealed.sentAt
+		if len(s.draft.slots) == 0 {
+			untilNextSend += time.Duration(s.schedule.countEmptyRounds(s.draft.round, sealed.sentAt)) * s.network.RoundInterval
+		}
+		sealed.message.IndexDelayMs = uint32(s.timing.computeIndexDelay(untilNextSend, s.clock.estimateRoundTrip()).Milliseconds())
 	}
 	s.sendSubmissions(sealed)
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/memberlink"
 )
 
 // schedule decides how many slots a round has. Its fields are all that the number depends on (I10).
@@ -44,4 +45,12 @@ func (s *schedule) takeSlots(round uint64, now instant) int {
 	// Distribute slotCount evenly over the period.
 	position := (round + uint64(s.phase)) % periodRounds
 	return int((position+1)*slotCount/periodRounds - position*slotCount/periodRounds)
+}
+
+// countEmptyRounds returns the number of consecutive rounds without a slot from firstRound on, up to memberlink.MaxIndexDelayRounds.
+func (s *schedule) countEmptyRounds(firstRound uint64, now instant) (count uint64) {
+	for future := *s; count < memberlink.MaxIndexDelayRounds && future.takeSlots(firstRound+count, now) == 0; {
+		count++
+	}
+	return count
 }
