@@ -63,6 +63,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [round-throughput](round-throughput.md) | Stripes, submission timing, and what still limits one machine |
 | [mix-data-path](mix-data-path.md) | Bulk connections, page faults, slices and early bindings |
 | [entry-link](entry-link.md) | What a member connection costs the entry, and why the kernel sets the limit |
+| [resident-heap](resident-heap.md) | Page faults, the host's speed, and why one machine misses 3 s |
 | [saturated-machine](saturated-machine.md) | Sharded pollers, delayed replies and the limits of one machine |
 | [slot-schedule](slot-schedule.md) | Why slot queueing sets the p99, the parameters that trade it for bytes, and the verdict's tail |
 

@@ -191,3 +191,18 @@ The same code ran twice on each of four 8-core machines, with `GODEBUG=cpu.avx51
 | Entry-bound | 7,201; 8,409; 5,912; 6,890 | 87, 67, 84, 81 | 5, 6, 6, 5 |
 
 The three low shares have the highest peaks of their rows, and the peak varies more than the goodput.
+
+## Too many members
+
+`hush-bench overload` boosts a fixed set of members. On [real machines](full-burst.md#four-times-the-machines), adding members instead took goodput to 51% and 69% of the peak.
+The allowance cut the submissions, but the entry still wrote an index to every member in every round. A member now counts its skipped rounds in `index_delay_ms`, and those indexes share one write.
+
+Both builds ran side by side, with hop 1 on one core. With 2,000 members they carried 3,792 to 3,968 onions/s, but for one run of the new build that throttled, at 2,858. With 6,000 members:
+
+| Pair | Before, onions/s | After |
+| --- | --- | --- |
+| 1 | 2,212 | 3,656 |
+| 2 | 1,901 | 2,922 |
+| 3 | 3,555 | 4,027 |
+
+The peak of that cluster was not searched for, and the real machines were not run again.

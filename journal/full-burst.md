@@ -67,7 +67,14 @@ Run A slowed down after 170 s. Afterwards, one entry replica's proposals had a m
 
 Starting these during run A's drain was a mistake: the governor slows boosted members first, and 71 of their messages missed the drain timeout.
 
-**Not fixed: a slow entry replica is not hedged.** `computeSealed` counts the wait for the seal as a wait for input, so it is never overdue. On paper, a follower that refuses its lane after a fixed delay would send all three lanes to the leader under overload. It should compare its delay with its peers', and then give up its lane, its members and any leadership.
+A slow entry replica was not hedged. [Slow nodes](slow-replica.md) has the fix.
+
+## Four times the machines
+
+The first comparison, of 95 and 357 servers, did not saturate the smaller network, and so proved nothing. docs/scaling.md now has 21 and 84 one-core machines, each driven past its peak.
+
+No server used over 0.3 cores, while receipts took up to 0.26 s on average. The tunnel shares each machine's only core, so its cost for each member's packets is the likely limit.
+The larger network saturates at a lower load for each machine. It has 12 lanes to wait for, and its hop 1 exchange took 91 ms against 20 at the lowest load.
 
 ## Why 3 s is out of reach on this network
 

@@ -80,6 +80,26 @@ missed. Two earlier runs had 3.88 and 4.3 s; they were not alternated with these
 - Wrong guess: that half of the time to a receipt is lead enough, since the rest is the way back. With that, 14% of the submissions with real slots were refused.
 - The machine has no slack at this load. Five cores of niced builds took the index from 0.4 s after the close to over 1 s.
 
+## The time to admission
+
+On a busy host, a receipt took 84 ms on average: 12 to send, 9 until the entry read it, 12 to the proposal, 26 to commit, 12 to write and 13 to read.
+Only the first 33 ms must precede the seal. So the entry now reports the rest, less half of the commit, and the lead leaves it out.
+
+Settings alternated every 5 s in one run. These are the rounds in which [the host was slow](resident-heap.md), 18 to 25 for each row.
+
+| Lead from | Spread | Generator threads | Indexes that missed | Fill to close | Receipt p50, p99 |
+| --- | --- | --- | --- | --- | --- |
+| The receipt | 0.45 | 10 | 56% | 182 ms | 76, 173 ms |
+| The admission | 0.45 | 10 | 48% | 183 ms | 64, 204 ms |
+| The admission | 0.45 | 16 | 56% | 172 ms | 70, 217 ms |
+| The admission | 0.55 | 10 | 45% | 188 ms | 36, 101 ms |
+
+The first change is within the noise here. It stays because commits and the way back are much slower on real machines; that gain is on paper only.
+The wider spread halves the receipt time, and adds 30 ms of lead on a quiet host. The spread is now 0.5.
+
+Key set-up moved back into the mixing, 200 ms before the send. At equal host speed, 9, 11, 16 and 54% of the indexes then missed, against 44, 64 and 27% with
+the late set-up. In another run it was 57 against 64%. The opposite finding above had not controlled for the host.
+
 ## What failed
 
 - **Unbounded concurrent builds, with the lead capped at half a round.** With `crypto/hpke` an onion costs about 1 ms, so 2,000
