@@ -23,7 +23,7 @@ const (
 	// If a round of the capacity alone takes less than maxBottleneckIntervals, rounds gain little from
 	// overlapping, so they meet one bottleneck. The delay budget is then bottleneckBudgetIntervals.
 	maxBottleneckIntervals    = 1.5
-	bottleneckBudgetIntervals = 1.85
+	bottleneckBudgetIntervals = 2.25
 	// queueGain is about the share of an excess queue that one round removes. Feedback takes four rounds.
 	queueGain = 0.25
 	// sampleWeight is the weight of one round in the capacity.
