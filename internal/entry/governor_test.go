@@ -205,3 +205,14 @@ func TestSampleRoundIgnoresOneSlowReplica(t *testing.T) {
 		t.Fatalf("sample is %+v, expected 200 committed onions after 1 s", sample)
 	}
 }
+
+func TestGovernorKeepsAShortQueueAtOneBottleneck(t *testing.T) {
+	for _, model := range listChains(1) {
+		model.baseLoad, model.burstLoad, model.burstRoundCount = 0.5, 3, 200
+		for _, round := range model.simulateRounds()[disturbanceStart+40:][:150] {
+			if !round.isCommitted {
+				t.Fatalf("%+v: round %d is skipped, expected none once the capacity has converged", model, round.number)
+			}
+		}
+	}
+}
