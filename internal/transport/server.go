@@ -56,7 +56,8 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 			if err := s.authorizeCall(stream.Context(), info.FullMethod); err != nil {
 				return err
 			}
-			return handler(service, stream)
+			operator, nodeName := GetCaller(stream.Context())
+			return handler(service, revocableStream{stream, s, operator, nodeName})
 		}),
 	)
 	grpc_health_v1.RegisterHealthServer(s.AllowCallers(directory.Operators...), s.health)
@@ -103,11 +104,38 @@ func (s *Server) authorizeCall(ctx context.Context, method string) error {
 	if !slices.Contains(s.callers[parseServiceName(method)], operator) {
 		return status.Errorf(codes.PermissionDenied, "node %s may not call %s", nodeName, method)
 	}
+	return s.checkMembership(operator, nodeName)
+}
+
+func (s *Server) checkMembership(operator directory.Operator, nodeName string) error {
 	if s.store.Topology(operator).FindNode(nodeName) == nil {
 		// Retryable, because a new node's topology may still be spreading.
 		return status.Errorf(codes.Unauthenticated, "node %s is not in its operator's topology", nodeName)
 	}
 	return nil
+}
+
+// revocableStream passes no message once its caller has left the topology. A removed node cannot fetch
+// the topology that removes it, so over its open streams it would remain a Raft leader.
+type revocableStream struct {
+	grpc.ServerStream
+	server   *Server
+	operator directory.Operator
+	nodeName string
+}
+
+func (r revocableStream) RecvMsg(message any) error {
+	if err := r.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	return r.server.checkMembership(r.operator, r.nodeName)
+}
+
+func (r revocableStream) SendMsg(message any) error {
+	if err := r.server.checkMembership(r.operator, r.nodeName); err != nil {
+		return err
+	}
+	return r.ServerStream.SendMsg(message)
 }
 
 // GetCaller returns the authenticated caller of the handler that received ctx.

@@ -4,13 +4,17 @@ import (
 	"crypto/tls"
 	"testing"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/internal/transport"
 )
 
@@ -60,4 +64,41 @@ func TestPeersAreAuthenticatedAndAuthorized(t *testing.T) {
 			t.Errorf("%+v: got %v", pinned, err)
 		}
 	}
+}
+
+func TestRemovingANodeRevokesItsOpenStreams(t *testing.T) {
+	serverStreams := make(chan grpc.ServerStream, 1)
+	description := grpc.StreamDesc{StreamName: "Open", ClientStreams: true, ServerStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
+		serverStreams <- stream
+		<-stream.Context().Done()
+		return nil
+	}}
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		env.Server.AllowCallers(env.Operator).RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Streams: []grpc.StreamDesc{description}}, nil)
+		return nil, nil
+	}})
+	pool := transport.NewPool(cluster.Store, testutil.RequireValue(transport.IssueCertificate(cluster.IdentityKeys[directory.Moderation], "moderation-3")))
+	defer pool.Close()
+	clientStream := testutil.RequireValue(testutil.RequireValue(pool.Dial("moderation-1")).NewStream(t.Context(), &description, "/Test/Open", grpc.WaitForReady(true)))
+	serverStream := testutil.ReceiveValue(t, serverStreams)
+	checkBothDirections := func(expected codes.Code) {
+		t.Helper()
+		testutil.RequireNoError(t, clientStream.SendMsg(&emptypb.Empty{}))
+		if err := serverStream.RecvMsg(&emptypb.Empty{}); status.Code(err) != expected {
+			t.Errorf("RecvMsg returned %v, expected %v", err, expected)
+		}
+		if err := serverStream.SendMsg(&emptypb.Empty{}); status.Code(err) != expected {
+			t.Errorf("SendMsg returned %v, expected %v", err, expected)
+		}
+	}
+	checkBothDirections(codes.OK)
+
+	topology := proto.CloneOf(cluster.Store.Topology(directory.Moderation).Topology)
+	topology.Control, topology.Nodes = topology.Control[:2], topology.Nodes[:2]
+	topology.Version++
+	cluster.PublishTopology(topology)
+	nodetest.WaitUntil(t, "moderation-1 has the topology without moderation-3", func() bool {
+		return cluster.GetNodeStore("moderation-1").Topology(directory.Moderation).FindNode("moderation-3") == nil
+	})
+	checkBothDirections(codes.Unauthenticated)
 }
