@@ -71,8 +71,14 @@ func (d Deployment) RestoreIdentity(operator directory.Operator, exported []byte
 	if err := d.saveIdentity(operator, key); err != nil {
 		return err
 	}
-	if _, err := os.Stat(d.GetTopologyPath(operator)); err == nil {
-		return nil
+	return d.restoreEditableTopology(store.Topology(operator))
+}
+
+// restoreEditableTopology writes a missing topology.toml, if the deployment has its operator's identity key.
+func (d Deployment) restoreEditableTopology(topology *directory.Topology) error {
+	_, keyError := os.Stat(d.GetIdentityKeyPath(topology.Operator))
+	if _, err := os.Stat(d.GetTopologyPath(topology.Operator)); keyError == nil && os.IsNotExist(err) {
+		return d.WriteTopology(topology.Topology)
 	}
-	return d.WriteTopology(store.Topology(operator).Topology)
+	return nil
 }

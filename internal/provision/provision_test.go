@@ -147,6 +147,20 @@ func TestBackupRefusals(t *testing.T) {
 	expectError(t, err, "passphrase is wrong")
 }
 
+func TestSaveTopologiesRestoresOnlyOwnEditableTopology(t *testing.T) {
+	d, store := createNetwork(t, Shape{})
+	expected := readText(t, d.GetTopologyPath(directory.Entry))
+	testutil.RequireNoError(t, os.Remove(d.GetTopologyPath(directory.Entry)))
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Dir(d.GetTopologyPath(directory.Exit))))
+	testutil.RequireNoError(t, d.SaveTopologies(store))
+	if restored := readText(t, d.GetTopologyPath(directory.Entry)); restored != expected {
+		t.Errorf("restored topology.toml is %q, expected %q", restored, expected)
+	}
+	if _, err := os.Stat(d.GetTopologyPath(directory.Exit)); err == nil {
+		t.Error("SaveTopologies wrote topology.toml for an operator whose identity key is absent")
+	}
+}
+
 // TestTopologyFileCoversEveryField fails when hushpb.Topology gains a field that topology.toml would drop.
 func TestTopologyFileCoversEveryField(t *testing.T) {
 	_, store := createNetwork(t, Shape{RoundCapacity: 5, ActiveMemberCount: 7})

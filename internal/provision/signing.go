@@ -148,6 +148,9 @@ func (d Deployment) SaveTopologies(store *directory.Store) error {
 	}
 	for _, operator := range directory.Operators {
 		topology, path := store.Topology(operator), d.GetTopologyPath(operator)
+		if err := d.restoreEditableTopology(saved.Topology(operator)); err != nil {
+			return err
+		}
 		if topology.Version <= saved.Topology(operator).Version {
 			continue
 		}
