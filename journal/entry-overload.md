@@ -206,3 +206,46 @@ Both builds ran side by side, with hop 1 on one core. With 2,000 members they ca
 | 3 | 3,555 | 4,027 |
 
 The peak of that cluster was not searched for, and the real machines were not run again.
+
+## Host speed, copies, and a rejected controller
+
+`hush-bench overload` now samples the bottleneck's idle share and its speed. On a busy development VM, one core varied between 10,000 and 25,000 X25519/s from round to round, and a run with 69% had 80% at equal speed. On a quiet VM, the mean speed differed by up to 16% between the peak and the overload. `--max-speed` reduces that to 5%. So the host explains part of the spread; the controller loses about 12%, of which 1 to 3% is idle time.
+
+### Copies at the onset
+
+Traces of every hedge, from single runs without a ramp, showed two causes. Both fixes are kept.
+
+| Cause | Before | After |
+| --- | --- | --- |
+| Eight runnable stripes per task on one core; peers suspected the node. Now one chunk per core computes at a time | 23 extra attempts; three oversized rounds took 8.4 s | None; 3.9 s, for 5% fewer onions |
+| A node with an oversized task lags behind its idle peers, so the new outlier detector avoided it, and `Hedge` copied its running tasks | Rows A and B below, with replies after up to 10 s | No copy in two runs; row C |
+
+A wrong guess for the second was more false suspicions. Requiring a stall of up to 1 s before hedging a late call did not remove the copies.
+
+### Controller variants
+
+- **A** (350db3e): a throttled shard delays its seal until its batches have committed, by up to an interval. The allowance shares a write with the next answer; its own writes were 4% of the entry's CPU. A finished round is reported at once. The floor of half the capacity is removed. These were not measured separately.
+- **B** (2cf7dcf): also, if a round of the capacity alone takes under 1.5 intervals, the capacity is the measured throughput over the fourth root of the congestion, with a budget of 1.85 intervals.
+- **C** (771636e): also the second fix above, and a skip applies after older samples.
+- **D** (e8dd965): a budget of 2.25 intervals.
+
+A cell has each run's uncorrected goodput and p50 recovery. Runs after the semicolon had `--max-speed 14000`. A alternated with B, and the unchanged controller with C. The commits also differ by unrelated work.
+
+| Controller | Hops 2 to 5 on one core | Hop 1 on one core | Idle share of hop 1 |
+| --- | --- | --- | --- |
+| Unchanged (2e347c5, chosen) | 89/3, 85/1, 98/2; 91/3, 83/2, 90/2 | 89/5, 77/4, 91/4; 81/5, 92/6, 89/5 | 2 to 3% |
+| A | 82/7, 69/11, 61/1; 98/3, 72/13, 86/4 | 103/10, 69/24, 87/2; 93/7, 81/24, 94/3 | 3 to 8% |
+| B | 80/8, 70/2, 78/4; 79/2, 76/2, 70/2 | 93/3, 65/2; 94/7, 89/4 | 3 to 11% |
+| C | 100/1, 84/3, 77/1; 97/3, 95/2, 94/1 | 83/3, 70/2, 77/3; 75/2, 83/2, 82/2 | 5 to 10% |
+| D | 85/3, 102/3; 95/2, 85/1 | 73/4, 80/3; 82/4, 82/4 | 5 to 10% |
+
+In A's second run, all four clusters stalled near the end of the overload, probably from the host, and one round aborted. Two entry-bound runs of B reached the script's time limit. No run had a violation.
+
+C recovers within 3 rounds every time, but costs an overloaded entry about 8 points of goodput. Neither C nor D meets both targets more often than the noise explains, and each adds a second control law, so A to D are reverted.
+
+In the model:
+
+- Pacing by the throughput for every chain gave 3 to 12 stages only 53 to 68%. Skipped rounds lower the throughput, which lowers the target.
+- Limiting a burst to 2 to 3 times the last size gave the deepest chains 78 to 80%.
+
+Still open: three to eight oversized rounds open before throttling starts, and a round that opens just before its close is sealed almost empty.
