@@ -100,6 +100,14 @@ The wider spread halves the receipt time, and adds 30 ms of lead on a quiet host
 Key set-up moved back into the mixing, 200 ms before the send. At equal host speed, 9, 11, 16 and 54% of the indexes then missed, against 44, 64 and 27% with
 the late set-up. In another run it was 57 against 64%. The opposite finding above had not controlled for the host.
 
+## Slots lost without a refusal
+
+On a slow host, p99 was about 0.8 s more than slot queueing, the lead and the replies explained. A trace showed that 1.4 to 5.4% of all fills had not even started when their round was sent.
+After a stall, the send's batch overtook thousands of queued Handler calls, and cover went out. No counter showed it, and it hurts most the members near their slot rate, who make up the p99.
+
+A send now waits until the queued jobs have started. It still waits for no call to finish, and with one session the queue is empty. In four runs with 6,250 members, no sampled fill was lost.
+In one of them, 6 of 36,000 fills started in time but finished late.
+
 ## What failed
 
 - **Unbounded concurrent builds, with the lead capped at half a round.** With `crypto/hpke` an onion costs about 1 ms, so 2,000

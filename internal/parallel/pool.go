@@ -31,6 +31,19 @@ func (p *Pool) StartJob(job func()) {
 	p.unlockAndWake()
 }
 
+// WaitUntilStarted returns once a worker has taken every earlier job. It does not wait for them to finish.
+func (p *Pool) WaitUntilStarted() {
+	p.mutex.Lock()
+	if len(p.queue) == 0 {
+		p.mutex.Unlock()
+		return
+	}
+	started := make(chan struct{})
+	p.queue = append(p.queue, func() { close(started) })
+	p.unlockAndWake()
+	<-started
+}
+
 func (p *Pool) unlockAndWake() {
 	needsWorker := len(p.queue) > 0 && !p.isWaking
 	p.isWaking = p.isWaking || needsWorker

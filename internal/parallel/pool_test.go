@@ -20,3 +20,16 @@ func TestBlockedJobsDelayNoOtherJob(t *testing.T) {
 		close(released)
 	}
 }
+
+func TestWaitUntilStartedEmptiesTheQueueWhileJobsBlock(t *testing.T) {
+	pool := NewPool()
+	for range 2000 {
+		pool.StartJob(func() { <-t.Context().Done() })
+	}
+	pool.WaitUntilStarted()
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if len(pool.queue) > 0 {
+		t.Errorf("%d jobs are queued, expected none", len(pool.queue))
+	}
+}

@@ -27,9 +27,9 @@ type draft struct {
 	// output is the memory into which sealSlots writes.
 	output *submission
 
-	// preparation is nil if the round has no slots. Its run sets the next two fields.
-	preparation *batch
-	slots       []preparedSlot
+	// These are nil if the round has no slots. The run of preparation sets the next two fields.
+	fillRequest, preparation *batch
+	slots                    []preparedSlot
 	// isPrepared stays false if a hop has published an invalid onion key.
 	isPrepared bool
 
@@ -82,7 +82,7 @@ func (s *Session) scheduleRound(spareSlots []preparedSlot) {
 			next.output = new(submission)
 		}
 		next.preparation = shared.preparations.addDraft(next.prepareAt, next)
-		shared.fills.addDraft(next.fillAt, next)
+		next.fillRequest = shared.fills.addDraft(next.fillAt, next)
 	} else if slotCount > 0 && s.connection != nil {
 		// A wrong clock may be why the round has no directory, and without a submission no refusal corrects it.
 		s.connection.clockSamplesLeft = max(s.connection.clockSamplesLeft, 1)
@@ -192,11 +192,22 @@ func (s *Session) fillSlots(d *draft) error {
 	return nil
 }
 
-func sendDrafts(drafts []*draft) {
-	// After a stall of the whole process, the Handlers still get a fixed time.
+// waitForQueuedFills keeps a send from overtaking its fill in a process that is short of CPU time, which would
+// waste the slot. It waits for no Handler call: only until earlier jobs have started, and then a fixed time.
+func waitForQueuedFills(drafts []*draft) {
+	for _, d := range drafts {
+		if d.fillRequest != nil {
+			d.fillRequest.run()
+		}
+	}
+	drafts[0].session.config.Shared.handlerWorkers.WaitUntilStarted()
 	if readMonotonic()-drafts[0].sendAt > stallThreshold {
 		time.Sleep(minFillAllowance)
 	}
+}
+
+func sendDrafts(drafts []*draft) {
+	waitForQueuedFills(drafts)
 	tags, memberKeys := make([]franking.SignedTag, 0, len(drafts)), make([]ed25519.PrivateKey, 0, len(drafts))
 	for _, d := range drafts {
 		d.closeSlots()
