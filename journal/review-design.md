@@ -73,3 +73,26 @@ share is 73%. No setting that was tried meets both targets, so the governor is u
 
 `deadcode` found only `franking.Verifier.VerifyReport` and `onion.NewLayers`, which are public API, and `ChangeTopology`. The detector of repeated
 lines found no copied logic. `memberlink`, `transport` and `dataflow` each keep a pool of byte buffers; their sizes differ, so they stay apart.
+
+## Third review: slow nodes, failback and the send lead, after commit 9ac1113
+
+| Finding | Change |
+| --- | --- |
+| A healthy replica 80 ms from two nearby peers refused members permanently. Members who could reach only its region had no service, and its alert never ended | A lag excludes the least round trip to the peer: `TestDistantNodeIsAnOutlierOnlyOnceItsLinkDegrades`. A link that is slow from a node's start now goes undetected. A configured region for each node would cover that, at the cost of a topology field (on paper) |
+| The only test of the detector's goroutines skipped under the race detector | That new test runs under it |
+| `hush-bench` compiled only for Linux | A stub has the right name |
+| `leader_of` asked one drawn node, which need not host the group. After that error, the fault hit the drawn node | All of the operator's nodes are asked, and an error injects nothing |
+| `kinds = ["all"]` now draws `slow_link`, so a seed's schedule differs from that before commit aa3b0fd | None. No kind was removed, but earlier soak runs cannot be repeated from their seeds on later code |
+| A test of hedging assumed that the preferred node is asked first just after its start, and failed once under the race detector | It waits for that condition. Its checks are the same |
+
+No edit to an existing test loosened a limit. `admission_age_ms`, the flush schedule, the home replica and the time of a failback depend on
+the entry's timing or on random draws, and on no slot's content (I10). A member's index delay is capped at one round, which bounds the flush schedule.
+
+These were judged on paper, and left as they are.
+
+| Case | Outcome |
+| --- | --- |
+| All three replicas are ejected | Each kind of lag keeps only the replica with the greatest ejected. So at most two are: one for its link and one for its disk |
+| A replica is ejected while both peers answer it but refuse members | The shard serves nobody until one of those three faults ends |
+| Members flood one replica | It is then really slow. Its level ends once a peer lags more |
+| Only an outlier reaches the operator that its group's leader needs | Leadership alternates until one of the faults ends |

@@ -80,3 +80,20 @@ The sockets for systems other than Linux had no test on TCP. `netpoll.TestSocket
 | Moderation | The cursor waits for every pending batch, and batches that file one case commute |
 
 Left as it is: a node with any operator's certificate can make a server allocate 64 MiB before its call is authorized, as with a unary gRPC call.
+
+## Third review: the servers and the session after commit 9ac1113
+
+Another model read the changes up to 771636e, with Raft's leadership transfer, gRPC's health server and the Go runtime's queue of cleanups.
+It found no wrong answer and no loss of data. Each mismatch was reproduced on the code without its fix.
+
+| Library | Assumption | Fact | Fix | Test |
+| --- | --- | --- | --- | --- |
+| Go runtime | A cleanup runs after every collection | It waits for the end of the sweep, and so can run during the next collection. Its new object survives that one, and the GC percentage of a small heap applies to a large one: a goal of 2,077 MiB for 64 MiB | The live heap is polled every 50 ms | `TestHeapGoalStaysTwiceThePeak` |
+| Raft | A transfer's target is still the best follower after 300 ms | `MsgTimeoutNow` skips the pre-vote. A target that had fallen behind deposed the leader, and lost the election | The most current follower campaigns, and only with every committed entry | `TestTransferSkipsATargetThatFallsBehind` |
+| crypto/tls | A replica that completes a handshake accepts members | It refuses at `Hello`. Its members closed a working connection every 10 to 100 s | A probe must get a `Welcome`. That costs a second handshake | `TestMemberReturnsToItsHomeReplica` |
+
+| Read, with no mismatch found | Checked |
+| --- | --- |
+| Raft | A forced campaign uses the ordinary vote rules. A recovering replica drops `MsgTimeoutNow`, and its votes keep their fence and floor. The message has the leader's term, so a campaign in term t still implies a quorum in t-1 (I8) |
+| gRPC | A health watcher buffers one status. `Check` returns `NOT_SERVING` as a value, so an avoided node is not suspected. Only a node's own operator can call `Outlier`; the others learn only whether it is avoided |
+| Race detector | No report from the tests of entry, replica, transport, dataflow, session, outlier or gctune |

@@ -20,6 +20,7 @@ import (
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/transport"
 )
 
 // In round 0, this task prefers hop2-1, and then hop2-2.
@@ -31,6 +32,7 @@ var (
 type testNetwork struct {
 	*nodetest.Cluster
 	engines  sync.Map
+	pools    sync.Map
 	runCount atomic.Int32
 	expected [][]byte
 }
@@ -47,6 +49,7 @@ func startNetworkOfSize(t *testing.T, elementCount int, beforeTask func(context.
 	}
 	network.Cluster = nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 		network.engines.Store(env.NodeName, env.Dataflow)
+		network.pools.Store(env.NodeName, env.Pool)
 		env.Dataflow.RegisterStage(testTask.Stage, func(ctx context.Context, _ *hushpb.RoundPlan, _ uint32) (output dataflow.Output, err error) {
 			network.runCount.Add(1)
 			if env.NodeName == "hop2-1" {
@@ -85,6 +88,12 @@ func TestFetchStartsACopyOnlyWhenNeeded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := startNetwork(t, test.beforeTask)
+			pool, _ := network.pools.Load("hop3-1")
+			nodetest.WaitUntil(t, "hop2-1 is neither suspected nor deprioritized after its start", func() bool {
+				firstName, _ := transport.Hedge(t.Context(), pool.(*transport.Pool), network.ListNodes(testTask.Operator), nil,
+					func(_ context.Context, attempt *transport.Attempt) (string, error) { return attempt.NodeName, nil })
+				return firstName == "hop2-1"
+			})
 			// On a loaded machine, a false suspicion can add a copy.
 			if err := network.fetchAs(t, "hop3-1"); status.Code(err) != test.expectedCode || network.runCount.Load() < test.expectedRunCount {
 				t.Fatalf("got error %v after %d runs, expected %v after %d", err, network.runCount.Load(), test.expectedCode, test.expectedRunCount)

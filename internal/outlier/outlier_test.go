@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -89,7 +90,13 @@ func TestDistantNodeIsAnOutlierOnlyOnceItsLinkDegrades(t *testing.T) {
 			}
 		},
 	})
-	for _, name := range cluster.ListNodes(directory.Hops[:]...) {
+	usedNames := []string{distantName, "hop2-2", "hop2-3", "hop3-1"}
+	for _, name := range cluster.ListNodes(directory.Operators...) {
+		if !slices.Contains(usedNames, name) {
+			cluster.StopNode(name) // Under the race detector, its CPU use would give the peers a lag.
+		}
+	}
+	for _, name := range usedNames {
 		nodetest.WaitUntil(t, name+" has started", func() bool { _, isStarted := environments.Load(name); return isStarted })
 	}
 	detector := getEnvironment(distantName).Outlier
