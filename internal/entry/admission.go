@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
@@ -88,12 +87,11 @@ func (s *Shard) holdEarlySubmission(ctx context.Context, sub *submission) {
 	}
 }
 
-// releaseEarlySubmissions queues the submissions that are held for round, once it opens or can no
-// longer open. It queues those of a closed connection earlier, or one member could fill bufferSlots by reconnecting.
+// releaseEarlySubmissions queues the submissions that are held for round, once it opens or its close
+// time passes. It queues those of a closed connection earlier, or one member could fill bufferSlots by reconnecting.
 func (s *Shard) releaseEarlySubmissions(ctx context.Context, round uint64) {
 	for isDue := false; !isDue; {
-		// A plan takes two commits: in the control group, and in this one.
-		remaining := min(s.computeMaxExtension(), 2*time.Duration(s.commitDelay.Load())) - s.measureAge(round)
+		remaining := s.env.Network.CloseTime(round).Sub(s.env.Clock.Now())
 		isDue = s.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) || remaining <= retryInterval || ctx.Err() != nil
 		s.earlyMutex.Lock()
 		s.earlySubmissions[round] = slices.DeleteFunc(s.earlySubmissions[round], func(sub *submission) bool {
@@ -200,10 +198,9 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 				defer window.Release(slotsPerCore)
 				// The round may have filled or closed while the batch was queued.
 				batch = slices.DeleteFunc(batch, func(sub *submission) bool { return s.answerFromState(ctx, sub) || s.refuseIfLate(sub) })
-				start := time.Now()
 				batch = s.verifyBatch(batch)
 				cores.Release(1)
-				s.commitBatch(ctx, batch, start)
+				s.commitBatch(ctx, batch)
 			})
 		}
 		if slotCount < maxBatchSlots {
@@ -219,40 +216,9 @@ func (s *Shard) computeBatchDelay() time.Duration {
 	return network.CloseTime(network.RoundAt(now)).Sub(now) % batchInterval
 }
 
-// computeMaxExtension returns how long after its close a round may still admit. A throttled round often
-// opens just before its close, and would otherwise count against MaxUndecidedRounds almost empty.
-func (s *Shard) computeMaxExtension() time.Duration {
-	if s.slotAllowance.Load() < directory.MaxSlotAllowance {
-		return s.env.Network.RoundInterval
-	}
-	return 0
-}
-
-func (s *Shard) isSealDue(round uint64) bool {
-	return s.measureAge(round) >= sealDelay+s.computeMaxExtension()
-}
-
-// waitForAdmissions returns once round's seal is due, or once no replica has added to the round for
-// as long as a batch takes. After the seal, their batches would be replicated only to be refused.
-func (s *Shard) waitForAdmissions(ctx context.Context, round uint64) {
-	lastSize, lastGrowth := 0, time.Now()
-	for !s.isSealDue(round) && ctx.Err() == nil {
-		size := 0
-		for _, lane := range s.state.ViewRound(round).Lanes {
-			size += len(lane)
-		}
-		if size > lastSize {
-			lastSize, lastGrowth = size, time.Now()
-		}
-		if time.Since(lastGrowth) > batchInterval+time.Duration(s.commitDelay.Load()) || s.waitForPhase(ctx, round, entrystate.PhaseSealed, batchInterval) {
-			return
-		}
-	}
-}
-
 // refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.
 func (s *Shard) refuseIfLate(sub *submission) bool {
-	isLate := sub.isOnlyCopy && s.isSealDue(sub.Round)
+	isLate := sub.isOnlyCopy && s.env.Clock.Now().After(s.env.Network.CloseTime(sub.Round).Add(sealDelay))
 	if isLate {
 		s.refuseSubmission(sub, errRoundNotOpen)
 	}
@@ -294,7 +260,7 @@ func (s *Shard) verifyBatch(batch []*submission) []*submission {
 }
 
 // commitBatch proposes verified submissions of one round, and answers each from the resulting state.
-func (s *Shard) commitBatch(ctx context.Context, batch []*submission, start time.Time) {
+func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
 	if len(batch) == 0 {
 		return
 	}
@@ -307,8 +273,9 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission, start time
 		sub.Slots, sub.isOnlyCopy = nil, false
 	}
 	proposed := time.Now()
+	start := time.Now()
 	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
-	s.commitDelay.Store(max(int64(time.Since(start)), s.commitDelay.Load()*3/4))
+	s.commitDelay.Store(int64(time.Since(start)))
 	logged := proposed.Add(time.Since(proposed) / 2)
 	sendToEach(batch, func(sub *submission) {
 		if sub.logged = logged; !s.answerFromState(ctx, sub) {

@@ -74,15 +74,6 @@ func (c *connection) sendFrames(frames ...*hushpb.ServerFrame) {
 	c.writeLocked(frames...)
 }
 
-// sendWithNextAnswer leaves frame to the write of a receipt, a refusal or replies, if one is pending.
-func (c *connection) sendWithNextAnswer(frame *hushpb.ServerFrame) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.unsent = append(c.unsent, frame); c.pendingCount == 0 {
-		c.writeLocked()
-	}
-}
-
 func (c *connection) setIndexDeadline(deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

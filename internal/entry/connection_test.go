@@ -189,17 +189,3 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 		})
 	}
 }
-
-func TestAllowanceSharesTheWriteOfAPendingAnswer(t *testing.T) {
-	conn, allowance, answer := newPipeConnection(t), &hushpb.ServerFrame{SlotAllowance: 64}, errWrongShard.BuildFrame(8)
-	conn.sendWithNextAnswer(allowance)
-	if cause := conn.startSubmission(); cause != nil {
-		t.Fatal(cause)
-	}
-	conn.sendWithNextAnswer(allowance)
-	conn.finishSubmission(answer)
-	expectFrames(t, conn, allowance, allowance, answer)
-	if writeCount := conn.link.(*pipeLink).writeCount; writeCount != 2 {
-		t.Errorf("writeCount is %d, expected 2", writeCount)
-	}
-}

@@ -89,6 +89,9 @@ func (c *Control) Run(ctx context.Context) error {
 func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, slotAllowance uint32) {
 	c.governorMutex.Lock()
 	defer c.governorMutex.Unlock()
+	if skippedCount > 0 {
+		c.governor.observeSkippedRounds(skippedCount)
+	}
 	for _, decided := range c.decisions.listRecent() {
 		if decided.Round <= c.lastSampledRound {
 			continue
@@ -97,10 +100,6 @@ func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, 
 			c.governor.observeRound(sample)
 			c.lastSampledRound = decided.Round
 		}
-	}
-	// A skip is newer than any finished round, so it comes last.
-	if skippedCount > 0 {
-		c.governor.observeSkippedRounds(skippedCount)
 	}
 	maxRoundSize := c.env.Network.Parameters.MaxRoundSize
 	return c.governor.planRound(min(cmp.Or(c.env.Topology().RoundCapacity, maxRoundSize), maxRoundSize), reports.sumDemand())

@@ -20,12 +20,6 @@ const (
 	idleBurstFactor = 6
 	// The base delay, and a margin for variance, may each take 1/overheadDivisor of a round's undecided period.
 	overheadDivisor = 10
-	// If a round of the capacity alone takes less than maxBottleneckIntervals, rounds gain little from
-	// overlapping, so they meet one bottleneck. The delay budget is then bottleneckBudgetIntervals.
-	maxBottleneckIntervals    = 1.5
-	bottleneckBudgetIntervals = 2.25
-	// queueGain is about the share of an excess queue that one round removes. Feedback takes four rounds.
-	queueGain = 0.25
 	// sampleWeight is the weight of one round in the capacity.
 	sampleWeight = 0.25
 	// maxFutileRoundCount is several times the number of rounds in which a backlog drains.
@@ -37,7 +31,6 @@ const (
 
 // roundSample describes one finished round.
 type roundSample struct {
-	number     uint64
 	onionCount float64
 	// delay is defined by hushpb.ShardReport.DelaysNs.
 	delay       time.Duration
@@ -63,7 +56,6 @@ type governor struct {
 	// consecutive rounds that were slow at half of that size.
 	provenSize  float64
 	futileCount int
-	throughput  throughputMeter
 }
 
 func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.Duration) *governor {
@@ -85,6 +77,10 @@ func (g *governor) observeRound(sample roundSample) {
 	// Above a congestion of 1, the limit on undecided rounds binds, so by Little's law the estimate is the
 	// throughput. Below 1, that would overestimate a single bottleneck, so the square root applies.
 	estimate := sample.onionCount / max(congestion, math.Sqrt(congestion))
+	if g.isThrottling && congestion < 1 {
+		// A round that opened late is small for that reason alone.
+		estimate = max(estimate, g.capacity/2)
+	}
 
 	if g.deficitCount++; congestion == idleCongestion || quotaMargin*estimate >= g.sustainedDemand.slotCount {
 		g.deficitCount = 0
@@ -105,13 +101,6 @@ func (g *governor) observeRound(sample roundSample) {
 	case !g.isThrottling && quotaMargin*g.capacity < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
 		g.isThrottling = true
 		g.capacity *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
-	}
-	g.throughput.addRound(sample, g.roundInterval)
-	// Behind one bottleneck, the delay is the integral of the excess load, so the estimates oscillate.
-	// There, the throughput is the capacity, and a short queue suffices to keep the bottleneck busy.
-	if g.isThrottling && g.capacity < maxBottleneckIntervals*g.throughput.soloRate {
-		congestion = float64(sample.delay-g.baseDelay) / (bottleneckBudgetIntervals * float64(g.roundInterval))
-		g.capacity = g.throughput.computeRate() / math.Pow(congestion, queueGain)
 	}
 	g.detectFixedDelay(sample, congestion)
 }

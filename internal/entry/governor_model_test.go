@@ -47,7 +47,7 @@ type modelRound struct {
 	// isThrottled is true if the round had a reduced slot allowance, or refusals by its quota.
 	isThrottled bool
 
-	stage int
+	number, stage int
 	// stageWork is the time that the round needs at each stage, and remainingWork that at the current one.
 	stageWork, remainingWork time.Duration
 	workPerTick              time.Duration
@@ -92,7 +92,7 @@ func (m chainModel) simulateRounds() []modelRound {
 		number := int(now / modelInterval)
 		// Members apply an allowance from the next round on, and the governor gets the demand two rounds later.
 		round := &rounds[number]
-		round.number, round.isThrottled = uint64(number), slotAllowance < directory.MaxSlotAllowance
+		round.number, round.isThrottled = number, slotAllowance < directory.MaxSlotAllowance
 		if m.ignoresAllowance {
 			slotAllowance = directory.MaxSlotAllowance
 		}
@@ -104,7 +104,7 @@ func (m chainModel) simulateRounds() []modelRound {
 			round.stageWork = time.Duration((0.9 + 0.2*random.Float64()) * round.onionCount / modelThroughput * float64(modelInterval))
 			round.remainingWork, undecided = round.stageWork, append(undecided, round)
 		} else if !m.hasFixedQuota {
-			g.observeSkippedRounds(round.number - undecided[len(undecided)-1].number)
+			g.observeSkippedRounds(uint64(number - undecided[len(undecided)-1].number))
 		}
 	}
 	return rounds

@@ -201,18 +201,7 @@ func TestSampleRoundIgnoresOneSlowReplica(t *testing.T) {
 		}
 		reports[uint32(index%2)][index/2].DelaysNs = map[uint64]int64{round: int64(delay)}
 	}
-	if sample, _ := reports.sampleRound(decided); sample != (roundSample{round, 200, time.Second, true}) {
+	if sample, _ := reports.sampleRound(decided); sample != (roundSample{200, time.Second, true}) {
 		t.Fatalf("sample is %+v, expected 200 committed onions after 1 s", sample)
-	}
-}
-
-func TestGovernorKeepsAShortQueueAtOneBottleneck(t *testing.T) {
-	for _, model := range listChains(1) {
-		model.baseLoad, model.burstLoad, model.burstRoundCount = 0.5, 3, 200
-		for _, round := range model.simulateRounds()[disturbanceStart+40:][:150] {
-			if !round.isCommitted {
-				t.Fatalf("%+v: round %d is skipped, expected none once the capacity has converged", model, round.number)
-			}
-		}
 	}
 }

@@ -145,6 +145,6 @@ func (s *Shard) publishPublicState(ctx context.Context) {
 func (s *Shard) publishSlotAllowance(allowance uint32) {
 	if s.slotAllowance.Swap(allowance) != allowance {
 		frame := &hushpb.ServerFrame{SlotAllowance: allowance}
-		sendToEach(s.members.listConnections(), func(conn *connection) { conn.sendWithNextAnswer(frame) })
+		sendToEach(s.members.listConnections(), func(conn *connection) { conn.sendFrames(frame) })
 	}
 }

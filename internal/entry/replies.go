@@ -86,7 +86,6 @@ func (s *Shard) startReplyPass(ctx context.Context, round *liveRound, laneIndex 
 			})
 			if laneIndex == s.getLane() {
 				s.load.finishRound(result.round, result.decisionDelay, s.measureAge(result.round))
-				s.sealSignal.Broadcast()
 			}
 		})
 	})

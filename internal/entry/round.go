@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
@@ -80,14 +81,18 @@ func (s *Shard) closeRound(ctx context.Context, round *liveRound) {
 func (s *Shard) proposeClose(ctx context.Context, round uint64) error {
 	command := &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Seal{Seal: round}}
 	var delay time.Duration
-	s.waitForAdmissions(ctx, round)
+	// Under overload, the other replicas' last admissions reach the leader late. After the seal, they
+	// would be replicated only to be refused.
+	if s.slotAllowance.Load() < directory.MaxSlotAllowance {
+		delay = min(time.Duration(s.commitDelay.Load()), s.env.Network.RoundInterval/2)
+	}
 	if !s.uptime.coversRound(round) {
 		if err := s.group.ReadBarrier(ctx); err != nil {
 			return err
 		}
 		command.Command, delay = &hushpb.EntryShardCommand_Abandon{Abandon: round}, abandonDelay
 	} else if !s.group.Status().IsLeader {
-		delay = followerSealDelay
+		delay += followerSealDelay
 	}
 	if s.waitForPhase(ctx, round, entrystate.PhaseSealed, delay) {
 		return nil

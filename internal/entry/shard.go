@@ -45,10 +45,10 @@ type Shard struct {
 	// isServing is true while this replica accepts members.
 	isServing     atomic.Bool
 	slotAllowance atomic.Uint32
-	// commitDelay is a decaying maximum of the time.Duration that a batch takes to verify and commit.
+	// commitDelay is the time.Duration that the last admission took to commit.
 	commitDelay atomic.Int64
 	load        loadMeter
-	// sealSignal is broadcast when a sealed round appears or finishes.
+	// sealSignal is broadcast when a round has been sealed.
 	sealSignal notify.Signal
 
 	// queue never blocks a sender, because each submission in it holds at least one of bufferSlots.

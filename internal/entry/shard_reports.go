@@ -54,7 +54,7 @@ func (r shardReports) findSealedSize(shard uint32, round uint64) (onionCount uin
 // sampleRound describes a decided round once most of the replicas that hold it have finished it. Its
 // delay is the median, so that one slow replica throttles nobody.
 func (r shardReports) sampleRound(decided *hushpb.Decision) (sample roundSample, isFinished bool) {
-	sample = roundSample{number: decided.Round, isCommitted: decided.Committed}
+	sample = roundSample{isCommitted: decided.Committed}
 	var delays []time.Duration
 	replicaCount := 0
 	for shard, reports := range r {
