@@ -96,3 +96,13 @@ These were judged on paper, and left as they are.
 | A replica is ejected while both peers answer it but refuse members | The shard serves nobody until one of those three faults ends |
 | Members flood one replica | It is then really slow. Its level ends once a peer lags more |
 | Only an outlier reaches the operator that its group's leader needs | Leadership alternates until one of the faults ends |
+
+With these fixes, `mixed-faults.toml` with seed 7301 had 211 faults, 17 of them slow links, and no violation. The table gives p99 from send to read, in
+seconds, around a leader's slow link. Each row is one run of 2,500 members on 6 cores of a busy VM, and each pair ran side by side.
+
+| Build | Entry | Hop 3 | Mailbox shard |
+| --- | --- | --- | --- |
+| 771636e | 5.1 | 5.3 | 2.5 |
+| With the fixes | 5.2 | 3.0 | 2.3 |
+| 8884b8b | 5.4 | 3.2 | 2.6 |
+| With the fixes | 5.2 | 2.3 | 2.5 |
