@@ -44,7 +44,9 @@ func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) ti
 // sum, slow receipts would move all members into the previous round's mixing, and so stay slow.
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	spreadOffset := time.Duration(t.spreadPosition * sendSpread * float64(t.roundInterval))
-	return minSendAllowance + roundTrip + min(max(spreadOffset, time.Duration(t.admissionDelay)-roundTrip), t.roundInterval)
+	loadDelay := time.Duration(t.admissionDelay) - roundTrip
+	loadDelay += min(loadDelay, maxLoadMargin)
+	return minSendAllowance + roundTrip + min(max(spreadOffset, loadDelay), t.roundInterval)
 }
 
 // computeIndexDelay returns how long after reading a submission the entry may delay an index. Under load,

@@ -21,8 +21,8 @@ func TestSlowReceiptsMoveOnlyTheSendsThatWouldBeLate(t *testing.T) {
 		spreadPosition                      float64
 		roundTrip, admissionDelay, expected time.Duration
 	}{
-		{1, 0, 20 * ms, 255 * ms}, {1, 0, 150 * ms, 255 * ms}, {1, 0, 300 * ms, 305 * ms},
-		{0, 0, 20 * ms, 25 * ms}, {0, 0, 150 * ms, 155 * ms}, {1, 300 * ms, 320 * ms, 555 * ms},
+		{1, 0, 20 * ms, 255 * ms}, {1, 0, 150 * ms, 255 * ms}, {1, 0, 300 * ms, 355 * ms},
+		{0, 0, 20 * ms, 45 * ms}, {0, 0, 150 * ms, 205 * ms}, {1, 300 * ms, 320 * ms, 555 * ms},
 	} {
 		steps := timing{roundInterval: 500 * ms, spreadPosition: test.spreadPosition, admissionDelay: delayEstimate(test.admissionDelay)}
 		if actual := steps.computeSendLead(test.roundTrip); actual != test.expected {
