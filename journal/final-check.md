@@ -109,3 +109,68 @@ up to three rounds. This is not fixed.
 Selection could explain it: a submission that is sent later is more likely to follow its index and its fill.
 
 The README's local network worked from a fresh clone. Both pages were only fetched; accepting, reading and reporting used the commands.
+
+# Third check, with slow-node handling
+
+A third model that wrote none of the code ran commit `b672420` on separate VMs, for 42 core-hours. [Guarantees](../docs/guarantees.md#measurements) has the figures.
+No promise failed, one latency target did, and no code changed.
+
+| Promise | Evidence |
+| --- | --- |
+| Exactly once, all or nothing, right verdicts, no wrong answer under faults | No violation in any run, power loss included |
+| Within three rounds | No violation, but see the entry's rollback below |
+| No operator learns who talks to whom; a verdict's timing reveals no sender | Two `hush-bench privacy` runs met every limit |
+| One node's kill or pause aborts no round | None in 169 such faults |
+| It adds at most 2 s | True with 400 members. **False with 5,000** |
+| The README's commands work on 2 cores | The demo took 9 s after a build of 2.6 minutes, and `go test ./...` passed in 15 minutes. The tree was an export of the commit, with vendored modules |
+
+Seeds: `failover.toml` 740213 (with and without faults), 740771 (entry only), and with 5,000 members 740887, 741109 and 741223; `partitions.toml` 740327; `slow-nodes.toml` 740431;
+`rollback.toml` 740549; power loss 740657; `mixed-faults.toml` 740993; privacy 74119 (8,000 members) and 74231.
+
+## Soak variants
+
+Each had two seeds. In the runs with slow faults, nodes changed their outlier level about 1,300 times each, and in the others 140 to 600 times.
+
+| Seed, less 7410000 | Change to `soak.toml` | Faults | Aborted rounds | Send to read p99, s |
+| --- | --- | --- | --- | --- |
+| 5, 12 | Faults of up to 14 s, 0.5 s apart | 513, 533 | 1, 8 | 47, 73 |
+| 6, 13 | Only `hop1-*`, up to 8 s, 0.5 s apart | 223, 206 | 10, 8 | 29, 33 |
+| 7, 14 | None | 885, 901 | 8, 5 | 39, 65 |
+| 8, 15 | P = 5 | 878, 870 | 14, 7 | 45, 62 |
+| 9, 16 | Only slow links, disks and nodes, and kills, of up to 12 s | 584, 520 | 13, 8 | 132, 45 |
+| 10, 17 | 1 entry shard, 3 mailbox shards, P = 3 and 32 restarting members | 867, 914 | 9, 10 | 110, 57 |
+| 11, 18 | `round_capacity` 3,000, and half of the members boosted for 60 s | 879, 877 | 25, 6 | 64, 48 |
+
+The first check's separate script finished 9 of these 14 histories before the machines were returned. It reported two refusals as following a receipt. In both, the refusal precedes the receipt, which fits cover that replaced a late fill.
+In three histories, one decision arrived up to 0.13 s after a receipt of the third round after it, which is within the propagation allowance.
+
+## Findings
+
+**A paused entry node adds more than 2 s under load.** `failover.toml` has 400 members, and does not show that. With 5,000, the slowest messages took 3.5 and 3.6 s from their first attempt, against a median of 0.9 s without a fault.
+The slowest one's recipient had its slots refused in four consecutive rounds after a pause of 1 s. In one of those rounds, only 543 of 5,000 members got a receipt, although the paused replica served only one of two shards.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| A send now waits for queued fills, so reconnections delay the whole generator | The same seed without that wait, one run each | Wrong: maximum 3.7 s, against 3.6 s |
+| The generator competes with the servers for cores | Eight 2-core generators on other machines | Wrong: 3.0 to 3.5 s |
+
+The cause of the further refusals is not isolated, and this is not fixed. A history does not record the reason for a refusal; that is the next thing to add.
+
+**An entry rollback can leave four rounds undecided.** Round 122 had receipts when every entry disk was rolled back. Rounds 125 to 127 then opened, and 122 was decided 7.7 s after the last of them. No message was lost. The fault is beyond
+promise 5's limit, and its row now says so. `late_decision` needs a further round's receipt, so it cannot detect exactly four undecided rounds. The separate script can, and found no other case.
+
+**Privacy.** No analysis by the entry alone found a pair. Arrival order had an AUC of 0.501 (0.497 to 0.506) and 0.503 (0.498 to 0.508). Of the eight rankings, two have 95% intervals that exclude 0.5, one in each direction, both in the full-size run: index sizes 0.564 (0.514 to 0.614),
+and intersection 0.442 (0.388 to 0.496). Index sizes gave 0.529 in the other run and 0.48 earlier. With 100 pairs, the command fails on an AUC only above 0.62.
+
+## Edits to tests and benchmarks after `9ac1113`
+
+| Edit | Judgement |
+| --- | --- |
+| The checker, the privacy analysis, the existing workloads, the governor and its tests | Unchanged. The other controllers were reverted with their tests |
+| `hush-bench overload --max-speed` | Not weaker. It is off by default, and slows the ramp and the overload alike. Peak, goodput and recovery are computed as before |
+| Goodput at equal CPU speed | An additional figure. The target still applies to the uncorrected one |
+| `slow_link` | `"all"` now draws it too, so an earlier seed gives another schedule |
+| The send lead's expected values; the tests of delayed frames | They follow the new constants and signatures, and keep every assertion |
+| The tests of key caches and of replacing replicas | Stricter |
+
+Not repeated: the command-line checks, the 30-day window, the web pages, `simultaneous-failures.toml` and the overload runs.
