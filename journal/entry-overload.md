@@ -249,3 +249,49 @@ In the model:
 - Limiting a burst to 2 to 3 times the last size gave the deepest chains 78 to 80%.
 
 Still open: three to eight oversized rounds open before throttling starts, and a round that opens just before its close is sealed almost empty.
+
+## Small fixes for late openings and the onset
+
+None of these is kept. In a trace of an entry-bound cluster, three rounds whose plan committed 410 to 430 ms into the 500 ms interval had at most a quarter of the usual size. By the code, the allowance needs two closed rounds of high demand, so it first applies to about the fifth round of an overload.
+
+| Change | Description |
+| --- | --- |
+| Skip | Do not open a round if less than three plan commit latencies (a moving average, capped at half an interval) remain until its close |
+| Extend | Instead, let a round that opens late admit for one shard commit latency after it opens, and hold early submissions that much longer |
+| Hold | Exclude the time for which a submission was held from the member's send lead, since sending earlier cannot shorten it |
+| Ratio | Apply a rise in slots per submission after one round, not two. A failover miscounts submissions, but does not change that ratio |
+| Window | At least 2,048 uncommitted slots per replica, not 1,024 |
+| Deadline | While throttled, refuse a queued submission half a commit latency later, since the seal is delayed by a whole one |
+
+### Screening
+
+These runs are not comparable with full ones: they had no ramp, an assumed peak of 6,500 onions/s, 20 s of overload and 8 s of recovery. Four entry-bound clusters ran side by side with 1,750 members and `--max-speed 14000`, and the variants rotated over the cores. A cell has each run's goodput in onions/s and p50 recovery; 16 is the end of the run. No run had a violation.
+
+| Series | Variant | Runs | Mean goodput |
+| --- | --- | --- | --- |
+| 1 | Unchanged | 4,453/2, 4,904/4, 5,288/3, 5,484/0, 5,568/3, 5,440/4 | 5,190 |
+| | Hold, Ratio | 4,409/0, 4,716/1, 4,880/3, 5,529/2, 5,428/4, 5,172/3 | 5,022 |
+| | Hold, Ratio, Skip | 4,604/0, 5,044/4, 5,332/3, 5,683/3, 5,360/3, 5,373/4 | 5,233 |
+| | Hold, Ratio, Extend | 4,460/2, 4,764/3, 4,873/2, 5,454/2, 5,283/4, 5,274/3 | 5,018 |
+| 2 | Unchanged | 4,464/16, 4,715/0, 5,190/4, 4,960/6, 5,813/5, 5,140/4 | 5,047 |
+| | Ratio, Skip | 4,432/16, 4,672/0, 5,252/4, 5,012/13, 5,439/4, 5,120/2 | 4,988 |
+| | Ratio, Skip, Window | 4,394/16, 4,439/1, 4,850/5, 4,912/3, 5,450/5, 5,081/3 | 4,854 |
+| | Ratio, Skip, Deadline | 4,526/16, 4,834/0, 5,019/3, 4,859/5, 5,500/5, 5,152/4 | 4,982 |
+
+In each of the first two runs of series 2, the VM's CPUs waited about 400 s in total for the host's.
+
+By difference, Skip gains 4%, Window loses 3%, and Extend and Deadline change nothing. Hold and Ratio together lose 3%, and were not separated. Skip was not run without Ratio.
+
+### Full runs
+
+The two builds alternated, with 1,050 and 1,750 members. Two mix-bound runs of the candidate repeated their ramp, and had 1,435 and 862. A cell has each run's uncorrected goodput and p50 recovery. Runs after the semicolon had `--max-speed 14000`. No run had a violation or an aborted round.
+
+| Build | Hops 2 to 5 on one core | Hop 1 on one core | Mean goodput | At equal CPU speed | Runs that meet both targets |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged (b672420, chosen) | 78/2, 91/8, 81/9; 81/1, 93/5, 93/3 | 70/2, 91/3, 82/2; 81/1, 88/2, 85/3 | 85% | 86% | 8 |
+| Ratio, Skip | 92/9, 94/2, 100/0; 85/3, 83/3, 92/1 | 69/4, 98/3, 89/2; 84/2, 89/3, 85/2 | 87% | 88% | 10 |
+
+The candidate had more goodput in nine of twelve pairs, but also the worst run, and it lost 1% in the screening. That is within the noise. Skip alone is the next thing to measure.
+
+- The wrong guess was that an empty round is lost goodput. The bottleneck is idle for only 1 to 5% of the overload, so it works on the backlog meanwhile. With Window, fewer rounds were partly refused, and more were empty.
+- Two p50 recoveries of 8 and 9 rounds, the unchanged build's, had a p90 recovery of 3. In the second, p50 was 1.4 s in the sixth round and 1.8 s in the eighth, against a baseline of 1.3 s. The cause of that second rise was not found.
