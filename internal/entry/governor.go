@@ -162,10 +162,6 @@ func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllo
 	if lower.slotCount > higher.slotCount {
 		lower, higher = higher, lower
 	}
-	// Neither error changes the slots per submission, so a rise of that ratio needs no second round.
-	if submissionCount := min(newest.submissionCount, g.lastDemand.submissionCount); newest.slotCount*submissionCount > lower.slotCount*newest.submissionCount {
-		lower = demand{newest.slotCount * submissionCount / newest.submissionCount, submissionCount}
-	}
 	g.lastDemand, g.sustainedDemand = newest, lower
 
 	if g.isThrottling = g.isThrottling && g.capacity < min(higher.slotCount, limit); g.isThrottling {

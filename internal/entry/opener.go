@@ -22,8 +22,6 @@ type opener struct {
 	*Control
 	// inFlight holds the undecided rounds of this term, ascending.
 	inFlight []uint64
-	// commitDelay is a moving average of the time that a plan takes to commit.
-	commitDelay time.Duration
 }
 
 // openRounds tries to open the current round from its open time until its close time, after which
@@ -57,11 +55,6 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	if err != nil || round < firstRound || !entrystate.CanOpenRound(state, round) || !o.uptime.coversRound(round) {
 		return err
 	}
-	// An admission takes three commits: the plan in this group and in a shard, and then the batch.
-	// With less time, the round would count against MaxUndecidedRounds almost empty.
-	if network.CloseTime(round).Sub(o.env.Clock.Now()) < min(3*o.commitDelay, network.RoundInterval/2) {
-		return nil
-	}
 	reports := o.reports.listReports(exclusionTimeout)
 	shards := slices.DeleteFunc(topology.ListActiveShards(), func(shard uint32) bool { return len(reports[shard]) == 0 })
 	roundDirectory := o.env.Store.FindNewestDirectory(round)
@@ -88,11 +81,9 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		EntryShards:     shards,
 		ShardQuota:      capacity / uint32(len(shards)),
 	}}
-	proposed := time.Now()
 	if err := proposeCommand(ctx, o.group, entrystate.EncodeCommand(command)); err != nil || o.state.GetState().LastRound != round {
 		return err
 	}
-	o.commitDelay += (time.Since(proposed) - o.commitDelay) / 4
 	o.inFlight = append(o.inFlight, round)
 	o.metrics.openedRounds.Inc()
 	o.metrics.roundCapacity.Set(float64(capacity))
