@@ -289,7 +289,7 @@ The two builds alternated, with 1,050 and 1,750 members. Two mix-bound runs of t
 | Build | Hops 2 to 5 on one core | Hop 1 on one core | Mean goodput | At equal CPU speed | Runs that meet both targets |
 | --- | --- | --- | --- | --- | --- |
 | Unchanged (b672420, chosen) | 78/2, 91/8, 81/9; 81/1, 93/5, 93/3 | 70/2, 91/3, 82/2; 81/1, 88/2, 85/3 | 85% | 86% | 8 |
-| Ratio, Skip | 92/9, 94/2, 100/0; 85/3, 83/3, 92/1 | 69/4, 98/3, 89/2; 84/2, 89/3, 85/2 | 87% | 88% | 10 |
+| Ratio, Skip (4b67ba1) | 92/9, 94/2, 100/0; 85/3, 83/3, 92/1 | 69/4, 98/3, 89/2; 84/2, 89/3, 85/2 | 87% | 88% | 10 |
 
 The candidate had more goodput in nine of twelve pairs, but also the worst run, and it lost 1% in the screening. That is within the noise. Skip alone is the next thing to measure.
 

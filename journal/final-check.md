@@ -155,6 +155,7 @@ The slowest one's recipient had its slots refused in four consecutive rounds aft
 | The generator competes with the servers for cores | Eight 2-core generators on other machines | Wrong: 3.0 to 3.5 s |
 
 The cause of the further refusals is not isolated, and this is not fixed. A history does not record the reason for a refusal; that is the next thing to add.
+One untested cause fits a round that is nearly empty on both shards: the paused node led the group that opens rounds, and its successor opened that round just before its close.
 
 **An entry rollback can leave four rounds undecided.** Round 122 had receipts when every entry disk was rolled back. Rounds 125 to 127 then opened, and 122 was decided 7.7 s after the last of them. No message was lost. The fault is beyond
 promise 5's limit, and its row now says so. `late_decision` needs a further round's receipt, so it cannot detect exactly four undecided rounds. The separate script can, and found no other case.

@@ -35,6 +35,18 @@ Afterwards it took 249 and 285 ms, against 270 and 307. They stay, because send-
 
 A fixed ballast of 200 MB also ended the faults, in the best slow-host run of all. On paper it would add 4 GB to an idle local cluster, so the goal follows the peak instead.
 
+## Result
+
+Old and new alternated for 60 s each, with the same three seeds. The new build also has the [session's timing changes](session-timing.md#the-time-to-admission), and their shares were not separated.
+
+| Build | Send to read p99, s | Refused submissions with real slots |
+| --- | --- | --- |
+| 9ac1113 | 3.75, 4.32, 4.12 | 0.4, 1.0, 1.0% |
+| 1e6f1fb | 3.07, 3.61, 3.25 | 1.4, 2.4, 1.8% |
+| Up to 50 ms more lead (chosen; run afterwards, not alternately) | 3.02, 3.10, 3.46 | 1.5, 0.1, 1.2% |
+
+The first round of 200,000 onions became slower, from 1.9 s in one run to 2.5 to 2.6 s. Huge pages at the entry only would avoid most of that, for about 0.2 cores under load; that was not run.
+
 ## What did not help
 
 | Option | Result |
