@@ -154,8 +154,9 @@ The slowest one's recipient had its slots refused in four consecutive rounds aft
 | A send now waits for queued fills, so reconnections delay the whole generator | The same seed without that wait, one run each | Wrong: maximum 3.7 s, against 3.6 s |
 | The generator competes with the servers for cores | Eight 2-core generators on other machines | Wrong: 3.0 to 3.5 s |
 
-The cause of the further refusals is not isolated, and this is not fixed. A history does not record the reason for a refusal; that is the next thing to add.
-One untested cause fits a round that is nearly empty on both shards: the paused node led the group that opens rounds, and its successor opened that round just before its close.
+A later trace of eight 1 s pauses, on 8 cores, located the further refusals. The rounds opened before their close, which refutes another guess, and the entry read a submission within a median of 30 ms.
+But for one or two rounds after the pause, the generator sent a median of 160 to 610 ms late, and both shards refused. That is when a sixth of its members reconnect, so their handshakes presumably delay all of its sessions.
+Real members share no process, so this part may be the generator's own. That was not shown, and nothing is fixed. Run the members of each replica in their own process next.
 
 **An entry rollback can leave four rounds undecided.** Round 122 had receipts when every entry disk was rolled back. Rounds 125 to 127 then opened, and 122 was decided 7.7 s after the last of them. No message was lost. The fault is beyond
 promise 5's limit, and its row now says so. `late_decision` needs a further round's receipt, so it cannot detect exactly four undecided rounds. The separate script can, and found no other case.
