@@ -272,11 +272,11 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
 	for _, sub := range batch {
 		sub.Slots, sub.isOnlyCopy = nil, false
 	}
-	proposed := time.Now()
 	start := time.Now()
 	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
-	s.commitDelay.Store(int64(time.Since(start)))
-	logged := proposed.Add(time.Since(proposed) / 2)
+	commitDelay := time.Since(start)
+	s.commitDelay.Store(int64(commitDelay))
+	logged := start.Add(commitDelay / 2)
 	sendToEach(batch, func(sub *submission) {
 		if sub.logged = logged; !s.answerFromState(ctx, sub) {
 			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)

@@ -25,7 +25,6 @@ func (d Deployment) WriteTopology(topology *hushpb.Topology) error {
 	return writeFile(d.GetTopologyPath(topology.Operator), encoded)
 }
 
-// loadSignedTopology reads and verifies an operator's signed topology.
 // ListRetainedControl returns the control replicas of current that the operator's editable topology
 // keeps, at the same address. Only they can distribute that topology, because nodes fetch it from
 // the addresses in current, and a node applies it at once.
@@ -42,6 +41,7 @@ func (d Deployment) ListRetainedControl(current *directory.Topology) (nodeNames 
 	return nodeNames, nil
 }
 
+// loadSignedTopology reads and verifies an operator's signed topology.
 func (d Deployment) loadSignedTopology(network *directory.Network, operator directory.Operator) (*directory.Topology, error) {
 	return parseFile(d.GetSignedTopologyPath(operator), func(data []byte) (*directory.Topology, error) {
 		signed, err := hushpb.Unmarshal[hushpb.Signed](data)
