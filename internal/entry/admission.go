@@ -28,8 +28,6 @@ type submission struct {
 	// isOnlyCopy is true while no replica can have proposed the submission.
 	isOnlyCopy bool
 	received   time.Time
-	// logged estimates when this replica's proposal reached the leader's log. It is zero without one.
-	logged time.Time
 }
 
 func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request *hushpb.Submission) {
@@ -126,11 +124,9 @@ func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
 }
 
 func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
-	frame, now := &hushpb.ServerFrame{Receipt: saved.SignReceipt(s.env.Network, s.env.IdentityKey)}, time.Now()
-	if !sub.logged.IsZero() {
-		frame.AdmissionAgeMs = uint32(now.Sub(sub.logged).Milliseconds())
-	}
-	sub.conn.sendReceipt(frame, now.Add(s.env.Network.RoundInterval))
+	receipt, now := saved.SignReceipt(s.env.Network, s.env.IdentityKey), time.Now()
+	isReplyPassRunning := s.decisions.isSettled(saved.Batch.Plan.PreviousRound)
+	s.flushes.scheduleFlush(sub.conn, sub.conn.sendReceipt(receipt, sub.received, now.Add(s.env.Network.RoundInterval), isReplyPassRunning))
 	s.metrics.receiptedOnions.Add(float64(sub.SlotCount))
 	s.metrics.receiptLatency.Observe(now.Sub(sub.received).Seconds())
 }
@@ -218,7 +214,7 @@ func (s *Shard) computeBatchDelay() time.Duration {
 
 // refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.
 func (s *Shard) refuseIfLate(sub *submission) bool {
-	isLate := sub.isOnlyCopy && s.env.Clock.Now().After(s.env.Network.CloseTime(sub.Round).Add(sealDelay))
+	isLate := sub.isOnlyCopy && s.measureAge(sub.Round) > s.computeAdmissionLimit()
 	if isLate {
 		s.refuseSubmission(sub, errRoundNotOpen)
 	}
@@ -274,11 +270,9 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
 	}
 	start := time.Now()
 	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
-	commitDelay := time.Since(start)
-	s.commitDelay.Store(int64(commitDelay))
-	logged := start.Add(commitDelay / 2)
+	s.commitDelay.Store(int64(time.Since(start)))
 	sendToEach(batch, func(sub *submission) {
-		if sub.logged = logged; !s.answerFromState(ctx, sub) {
+		if !s.answerFromState(ctx, sub) {
 			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
 		}
 	})

@@ -32,13 +32,17 @@ type connection struct {
 	lastDemandRound uint64
 
 	mutex sync.Mutex
-	// unsent holds the frames of the next write.
-	unsent []proto.Message
+	// unsent holds the frames of the next write. If there are any, it is due at flushDeadline.
+	unsent        []proto.Message
+	flushDeadline time.Time
 	// indexDeadline is the time until which an index may stay in unsent.
 	indexDeadline time.Time
 	// The member's next receipt is expected at nextReceiptTime, one round after that for receiptRound.
 	receiptRound    uint64
 	nextReceiptTime time.Time
+	// unsentReceipt is nil or in unsent. Its submission arrived at submissionTime.
+	unsentReceipt  *hushpb.ServerFrame
+	submissionTime time.Time
 	// isClosed means that no more frames are sent.
 	isClosed bool
 	// pendingCount is the number of submissions that await a refusal or replies.
@@ -67,7 +71,7 @@ func sendToEach[T any](recipients []T, send func(T)) {
 	_ = workers.Wait()
 }
 
-// sendFrames writes frames together, after any delayed index or replies. Connections may share a frame.
+// sendFrames writes frames together, after any delayed ones. Connections may share a frame.
 func (c *connection) sendFrames(frames ...*hushpb.ServerFrame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -81,7 +85,7 @@ func (c *connection) setIndexDeadline(deadline time.Time) {
 }
 
 // sendIndex leaves frame to the next write, if the member allows the delay and either an answer or the next
-// index, after roundInterval, is expected by then. The caller must then call sendFrames at deadline, which is otherwise zero.
+// index, after roundInterval, is expected by then. The caller must then call flushDueFrames at deadline, which is otherwise zero.
 func (c *connection) sendIndex(frame *hushpb.ServerFrame, roundInterval time.Duration) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -89,15 +93,24 @@ func (c *connection) sendIndex(frame *hushpb.ServerFrame, roundInterval time.Dur
 		c.writeLocked(frame)
 		return time.Time{}
 	}
-	c.unsent = append(c.unsent, frame)
-	return c.indexDeadline
+	return c.delayLocked(frame, c.indexDeadline)
 }
 
-func (c *connection) sendReceipt(frame *hushpb.ServerFrame, nextReceiptTime time.Time) {
+// sendReceipt leaves receipt to the replies to the member's previous submission, if those are outstanding
+// and isReplyPassRunning. The deadline is as for sendIndex.
+func (c *connection) sendReceipt(receipt *hushpb.Receipt, received, nextReceiptTime time.Time, isReplyPassRunning bool) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.receiptRound, c.nextReceiptTime = frame.Receipt.Round, nextReceiptTime
-	c.writeLocked(frame)
+	if c.unsentReceipt != nil {
+		c.writeLocked()
+	}
+	c.receiptRound, c.nextReceiptTime = receipt.Round, nextReceiptTime
+	c.unsentReceipt, c.submissionTime = &hushpb.ServerFrame{Receipt: receipt}, received
+	if c.pendingCount > 1 && isReplyPassRunning {
+		return c.delayLocked(c.unsentReceipt, time.Now().Add(maxReceiptDelay))
+	}
+	c.writeLocked(c.unsentReceipt)
+	return time.Time{}
 }
 
 // sendReplies is finishSubmission, but leaves frame to the next round's receipt if that is expected within
@@ -111,11 +124,32 @@ func (c *connection) sendReplies(frame *hushpb.ServerFrame) (deadline time.Time)
 		c.writeLocked(frame)
 		return time.Time{}
 	}
-	c.unsent = append(c.unsent, frame)
+	return c.delayLocked(frame, deadline)
+}
+
+// delayLocked returns deadline, or zero if an earlier one applies.
+func (c *connection) delayLocked(frame *hushpb.ServerFrame, deadline time.Time) time.Time {
+	if c.unsent = append(c.unsent, frame); len(c.unsent) > 1 && !deadline.Before(c.flushDeadline) {
+		return time.Time{}
+	}
+	c.flushDeadline = deadline
 	return deadline
 }
 
+// flushDueFrames writes the delayed frames if their deadline precedes limit.
+func (c *connection) flushDueFrames(limit time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.flushDeadline.Before(limit) {
+		c.writeLocked()
+	}
+}
+
 func (c *connection) writeLocked(frames ...*hushpb.ServerFrame) {
+	if c.unsentReceipt != nil {
+		c.unsentReceipt.SubmissionAgeMs = uint32(time.Since(c.submissionTime).Milliseconds())
+		c.unsentReceipt = nil
+	}
 	for _, frame := range frames {
 		c.unsent = append(c.unsent, frame)
 	}

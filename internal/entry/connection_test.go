@@ -169,7 +169,7 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			conn, expected := newPipeConnection(t), []*hushpb.ServerFrame{{Receipt: &hushpb.Receipt{Round: test.receiptRound}}}
 			_ = conn.startSubmission()
-			conn.sendReceipt(expected[0], time.Now().Add(test.untilNextReceipt))
+			conn.sendReceipt(expected[0].Receipt, time.Now(), time.Now().Add(test.untilNextReceipt), false)
 			if test.hasIndex {
 				expected = append(expected, &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{}}})
 				conn.setIndexDeadline(time.Now().Add(time.Second))
@@ -177,7 +177,7 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 			}
 			deadline := conn.sendReplies(replies)
 			next := &hushpb.ServerFrame{Receipt: &hushpb.Receipt{Round: test.receiptRound + 1}}
-			conn.sendReceipt(next, time.Time{})
+			conn.sendReceipt(next.Receipt, time.Now(), time.Time{}, false)
 			expectedWriteCount := 3
 			if test.isDelayed {
 				expectedWriteCount = 2
@@ -186,6 +186,34 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 				t.Errorf("%s: %d writes and deadline %v, expected %d writes", name, writeCount, deadline, expectedWriteCount)
 			}
 			expectFrames(t, conn, append(expected, replies, next)...)
+		})
+	}
+}
+
+func TestReceiptWaitsOnlyForRepliesInTransit(t *testing.T) {
+	for name, test := range map[string]struct {
+		pendingCount              int
+		isReplyPassRunning        bool
+		untilReplies, expectedAge time.Duration
+		expectedWriteCount        int
+	}{
+		"replies in transit":  {2, true, maxReceiptDelay / 2, maxReceiptDelay / 2, 1},
+		"late replies":        {2, true, 2 * maxReceiptDelay, maxReceiptDelay, 2},
+		"undecided round":     {2, false, maxReceiptDelay / 2, 0, 2},
+		"no other submission": {1, true, maxReceiptDelay / 2, 0, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, receipt, replies := newPipeConnection(t), &hushpb.Receipt{Round: 8}, &hushpb.ServerFrame{Replies: &hushpb.Replies{Round: 7}}
+			for range test.pendingCount {
+				_ = conn.startSubmission()
+			}
+			new(flushSchedule).scheduleFlush(conn, conn.sendReceipt(receipt, time.Now(), time.Time{}, test.isReplyPassRunning))
+			time.Sleep(test.untilReplies)
+			conn.sendReplies(replies)
+			expectFrames(t, conn, &hushpb.ServerFrame{Receipt: receipt, SubmissionAgeMs: uint32(test.expectedAge.Milliseconds())}, replies)
+			if writeCount := conn.link.(*pipeLink).writeCount; writeCount != test.expectedWriteCount {
+				t.Errorf("%s: %d writes, expected %d", name, writeCount, test.expectedWriteCount)
+			}
 		})
 	}
 }

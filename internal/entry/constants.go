@@ -84,6 +84,8 @@ const (
 	flushInterval = 20 * time.Millisecond
 	// maxReplyDelay is how long replies may wait to share a write with a receipt.
 	maxReplyDelay = 220 * time.Millisecond
+	// maxReceiptDelay is how long a receipt may wait to share a write with replies.
+	maxReceiptDelay = 200 * time.Millisecond
 	// receiptJitter is how much more than a round interval two receipts of a member are normally apart.
 	receiptJitter = 70 * time.Millisecond
 

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// flushSchedule bounds the time for which an index or replies wait to share a write, and so a packet,
+// flushSchedule bounds the time for which a frame waits to share a write, and so a packet,
 // with a connection's next frame. The zero value is ready to use.
 type flushSchedule struct {
 	mutex  sync.Mutex
@@ -36,5 +36,5 @@ func (f *flushSchedule) flushConnections(offset time.Duration) {
 	connections := f.due[offset]
 	delete(f.due, offset)
 	f.mutex.Unlock()
-	sendToEach(connections, func(conn *connection) { conn.sendFrames() })
+	sendToEach(connections, func(conn *connection) { conn.flushDueFrames(f.origin.Add(offset + flushInterval)) })
 }

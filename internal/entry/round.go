@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
@@ -53,7 +52,11 @@ func (s *Shard) startRound(ctx context.Context, plan *hushpb.RoundPlan) *liveRou
 func (s *Shard) closeRound(ctx context.Context, round *liveRound) {
 	number := round.plan.Round
 	closeTime := s.env.Network.CloseTime(number)
-	for s.env.Clock.WaitUntil(ctx, closeTime.Add(sealDelay)) == nil && ctx.Err() == nil {
+	if s.env.Clock.WaitUntil(ctx, closeTime.Add(sealDelay)) != nil {
+		return
+	}
+	s.waitForLateAdmissions(ctx, number)
+	for ctx.Err() == nil {
 		switch phase := s.state.ViewRound(number).Phase; {
 		case phase == entrystate.PhaseSealed:
 			s.sealSignal.Broadcast()
@@ -81,11 +84,6 @@ func (s *Shard) closeRound(ctx context.Context, round *liveRound) {
 func (s *Shard) proposeClose(ctx context.Context, round uint64) error {
 	command := &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Seal{Seal: round}}
 	var delay time.Duration
-	// Under overload, the other replicas' last admissions reach the leader late. After the seal, they
-	// would be replicated only to be refused.
-	if s.slotAllowance.Load() < directory.MaxSlotAllowance {
-		delay = min(time.Duration(s.commitDelay.Load()), s.env.Network.RoundInterval/2)
-	}
 	if !s.uptime.coversRound(round) {
 		if err := s.group.ReadBarrier(ctx); err != nil {
 			return err

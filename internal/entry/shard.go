@@ -47,6 +47,7 @@ type Shard struct {
 	slotAllowance atomic.Uint32
 	// commitDelay is the time.Duration that the last admission took to commit.
 	commitDelay atomic.Int64
+	tolerance   deficitTolerance
 	load        loadMeter
 	// sealSignal is broadcast when a round has been sealed.
 	sealSignal notify.Signal

@@ -242,11 +242,11 @@ type ServerFrame struct {
 	SlotAllowance uint32 `protobuf:"varint,10,opt,name=slot_allowance,json=slotAllowance,proto3" json:"slot_allowance,omitempty"`
 	// When not 0: the time at which a moderator last warned the member. It may be repeated.
 	WarnedUnixMs uint64 `protobuf:"varint,11,opt,name=warned_unix_ms,json=warnedUnixMs,proto3" json:"warned_unix_ms,omitempty"`
-	// With a receipt: about how long ago the submission reached the shard's log. That part of the time
-	// to a receipt may follow the round's close.
-	AdmissionAgeMs uint32 `protobuf:"varint,12,opt,name=admission_age_ms,json=admissionAgeMs,proto3" json:"admission_age_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a receipt: how long ago the entry queued the submission. That part of the time to a receipt
+	// may follow the round's close.
+	SubmissionAgeMs uint32 `protobuf:"varint,12,opt,name=submission_age_ms,json=submissionAgeMs,proto3" json:"submission_age_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
@@ -356,9 +356,9 @@ func (x *ServerFrame) GetWarnedUnixMs() uint64 {
 	return 0
 }
 
-func (x *ServerFrame) GetAdmissionAgeMs() uint32 {
+func (x *ServerFrame) GetSubmissionAgeMs() uint32 {
 	if x != nil {
-		return x.AdmissionAgeMs
+		return x.SubmissionAgeMs
 	}
 	return 0
 }
@@ -1037,7 +1037,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04pingB\a\n" +
-	"\x05frame\"\x9f\x04\n" +
+	"\x05frame\"\xa1\x04\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1050,8 +1050,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\fcertificates\x18\t \x03(\v2\x0f.hush.v1.SignedR\fcertificates\x12%\n" +
 	"\x0eslot_allowance\x18\n" +
 	" \x01(\rR\rslotAllowance\x12$\n" +
-	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\x12(\n" +
-	"\x10admission_age_ms\x18\f \x01(\rR\x0eadmissionAgeMs\"6\n" +
+	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\x12*\n" +
+	"\x11submission_age_ms\x18\f \x01(\rR\x0fsubmissionAgeMs\"6\n" +
 	"\vJoinRequest\x12'\n" +
 	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xb0\x01\n" +
 	"\x05Hello\x121\n" +

@@ -156,7 +156,7 @@ func (s *Session) updateFailureDetector(connection *connection) {
 	} else if count > 0 {
 		// A ping costs the replica as much I/O as a submission, so pings back off while receipts are slow.
 		lateness := max(time.Duration(s.timing.answerDelay), readMonotonic()-s.pending[count-1].sentAt)
-		probeDelay = min(max(2*lateness, receiptProbeDelay), maxReceiptProbeDelay) + 2*s.clock.estimateRoundTrip()
+		probeDelay = min(max(lateness+min(lateness, receiptProbeDelay), receiptProbeDelay), maxReceiptProbeDelay) + 2*s.clock.estimateRoundTrip()
 	}
 	connection.expectAnswer(probeDelay, s.computeSuspicionTimeout())
 }

@@ -38,10 +38,8 @@ const (
 	minFillAllowance    = 6 * time.Millisecond
 	initialFillDuration = 20 * time.Millisecond
 	minSendAllowance    = 5 * time.Millisecond
-	// The send lead lets the delay that load causes double, up to maxLoadMargin more.
-	maxLoadMargin = 50 * time.Millisecond
 	// sendSpread is the fraction of a round over which members' submissions are spread.
-	sendSpread = 0.5
+	sendSpread = 0.35
 	// stallThreshold is the lateness of a send from which its fill has presumably not run either.
 	stallThreshold = 5 * time.Millisecond
 

@@ -44,7 +44,7 @@ func (d *frameDecoder) decodeFrame(body []byte) (*hushpb.ServerFrame, error) {
 		case 10<<3 | wireVarint:
 			frame.SlotAllowance = uint32(reader.readVarint())
 		case 12<<3 | wireVarint:
-			frame.AdmissionAgeMs = uint32(reader.readVarint())
+			frame.SubmissionAgeMs = uint32(reader.readVarint())
 		default:
 			reader.abortDecoding()
 		}

@@ -21,7 +21,7 @@ func encodeRoundFrame() []byte {
 		Indexes:        []*hushpb.Signed{newDocument("bucket"), newDocument("broadcast")},
 		Replies:        &hushpb.Replies{Round: 300, Data: []byte("replies")},
 		SlotAllowance:  1024,
-		AdmissionAgeMs: 9,
+		SubmissionAgeMs: 9,
 	})
 }
 

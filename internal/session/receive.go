@@ -41,7 +41,7 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 		s.clock.addSample(frame.Pong.UnixNs, sent, readMonotonic())
 	}
 	if frame.Receipt != nil {
-		if err := s.handleReceipt(frame.Receipt, time.Duration(frame.AdmissionAgeMs)*time.Millisecond); err != nil {
+		if err := s.handleReceipt(frame.Receipt, time.Duration(frame.SubmissionAgeMs)*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -102,7 +102,7 @@ func parseReceiptRoot(network *directory.Network, signed *hushpb.Signed) (*hushp
 	return root, network.Verify(directory.Entry, signed, root)
 }
 
-func (s *Session) handleReceipt(proof *hushpb.Receipt, admissionAge time.Duration) error {
+func (s *Session) handleReceipt(proof *hushpb.Receipt, submissionAge time.Duration) error {
 	pending := s.findSubmission(proof.Round)
 	if pending == nil || pending.hasReceipt {
 		return nil
@@ -115,7 +115,7 @@ func (s *Session) handleReceipt(proof *hushpb.Receipt, admissionAge time.Duratio
 		return err
 	}
 	pending.hasReceipt = true
-	s.sampleAnswerDelay(pending, admissionAge)
+	s.sampleAnswerDelay(pending, submissionAge)
 	s.suspicionTimeout -= (s.suspicionTimeout - minSuspicionTimeout) / 8
 	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt}
 	s.dispatcher.deferCall(func() error { return s.config.Handler.HandleReceipt(receipt) })
@@ -125,12 +125,12 @@ func (s *Session) handleReceipt(proof *hushpb.Receipt, admissionAge time.Duratio
 	return nil
 }
 
-func (s *Session) sampleAnswerDelay(answered *submission, admissionAge time.Duration) {
+func (s *Session) sampleAnswerDelay(answered *submission, submissionAge time.Duration) {
 	if !answered.isDelayedByFailover {
 		// The send lead is bounded, so a larger sample would only lengthen the decay.
 		delay, maxDelay := readMonotonic()-answered.sendAt, s.clock.estimateRoundTrip()+s.network.RoundInterval
 		s.timing.answerDelay.addSample(min(delay, maxDelay))
-		s.timing.admissionDelay.addSample(min(max(delay-admissionAge, 0), maxDelay))
+		s.timing.transitDelay.addSample(min(max(delay-submissionAge, 0), maxDelay))
 	}
 }
 

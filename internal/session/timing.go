@@ -25,8 +25,8 @@ type timing struct {
 	roundInterval time.Duration
 	// spreadPosition is this session's share of the spread, from 0 to 1.
 	spreadPosition float64
-	// answerDelay runs from plan.sendAt to the receipt or the refusal, and admissionDelay only to the shard's log.
-	answerDelay, admissionDelay delayEstimate
+	// answerDelay runs from plan.sendAt to the receipt or the refusal, and transitDelay leaves out the time within the entry.
+	answerDelay, transitDelay delayEstimate
 	// queueDelay runs from plan.fillAt to the call of FillSlots.
 	queueDelay delayEstimate
 	// fillDuration is the running time of the FillSlots calls that returned slots. Until the first, it
@@ -37,23 +37,22 @@ type timing struct {
 
 func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) timing {
 	initialDelay := delayEstimate(roundInterval / 10)
-	return timing{roundInterval: roundInterval, spreadPosition: rand.Float64(), answerDelay: initialDelay, admissionDelay: initialDelay, sharedFillDuration: sharedFillDuration}
+	return timing{roundInterval: roundInterval, spreadPosition: rand.Float64(), answerDelay: initialDelay, transitDelay: initialDelay, sharedFillDuration: sharedFillDuration}
 }
 
-// computeSendLead takes the greater of the session's offset in the spread and its admissionDelay. With their
+// computeSendLead takes the greater of the session's offset in the spread and its transitDelay. With their
 // sum, slow receipts would move all members into the previous round's mixing, and so stay slow.
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	spreadOffset := time.Duration(t.spreadPosition * sendSpread * float64(t.roundInterval))
-	loadDelay := time.Duration(t.admissionDelay) - roundTrip
-	loadDelay += min(loadDelay, maxLoadMargin)
+	loadDelay := time.Duration(t.transitDelay) - roundTrip
 	return minSendAllowance + roundTrip + min(max(spreadOffset, loadDelay), t.roundInterval)
 }
 
 // computeIndexDelay returns how long after reading a submission the entry may delay an index. Under load,
-// the submission and the index also wait in queues, which answerDelay includes. The entry sees the
-// result, so it is coarse, and a fixed fifth of a round stands for the fill allowance.
+// the submission and the index also wait in queues, which transitDelay includes. The entry sees the
+// result, so it is coarse, and a fixed eighth of a round stands for the fill allowance.
 func (t *timing) computeIndexDelay(untilNextSend, roundTrip time.Duration) time.Duration {
-	margin := t.roundInterval/5 + max(roundTrip, time.Duration(t.answerDelay))
+	margin := t.roundInterval/8 + max(roundTrip, time.Duration(t.transitDelay))
 	return max(untilNextSend-margin, 0).Truncate(t.roundInterval / 20)
 }
 
@@ -61,7 +60,7 @@ func (t *timing) computeIndexDelay(untilNextSend, roundTrip time.Duration) time.
 // needs its cores for sends and replies.
 func (t *timing) planSteps(round uint64, now, sendAt instant) plan {
 	allowance := min(minFillAllowance+time.Duration(t.queueDelay+t.getFillDuration())*5/4, t.roundInterval*3/4)
-	return plan{round: round, prepareAt: sendAt - t.roundInterval*2/5 - rand.N(t.roundInterval/16), fillAt: max(sendAt-allowance, now), sendAt: sendAt}
+	return plan{round: round, prepareAt: sendAt - t.roundInterval/4 - rand.N(t.roundInterval/16), fillAt: max(sendAt-allowance, now), sendAt: sendAt}
 }
 
 func (t *timing) getFillDuration() delayEstimate {

@@ -6,9 +6,9 @@ import (
 )
 
 func TestSendLeadRecoversWithinFiveRoundsOfAnOverload(t *testing.T) {
-	timing := timing{roundInterval: time.Second, admissionDelay: delayEstimate(4 * time.Second)}
+	timing := timing{roundInterval: time.Second, transitDelay: delayEstimate(4 * time.Second)}
 	for range 5 {
-		timing.admissionDelay.addSample(20 * time.Millisecond)
+		timing.transitDelay.addSample(20 * time.Millisecond)
 	}
 	if lead := timing.computeSendLead(0); lead > timing.roundInterval/2 {
 		t.Errorf("the send lead is %v, expected at most half a round", lead)
@@ -19,12 +19,12 @@ func TestSlowReceiptsMoveOnlyTheSendsThatWouldBeLate(t *testing.T) {
 	const ms = time.Millisecond
 	for _, test := range []struct {
 		spreadPosition                      float64
-		roundTrip, admissionDelay, expected time.Duration
+		roundTrip, transitDelay, expected time.Duration
 	}{
-		{1, 0, 20 * ms, 255 * ms}, {1, 0, 150 * ms, 255 * ms}, {1, 0, 300 * ms, 355 * ms},
-		{0, 0, 20 * ms, 45 * ms}, {0, 0, 150 * ms, 205 * ms}, {1, 300 * ms, 320 * ms, 555 * ms},
+		{1, 0, 20 * ms, 180 * ms}, {1, 0, 150 * ms, 180 * ms}, {1, 0, 300 * ms, 305 * ms},
+		{0, 0, 20 * ms, 25 * ms}, {0, 0, 150 * ms, 155 * ms}, {1, 300 * ms, 320 * ms, 480 * ms},
 	} {
-		steps := timing{roundInterval: 500 * ms, spreadPosition: test.spreadPosition, admissionDelay: delayEstimate(test.admissionDelay)}
+		steps := timing{roundInterval: 500 * ms, spreadPosition: test.spreadPosition, transitDelay: delayEstimate(test.transitDelay)}
 		if actual := steps.computeSendLead(test.roundTrip); actual != test.expected {
 			t.Errorf("%+v: send lead is %v", test, actual)
 		}
@@ -43,10 +43,10 @@ func TestDelayEstimateHalvesWhileFarAboveItsSamples(t *testing.T) {
 
 func TestIndexDelayLeavesTimeForQueues(t *testing.T) {
 	const ms = time.Millisecond
-	for _, test := range []struct{ roundTrip, answerDelay, expected time.Duration }{
-		{5 * ms, 20 * ms, 375 * ms}, {5 * ms, 255 * ms, 125 * ms}, {150 * ms, 50 * ms, 250 * ms}, {5 * ms, 450 * ms, 0},
+	for _, test := range []struct{ roundTrip, transitDelay, expected time.Duration }{
+		{5 * ms, 20 * ms, 400 * ms}, {5 * ms, 255 * ms, 175 * ms}, {150 * ms, 50 * ms, 275 * ms}, {5 * ms, 450 * ms, 0},
 	} {
-		steps := timing{roundInterval: 500 * ms, answerDelay: delayEstimate(test.answerDelay)}
+		steps := timing{roundInterval: 500 * ms, transitDelay: delayEstimate(test.transitDelay)}
 		if actual := steps.computeIndexDelay(500*ms, test.roundTrip); actual != test.expected {
 			t.Errorf("%+v: index delay is %v", test, actual)
 		}

@@ -52,8 +52,8 @@ type Shard struct {
 	rounds        map[uint64]*shardRound
 	releasedRound uint64
 	suspensions   *SuspensionList
-	// expectedSubmissionCount is the capacity of a new round's maps. It is not replicated state.
-	expectedSubmissionCount int
+	// recentCounts holds the numbers of submissions in the last closed rounds. It is not replicated state.
+	recentCounts [2]int
 }
 
 type shardRound struct {
@@ -162,8 +162,8 @@ func (s *Shard) openRound(plan *hushpb.RoundPlan) {
 			plan:       plan,
 			phase:      PhaseOpen,
 			baseIndex:  s.appliedIndex,
-			admissions: make(map[memberlink.Digest]Admission, s.expectedSubmissionCount),
-			slotCounts: make(map[MemberKey]int, s.expectedSubmissionCount),
+			admissions: make(map[memberlink.Digest]Admission, s.getExpectedCount()),
+			slotCounts: make(map[MemberKey]int, s.getExpectedCount()),
 		}
 	}
 }
@@ -171,9 +171,11 @@ func (s *Shard) openRound(plan *hushpb.RoundPlan) {
 func (s *Shard) closeRound(number uint64, phase Phase) {
 	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
 		// Only an open round reads slotCounts.
-		round.phase, round.slotCounts, s.expectedSubmissionCount = phase, nil, len(round.admissions)
+		round.phase, round.slotCounts, s.recentCounts = phase, nil, [2]int{len(round.admissions), s.recentCounts[0]}
 	}
 }
+
+func (s *Shard) getExpectedCount() int { return slices.Max(s.recentCounts[:]) }
 
 func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte) error {
 	var onionCount int
@@ -278,6 +280,17 @@ func (s *Shard) FindOutcome(c *Submission) (Admission, *Refusal) {
 		return round.findOutcome(c, s.slotLimit)
 	}
 	return Admission{}, ErrOutcomeUnknown
+}
+
+// CountDeficit returns the submissions of a recent round, and how many fewer the numbered round has while it is open.
+func (s *Shard) CountDeficit(number uint64) (deficit, expectedCount int) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	expectedCount = s.getExpectedCount()
+	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
+		deficit = expectedCount - len(round.admissions)
+	}
+	return deficit, expectedCount
 }
 
 // RoundView is an immutable view of a round. Only phase is set for a round that is not held.
