@@ -68,6 +68,8 @@ const (
 // Connections.
 const (
 	maxConnectionCount = 1 << 18
+	// standbyPercent is the share of that count, or of the file descriptors, up to which a standby is accepted.
+	standbyPercent = 90
 	// maxAnonymousCount bounds the connections that have not sent a valid Hello.
 	maxAnonymousCount = 1 << 13
 	// maxAnonymousFrames bounds the frames up to and including Hello, but for those that admit a new member.

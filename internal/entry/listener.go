@@ -45,6 +45,8 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 		}
 		s.workers.Go(func() {
 			defer connectionSlots.Release(1)
+			s.connectionCount.Add(1)
+			defer s.connectionCount.Add(-1)
 			defer anonymous.RemoveConnection(socket)
 			defer context.AfterFunc(ctx, func() { socket.Close() })()
 			s.serveConnection(ctx, socket, func() { anonymous.RemoveConnection(socket) })

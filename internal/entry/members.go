@@ -56,6 +56,9 @@ func (s *Shard) registerMember(conn *connection, hello *hushpb.Hello) error {
 		conn.sendFrames(s.buildPublicStateFrames(held)...)
 		return cause
 	}
+	if hello.Standby && s.connectionCount.Load() >= s.standbyLimit {
+		return errNoStandby
+	}
 	sent := s.env.Store.Summarize()
 	sentAllowance := s.sendWelcome(conn, nil, held)
 	s.members.addConnection(conn)

@@ -14,6 +14,7 @@ var (
 	errFrameRate    = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the connection exceeds its limit of frames or pending submissions")
 	errJoinRate     = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "too many join requests: try again in a minute")
 	errReplaced     = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the member has too many newer connections")
+	errNoStandby    = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "this replica has no capacity for a standby connection")
 	errWrongShard   = entrystate.NewRefusal(hushpb.Refusal_REASON_WRONG_SHARD, "the topology assigns the member to another shard")
 	errNotServing   = entrystate.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this replica is recovering, partitioned or slow")
 	errNoModeration = entrystate.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "moderation is unreachable: try again later")

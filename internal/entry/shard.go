@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/internal/connlimit"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
@@ -40,6 +41,9 @@ type Shard struct {
 	members   memberTable
 	flushes   flushSchedule
 	poller    netpoll.Poller
+	// A standby is refused while connectionCount is at least standbyLimit, which leaves room for other connections.
+	connectionCount atomic.Int64
+	standbyLimit    int64
 	// hasRecovered is true once the state includes everything committed before this replica started.
 	hasRecovered atomic.Bool
 	// isServing is true while this replica accepts members.
@@ -80,6 +84,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		bufferSlots: semaphore.NewWeighted(maxBufferedSlots),
 		rounds:      map[uint64]*liveRound{},
 
+		standbyLimit:     int64(min(connlimit.GetDescriptorLimit(), maxConnectionCount) * standbyPercent / 100),
 		earlySubmissions: map[uint64][]*submission{},
 	}
 	s.slotAllowance.Store(directory.MaxSlotAllowance)

@@ -195,14 +195,14 @@ func TestSlotsOfOneMemberShareATreeOnlyByChance(t *testing.T) {
 }
 
 // sendHello connects a member whose key is the identity key, and returns the first answer.
-func sendHello(t *testing.T, s *Shard, onRegistered func()) (*memberlink.Conn, *hushpb.ServerFrame) {
+func sendHello(t *testing.T, s *Shard, isStandby bool, onRegistered func()) (*memberlink.Conn, *hushpb.ServerFrame) {
 	network, publicKey := s.env.Network, s.env.Network.IdentityKey(directory.Entry)
 	client, server := net.Pipe()
 	t.Cleanup(func() { client.Close() })
 	s.workers.Go(func() { s.serveConnection(t.Context(), newMemberSocket(server), onRegistered) })
 	link, answer := testutil.RequireValue(memberlink.NewClient(t.Context(), client, publicKey)), new(hushpb.ServerFrame)
 	signature, err := link.SignHello(network, s.env.IdentityKey)
-	hello := &hushpb.Hello{Certificate: network.Sign(s.env.IdentityKey, &hushpb.MemberCertificate{MemberKey: publicKey}), Signature: signature}
+	hello := &hushpb.Hello{Certificate: network.Sign(s.env.IdentityKey, &hushpb.MemberCertificate{MemberKey: publicKey}), Signature: signature, Standby: isStandby}
 	testutil.RequireNoError(t, errors.Join(err, link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}), link.ReadFrame(answer)))
 	return link, answer
 }
@@ -210,27 +210,32 @@ func sendHello(t *testing.T, s *Shard, onRegistered func()) (*memberlink.Conn, *
 // A refused connection is not in the memberTable, so only the anonymousTable bounds it.
 func TestRefusedMemberStaysAnonymous(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, answer := sendHello(t, newUnstartedShard(t), func() { t.Error("a refused connection left the anonymousTable") })
+		_, answer := sendHello(t, newUnstartedShard(t), false, func() { t.Error("a refused connection left the anonymousTable") })
 		if answer.Refusal.GetReason() != hushpb.Refusal_REASON_WRONG_SHARD {
 			t.Errorf("the answer is %v, expected WRONG_SHARD", answer)
 		}
 	})
 }
 
+func newServingShard(t *testing.T) *Shard {
+	s, nodeNames := newUnstartedShard(t), []string{"hop1-1"}
+	topology := &hushpb.Topology{
+		Operator: directory.Entry, Version: 1, PartitionCount: 1, Control: nodeNames, Workers: nodeNames,
+		Nodes: []*hushpb.Node{{Name: "hop1-1", PublicAddress: "192.0.2.1:1"}}, Shards: []*hushpb.Shard{{Number: 1, Replicas: nodeNames}},
+	}
+	testutil.RequireNoError(t, s.env.Store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{s.env.Network.Sign(s.env.IdentityKey, topology)}}))
+	s.metrics, s.members.byKey = newShardMetrics(nil), map[entrystate.MemberKey][]*connection{}
+	s.isServing.Store(true)
+	return s
+}
+
 // The member provokes a refusal on each connection, and does not read it.
 func TestClosingConnectionsCountAgainstTheirMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, nodeNames := newUnstartedShard(t), []string{"hop1-1"}
-		topology := &hushpb.Topology{
-			Operator: directory.Entry, Version: 1, PartitionCount: 1, Control: nodeNames, Workers: nodeNames,
-			Nodes: []*hushpb.Node{{Name: "hop1-1", PublicAddress: "192.0.2.1:1"}}, Shards: []*hushpb.Shard{{Number: 1, Replicas: nodeNames}},
-		}
-		testutil.RequireNoError(t, s.env.Store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{s.env.Network.Sign(s.env.IdentityKey, topology)}}))
-		s.metrics, s.members.byKey = newShardMetrics(nil), map[entrystate.MemberKey][]*connection{}
-		s.isServing.Store(true)
+		s := newServingShard(t)
 		var links []*memberlink.Conn
 		for range 2 * maxConnectionsPerMember {
-			link, _ := sendHello(t, s, func() {})
+			link, _ := sendHello(t, s, false, func() {})
 			testutil.RequireNoError(t, link.WriteFrame(&hushpb.ClientFrame{}))
 			links = append(links, link)
 			time.Sleep(2 * closeDelay)
@@ -238,6 +243,22 @@ func TestClosingConnectionsCountAgainstTheirMember(t *testing.T) {
 		open := slices.DeleteFunc(links, func(link *memberlink.Conn) bool { return link.ReadFrame(new(hushpb.ServerFrame)) != nil })
 		if len(open) != maxConnectionsPerMember {
 			t.Errorf("the member holds %d connections, expected %d", len(open), maxConnectionsPerMember)
+		}
+	})
+}
+
+func TestNearlyFullReplicaRefusesOnlyStandbys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newServingShard(t)
+		s.standbyLimit = 100
+		for _, test := range []struct {
+			connectionCount       int64
+			isStandby, isAccepted bool
+		}{{99, true, true}, {100, true, false}, {100, false, true}} {
+			s.connectionCount.Store(test.connectionCount)
+			if _, answer := sendHello(t, s, test.isStandby, func() {}); (answer.Welcome != nil) != test.isAccepted {
+				t.Errorf("%+v: the answer is %v", test, answer)
+			}
 		}
 	})
 }

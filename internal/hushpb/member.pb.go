@@ -417,8 +417,10 @@ type Hello struct {
 	Signature        []byte   `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	TopologyVersion  uint64   `protobuf:"varint,3,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	DirectorySerials []uint64 `protobuf:"varint,4,rep,packed,name=directory_serials,json=directorySerials,proto3" json:"directory_serials,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The member will use the connection only if another one fails. A nearly full replica refuses it.
+	Standby       bool `protobuf:"varint,5,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -477,6 +479,13 @@ func (x *Hello) GetDirectorySerials() []uint64 {
 		return x.DirectorySerials
 	}
 	return nil
+}
+
+func (x *Hello) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 type Welcome struct {
@@ -1053,12 +1062,13 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\x12*\n" +
 	"\x11submission_age_ms\x18\f \x01(\rR\x0fsubmissionAgeMs\"6\n" +
 	"\vJoinRequest\x12'\n" +
-	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xb0\x01\n" +
+	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xca\x01\n" +
 	"\x05Hello\x121\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vcertificate\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
 	"\x10topology_version\x18\x03 \x01(\x04R\x0ftopologyVersion\x12+\n" +
-	"\x11directory_serials\x18\x04 \x03(\x04R\x10directorySerials\"r\n" +
+	"\x11directory_serials\x18\x04 \x03(\x04R\x10directorySerials\x12\x18\n" +
+	"\astandby\x18\x05 \x01(\bR\astandby\"r\n" +
 	"\aWelcome\x12\x17\n" +
 	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\x12\x18\n" +
 	"\agenesis\x18\x02 \x01(\fR\agenesis\x124\n" +

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"hushmarket.example/hush/internal/directory"
@@ -21,46 +22,74 @@ func (e refusalError) Error() string {
 	return fmt.Sprintf("the entry refused the connection (%s): %q", reason, e.Detail)
 }
 
-// maintainConnection keeps a connection to some replica of the member's shard until ctx ends.
-func (s *Session) maintainConnection(ctx context.Context) {
-	dialer := &dialer{shared: s.config.Shared, entryKey: s.network.IdentityKey(directory.Entry), traffic: &s.traffic}
+// maintainConnections keeps a connection to some replica of the member's shard, and a standby, until ctx ends.
+func (s *Session) maintainConnections(ctx context.Context) {
+	firstDelay := s.drawStandbyDelay()
+	if s.config.Shared.skipsCatchUp.Load() {
+		firstDelay = 0
+	}
+	newDialer := func() *dialer {
+		return &dialer{shared: s.config.Shared, entryKey: s.network.IdentityKey(directory.Entry), traffic: &s.traffic}
+	}
+	alternateRoles := func(dialer *dialer, cause error) {
+		for ctx.Err() == nil {
+			s.replaceConnection(ctx, dialer, cause)
+			cause = s.maintainStandby(ctx, dialer, s.drawStandbyDelay())
+		}
+	}
+	var second sync.WaitGroup
+	defer second.Wait()
+	attached := s.attached.Changed()
+	second.Go(func() {
+		select {
+		case <-attached:
+			dialer := newDialer()
+			alternateRoles(dialer, s.maintainStandby(ctx, dialer, firstDelay))
+		case <-ctx.Done():
+		}
+	})
+	dialer := newDialer()
+	alternateRoles(dialer, s.dialAndServe(ctx, dialer))
+}
+
+// replaceConnection reconnects after the failure cause and each later one, until the standby takes over or ctx ends.
+func (s *Session) replaceConnection(ctx context.Context, dialer *dialer, cause error) {
 	var retries backoff
-	var lostAt instant
-	for {
-		startedAt := readMonotonic()
-		shardNumber, addresses := s.selectShard()
-		if len(addresses) > 0 {
-			dialer.homeAddress = addresses[s.homeIndex%len(addresses)]
+	for startedAt, lostAt := readMonotonic(), instant(0); ctx.Err() == nil; {
+		wasAttached, isReplaced := s.detachConnection(cause)
+		if isReplaced {
+			return
 		}
-		connection, err := dialer.dialAny(ctx, addresses)
-		if err == nil {
-			connection.shardNumber = shardNumber
-			stopFailback := s.startFailback(ctx, dialer, connection)
-			err = s.serveConnection(ctx, connection)
-			stopFailback()
-		}
-		if s.detachConnection(err) {
+		if wasAttached {
 			if lostAt = readMonotonic(); lostAt-startedAt > s.network.RoundInterval {
 				retries = backoff{}
 			}
 		}
-		if ctx.Err() != nil {
-			return
-		}
-		if refusal, ok := errors.AsType[refusalError](err); ok && refusal.Reason == hushpb.Refusal_REASON_SUSPENDED {
+		if refusal, ok := errors.AsType[refusalError](cause); ok && refusal.Reason == hushpb.Refusal_REASON_SUSPENDED {
 			s.setState(StateSuspended, "")
 		} else if isOnline := s.Status().State == StateOnline; (isOnline && readMonotonic()-lostAt > failoverTimeout) || (!isOnline && retries.limit > minBackoff) {
-			s.setState(StateOffline, err.Error())
+			s.setState(StateOffline, cause.Error())
 		}
-		if retries.waitForRetry(ctx) != nil {
-			return
+		if retries.waitForRetry(ctx) == nil {
+			startedAt = readMonotonic()
+			cause = s.dialAndServe(ctx, dialer)
 		}
 	}
 }
 
-// selectShard returns the member's shard. While offline, it sometimes returns another shard, which
-// can send a newer topology if the member's shard has been removed.
-func (s *Session) selectShard() (shardNumber uint32, addresses []string) {
+func (s *Session) dialAndServe(ctx context.Context, dialer *dialer) error {
+	shardNumber, addresses := s.selectShard(dialer)
+	connection, err := dialer.dialAny(ctx, addresses)
+	if err != nil {
+		return err
+	}
+	connection.shardNumber = shardNumber
+	return s.serveConnection(ctx, connection)
+}
+
+// selectShard returns the member's shard, and sets dialer's home replica. While offline, it sometimes
+// returns another shard, which can send a newer topology if the member's shard has been removed.
+func (s *Session) selectShard(dialer *dialer) (shardNumber uint32, addresses []string) {
 	topology := s.store.Topology(directory.Entry)
 	shard := topology.AssignShard(s.memberKey[:])
 	if shard != nil && s.Status().State == StateOffline && rand.N(4) == 0 {
@@ -68,6 +97,9 @@ func (s *Session) selectShard() (shardNumber uint32, addresses []string) {
 	}
 	for _, name := range shard.GetReplicas() {
 		addresses = append(addresses, topology.FindNode(name).PublicAddress)
+	}
+	if len(addresses) > 0 {
+		dialer.homeAddress = addresses[s.homeIndex%len(addresses)]
 	}
 	return shard.GetNumber(), addresses
 }
@@ -112,20 +144,29 @@ func (s *Session) sendHello(connection *connection) error {
 	connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{
 		Certificate:      s.certificate,
 		Signature:        signature,
+		Standby:          connection.isStandby,
 		TopologyVersion:  s.store.Topology(directory.Entry).Version,
 		DirectorySerials: s.store.Summarize().DirectorySerials,
 	}}})
 	return nil
 }
 
-// attachConnection makes connection the session's, and resubmits the same bytes for every round that
-// has no outcome. The shard returns the same receipts, and the replies.
 func (s *Session) attachConnection(connection *connection, welcome *hushpb.Welcome, helloSentAt instant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.connection = connection
+	if connection.isStandby {
+		s.attachStandby(connection)
+		return
+	}
 	s.clock.addSample(welcome.UnixNs, helloSentAt, readMonotonic())
-	connection.clockSamplesLeft = initialClockSampleCount
+	s.attachPrimary(connection)
+	s.attached.Broadcast()
+}
+
+// attachPrimary makes connection the session's, and resubmits the same bytes for every round that
+// has no outcome. The shard returns the same receipts, and the replies. The caller holds mutex.
+func (s *Session) attachPrimary(connection *connection) {
+	s.connection, connection.clockSamplesLeft = connection, initialClockSampleCount
 	s.expireSubmissions()
 	for _, pending := range slices.Clone(s.pending) {
 		if pending.isDelayedByFailover = true; pending.shardNumber != 0 && pending.shardNumber != connection.shardNumber {
@@ -135,17 +176,16 @@ func (s *Session) attachConnection(connection *connection, welcome *hushpb.Welco
 	s.sendSubmissions(s.pending...)
 }
 
-// detachConnection reports whether the session had a connection.
-func (s *Session) detachConnection(cause error) bool {
+// detachConnection reports whether the session had a connection, and whether the standby has replaced it.
+func (s *Session) detachConnection(cause error) (wasAttached, isReplaced bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if errors.Is(cause, errUnresponsive) {
 		s.suspicionTimeout = min(2*s.suspicionTimeout, ioTimeout)
 	}
 	s.expireSubmissions()
-	wasAttached := s.connection != nil
-	s.connection = nil
-	return wasAttached
+	wasAttached, s.connection = s.connection != nil, nil
+	return wasAttached, s.promoteStandby()
 }
 
 // updateFailureDetector tells connection which answers are outstanding. The caller holds mutex.

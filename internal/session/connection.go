@@ -62,11 +62,15 @@ func (s *socket) Write(buffer []byte) (int, error) {
 type connection struct {
 	address     string
 	shardNumber uint32
+	isHome      bool
 	link        *memberlink.Conn
 	socket      socket
 
 	// These fields are guarded by Session.mutex.
-	subscription *hushpb.IndexRequest
+	isStandby bool
+	// slotAllowance is the last that the replica sent, or 0.
+	slotAllowance uint32
+	subscription  *hushpb.IndexRequest
 	// subscriptionEpoch is the epoch for which subscription was computed, plus 1. A new directory
 	// or mode resets it to 0.
 	subscriptionEpoch uint64

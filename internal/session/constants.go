@@ -22,8 +22,11 @@ const (
 	failoverTimeout = 5 * time.Second
 	minBackoff      = 100 * time.Millisecond
 	maxBackoff      = 5 * time.Second
-	// After a failover, a member tries its home replica again within maxFailbackDelay.
-	maxFailbackDelay = 100 * time.Second
+	// A session that lacks a standby opens one within maxStandbyDelay. It keeps it for standbyRetention in the background.
+	maxStandbyDelay  = time.Minute
+	standbyRetention = time.Minute
+	// standbyPingInterval is below the entry's idle timeout.
+	standbyPingInterval = time.Minute
 
 	// outcomeTimeout is how long after the round timeout a submission still waits for its replies.
 	outcomeTimeout = 5 * time.Second

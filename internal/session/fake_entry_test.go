@@ -36,6 +36,8 @@ type fakeEntry struct {
 	// The replica named unavailableName refuses each Hello, and counts it in refusalCount.
 	unavailableName atomic.Value
 	refusalCount    atomic.Int64
+	// isIgnoringHello makes new connections time out.
+	isIgnoringHello atomic.Bool
 
 	submissions   chan received[*hushpb.Submission]
 	subscriptions chan received[*hushpb.IndexRequest]
@@ -126,7 +128,7 @@ func (e *fakeEntry) serveLink(link *fakeLink) {
 	for frame := new(hushpb.ClientFrame); link.ReadFrame(frame) == nil; frame = new(hushpb.ClientFrame) {
 		now := e.readClock()
 		switch {
-		case link.isPaused.Load():
+		case link.isPaused.Load(), frame.GetHello() != nil && e.isIgnoringHello.Load():
 		case frame.GetHello() != nil && e.isSuspending.Load():
 			link.sendFrame(&hushpb.ServerFrame{Refusal: &hushpb.Refusal{Reason: hushpb.Refusal_REASON_SUSPENDED}})
 		case frame.GetHello() != nil && e.unavailableName.Load() == link.replicaName:

@@ -16,11 +16,11 @@ func encodeRoundFrame() []byte {
 		return &hushpb.Signed{Payload: []byte(name), Signature: []byte("signature of " + name)}
 	}
 	return hushpb.Marshal(&hushpb.ServerFrame{
-		Receipt:        &hushpb.Receipt{Round: 301, Root: newDocument("root"), LeafIndex: 200, Path: []byte("path")},
-		Decisions:      []*hushpb.Signed{newDocument("decision")},
-		Indexes:        []*hushpb.Signed{newDocument("bucket"), newDocument("broadcast")},
-		Replies:        &hushpb.Replies{Round: 300, Data: []byte("replies")},
-		SlotAllowance:  1024,
+		Receipt:         &hushpb.Receipt{Round: 301, Root: newDocument("root"), LeafIndex: 200, Path: []byte("path")},
+		Decisions:       []*hushpb.Signed{newDocument("decision")},
+		Indexes:         []*hushpb.Signed{newDocument("bucket"), newDocument("broadcast")},
+		Replies:         &hushpb.Replies{Round: 300, Data: []byte("replies")},
+		SlotAllowance:   1024,
 		SubmissionAgeMs: 9,
 	})
 }

@@ -16,18 +16,22 @@ import (
 func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	defer s.updateFailureDetector(connection)
 
 	if frame.SlotAllowance != 0 {
-		s.schedule.allowance = min(frame.SlotAllowance, directory.MaxSlotAllowance)
+		connection.slotAllowance = min(frame.SlotAllowance, directory.MaxSlotAllowance)
+		s.applySlotAllowance()
 	}
-	s.updateStatus(func(status *Status) {
-		status.IsOverloaded, status.WarnedUnixMs = s.schedule.allowance < directory.MaxSlotAllowance, max(status.WarnedUnixMs, frame.WarnedUnixMs)
-	})
+	if frame.WarnedUnixMs != 0 {
+		s.updateStatus(func(status *Status) { status.WarnedUnixMs = max(status.WarnedUnixMs, frame.WarnedUnixMs) })
+	}
 	if frame.Welcome != nil || frame.PublicState != nil {
 		s.publishMembership()
 		connection.subscriptionEpoch = 0
 	}
+	if connection.isStandby {
+		return handleStandbyFrame(connection, frame)
+	}
+	defer s.updateFailureDetector(connection)
 	if frame.Welcome != nil {
 		if err := s.handleWelcome(frame.Welcome); err != nil {
 			return err
@@ -65,6 +69,22 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 		return s.handleRefusal(frame.Refusal)
 	}
 	return nil
+}
+
+// handleStandbyFrame takes no clock sample, because the replicas' clocks may differ.
+func handleStandbyFrame(connection *connection, frame *hushpb.ServerFrame) (err error) {
+	if frame.Pong != nil {
+		_, err = connection.finishPing()
+	}
+	return err
+}
+
+// applySlotAllowance ignores the standby's allowance, which may be older, until its promotion.
+func (s *Session) applySlotAllowance() {
+	if s.connection != nil && s.connection.slotAllowance != 0 {
+		s.schedule.allowance = s.connection.slotAllowance
+		s.updateStatus(func(status *Status) { status.IsOverloaded = s.schedule.allowance < directory.MaxSlotAllowance })
+	}
 }
 
 func (s *Session) publishMembership() {

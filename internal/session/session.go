@@ -10,7 +10,7 @@
 //     is told of every gap in an index.
 //   - The local wall clock is never used.
 //
-// The goroutine that calls Run keeps the connection (connect.go). Frames are read (receive.go) and
+// Run keeps a connection (connect.go) and a standby (standby.go). Frames are read (receive.go) and
 // slots are sent (draft.go) on goroutines that all sessions of a process share. The Handler runs on
 // other goroutines, where it may block (dispatcher.go).
 package session
@@ -26,6 +26,7 @@ import (
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/notify"
 )
 
 // Config describes a session.
@@ -56,6 +57,8 @@ type Session struct {
 	dispatcher  dispatcher
 	// homeIndex, modulo the number of the shard's replicas, selects the one that the session prefers.
 	homeIndex int
+	// attached is broadcast when a dial has set connection.
+	attached notify.Signal
 
 	// mutex guards the fields below. It is never held during blocking I/O or a Handler call.
 	mutex     sync.Mutex
@@ -63,9 +66,14 @@ type Session struct {
 	status    Status
 	// connection is nil until a Welcome, and again after a failure.
 	connection *connection
-	clock      entryClock
-	schedule   schedule
-	timing     timing
+	// standby is nil while connection is. standbyTimer calls refreshStandby for it.
+	standby      *connection
+	standbyTimer *time.Timer
+	// modeChangedAt is when Run started, or SetBackground last had an effect.
+	modeChangedAt instant
+	clock         entryClock
+	schedule      schedule
+	timing        timing
 	// suspicionTimeout is at least minSuspicionTimeout.
 	suspicionTimeout time.Duration
 	// draft is not nil while the session is online.
@@ -119,13 +127,13 @@ func (s *Session) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.mutex.Lock()
-	s.isRunning, s.dispatcher.cancelRun = true, cancel
+	s.isRunning, s.dispatcher.cancelRun, s.modeChangedAt = true, cancel, readMonotonic()
 	s.mutex.Unlock()
 	s.setState(StateConnecting, "")
-	s.maintainConnection(ctx)
+	s.maintainConnections(ctx)
 
 	s.mutex.Lock()
-	s.isRunning = false
+	s.isRunning, s.connection = false, nil
 	s.discardDraft()
 	s.finishSubmissions(OutcomeUnknown, func(uint64) bool { return true })
 	s.mutex.Unlock()
@@ -157,6 +165,9 @@ func (s *Session) Now() (time.Time, bool) {
 func (s *Session) SetBackground(isBackground bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.schedule.isBackground != isBackground {
+		s.modeChangedAt = readMonotonic()
+	}
 	if s.schedule.isBackground = isBackground; s.connection != nil {
 		s.connection.subscriptionEpoch = 0
 	}

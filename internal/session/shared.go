@@ -23,7 +23,7 @@ var errOtherNetwork = errors.New("this process is already connected to another n
 type Shared struct {
 	preparations, fills, sends *batcher
 	handlerWorkers             *parallel.Pool
-	maxFailbackDelay           time.Duration
+	maxStandbyDelay            time.Duration
 
 	poller       netpoll.Poller
 	receiptRoots documentCache[*hushpb.ReceiptRoot]
@@ -44,16 +44,16 @@ type Shared struct {
 // NewShared returns an empty Shared.
 func NewShared() *Shared {
 	return &Shared{
-		preparations:     newBatcher(preparationTick, prepareDrafts),
-		fills:            newBatcher(sendTick, requestFills),
-		sends:            newBatcher(sendTick, sendDrafts),
-		handlerWorkers:   parallel.NewPool(),
-		maxFailbackDelay: maxFailbackDelay,
+		preparations:    newBatcher(preparationTick, prepareDrafts),
+		fills:           newBatcher(sendTick, requestFills),
+		sends:           newBatcher(sendTick, sendDrafts),
+		handlerWorkers:  parallel.NewPool(),
+		maxStandbyDelay: maxStandbyDelay,
 	}
 }
 
-// SkipCatchUp sets whether the sessions that come online from now on omit the catch-up burst. It is
-// off by default, because the burst is how a returning member reads a backlog. A load generator turns
+// SkipCatchUp sets whether the sessions that come online from now on omit the catch-up burst, and open their standby at once.
+// It is off by default, because the burst is how a returning member reads a backlog. A load generator turns
 // it on while it connects members who stand for ones that have long been online, and so saves 168
 // onions for each. See journal/load-generator.md.
 func (s *Shared) SkipCatchUp(isSkipped bool) { s.skipsCatchUp.Store(isSkipped) }

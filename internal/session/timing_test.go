@@ -18,7 +18,7 @@ func TestSendLeadRecoversWithinFiveRoundsOfAnOverload(t *testing.T) {
 func TestSlowReceiptsMoveOnlyTheSendsThatWouldBeLate(t *testing.T) {
 	const ms = time.Millisecond
 	for _, test := range []struct {
-		spreadPosition                      float64
+		spreadPosition                    float64
 		roundTrip, transitDelay, expected time.Duration
 	}{
 		{1, 0, 20 * ms, 180 * ms}, {1, 0, 150 * ms, 180 * ms}, {1, 0, 300 * ms, 305 * ms},

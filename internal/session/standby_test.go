@@ -1,0 +1,96 @@
+package session
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestMemberReturnsToItsHomeReplica(t *testing.T) {
+	t.Parallel()
+	entry, shared := startFakeEntry(t), NewShared()
+	shared.maxStandbyDelay = time.Second
+	session, _ := runRecordedSession(t, entry.configureMember(shared, 0), fillRead)
+	replicas := session.store.Topology(directory.Entry).AssignShard(session.memberKey[:]).Replicas
+	homeName, deadline := replicas[session.homeIndex%len(replicas)], time.Now().Add(time.Minute)
+	waitForSubmission := func(isAtHome bool) *fakeLink {
+		for time.Now().Before(deadline) {
+			if link := testutil.ReceiveValue(t, entry.submissions).link; (link.replicaName == homeName) == isAtHome {
+				return link
+			}
+		}
+		t.Fatalf("no submission arrived with isAtHome = %t", isAtHome)
+		return nil
+	}
+	homeLink := waitForSubmission(true)
+	entry.unavailableName.Store(homeName)
+	homeLink.Close()
+	for failoverLink := waitForSubmission(false); entry.refusalCount.Load() < 4; {
+		if waitForSubmission(false) != failoverLink {
+			t.Fatal("the member closed a working connection while its home replica refused members")
+		}
+	}
+	entry.unavailableName.Store("")
+	waitForSubmission(true)
+}
+
+func hasStandby(session *Session) bool {
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	return session.standby != nil
+}
+
+func TestFailoverToTheStandbyNeedsNoHandshake(t *testing.T) {
+	t.Parallel()
+	for name, failLink := range map[string]func(*fakeLink){
+		"kill":  func(link *fakeLink) { link.Close() },
+		"pause": func(link *fakeLink) { link.isPaused.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			entry, shared := startFakeEntry(t), NewShared()
+			shared.maxStandbyDelay = 100 * time.Millisecond
+			session, _ := runRecordedSession(t, entry.configureMember(shared, 0), fillRead)
+			nodetest.WaitUntil(t, "the session has a standby", func() bool { return hasStandby(session) })
+			entry.isIgnoringHello.Store(true)
+			unanswered := testutil.ReceiveValue(t, entry.submissions)
+			for len(entry.submissions) > 0 {
+				unanswered = <-entry.submissions
+			}
+			failLink(unanswered.link)
+			for {
+				next := testutil.ReceiveValue(t, entry.submissions)
+				if next.link.replicaName != unanswered.link.replicaName && next.message.Round >= unanswered.message.Round {
+					if next.message.FirstAttempt || !bytes.Equal(next.message.Slots, unanswered.message.Slots) {
+						t.Errorf("the standby carried round %d, expected a resubmission of round %d", next.message.Round, unanswered.message.Round)
+					}
+					for testutil.ReceiveValue(t, entry.subscriptions).link != next.link {
+					}
+					return
+				}
+			}
+		})
+	}
+}
+
+func TestBackgroundMemberHoldsNoStandby(t *testing.T) {
+	t.Parallel()
+	entry, shared := startFakeEntry(t), NewShared()
+	shared.maxStandbyDelay = time.Second
+	session, _ := runRecordedSession(t, entry.configureMember(shared, 0), fillRead)
+	nodetest.WaitUntil(t, "the session has a standby", func() bool { return hasStandby(session) })
+	session.SetBackground(true)
+	session.mutex.Lock()
+	session.modeChangedAt -= standbyRetention
+	session.standbyTimer.Reset(0)
+	session.mutex.Unlock()
+	nodetest.WaitUntil(t, "the standby is closed", func() bool { return !hasStandby(session) })
+	if time.Sleep(2 * shared.maxStandbyDelay); hasStandby(session) {
+		t.Fatal("the background session opened another standby")
+	}
+	session.SetBackground(false)
+	nodetest.WaitUntil(t, "the foreground session has a standby", func() bool { return hasStandby(session) })
+}
