@@ -177,10 +177,10 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 	}
 
 	gctune.AdviseHugePages()
-	// Beside a local cluster, the slices share two thirds of the cores, so that their bursts do not
+	// Beside a local cluster, the slices divide the cores, so that their bursts do not
 	// displace the servers' serial steps.
 	if o.isChild && o.inviteCode == "" && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)*2/3/o.slice.Count))
+		runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/o.slice.Count))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(generatorGCPercent)

@@ -43,13 +43,15 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 			connectionSlots.Release(1)
 			continue
 		}
-		s.workers.Go(func() {
-			defer connectionSlots.Release(1)
-			s.connectionCount.Add(1)
-			defer s.connectionCount.Add(-1)
-			defer anonymous.RemoveConnection(socket)
-			defer context.AfterFunc(ctx, func() { socket.Close() })()
-			s.serveConnection(ctx, socket, func() { anonymous.RemoveConnection(socket) })
+		s.connectionCount.Add(1)
+		s.workers.Add(1)
+		stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
+		go s.startConnection(ctx, socket, func() { anonymous.RemoveConnection(socket) }, func() {
+			stopClosing()
+			anonymous.RemoveConnection(socket)
+			s.connectionCount.Add(-1)
+			connectionSlots.Release(1)
+			s.workers.Done()
 		})
 	}
 }
@@ -62,22 +64,34 @@ func newMemberSocket(raw net.Conn) *netpoll.Socket {
 	return netpoll.NewSocket(raw, maxWriteBacklogSize, writeTimeout)
 }
 
-// serveConnection returns once socket is closed.
-func (s *Shard) serveConnection(ctx context.Context, socket *netpoll.Socket, onRegistered func()) {
+// startConnection returns after the handshake. It calls onClosed once socket is closed and no handler runs.
+func (s *Shard) startConnection(ctx context.Context, socket *netpoll.Socket, onRegistered, onClosed func()) {
 	_ = socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
 	link, err := memberlink.NewServer(ctx, socket, s.env.Certificate)
 	if err != nil {
+		onClosed()
 		return
 	}
 	conn := &connection{socket: socket, link: link}
 	hello, err := s.authenticateMember(ctx, link, conn, socket.RemoteAddr())
 	if err == nil {
-		if err = s.registerMember(conn, hello); err == nil {
-			defer s.unregisterMember(conn) // A closing connection still has a backlog, which only the memberTable bounds.
-			onRegistered()
-			err = s.readRequests(ctx, link, conn)
-		}
+		err = s.registerMember(conn, hello)
 	}
+	if err != nil {
+		closeConnection(conn, err)
+		onClosed()
+		return
+	}
+	onRegistered()
+	s.startReader(ctx, link, conn, func(err error) {
+		closeConnection(conn, err)
+		s.unregisterMember(conn) // A closing connection still has a backlog, which only the memberTable bounds.
+		onClosed()
+	})
+}
+
+// closeConnection returns once the socket is closed.
+func closeConnection(conn *connection, err error) {
 	if errors.Is(err, memberlink.ErrMalformedFrame) {
 		err = errInvalidFrame
 	}
@@ -86,7 +100,7 @@ func (s *Shard) serveConnection(ctx context.Context, socket *netpoll.Socket, onR
 	} else {
 		conn.closeImmediately()
 	}
-	<-socket.Closed()
+	<-conn.socket.Closed()
 }
 
 // authenticateMember answers join requests until a valid Hello arrives, and then sets conn.member.
@@ -113,9 +127,9 @@ func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, c
 	return nil, errFrameRate
 }
 
-// readRequests handles an authenticated member's frames. No handler may block, because s.poller
+// startReader handles an authenticated member's frames. No handler may block, because s.poller
 // runs those of many members in sequence.
-func (s *Shard) readRequests(ctx context.Context, link *memberlink.Conn, conn *connection) error {
+func (s *Shard) startReader(ctx context.Context, link *memberlink.Conn, conn *connection, handleResult func(error)) {
 	// One allocation holds the reader's state, because each separate one costs a cache miss per frame.
 	reader := struct {
 		limiter   rate.Limiter
@@ -123,8 +137,7 @@ func (s *Shard) readRequests(ctx context.Context, link *memberlink.Conn, conn *c
 		resetTime time.Time // of idleTimer
 	}{limiter: *rate.NewLimiter(framesPerSecond, frameBurst)}
 	idleTimer := time.AfterFunc(idleTimeout, conn.closeImmediately)
-	defer idleTimer.Stop()
-	return s.poller.Serve(conn.socket, func() error {
+	s.poller.StartServing(conn.socket, func() error {
 		for {
 			if err := link.ReadFrame(&reader.frame); err != nil {
 				return err
@@ -142,6 +155,9 @@ func (s *Shard) readRequests(ctx context.Context, link *memberlink.Conn, conn *c
 			}
 			reader.frame.Reset() // An idle connection must not retain its last submission.
 		}
+	}, func(err error) {
+		idleTimer.Stop()
+		handleResult(err)
 	})
 }
 

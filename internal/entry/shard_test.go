@@ -199,7 +199,8 @@ func sendHello(t *testing.T, s *Shard, isStandby bool, onRegistered func()) (*me
 	network, publicKey := s.env.Network, s.env.Network.IdentityKey(directory.Entry)
 	client, server := net.Pipe()
 	t.Cleanup(func() { client.Close() })
-	s.workers.Go(func() { s.serveConnection(t.Context(), newMemberSocket(server), onRegistered) })
+	s.workers.Add(1)
+	go s.startConnection(t.Context(), newMemberSocket(server), onRegistered, s.workers.Done)
 	link, answer := testutil.RequireValue(memberlink.NewClient(t.Context(), client, publicKey)), new(hushpb.ServerFrame)
 	signature, err := link.SignHello(network, s.env.IdentityKey)
 	hello := &hushpb.Hello{Certificate: network.Sign(s.env.IdentityKey, &hushpb.MemberCertificate{MemberKey: publicKey}), Signature: signature, Standby: isStandby}

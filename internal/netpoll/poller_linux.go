@@ -2,8 +2,8 @@ package netpoll
 
 import (
 	"cmp"
+	"context"
 	"errors"
-	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -43,30 +43,26 @@ type pollerShard struct {
 	epoll   int
 }
 
-// Serve calls readAvailable at once, and then whenever socket is readable, until socket closes or a
-// call returns an error other than ErrWouldBlock. It returns that error, after the last call.
-//
-// readAvailable must read until an error, and must block on nothing else. Read deadlines do not apply.
-// To wait for something else, return an error from readAvailable, and call Serve again afterward.
-func (p *Poller) Serve(socket *Socket, readAvailable func() error) error {
-	_ = socket.SetReadDeadline(time.Time{}) // It fails only if the read does.
+// startPolling leaves socket unchanged after an error.
+func (p *Poller) startPolling(socket *Socket, readAvailable func() error, handleResult func(error)) error {
 	shard := p.assignShard()
-	defer shard.serveCount.Add(-1)
 	id, err := shard.addSocket(socket)
 	if err != nil {
-		return readAvailable() // Its reads block, as on other systems.
-	}
-	defer shard.removeSocket(id, socket)
-	result := make(chan error, 1)
-	socket.setReader(readAvailable, result)
-	defer socket.setReader(nil, nil)
-	socket.runReader() // A layer above socket may have buffered bytes.
-	select {
-	case err := <-result:
+		shard.serveCount.Add(-1)
 		return err
-	case <-socket.closed:
-		return net.ErrClosed
 	}
+	reading, stopReader := context.WithCancelCause(socket.lifetime)
+	socket.setReader(readAvailable, stopReader)
+	// A layer above socket may have buffered bytes, and an event may have preceded the reader.
+	socket.runReader()
+	shard.rearmSocket(id, socket)
+	context.AfterFunc(reading, func() {
+		socket.setReader(nil, nil)
+		shard.removeSocket(id, socket)
+		shard.serveCount.Add(-1)
+		handleResult(context.Cause(reading))
+	})
+	return nil
 }
 
 // assignShard increments the serveCount of the least loaded shard. There is at most one for every two cores.
@@ -84,22 +80,41 @@ func (p *Poller) assignShard() (shard *pollerShard) {
 	return shard
 }
 
-func (s *Socket) setReader(readAvailable func() error, result chan error) {
+func (s *Socket) setReader(readAvailable func() error, stopReader context.CancelCauseFunc) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
-	s.readAvailable, s.readResult = readAvailable, result
+	s.readAvailable, s.stopReader = readAvailable, stopReader
 }
 
-func (s *Socket) runReader() {
+// runReader reports whether it left bytes in the kernel's buffer.
+func (s *Socket) runReader() (hasRemainder bool) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
 	if s.readAvailable == nil {
-		return
+		return false
 	}
-	s.readBudget = maxPassReadSize
+	s.readBudget, s.isEmpty = maxPassReadSize, false
 	if err := s.readAvailable(); !errors.Is(err, ErrWouldBlock) {
 		s.readAvailable = nil
-		s.readResult <- err
+		s.stopReader(err)
+		return false
+	}
+	return !s.isEmpty
+}
+
+// newSubscription is edge-triggered, or the kernel would poll each socket again in the pass after its event.
+func newSubscription(id int32) *unix.EpollEvent {
+	return &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: id}
+}
+
+// rearmSocket causes another event if socket is readable.
+func (p *pollerShard) rearmSocket(id int32, socket *Socket) {
+	socket.mutex.Lock()
+	defer socket.mutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if socket.isPolled && p.sockets[id] == socket {
+		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_MOD, socket.descriptor, newSubscription(id)) // It allocates nothing.
 	}
 }
 
@@ -140,7 +155,7 @@ func (p *pollerShard) registerDescriptor(descriptor int, socket *Socket) (id int
 	for p.lastID++; p.sockets[p.lastID] != nil; {
 		p.lastID++
 	}
-	if err = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: p.lastID}); err == nil {
+	if err = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, newSubscription(p.lastID)); err == nil {
 		p.sockets[p.lastID] = socket
 	}
 	return p.lastID, err
@@ -168,8 +183,11 @@ func (p *pollerShard) runPasses(epoll int) {
 		if !isRunning {
 			return
 		}
-		for _, socket := range sockets {
-			socket.runReader()
+		for index, socket := range sockets {
+			// The end of a stream takes one more read than its last bytes.
+			if event := events[index]; socket != nil && (socket.runReader() || event.Events != unix.EPOLLIN) {
+				p.rearmSocket(event.Fd, socket)
+			}
 		}
 		if clear(sockets); eventCount < len(events) {
 			time.Sleep(passInterval - time.Since(startTime))
@@ -177,7 +195,7 @@ func (p *pollerShard) runPasses(epoll int) {
 	}
 }
 
-// appendSockets appends the socket of each event. It stops a shard that has no sockets.
+// appendSockets appends the socket of each event, or nil. It stops a shard that has no sockets.
 func (p *pollerShard) appendSockets(sockets []*Socket, events []unix.EpollEvent) (_ []*Socket, isRunning bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -186,9 +204,7 @@ func (p *pollerShard) appendSockets(sockets []*Socket, events []unix.EpollEvent)
 		return nil, false
 	}
 	for _, event := range events {
-		if socket := p.sockets[event.Fd]; socket != nil {
-			sockets = append(sockets, socket)
-		}
+		sockets = append(sockets, p.sockets[event.Fd])
 	}
 	return sockets, true
 }

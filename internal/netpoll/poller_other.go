@@ -6,17 +6,12 @@ import (
 	"errors"
 	"net"
 	"os"
-	"time"
 )
 
 // Poller has no state on this system, where each Socket blocks in Read.
 type Poller struct{}
 
-// Serve returns the result of readAvailable, whose reads never return ErrWouldBlock.
-func (*Poller) Serve(socket *Socket, readAvailable func() error) error {
-	_ = socket.SetReadDeadline(time.Time{}) // It fails only if the read does.
-	return readAvailable()
-}
+func (*Poller) startPolling(*Socket, func() error, func(error)) error { return errors.ErrUnsupported }
 
 func findDescriptor(net.Conn) int { return noDescriptor }
 

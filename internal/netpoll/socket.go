@@ -6,6 +6,7 @@
 package netpoll
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -56,13 +57,17 @@ type Socket struct {
 	readAvailable func() error // nil outside Poller.Serve
 	// readBudget is the number of bytes that Read may still take in this pass of the Poller.
 	readBudget int
-	// readResult receives the error that ends Poller.Serve.
-	readResult chan error
+	// isEmpty means that Read has emptied the kernel's buffer in this pass.
+	isEmpty bool
+	// stopReader takes the error that ends Poller.Serve.
+	stopReader context.CancelCauseFunc
 
 	net.Conn
 	maxBacklogSize int
 	writeTimeout   time.Duration
-	closed         chan struct{}
+	// lifetime ends with Close.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
 }
 
 // NewSocket takes ownership of conn. The Socket buffers up to maxBacklogSize bytes behind a blocked
@@ -70,8 +75,9 @@ type Socket struct {
 func NewSocket(conn net.Conn, maxBacklogSize int, writeTimeout time.Duration) *Socket {
 	s := &Socket{
 		Conn: conn, writer: conn, descriptor: findDescriptor(conn),
-		maxBacklogSize: maxBacklogSize, writeTimeout: writeTimeout, closed: make(chan struct{}),
+		maxBacklogSize: maxBacklogSize, writeTimeout: writeTimeout,
 	}
+	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
 	s.drained.L = &s.mutex
 	return s
 }
@@ -84,13 +90,11 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 		return s.Conn.Read(buffer)
 	}
 	defer s.mutex.Unlock()
-	if s.readBudget <= 0 {
+	if s.isEmpty || s.readBudget <= 0 {
 		return 0, ErrWouldBlock
 	}
 	size, err := readDescriptor(s.descriptor, buffer)
-	if s.readBudget -= size; size < len(buffer) {
-		s.readBudget = 0 // The kernel's buffer is empty, so another call would fail.
-	}
+	s.readBudget, s.isEmpty = s.readBudget-size, size < len(buffer)
 	return size, err
 }
 
@@ -162,7 +166,7 @@ func (s *Socket) waitUntilDrainedLocked() {
 }
 
 // Closed returns a channel that is closed with the Socket.
-func (s *Socket) Closed() <-chan struct{} { return s.closed }
+func (s *Socket) Closed() <-chan struct{} { return s.lifetime.Done() }
 
 // Close discards the backlog. It is idempotent, and never waits for the peer.
 func (s *Socket) Close() error {
@@ -181,5 +185,5 @@ func (s *Socket) closeLocked() {
 		closeDescriptor(s.descriptor)
 	}
 	s.isClosed, s.isPolled, s.descriptor, s.backlog = true, false, noDescriptor, nil
-	close(s.closed)
+	s.endLifetime(net.ErrClosed)
 }
