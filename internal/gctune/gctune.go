@@ -23,16 +23,14 @@ const (
 	// pollInterval bounds the time for which the percentage of a small heap applies to a large one. A cleanup
 	// would not: it waits for the end of the sweep, and an object allocated during a collection survives it.
 	pollInterval = 50 * time.Millisecond
-	// The heap may exceed its peak by scanHeadroomFactor times the bytes that a collection scans, which set its
-	// cost. That headroom is at least minHeadroomShare of the peak, and at most the peak.
-	scanHeadroomFactor = 4
-	minHeadroomShare = 0.25
-	// minLiveSize is the runtime's least heap goal by default. The runtime scales it by the percentage too.
+	// defaultGCPercent is the runtime's.
+	defaultGCPercent = 100
+	// minLiveSize is the runtime's least heap goal at defaultGCPercent. The runtime scales it by the percentage too.
 	minLiveSize = 4 << 20
 )
 
-// FollowPeakHeap derives the collector's heap goal from the recent peak of the live heap, in place of
-// its last value, until the process exits. It does nothing if GOGC is set. GOMEMLIMIT still applies.
+// FollowPeakHeap makes the collector's heap goal twice the recent peak of the live heap, in place of
+// twice its last value, until the process exits. It does nothing if GOGC is set. GOMEMLIMIT still applies.
 var FollowPeakHeap = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
 		var peak heapPeak
@@ -55,20 +53,21 @@ type heapPeak struct {
 
 // adjustGCPercent does nothing unless the live heap has changed, because debug.SetGCPercent stops the world.
 func (p *heapPeak) adjustGCPercent() {
-	samples := []metrics.Sample{{Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
 	metrics.Read(samples)
-	rootSize := samples[0].Value.Uint64() + samples[1].Value.Uint64()
-	liveSize, scanSize := rootSize+samples[2].Value.Uint64(), rootSize+samples[3].Value.Uint64()
+	var liveSize uint64
+	for _, sample := range samples {
+		liveSize += sample.Value.Uint64()
+	}
 	if liveSize != p.lastLiveSize {
 		p.lastLiveSize = liveSize
-		debug.SetGCPercent(p.addSample(liveSize, scanSize, time.Now()))
+		debug.SetGCPercent(p.addSample(liveSize, time.Now()))
 	}
 }
 
 // addSample returns the percentage by which a heap of liveSize bytes may grow.
-func (p *heapPeak) addSample(liveSize, scanSize uint64, now time.Time) (gcPercent int) {
+func (p *heapPeak) addSample(liveSize uint64, now time.Time) (gcPercent int) {
 	size := float64(max(liveSize, minLiveSize))
 	p.size, p.sampleTime = max(size, p.size*math.Exp2(-float64(now.Sub(p.sampleTime))/float64(peakHalfLife))), now
-	headroom := min(max(scanHeadroomFactor*float64(max(scanSize, minLiveSize)), minHeadroomShare*p.size), p.size)
-	return int(math.Round(100*(p.size+headroom)/size)) - 100
+	return int(math.Round((100+defaultGCPercent)*p.size/size)) - 100
 }

@@ -18,7 +18,7 @@ func TestGCPercentFollowsTheDecayingPeak(t *testing.T) {
 		expected int
 	}{{0, 1, 100}, {0, 400, 100}, {0, 40, 1900}, {0, 0, 19900}, {peakHalfLife, 40, 900}, {10 * peakHalfLife, 40, 100}} {
 		now = now.Add(step.elapsed)
-		if actual := peak.addSample(step.liveMiB<<20, step.liveMiB<<20, now); actual != step.expected {
+		if actual := peak.addSample(step.liveMiB<<20, now); actual != step.expected {
 			t.Errorf("step %d: gcPercent is %d, expected %d", index, actual, step.expected)
 		}
 	}
