@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/gctune"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/transport"
@@ -103,10 +104,15 @@ func (e *Engine) RegisterStage(stage hushpb.Stage, handler Handler) {
 func (e *Engine) Run(ctx context.Context) error {
 	for notify.WaitForTick(ctx, sweepInterval) == nil {
 		e.mutex.Lock()
+		roundCount := len(e.rounds)
 		e.releaseRounds(func(round *roundState) bool {
 			return round.ctx.Err() != nil || round.hasReplied && round.runningCount == 0 && time.Since(round.lastUsed) > ReleaseDelay
 		})
+		hasReleasedMost := roundCount > 0 && 2*len(e.rounds) <= roundCount
 		e.mutex.Unlock()
+		if hasReleasedMost {
+			gctune.CollectBuffers()
+		}
 	}
 	e.mutex.Lock()
 	e.releaseRounds(func(*roundState) bool { return true })

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -62,11 +63,12 @@ func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage 
 	target := &dispatcher{consumer: consumer, manifests: make([]*hushpb.Manifest, len(sources)), missingCount: len(sources)}
 	extraCoreCount := max(runtime.GOMAXPROCS(0)-len(sources)*countStripes(len(sources)), 0)
 	target.extraWorkers.SetLimit(2 * extraCoreCount) // One running and one queued for each.
+	target.tailWorkers.SetLimit(runtime.GOMAXPROCS(0) - 1)
 	// Slices are of equal size, and this bounds their sum.
 	maxElementCount := (int(e.store.Network.Parameters.MaxRoundSize) + len(sources) - 1) / len(sources)
 	err := e.fetchParts(ctx, plan, sources, uint32(maxElementCount), func(index int) sink { return dispatcherSink{target, index} })
 	target.earlyWorker.Wait()
-	return cmp.Or(target.extraWorkers.Wait(), cmp.Or(slices.Concat(target.chunkErrors...)...), err)
+	return cmp.Or(target.extraWorkers.Wait(), target.tailWorkers.Wait(), cmp.Or(slices.Concat(target.chunkErrors...)...), err)
 }
 
 // watchStandbySources watches the sources of the preceding partition, for which this node is the second
@@ -88,6 +90,9 @@ type dispatcher struct {
 	consumer     Consumer
 	extraWorkers errgroup.Group
 	earlyWorker  sync.WaitGroup
+	// Once one stripe has ended, tailWorkers use its core for the chunks of slower stripes.
+	hasStripeEnded atomic.Bool
+	tailWorkers    errgroup.Group
 
 	mutex        sync.Mutex
 	manifests    []*hushpb.Manifest
@@ -132,8 +137,15 @@ func (d dispatcherSink) receiveChunk(index int, received *chunk) {
 		d.earlyChunks = append(d.earlyChunks, consumeChunk)
 	}
 	d.mutex.Unlock()
-	if !isEarly && !d.extraWorkers.TryGo(func() error { consumeChunk(); return nil }) {
+	if isEarly {
+		return
+	}
+	task := func() error { consumeChunk(); return nil }
+	if isDelegated := d.extraWorkers.TryGo(task) || d.hasStripeEnded.Load() && d.tailWorkers.TryGo(task); !isDelegated {
 		consumeChunk()
+	}
+	if chunkCount := len(d.chunkErrors[d.part]); index >= maxStripeCount && index+maxStripeCount >= chunkCount {
+		d.hasStripeEnded.Store(true)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"context"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
@@ -27,6 +28,9 @@ const (
 	defaultGCPercent = 100
 	// minLiveSize is the runtime's least heap goal at defaultGCPercent. The runtime scales it by the percentage too.
 	minLiveSize = 4 << 20
+	// CollectBuffers needs a heap above minCollectedSize, and above minBufferRatio times the bytes that it would scan.
+	minCollectedSize = 192 << 20
+	minBufferRatio   = 4
 )
 
 // FollowPeakHeap makes the collector's heap goal twice the recent peak of the live heap, in place of
@@ -42,6 +46,15 @@ var FollowPeakHeap = sync.OnceFunc(func() {
 		}()
 	}
 })
+
+// CollectBuffers runs a collection if most of the heap is buffers, which makes it cheap. Called once a round has
+// been released, it lets the next round reuse that memory, without a collection or page faults of its own.
+func CollectBuffers() {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	if metrics.Read(samples); samples[0].Value.Uint64() > max(minCollectedSize, minBufferRatio*samples[1].Value.Uint64()) {
+		runtime.GC()
+	}
+}
 
 // heapPeak is the decaying maximum of the live heap.
 type heapPeak struct {

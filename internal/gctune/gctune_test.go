@@ -3,6 +3,7 @@ package gctune
 import (
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,29 @@ func TestHeapGoalStaysTwiceThePeak(t *testing.T) {
 		runtime.GC()
 		waitForGoal(true)
 		runtime.KeepAlive(burst)
+	}
+}
+
+func TestCollectBuffersSkipsSmallAndCostlyHeaps(t *testing.T) {
+	for _, test := range []struct {
+		name          string
+		allocate      func() any
+		expectedCount uint64
+	}{
+		{"small buffer", func() any { return make([]byte, minCollectedSize/4) }, 0},
+		{"large buffer", func() any { return make([]byte, minCollectedSize) }, 1},
+		{"pointers", func() any { return make([]*byte, minCollectedSize/8) }, 0},
+	} {
+		runtime.GC()
+		held := test.allocate()
+		before := []metrics.Sample{{Name: "/gc/cycles/forced:gc-cycles"}}
+		after := slices.Clone(before)
+		metrics.Read(before)
+		CollectBuffers()
+		metrics.Read(after)
+		if actual := after[0].Value.Uint64() - before[0].Value.Uint64(); actual != test.expectedCount {
+			t.Errorf("%s: %d collections, expected %d", test.name, actual, test.expectedCount)
+		}
+		runtime.KeepAlive(held)
 	}
 }

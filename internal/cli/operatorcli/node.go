@@ -64,7 +64,10 @@ func newNodeRunCommand() *cobra.Command {
 			}()
 		}
 		options.LogOutput = command.ErrOrStderr()
-		gctune.AdviseHugePages()
+		// Only the entry accesses much memory at random. Elsewhere, huge pages delay the rounds in which a heap grows.
+		if operator, _ := directory.ParseNodeOperator(config.Name); operator == directory.Entry {
+			gctune.AdviseHugePages()
+		}
 		gctune.FollowPeakHeap()
 		return daemon.Run(ctx, config, options)
 	})
