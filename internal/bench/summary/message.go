@@ -12,6 +12,8 @@ import (
 const (
 	stateDelivered = "delivered"
 	stateFailed    = "failed"
+	// isolationPeriod exceeds the latency of a message around a failover.
+	isolationPeriod = 4 * time.Second
 )
 
 type message struct {
@@ -26,6 +28,10 @@ type message struct {
 
 func (s *sliceState) addSend(event history.Event) {
 	s.Messages["sent"]++
+	for _, number := range append([]int{event.Member}, event.Recipients...) {
+		member := s.getMember(number)
+		member.sendTimes = append(member.sendTimes, event.Time)
+	}
 	s.messages[event.Message] = &message{
 		sender:        event.Member,
 		size:          int(event.Size),
@@ -101,6 +107,13 @@ func (s *sliceState) classifyMembers() {
 	}
 }
 
+// isIsolated reports whether the member's message at sentAt is its only one within isolationPeriod, and so waits for no other.
+func (m *member) isIsolated(sentAt time.Duration) bool {
+	first, _ := slices.BinarySearch(m.sendTimes, sentAt-isolationPeriod)
+	end, _ := slices.BinarySearch(m.sendTimes, sentAt+isolationPeriod)
+	return end-first == 1
+}
+
 func (s *sliceState) sampleMessage(message *message) {
 	sender := s.getMember(message.sender)
 	if !sender.isOverSlotRate {
@@ -119,6 +132,9 @@ func (s *sliceState) sampleMessage(message *message) {
 			s.addSample(SendToRead, message.sentAt, readAt)
 			if message.fragmentCount == 1 {
 				s.addSample(SendToReadOneFragment, message.sentAt, readAt)
+				if sender.isIsolated(message.sentAt) && recipient.isIsolated(message.sentAt) {
+					s.addSample(SendToReadIsolated, message.sentAt, readAt)
+				}
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +32,8 @@ type member struct {
 	connectedAt      time.Duration
 	offeredSlotCount int
 	isOverSlotRate   bool
+	// sendTimes has the time of each message from or to the member. FinishFile sorts it.
+	sendTimes []time.Duration
 }
 
 // StartFile implements history.Visitor.
@@ -125,6 +128,9 @@ func (s *sliceState) addUsage(event history.Event) {
 // FinishFile implements history.Visitor.
 func (s *sliceState) FinishFile() {
 	s.classifyMembers()
+	for _, member := range s.members {
+		slices.Sort(member.sendTimes)
+	}
 	for _, message := range s.messages {
 		s.sampleMessage(message)
 	}

@@ -16,6 +16,7 @@ const Version = 1
 const (
 	SendToRead             = "send_to_read"
 	SendToReadOneFragment  = "send_to_read_one_fragment"
+	SendToReadIsolated     = "send_to_read_isolated"
 	SendToReadOverSlotRate = "send_to_read_over_slot_rate"
 	ConnectToRead          = "connect_to_read"
 	SendToAttempt          = "send_to_attempt"
@@ -36,7 +37,7 @@ const (
 )
 
 var latencyNames = []string{
-	SendToRead, SendToReadOneFragment, SendToReadOverSlotRate, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, VerdictOverSlotRate, FloodVerdict,
+	SendToRead, SendToReadOneFragment, SendToReadIsolated, SendToReadOverSlotRate, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, VerdictOverSlotRate, FloodVerdict,
 	StageSlotWait, StageWriteToIndex, StageIndexToRead, StageReadToDisplay, WriteToClose, CloseToIndex,
 }
 

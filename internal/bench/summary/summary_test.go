@@ -144,3 +144,15 @@ func TestExternalFaultSelectsItsWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestIsolatedLatencyOmitsMessagesThatMayQueue(t *testing.T) {
+	summary, err := SummarizeFiles([]string{writeHistory(t, 0, 1, slices.Concat(
+		buildDelivery(1, 2, 0, 3*time.Second),
+		buildDelivery(2, 3, 3*time.Second, 4*time.Second),
+		buildDelivery(3, 2, 8*time.Second, 9*time.Second),
+	)...)})
+	testutil.RequireNoError(t, err)
+	if actual := summary.Latencies[SendToReadIsolated]; actual.Count != 1 || actual.Max != Latency(time.Second) {
+		t.Errorf("%s is %+v, expected one sample of 1 s", SendToReadIsolated, actual)
+	}
+}
