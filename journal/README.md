@@ -20,6 +20,8 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [round-dataflow](round-dataflow.md) | Carrying a round as a graph of pure tasks that consumers fetch |
 | [failure-detection](failure-detection.md) | Detecting simultaneous failures in parallel, and replicas that lag |
 | [slow-replica](slow-replica.md) | Moving work off a slow node, and where a failover's time goes |
+| [standby-connection](standby-connection.md) | A failover without handshakes |
+| [seal-timing](seal-timing.md) | Sealing once the submissions have arrived, and sharing writes |
 | [entry-admission](entry-admission.md) | Receipts, true refusals, and shards that lost their log |
 | [entry-overload](entry-overload.md) | A capacity controller that distinguishes overload from a failover |
 | [mailbox-storage](mailbox-storage.md) | The layout of records in Pebble |
@@ -63,7 +65,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [round-throughput](round-throughput.md) | Stripes, submission timing, and what still limits one machine |
 | [mix-data-path](mix-data-path.md) | Bulk connections, page faults, slices and early bindings |
 | [entry-link](entry-link.md) | What a member connection costs the entry, and why the kernel sets the limit |
-| [resident-heap](resident-heap.md) | Page faults, the host's speed, and why one machine misses 3 s |
+| [resident-heap](resident-heap.md) | Page faults, huge pages and the host's speed |
 | [saturated-machine](saturated-machine.md) | Sharded pollers, delayed replies and the limits of one machine |
 | [slot-schedule](slot-schedule.md) | Why slot queueing sets the p99, the parameters that trade it for bytes, and the verdict's tail |
 

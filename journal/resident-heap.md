@@ -74,3 +74,22 @@ That tenth is not in one place. Of 22 cores in such a profile:
 | Over 100 functions, none above 0.12, mostly cache misses on 25,000 connections at both ends | 4.4 |
 
 A third of it is the load generator, which real members would run on their own devices.
+
+[seal-timing.md](seal-timing.md) later removed about that tenth, and two feedback loops.
+
+## The cost of new memory
+
+On this VM, touching memory that the host has not yet backed takes 5 CPU-seconds per GB in huge pages, and 0.24 once it has. Small pages took 1.6, presumably because the guest reuses fragments.
+In the first 10 s of 25,000 members, page faults used 5.5 cores. These are rounds of 200,000 onions on 16 cores, from seal to commit.
+
+| Variant | A worker's first round | Later rounds, with X above 70 µs | Peak of a middle hop |
+| --- | --- | --- | --- |
+| Huge pages everywhere | 1.7 to 2.3 s | 1.3 to 2.0 s | 1.1 GB |
+| Also a heap goal of 1.25 times the peak (85aad70, reverted) | 1.5 to 2.6 s | 1.2 to 2.2 s | 0.7 GB |
+| That goal, and huge pages only at the entry | 1.3 to 2.1 s | 1.0 to 1.6 s | 0.65 GB |
+| Twice the peak, huge pages only at the entry, a collection after each large round, and shared last chunks (chosen) | 1.4 to 1.9 s | 1.2 to 1.35 s | 0.7 to 0.8 GB |
+
+Rounds do not reach the three workers in turn, so the first column has each run's first three rounds, and the second may hold a first round. The smaller goal ran collections within the forward pass, for 0.5 of 16 cores.
+The last two changes were not measured apart. Before them, the slowest stripe left most cores idle for about 25 ms at each hop.
+
+Recycling the buffers explicitly was rejected on paper. A slow fetch of a released round could then send another round's onions, unbound and unshuffled.

@@ -1,0 +1,65 @@
+# Sealing on arrival, and sharing writes
+
+## Problem
+
+25,000 members on one machine had a send-to-read p99 of 3.0 to 3.5 s, with 7 of 32 cores idle. [An earlier entry](resident-heap.md) blamed the host's speed and a flat profile.
+A trace of each round showed two feedback loops as well.
+
+1. **Slow receipts ended the sharing of writes.** A member subtracted its time to a receipt from the index's delay. Under load nothing was left, so receipt, index and replies took
+   three writes, at about 34 µs each for both ends. That slowed the receipts further.
+2. **One stall made every member early for 10 s.** A late submission lost its slot, so each member kept its worst recent delay, and 50 ms more, as its lead. That exceeded
+   the offsets of half of the members. They then sent at the same instant, queued, and measured the same delay again.
+
+## Method
+
+Settings changed every 6 s within a run, and rounds were divided by the host's speed. The rows are for the slow host, with 16 to 24 rounds each.
+*Overhead* is the mean that a message takes beyond slot queueing: the lead, the time to the replies, a round for each missed index, and three for each refusal. Compare rows only within a table.
+
+## Writes
+
+| Change | Indexes that missed | Overhead | Receipt p50, p99 |
+| --- | --- | --- | --- |
+| None | 63% | 1,108 ms | 65, 306 ms |
+| The index's deadline ignores the time to a receipt | 34% | 855 ms | 63, 199 ms |
+| Also, a receipt waits for the previous round's replies (chosen) | 17% | 735 ms | 110, 226 ms |
+| Instead, a receipt always waits for the next write | 19% | 753 ms | 139, 502 ms |
+
+The first row includes the run's first window, in which heaps were still growing, so it overstates the first gain. The last row would also make receipts take 375 ms on a fast host.
+The product's receipt waits only once the previous round is decided, and for at most 200 ms. On an idle machine the replies precede the next submission, so it does not wait at all.
+
+## The seal
+
+The seal now waits while the round is much smaller than recent ones. A member's lead then covers only its own lateness and the network.
+
+| With that seal | Lead | Indexes that missed | Overhead |
+| --- | --- | --- | --- |
+| Members keep their margin | 218 ms | 51% | 982 ms |
+| They do not (chosen) | 154 ms | 29% | 811 ms |
+
+That reversed [two earlier findings](session-timing.md), because queueing at the entry no longer lengthens the lead.
+
+| Spread | Key set-up before the send | Indexes that missed | Overhead | Receipt p99 on a fast host |
+| --- | --- | --- | --- | --- |
+| 0.5 | 200 ms | 22% | 747 ms | 48 ms |
+| 0.5 | 120 ms | 7% | 639 ms | 45 ms |
+| 0.4 | 200 ms | 7% | 625 ms | 36 ms |
+| 0.3 | 200 ms | 3% | 555 ms | 100 ms |
+
+In another run, 0.35 with 120 ms gave 559 ms, and 0.25 with 200 ms gave 596 ms. Chosen: 0.35 and 125 ms. Key set-up 60 ms before the send delayed the sends themselves: 942 ms, against 712 with 300 ms.
+
+These were judged on paper:
+
+| Option | Result |
+| --- | --- |
+| A longer fixed delay | Every round pays for it, as with the margin |
+| Wait for each member of the previous round | Some member on a lossy link is always missing |
+| A fixed tolerance | Background members make the count vary by its square root, and a late batch is smaller than that. So the tolerance doubles after each wait that times out, and decays slowly |
+| Members subtract the longest extension from their lead | A member who alone is late would be refused in every round |
+
+Members can cause waits by submitting in alternate rounds. A few raise the tolerance, so a stall refuses that many more. Over 5% of a shard can add 200 ms to its rounds.
+
+## The collector and the poller
+
+Each member connection held a parked goroutine. With the standby connections, the entry's collector used 0.84 cores, a third of it in contention while scanning those stacks. Without the goroutines it uses 0.37.
+Edge-triggered `epoll` took the pollers of entry and generator from 0.39 to 0.21 cores. These are from one profile each, and the second had four times the messages.
+Eight threads for each of four generator slices gave an overhead of 590 ms, against 616 with five.
