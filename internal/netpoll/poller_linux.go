@@ -33,7 +33,7 @@ type Poller struct {
 
 // pollerShard is one epoll instance and the goroutine that reads its sockets. Shards never wait for each other.
 type pollerShard struct {
-	// serveCount is the number of Serve calls that are assigned to the shard.
+	// serveCount is the number of sockets that are assigned to the shard.
 	serveCount atomic.Int32
 
 	mutex sync.Mutex
@@ -86,7 +86,7 @@ func (s *Socket) setReader(readAvailable func() error, stopReader context.Cancel
 	s.readAvailable, s.stopReader = readAvailable, stopReader
 }
 
-// runReader reports whether it left bytes in the kernel's buffer.
+// runReader reports whether it may have left bytes in the kernel's buffer.
 func (s *Socket) runReader() (hasRemainder bool) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
@@ -104,7 +104,7 @@ func (s *Socket) runReader() (hasRemainder bool) {
 
 // newSubscription is edge-triggered, or the kernel would poll each socket again in the pass after its event.
 func newSubscription(id int32) *unix.EpollEvent {
-	return &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: id}
+	return &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET, Fd: id}
 }
 
 // rearmSocket causes another event if socket is readable.
@@ -184,7 +184,7 @@ func (p *pollerShard) runPasses(epoll int) {
 			return
 		}
 		for index, socket := range sockets {
-			// The end of a stream takes one more read than its last bytes.
+			// A short read empties the buffer, unless it stopped at the end of the stream or at an urgent byte.
 			if event := events[index]; socket != nil && (socket.runReader() || event.Events != unix.EPOLLIN) {
 				p.rearmSocket(event.Fd, socket)
 			}

@@ -52,12 +52,12 @@ type Socket struct {
 	// writer is the handle of the latest blocking write. Close closes it to interrupt that write.
 	writer blockingWriter
 
-	// readMutex is held during each call of readAvailable. It guards the next three fields.
+	// readMutex is held during each call of readAvailable. It guards the next four fields.
 	readMutex     sync.Mutex
 	readAvailable func() error // nil outside Poller.Serve
 	// readBudget is the number of bytes that Read may still take in this pass of the Poller.
 	readBudget int
-	// isEmpty means that Read has emptied the kernel's buffer in this pass.
+	// isEmpty means that a read in this pass was short, so that another would fail.
 	isEmpty bool
 	// stopReader takes the error that ends Poller.Serve.
 	stopReader context.CancelCauseFunc
