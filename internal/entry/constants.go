@@ -34,7 +34,7 @@ const (
 
 // The life of a round on a shard replica.
 const (
-	// sealDelay follows the close time, so that a submission that arrived in time precedes the seal.
+	// sealDelay is the least time from the close to the seal, so that a submission that arrived in time precedes the seal.
 	sealDelay = readDelay + 15*time.Millisecond
 	// followerSealDelay is how long a follower leaves the seal to the leader.
 	followerSealDelay = 100 * time.Millisecond
@@ -68,7 +68,7 @@ const (
 // Connections.
 const (
 	maxConnectionCount = 1 << 18
-	// standbyPercent is the share of that count, or of the file descriptors, up to which a standby is accepted.
+	// standbyPercent is the share of maxConnectionCount, or of the file descriptors, up to which a standby is accepted.
 	standbyPercent = 90
 	// maxAnonymousCount bounds the connections that have not sent a valid Hello.
 	maxAnonymousCount = 1 << 13

@@ -23,7 +23,7 @@ import (
 )
 
 // Shard is one replica of an entry shard. A submission passes through listener.go, admission.go,
-// round.go and replies.go. Members also receive frames from index.go, members.go and suspensions.go.
+// seal_timing.go, round.go and replies.go. Members also receive frames from index.go, members.go and suspensions.go.
 type Shard struct {
 	env      *role.Environment
 	number   uint32

@@ -208,10 +208,10 @@ func sendHello(t *testing.T, s *Shard, isStandby bool, onRegistered func()) (*me
 	return link, answer
 }
 
-// A refused connection is not in the memberTable, so only the anonymousTable bounds it.
+// A refused connection is not in the memberTable, so only the connlimit.Table bounds it.
 func TestRefusedMemberStaysAnonymous(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, answer := sendHello(t, newUnstartedShard(t), false, func() { t.Error("a refused connection left the anonymousTable") })
+		_, answer := sendHello(t, newUnstartedShard(t), false, func() { t.Error("a refused connection left the connlimit.Table") })
 		if answer.Refusal.GetReason() != hushpb.Refusal_REASON_WRONG_SHARD {
 			t.Errorf("the answer is %v, expected WRONG_SHARD", answer)
 		}

@@ -52,8 +52,8 @@ type Shard struct {
 	rounds        map[uint64]*shardRound
 	releasedRound uint64
 	suspensions   *SuspensionList
-	// recentCounts holds the numbers of submissions in the last closed rounds. It is not replicated state.
-	recentCounts [2]int
+	// recentMemberCounts holds the numbers of members in the last closed rounds. It is not replicated state.
+	recentMemberCounts [2]int
 }
 
 type shardRound struct {
@@ -171,11 +171,11 @@ func (s *Shard) openRound(plan *hushpb.RoundPlan) {
 func (s *Shard) closeRound(number uint64, phase Phase) {
 	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
 		// Only an open round reads slotCounts.
-		round.phase, round.slotCounts, s.recentCounts = phase, nil, [2]int{len(round.admissions), s.recentCounts[0]}
+		round.phase, round.slotCounts, s.recentMemberCounts = phase, nil, [2]int{len(round.slotCounts), s.recentMemberCounts[0]}
 	}
 }
 
-func (s *Shard) getExpectedCount() int { return slices.Max(s.recentCounts[:]) }
+func (s *Shard) getExpectedCount() int { return slices.Max(s.recentMemberCounts[:]) }
 
 func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte) error {
 	var onionCount int
@@ -282,13 +282,14 @@ func (s *Shard) FindOutcome(c *Submission) (Admission, *Refusal) {
 	return Admission{}, ErrOutcomeUnknown
 }
 
-// CountDeficit returns the submissions of a recent round, and how many fewer the numbered round has while it is open.
+// CountDeficit returns by how many members the numbered round falls short of expectedCount, that of a recent
+// round, or 0 unless it is open. It does not count submissions, because one member may send several.
 func (s *Shard) CountDeficit(number uint64) (deficit, expectedCount int) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	expectedCount = s.getExpectedCount()
 	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
-		deficit = expectedCount - len(round.admissions)
+		deficit = expectedCount - len(round.slotCounts)
 	}
 	return deficit, expectedCount
 }
