@@ -98,10 +98,18 @@ func (s *Session) selectShard(dialer *dialer) (shardNumber uint32, addresses []s
 	for _, name := range shard.GetReplicas() {
 		addresses = append(addresses, topology.FindNode(name).PublicAddress)
 	}
-	if len(addresses) > 0 {
-		dialer.homeAddress = addresses[s.homeIndex%len(addresses)]
-	}
+	dialer.homeAddress = s.findHomeAddress(shard.GetNumber())
 	return shard.GetNumber(), addresses
+}
+
+// findHomeAddress returns the address of the shard's replica that the session prefers, or "" if the shard does not exist.
+func (s *Session) findHomeAddress(shardNumber uint32) string {
+	topology := s.store.Topology(directory.Entry)
+	replicas := topology.FindShard(shardNumber).GetReplicas()
+	if len(replicas) == 0 {
+		return ""
+	}
+	return topology.FindNode(replicas[s.homeIndex%len(replicas)]).PublicAddress
 }
 
 // serveConnection authenticates the member, and handles frames until the connection fails.

@@ -62,7 +62,6 @@ func (s *socket) Write(buffer []byte) (int, error) {
 type connection struct {
 	address     string
 	shardNumber uint32
-	isHome      bool
 	link        *memberlink.Conn
 	socket      socket
 

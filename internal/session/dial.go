@@ -101,7 +101,7 @@ func (d *dialer) dialAddress(ctx context.Context, address string) (*connection, 
 		return nil, err
 	}
 	opened := &connection{
-		address: address, isHome: address == d.homeAddress, suspicionTimeout: ioTimeout,
+		address: address, suspicionTimeout: ioTimeout,
 		socket: socket{Socket: netpoll.NewSocket(raw, maxBacklogSize, ioTimeout), traffic: d.traffic, replicaActivity: d.shared.getReplicaActivity(address)},
 	}
 	if opened.link, err = memberlink.NewClient(ctx, &opened.socket, d.entryKey); err != nil {

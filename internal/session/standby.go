@@ -58,7 +58,7 @@ func (s *Session) refreshStandby(connection *connection) {
 	defer s.mutex.Unlock()
 	switch {
 	case s.standby != connection:
-	case !s.needsStandby() || !s.connection.isHome:
+	case !s.needsStandby() || !s.isHomeConnection(s.connection):
 		s.retireStandby()
 	default:
 		connection.sendFrames(connection.startPing())
@@ -82,12 +82,17 @@ func (s *Session) needsStandby() bool {
 	return !s.schedule.isBackground || readMonotonic()-s.modeChangedAt < standbyRetention
 }
 
+func (s *Session) isHomeConnection(connection *connection) bool {
+	return connection.address == s.findHomeAddress(connection.shardNumber)
+}
+
 func (s *Session) attachStandby(connection *connection) {
 	connection.expectAnswer(0, ioTimeout)
 	s.standby, s.standbyTimer = connection, time.AfterFunc(s.drawStandbyDelay(), func() { s.refreshStandby(connection) })
-	if primary := s.connection; primary == nil || primary.address == connection.address {
+	// A primary in another shard is awaiting its last replies, which a failback would lose.
+	if primary := s.connection; primary == nil || primary.address == connection.address || primary.shardNumber != connection.shardNumber {
 		s.retireStandby()
-	} else if connection.isHome {
+	} else if s.isHomeConnection(connection) {
 		primary.close(errFailback)
 	}
 }

@@ -2,10 +2,12 @@ package session
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -93,4 +95,54 @@ func TestBackgroundMemberHoldsNoStandby(t *testing.T) {
 	}
 	session.SetBackground(false)
 	nodetest.WaitUntil(t, "the foreground session has a standby", func() bool { return hasStandby(session) })
+}
+
+// moveHomeReplica runs a member until it uses its home replica and has a standby. It then gives the
+// member a topology whose only shard has shardNumber and the replicas in another order.
+func moveHomeReplica(t *testing.T, entry *fakeEntry, shardNumber uint32) (session *Session, oldHomeName, newHomeName string) {
+	shared := NewShared()
+	shared.maxStandbyDelay = 100 * time.Millisecond
+	session, _ = runRecordedSession(t, entry.configureMember(shared, 0), fillRead)
+	topology := testutil.RequireValue(hushpb.Unmarshal[hushpb.Topology](entry.documents.Topologies[0].Payload))
+	shard, index := topology.Shards[0], session.homeIndex%len(topology.Nodes)
+	nodetest.WaitUntil(t, "the session uses its home replica and has a standby", func() bool {
+		session.mutex.Lock()
+		defer session.mutex.Unlock()
+		return session.standby != nil && session.connection.address == topology.Nodes[index].PublicAddress
+	})
+	oldHomeName = shard.Replicas[index]
+	for testutil.ReceiveValue(t, entry.submissions).link.replicaName != oldHomeName {
+	}
+	topology.Version, shard.Number, shard.Replicas = 2, shardNumber, slices.Concat(shard.Replicas[1:], shard.Replicas[:1])
+	testutil.RequireNoError(t, shared.mergeDocuments(&hushpb.PublicState{Topologies: []*hushpb.Signed{entry.signDocument(directory.Entry, topology)}}))
+	return session, oldHomeName, shard.Replicas[index]
+}
+
+func TestHomeReplicaFollowsTheTopology(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	session, _, newHomeName := moveHomeReplica(t, entry, 1)
+	session.mutex.Lock()
+	session.standbyTimer.Reset(0)
+	session.mutex.Unlock()
+	nodetest.WaitUntil(t, "the new home replica receives a submission", func() bool {
+		return testutil.ReceiveValue(t, entry.submissions).link.replicaName == newHomeName
+	})
+}
+
+// The old shard ends the connection itself, after the member's pending replies.
+func TestStandbyInANewShardLeavesTheConnectionOpen(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	session, oldHomeName, _ := moveHomeReplica(t, entry, 2)
+	session.mutex.Lock()
+	if session.standby != nil {
+		session.retireStandby()
+	}
+	session.mutex.Unlock()
+	for range 10 {
+		if name := testutil.ReceiveValue(t, entry.submissions).link.replicaName; name != oldHomeName {
+			t.Fatalf("%s received a submission, expected %s", name, oldHomeName)
+		}
+	}
 }

@@ -29,7 +29,7 @@ type submission struct {
 // The methods below run under mutex.
 
 // sendSubmissions also sends a Ping and an IndexRequest if those are due. Without a connection it does
-// nothing, because attachConnection sends every pending submission.
+// nothing, because attachPrimary sends every pending submission.
 func (s *Session) sendSubmissions(submissions ...*submission) {
 	connection := s.connection
 	if connection == nil {
