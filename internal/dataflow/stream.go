@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
@@ -90,8 +89,9 @@ type dispatcher struct {
 	consumer     Consumer
 	extraWorkers errgroup.Group
 	earlyWorker  sync.WaitGroup
-	// Once one stripe has ended, tailWorkers use its core for the chunks of slower stripes.
-	hasStripeEnded atomic.Bool
+	// hasReachedTail is set by any of a long part's last maxStripeCount chunks. Stripes then end one by one, and
+	// tailWorkers use their cores for the chunks of slower stripes.
+	hasReachedTail atomic.Bool
 	tailWorkers    errgroup.Group
 
 	mutex        sync.Mutex
@@ -141,26 +141,17 @@ func (d dispatcherSink) receiveChunk(index int, received *chunk) {
 		return
 	}
 	task := func() error { consumeChunk(); return nil }
-	if isDelegated := d.extraWorkers.TryGo(task) || d.hasStripeEnded.Load() && d.tailWorkers.TryGo(task); !isDelegated {
+	if isDelegated := d.extraWorkers.TryGo(task) || d.hasReachedTail.Load() && d.tailWorkers.TryGo(task); !isDelegated {
 		consumeChunk()
 	}
 	if chunkCount := len(d.chunkErrors[d.part]); index >= maxStripeCount && index+maxStripeCount >= chunkCount {
-		d.hasStripeEnded.Store(true)
+		d.hasReachedTail.Store(true)
 	}
 }
 
-// coreShareCount is divided among the cores on each use, because GOMAXPROCS follows the process's CPU limit.
-const coreShareCount = 1 << 20
-
-var coreShares = semaphore.NewWeighted(coreShareCount)
-
-// acquireCore limits the chunks in computation to one per core. Each further runnable goroutine would delay
+// chunkCores limits the chunks in computation, of all tasks together. Each further runnable goroutine would delay
 // every step of an answer to a probe by a time slice, until peers suspect the node and copy its tasks.
-func acquireCore() (release func()) {
-	shareCount := coreShareCount / int64(runtime.GOMAXPROCS(0))
-	_ = coreShares.Acquire(context.Background(), shareCount) // It fails only when the context ends.
-	return func() { coreShares.Release(shareCount) }
-}
+var chunkCores = parallel.NewCoreLimiter()
 
 func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 	frame, flat := received.frame, received.flat
@@ -172,6 +163,6 @@ func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 		flat = frame
 	}
 	defer releaseFrame(frame)
-	defer acquireCore()()
+	defer chunkCores.AcquireCore()()
 	d.chunkErrors[d.part][index] = d.consumer.ConsumeChunk(InputChunk{d.part, index, d.partStarts[d.part] + index*ChunkSize, received.elements, flat})
 }

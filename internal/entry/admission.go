@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/internal/parallel"
 )
 
 // Admission rejects cheaply first. A connection's reader checks sizes and the replicated state, one
@@ -169,7 +170,7 @@ func (s *Shard) dropSubmission(ctx context.Context, sub *submission, cause *refu
 
 // batchSubmissions groups the queue by round. While every core verifies, the queue grows, and so do batches.
 func (s *Shard) batchSubmissions(ctx context.Context) {
-	cores := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	cores := parallel.NewCoreLimiter() // With that of dataflow, receipts would wait for the previous round's chunks.
 	window := semaphore.NewWeighted(maxUncommittedSlotsPerCore)
 	for {
 		batches, slotCount := map[uint64][]*submission{}, 0
@@ -186,16 +187,17 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 			// GOMAXPROCS follows changes of the process's CPU limit. With one core's window, only one
 			// full batch would be in flight.
 			slotsPerCore := 1 + (batchSlotCount-1)/int64(max(runtime.GOMAXPROCS(0), 2))
-			if window.Acquire(ctx, slotsPerCore) != nil || cores.Acquire(ctx, 1) != nil {
+			if window.Acquire(ctx, slotsPerCore) != nil {
 				return
 			}
+			releaseCore := cores.AcquireCore()
 			s.workers.Go(func() {
 				defer s.bufferSlots.Release(batchSlotCount)
 				defer window.Release(slotsPerCore)
 				// The round may have filled or closed while the batch was queued.
 				batch = slices.DeleteFunc(batch, func(sub *submission) bool { return s.answerFromState(ctx, sub) || s.refuseIfLate(sub) })
 				batch = s.verifyBatch(batch)
-				cores.Release(1)
+				releaseCore()
 				s.commitBatch(ctx, batch)
 			})
 		}
