@@ -106,3 +106,29 @@ seconds, around a leader's slow link. Each row is one run of 2,500 members on 6 
 | With the fixes | 5.2 | 3.0 | 2.3 |
 | 8884b8b | 5.4 | 3.2 | 2.6 |
 | With the fixes | 5.2 | 2.3 | 2.5 |
+
+## Fourth review: the seal's wait and the standby, up to commit ce0285a
+
+Another model read these changes. Each finding was reproduced by a test on the code without its fix.
+
+| Finding | Fix |
+| --- | --- |
+| Nine members who submitted just before the timeout delayed 100 of 100 rounds by 190 ms, because only a timeout raised the tolerance | A mean wait above 50 ms raises it too, up to the size of a failure. The 50 ms were chosen on paper |
+| The deficit counted submissions, and a member may send one for each slot. Eight members could pass for a failure, to which the tolerance never adapts | It counts members |
+| A clock that was set back by a minute during the wait lengthened it by a minute | The wait uses the monotonic clock |
+| A standby in a member's new shard closed the old shard's connection before its last replies | Such a standby is retired |
+| A connection's home replica was fixed at its dial. After a shard's list of replicas changed, members did not move | The home replica follows the topology |
+| Admission and dataflow each had a semaphore of cores, and only one followed `GOMAXPROCS` | Both use `parallel.CoreLimiter`. The instances stay separate, or receipts would wait for chunks |
+
+No edit to an existing test loosened a limit. Two tables of exact send leads and index delays changed with their formulas. Delayed receipts,
+the seal's wait and the standby depend on timing, the mode and random draws, and on no slot's content (I10).
+
+These were left as they are. Only the first was tested.
+
+| Case | Outcome |
+| --- | --- |
+| More than 64 members, who are also over 5% of a shard's round, submit late on purpose | They can delay every seal by up to 200 ms. The entry cannot tell them from a slow path |
+| Standbys fill a replica to 90% of its connection limit | None is evicted. Other connections have the remaining 10% |
+| A background member has failed over | It has no standby, so it returns home only in the foreground, or when it reconnects |
+| A member's network changes, and both connections fall silent | It tries the standby first, which costs one more suspicion timeout |
+| `computeSealedOrder` runs twice for a lane | The second sort overlaps the mixing. Its callers share no state, so a cache would need a lifetime of its own |

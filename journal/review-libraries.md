@@ -97,3 +97,17 @@ It found no wrong answer and no loss of data. Each mismatch was reproduced on th
 | Raft | A forced campaign uses the ordinary vote rules. A recovering replica drops `MsgTimeoutNow`, and its votes keep their fence and floor. The message has the leader's term, so a campaign in term t still implies a quorum in t-1 (I8) |
 | gRPC | A health watcher buffers one status. `Check` returns `NOT_SERVING` as a value, so an avoided node is not suspected. Only a node's own operator can call `Outlier`; the others learn only whether it is avoided |
 | Race detector | No report from the tests of entry, replica, transport, dataflow, session, outlier or gctune |
+
+## Fourth review: the edge-triggered poller, up to commit ce0285a
+
+Another model read the poller against crypto/tls's source, and tested its assumptions on a running Linux kernel.
+
+| Library | Assumption | Fact | Fix | Test |
+| --- | --- | --- | --- | --- |
+| Linux TCP | A short read empties the socket | It also stops at an urgent byte. The rest of that connection's input waited for its next packet | `EPOLLPRI` causes another read, as `EPOLLRDHUP` does | `TestOneEventSufficesForAllQueuedInput` |
+
+| Read, with no mismatch found | Checked |
+| --- | --- |
+| epoll | One event suffices for a FIN after data, and for input beyond the read budget. The same test covers both |
+| crypto/tls | A temporary error keeps a partial record. `Read` uses its buffered records before the socket, and `readAvailable` reads until an error |
+| errgroup | With a limit of 0, as on one core, `TryGo` refuses, and the stripe consumes its own chunk |
