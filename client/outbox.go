@@ -52,6 +52,9 @@ type outboxEntry struct {
 
 	readyRound uint64
 	isRemoved  bool
+	// message is nil, or equals the stored record of MessageID. Only setMessageState changes that
+	// record while the entry exists.
+	message *messageRecord
 }
 
 func (e *outboxEntry) getKey() []byte { return tableOutbox.buildKey(encodeUint64(e.Number)) }
@@ -286,7 +289,10 @@ func (c *Client) finishEntry(entry *outboxEntry, state MessageState) {
 }
 
 func (c *Client) setMessageState(entry *outboxEntry, state MessageState) {
-	message := c.findMessage(entry.MessageID)
+	if entry.message == nil {
+		entry.message = c.findMessage(entry.MessageID)
+	}
+	message := entry.message
 	if message == nil {
 		return
 	}

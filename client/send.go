@@ -74,11 +74,11 @@ func (c *Client) sendText(conversation *conversationRecord, text string, replyTo
 		payload.ReplyTo = replyTo[:]
 	}
 	entry, id := c.sendPayload(conversation, payload)
-	entry.MessageID = id
 	message := &messageRecord{
 		ID: id, Sequence: payload.Sequence, Author: c.profile.MemberKey, Content: content,
 		State: MessageQueued, ReplyTo: replyTo, TimeMs: c.getNetworkTime().UnixMilli(),
 	}
+	entry.MessageID, entry.message = id, message
 	c.insertText(conversation, message)
 	if conversation.Group != nil {
 		c.markReceived(id)
