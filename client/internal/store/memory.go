@@ -35,8 +35,11 @@ type memoryStore struct {
 
 var undoLogPool = sync.Pool{New: func() any { return new([]item) }}
 
+// treeDegree lets one node hold the up to 63 items of a small profile, which saves a level of cache misses.
+const treeDegree = 32
+
 // NewMemory returns an empty store that never fails.
-func NewMemory() Store { return &memoryStore{items: btree.NewG(8, isLess)} }
+func NewMemory() Store { return &memoryStore{items: btree.NewG(treeDegree, isLess)} }
 
 func (s *memoryStore) Get(key []byte) []byte {
 	found, _ := s.items.Get(newItem(key, nil))
