@@ -50,11 +50,11 @@ func (n *Network) Verify(signer Operator, signed *hushpb.Signed, message proto.M
 	return proto.Unmarshal(signed.Payload, message)
 }
 
-// verifySignature applies ZIP 215. curvebatch caches a table for each key, which halves the cost.
+// verifySignature applies ZIP 215. key is an operator's, so there are few.
 func verifySignature(key ed25519.PublicKey, digest, signature []byte) bool {
 	var valid [1]bool
 	if len(signature) == ed25519.SignatureSize {
-		curvebatch.VerifyCached(valid[:], [][keySize]byte{[keySize]byte(key)}, [][]byte{digest}, [][ed25519.SignatureSize]byte{[ed25519.SignatureSize]byte(signature)})
+		curvebatch.VerifyFrequent(valid[:], [][keySize]byte{[keySize]byte(key)}, [][]byte{digest}, [][ed25519.SignatureSize]byte{[ed25519.SignatureSize]byte(signature)})
 	}
 	return valid[0]
 }
