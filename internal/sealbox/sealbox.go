@@ -40,11 +40,12 @@ func NewKeyPair(privateKey [32]byte) KeyPair {
 
 // Seal encrypts plaintext to recipient.ModerationKey and authenticates context.
 func Seal(recipient *directory.Directory, ephemeralSecret [32]byte, context, plaintext []byte) ([]byte, error) {
-	ephemeral := NewKeyPair(ephemeralSecret)
-	box := slices.Concat(binary.BigEndian.AppendUint64(nil, recipient.Epoch), ephemeral.Public[:], make([]byte, symmetric.Overhead), plaintext)
-	var shared [1][32]byte
-	curvebatch.X25519(shared[:], [][32]byte{ephemeralSecret}, [][32]byte{recipient.ModerationKey})
-	key, err := deriveKey(shared[0], recipient.ModerationKey, box[:headerSize])
+	var products [2][32]byte
+	basePoint := [32]byte{9}
+	curvebatch.X25519(products[:], [][32]byte{ephemeralSecret, ephemeralSecret}, [][32]byte{basePoint, recipient.ModerationKey})
+	ephemeralKey, shared := products[0], products[1]
+	box := slices.Concat(binary.BigEndian.AppendUint64(nil, recipient.Epoch), ephemeralKey[:], make([]byte, symmetric.Overhead), plaintext)
+	key, err := deriveKey(shared, recipient.ModerationKey, box[:headerSize])
 	if err != nil {
 		return nil, err
 	}
