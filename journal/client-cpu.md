@@ -104,6 +104,39 @@ encoded it. The wrapper already took the Diffie-Hellman step and managed ended c
 
 The struct passed a property test against `session.Cipher`, in both directions and with reordering. It was rejected because it made the selection of message keys our code.
 
+## A second pass, on the libraries
+
+At 8,000 messages/s among 25,000 members, the generator used 12 of 32 cores. Its profile had 0.73 cores in CBOR, 0.67 in the allocator, 0.43 in the memory
+store, 0.36 in the history writer and 0.35 in libsignal's debug formatting. These overlap.
+
+Three alternated pairs of `full-rate.toml` at 1,500 members gave 161, 249 and 283 µs per onion for the unchanged build alone. So the old and the new build then ran
+at the same time on 3 cores, three times: 700 members, 220 messages/s, 120 flood reports/s, 14 s. The figures are ms of `perf` samples, without page faults.
+All runs had 0 violations. The last column is on paper: the measured ratio, applied to the profile at full rate.
+
+| Change | Measure | Before | After | Cores |
+| --- | --- | --- | --- | --- |
+| An outbox entry keeps its message's record | `setMessageState`, ms | 53, 49, 41 | 17, 19, 21 | 0.1 |
+| B-tree nodes of 63 items in place of 15 | The memory store, ms, with the lookups that the previous row saves | 78, 81, 89 | 66, 57, 67 | 0.07 |
+| `goccy/go-json` encodes the history. Its output equalled `encoding/json`'s for 152,836 lines | The writer, ms | 95, 85, 83 | 67, 65, 68 | 0.09 |
+| Large comb tables for the operators' identity keys | One warm check, µs | 18.2, 18.6, 15.8 | 11.5, 12.0, 11.6 | 0.07 |
+| A sealed box's public key and shared secret in one vector | Both products, warm, µs | 37.3, 36.1, 37.5 | 27.4, 28.6, 25.2 | 0.04 |
+| All five | The generator, ms | 4,066, 3,434, 3,476 | 3,498, 3,114, 3,428 | |
+
+The sum is about 0.35 cores, or 3%. The totals cannot confirm it: unchanged code differed by more than that within a pair, and the summary's CPU per onion, page faults
+included, was 702, 388 and 298 µs before and 655, 391 and 305 µs after. The two curve changes were within the noise of these profiles, so their rows are microbenchmarks.
+
+| Rejected | Result |
+| --- | --- |
+| One sorted slice per table in place of the B-tree | 264, 284, 296 to 218, 233, 230 ms at 1,500 members. Wider nodes gain as much, and keep insertion logarithmic |
+| `segmentio/encoding` for the history | Half the time of `encoding/json`, but its output differs: 111 bytes per event against 105 |
+| A Zstandard window of 16 or 64 KB | 589 to 693 ns per event, against 528 to 577 |
+| Zstandard without entropy coding | 461 to 493 ns per event, for files that are 40% larger |
+| No allocation for an unchanged connection status | 9, 13, 10 to 8, 13, 13 ms |
+| Verifying a flooding member's acknowledgements in one vector | On paper: about 3 per round, so 0.04 cores for a second verification interface |
+| Keeping the ratchet's state decoded | On paper: saves 0.16 cores of decoding, but adds about 20 live objects per session, and encodes them with each write of the conversation |
+
+libsignal 0.2.1, the newest release, formats its debug messages before it calls the logger, so no configuration avoids that cost.
+
 ## Not tried
 
 | Option | On paper |
