@@ -64,6 +64,8 @@ type roundState struct {
 	runningCount int
 	hasReplied   bool
 	lastUsed     time.Time
+	// stagerNames are the distinct mailbox nodes that have fetched the round's operations, in order of their first fetch.
+	stagerNames []string
 }
 
 // NewEngine returns an engine with no stages, and registers its service with server.

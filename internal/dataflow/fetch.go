@@ -88,6 +88,9 @@ func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source s
 	var hasStarted atomic.Bool
 	var slowAttempt atomic.Pointer[transport.Attempt]
 	nodeNames := task.listNodes(e.store.Topology(task.Operator), plan, e.nodeName)
+	if task.Stage == Results {
+		nodeNames = e.preferStager(plan, nodeNames)
+	}
 	winner, err := transport.Hedge(ctx, e.pool, nodeNames, gate, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
 		if hasStarted.Swap(true) {
 			e.hedgeCount.Inc()

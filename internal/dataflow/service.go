@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/transport"
 )
@@ -42,8 +43,9 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 		return status.Errorf(codes.InvalidArgument, "expected a FetchRequest with stripe < stripe_count <= %d", maxStripeCount)
 	}
 	task := Task{e.operator, request.Stage, request.Partition}
+	caller, nodeName := transport.GetCaller(ctx)
 	// A hop's intermediate parts would reveal its permutation to a neighbor.
-	if caller, nodeName := transport.GetCaller(ctx); caller != task.findConsumer() {
+	if caller != task.findConsumer() {
 		return status.Errorf(codes.PermissionDenied, "node %s may not fetch the %s stage", nodeName, FormatStage(task.Stage))
 	}
 	part, err := e.computePart(ctx, request, func() {
@@ -53,6 +55,9 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 	})
 	if err != nil {
 		return err
+	}
+	if caller == directory.Mailbox {
+		e.recordStager(request.Plan, nodeName)
 	}
 	return writeStripe(response, part, int(request.Stripe), int(request.StripeCount))
 }

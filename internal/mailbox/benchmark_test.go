@@ -204,7 +204,7 @@ func BenchmarkBurst(b *testing.B) {
 		decisionTime, results := time.Now(), make(dataflow.Parts, len(parts))
 		parallel.RunTasks(len(results), func(partition int) {
 			task := dataflow.Task{Operator: directory.Mailbox, Stage: dataflow.Results, Partition: 1}
-			results[partition] = testutil.RequireValue(h.chain.getEnvironment(directory.Exit).Dataflow.Fetch(h.ctx, plan, task, &hushpb.Selector{Index: uint32(partition)}))
+			results[partition] = testutil.RequireValue(h.chain.getWrapEngine(uint32(partition)).Fetch(h.ctx, plan, task, &hushpb.Selector{Index: uint32(partition)}))
 		})
 		resultSeconds = append(resultSeconds, time.Since(decisionTime).Seconds())
 		indexSeconds = append(indexSeconds, decisionTime.Sub(getStartTime()).Seconds())
@@ -218,9 +218,9 @@ func BenchmarkBurst(b *testing.B) {
 }
 
 // sumMetric returns the value of a counter, or the sum of a histogram's samples.
-func sumMetric(b *testing.B, gatherer prometheus.Gatherer, name, labelValue string) (sum float64) {
+func sumMetric(tb testing.TB, gatherer prometheus.Gatherer, name, labelValue string) (sum float64) {
 	families, err := gatherer.Gather()
-	testutil.RequireNoError(b, err)
+	testutil.RequireNoError(tb, err)
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			if family.GetName() == name && (len(metric.Label) == 0 || metric.Label[0].GetValue() == labelValue) {

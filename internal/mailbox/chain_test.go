@@ -1,6 +1,7 @@
 package mailbox_test
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/hushpb"
 	"hushmarket.example/hush/internal/mailbox"
+	"hushmarket.example/hush/internal/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/notify"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
@@ -26,6 +28,8 @@ type fakeChain struct {
 	mutex        sync.Mutex
 	environments map[directory.Operator]*role.Environment
 	gatherers    []prometheus.Gatherer // of the mailbox nodes
+	// peelEnvironments holds the exit node that last ran each Peel partition, or nil.
+	peelEnvironments [mailboxtest.ExitPartitionCount]*role.Environment
 	// plan is the undecided round, if any.
 	plan         *hushpb.RoundPlan
 	lastDecision *hushpb.Signed
@@ -45,6 +49,13 @@ func (c *fakeChain) getEnvironment(operator directory.Operator) *role.Environmen
 	return c.environments[operator]
 }
 
+// getWrapEngine returns the engine that fetches a partition's results. As in a real exit, it also ran the Peel task.
+func (c *fakeChain) getWrapEngine(partition uint32) *dataflow.Engine {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return cmp.Or(c.peelEnvironments[partition], c.environments[directory.Exit]).Dataflow
+}
+
 func (c *fakeChain) buildRoles(env *role.Environment) ([]role.Role, error) {
 	c.updateState(func() { c.environments[env.Operator] = env })
 	switch env.Operator {
@@ -54,6 +65,7 @@ func (c *fakeChain) buildRoles(env *role.Environment) ([]role.Role, error) {
 		env.Dataflow.RegisterStage(dataflow.Peel, func(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
 			c.mutex.Lock()
 			peel := c.peel
+			c.peelEnvironments[partition] = env
 			c.mutex.Unlock()
 			return peel(ctx, plan, partition)
 		})

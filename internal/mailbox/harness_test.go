@@ -109,7 +109,7 @@ func (h *harness) fetchResults(plan *hushpb.RoundPlan, shards ...uint32) (elemen
 	for _, shard := range shards {
 		for partition := range uint32(mailboxtest.ExitPartitionCount) {
 			task := dataflow.Task{Operator: directory.Mailbox, Stage: dataflow.Results, Partition: shard}
-			part, err := h.chain.getEnvironment(directory.Exit).Dataflow.Fetch(h.ctx, plan, task, &hushpb.Selector{Index: partition})
+			part, err := h.chain.getWrapEngine(partition).Fetch(h.ctx, plan, task, &hushpb.Selector{Index: partition})
 			if err != nil {
 				return nil, err
 			}

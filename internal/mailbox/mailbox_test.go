@@ -120,6 +120,34 @@ func TestPartitionsMoveUnderLoad(t *testing.T) {
 	h.checkIntake(1, 3)
 }
 
+func TestStagingReplicaComputesResults(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, 1)
+	loadMetrics := func() (stageSeconds, resultSeconds []float64) {
+		for _, gatherer := range h.chain.gatherers {
+			stageSeconds = append(stageSeconds, sumMetric(t, gatherer, "hush_mailbox_step_duration_seconds", "stage"))
+			resultSeconds = append(resultSeconds, sumMetric(t, gatherer, "hush_task_close_to_output_seconds", dataflow.FormatStage(dataflow.Results)))
+		}
+		return stageSeconds, resultSeconds
+	}
+	// An election or a hedge can affect a single round. A rotation by round would give a replica only one remainder.
+	hasRemainder := make([][3]bool, len(h.chain.gatherers))
+	for range 30 {
+		startStageSeconds, startResultSeconds := loadMetrics()
+		round := h.runRounds(1).Round
+		stageSeconds, resultSeconds := loadMetrics()
+		for index := range hasRemainder {
+			if stageSeconds[index] != startStageSeconds[index] && resultSeconds[index] != startResultSeconds[index] {
+				hasRemainder[index][round%3] = true
+			}
+		}
+		if slices.Contains(hasRemainder, [3]bool{true, true, true}) {
+			return
+		}
+	}
+	t.Fatalf("hasRemainder = %v, expected one replica to stage and answer rounds with each remainder modulo 3", hasRemainder)
+}
+
 func TestLaggingReplicaRefusesResults(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 1)

@@ -22,7 +22,7 @@ type Shard struct {
 	env    *role.Environment
 	config shardstate.Config
 	group  *group[shardstate.Head]
-	// lastInput spares the leader a second fetch when it also computes a round's results.
+	// lastInput spares the leader a second fetch. The exit asks it first for the results of a round that it staged.
 	lastInput    atomic.Pointer[roundInput]
 	stepDuration *prometheus.HistogramVec
 }
