@@ -122,6 +122,49 @@ Each record is also copied about ten times through protobuf, gRPC and Pebble.
 Not measured: files larger than the page cache, filters larger than the block cache (about 100 million mailboxes), a
 snapshot transfer during the burst, and a burst longer than 135 s.
 
+## From the decision to the results
+
+A whole network at 8,000 messages a second, on one saturated machine, took 110 to 160 ms for this step. The exit rotated
+its request over the replicas. In two of three rounds a follower therefore fetched and sorted all operations again, after
+the decision. The exit now first asks the replica that fetched them for staging.
+
+Separate runs of `BenchmarkBurst` gave 135 ms before this change and 164 ms after it, on a machine whose speed varied by more
+than that from minute to minute. So one process switched among four variants in random order, round by round. The three replicas and the
+exit shared 3 cores. Each row adds to the one above. The figures are each run's median in ms, over 40 rounds per variant
+at full load and 80 at a quarter of it. The total starts at the exit's output.
+
+| Variant | Quarter: after the decision | Quarter: total | Full: after the decision | Full: total |
+| --- | --- | --- | --- | --- |
+| Rotation | 45, 35 | 69, 56 | 137, 142 | 200, 206 |
+| The staging replica first (kept) | 42, 31 | 64, 51 | 137, 149 | 198, 216 |
+| Tasks of 128 lookups instead of 512 | 42, 34 | 67, 52 | 148, 144 | 218, 221 |
+| Links computed during the decision | 36, 26 | 63, 50 | 127, 130 | 213, 209 |
+
+A third run, with 40 rounds per variant, added the last two changes in the other order. Its totals were 60, 55, 55 and
+54 ms at a quarter of the load, and 231, 212, 210 and 198 ms at full load.
+
+- **The staging replica** saves 5 ms at a quarter of the load in all three runs. At full load the 3 cores are saturated,
+  and the gain (20, 1 and -10 ms) is not resolved. On paper, it also saves a round trip between two operators, and 40% of
+  the operations' bytes. The leader now computes all results: about 0.3 cores instead of 0.1, by the profile.
+- **Smaller tasks** gained in one run of six. Three cores cannot show what they would gain on many idle ones.
+- **Links computed during the decision.** The leader applied the expected `Decide` command to an uncommitted batch, and
+  committed that batch if the next command matched. Every prediction held, and the results followed the decision 3 to
+  21 ms sooner. But the decision came 4 to 8 ms later, because control shares the cores. A net 0 to 12 ms did not justify
+  90 lines and a second path through `Apply`. It may gain more where control has its own cores.
+
+Pebble options were tried on one replica's state machine, with 120 rounds of the same mix on one core. Each ran beside
+the baseline, whose own CPU time ranged from 193 to 245 ms per round. None was kept.
+
+| Variant | CPU time against the baseline, one figure per run |
+| --- | --- |
+| Bloom filters in the last level, which holds all compacted mailboxes at this size | +1%, -9% |
+| `pebble.Reader.Get`, which stops at the first level with the key, for the results of writes | 0% |
+| The same for all results | -3%; the results alone took 18% less time. Reads of old records were not measured |
+| 16 KiB blocks | -7% |
+| Row blocks instead of columnar blocks | +9% |
+| A 512 MiB cache | +3% |
+| A base level of 128 MiB | -7% |
+
 ## Checking the tests
 
 `TestLongMailboxesMatchModelThroughExpiryAndImport` passed on its first run. It caught five of five planted bugs in
