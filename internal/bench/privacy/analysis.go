@@ -136,19 +136,26 @@ func (v *entryView) computeArrivalResiduals() series {
 }
 
 // compareArrivals tests whether the submissions with a real slot, which are those of withoutCover,
-// arrive at other times than the same members' cover.
+// arrive later than the same members' cover.
+//
+// The round's load and a member's recent connection each change both the residual and the probability of a
+// real slot. The entry knows both without any timing, so they define the strata. See journal/privacy-statistics.md.
 func compareArrivals(view, withoutCover *entryView) Separation {
-	var classes [2][]float64
-	residuals := view.computeArrivalResiduals()
+	residuals, presence := view.computeArrivalResiduals(), view.buildPresence()
+	strata := make([]stratum, 2*len(view.submissions))
 	for member, isReal := range withoutCover.buildPresence() {
 		if slices.Max(isReal) == 0 {
 			continue
 		}
-		for index, residual := range residuals[member] {
-			if class := int(isReal[index]); residual != 0 {
-				classes[class] = append(classes[class], float64(residual))
+		for roundIndex, residual := range residuals[member] {
+			if residual == 0 {
+				continue
 			}
+			// wasPresent is 0 if the residual includes the first submission after an absence.
+			wasPresent, class := int(presence[member][max(roundIndex-2, 0)]), int(isReal[roundIndex])
+			classes := &strata[2*roundIndex+wasPresent]
+			classes[class] = append(classes[class], float64(residual))
 		}
 	}
-	return compareClasses("arrival order", classes)
+	return compareClasses("arrival order", strata...)
 }

@@ -19,6 +19,8 @@ func TestStatisticsMatchKnownValues(t *testing.T) {
 		"Wilson, 0 of 100":      {estimateRate(0, 100).High, 0.0370},
 		"Wilson, 50 of 100":     {estimateRate(50, 100).Low, 0.4038},
 		"8 or more heads of 10": {computeBinomialTail(8, 10, 0.5), 56.0 / 1024},
+		// The strata have AUCs of 1 and 0, and weights of 4 and 6.
+		"stratified AUC": {compareClasses("", stratum{{1}, {2}}, stratum{{8, 9}, {7}}, stratum{{5}, nil}).AUC.Value, 0.4},
 	} {
 		if math.Abs(values[0]-values[1]) > 1e-4 {
 			t.Errorf("%s is %f, expected %f", name, values[0], values[1])
@@ -33,6 +35,22 @@ func TestOnlyTheMinimumSizeHidesQuietBuckets(t *testing.T) {
 		if ranking, expected := modelDisclosure(random, options, plan, padding), padding != defaultPadding; ranking.IsAboveChance != expected {
 			t.Errorf("the ranking is %+v, expected IsAboveChance to be %t", ranking, expected)
 		}
+	}
+}
+
+func TestIndexSizeLeakMatchesDocumentedValue(t *testing.T) {
+	const trialCount, expectedExcess, tolerance = 100, 0.001, 0.0004
+	options := Options{MemberCount: 400, PairCount: 100, BucketCount: 16, RoundCount: 800, SessionRounds: 160}
+	computeModelAUC := func(seed uint64, padding controlstate.Padding) float64 {
+		random := rand.New(rand.NewPCG(seed, 0))
+		return modelDisclosure(random, options, drawSchedule(random, options), padding).AUC.Value
+	}
+	var excess float64
+	for seed := range uint64(trialCount) {
+		excess += (computeModelAUC(seed, defaultPadding) - computeModelAUC(seed, controlPadding)) / trialCount
+	}
+	if math.Abs(excess-expectedExcess) > tolerance {
+		t.Errorf("the mean AUC of defaultPadding exceeds that of controlPadding by %.4f, expected %v within %v", excess, expectedExcess, tolerance)
 	}
 }
 
@@ -77,6 +95,55 @@ func TestArrivalAnalysesFindDelayedRealSubmissions(t *testing.T) {
 		ranking, separation := rankPartners("", correlateSeries(view.computeArrivalResiduals(), []float32{0, 1}), pairs), compareArrivals(view, withoutCover)
 		if expected := delay > 0; ranking.IsAboveChance != expected || separation.IsSeparated != expected {
 			t.Errorf("with a delay of %v, the results are %+v and %+v", delay, ranking, separation)
+		}
+	}
+}
+
+// drawConfoundedArrivals returns views in which a session's first submission is late, and its second is usually real.
+// Every real submission is also late by delay.
+func drawConfoundedArrivals(random *rand.Rand, delay float32) (view, withoutCover *entryView) {
+	options := Options{MemberCount: 100, RoundCount: 100, SessionRounds: 8}
+	view = &entryView{submissions: make([][]submission, options.RoundCount), buckets: make([]int, options.MemberCount)}
+	withoutCover = &entryView{submissions: make([][]submission, options.RoundCount), buckets: view.buckets}
+	for member := range options.MemberCount {
+		for _, session := range drawSessions(random, options) {
+			for roundIndex := session.start; roundIndex < session.end; roundIndex++ {
+				submitted, realProbability := submission{member, 1, 0.2 + random.Float32()/10}, 0.2
+				switch roundIndex - session.start {
+				case 0:
+					submitted.position += 0.5
+				case 1:
+					realProbability = 0.8
+				}
+				if random.Float64() < realProbability {
+					submitted.position += delay
+					withoutCover.submissions[roundIndex] = append(withoutCover.submissions[roundIndex], submitted)
+				}
+				view.submissions[roundIndex] = append(view.submissions[roundIndex], submitted)
+			}
+		}
+	}
+	return view, withoutCover
+}
+
+func TestArrivalIntervalIsCalibratedUnderReconnections(t *testing.T) {
+	const trialCount = 200
+	for _, test := range []struct {
+		delay float32
+		// expectedShares are those of the intervals below 0.5, and above it.
+		expectedShares [2]float64
+	}{{0, [2]float64{0.025, 0.025}}, {-0.01, [2]float64{1, 0}}, {0.01, [2]float64{0, 1}}} {
+		var shares [2]float64
+		random := rand.New(rand.NewPCG(1, 2))
+		for range trialCount {
+			if auc := compareArrivals(drawConfoundedArrivals(random, test.delay)).AUC; auc.High < 0.5 {
+				shares[0] += 1.0 / trialCount
+			} else if auc.Low > 0.5 {
+				shares[1] += 1.0 / trialCount
+			}
+		}
+		if max(math.Abs(shares[0]-test.expectedShares[0]), math.Abs(shares[1]-test.expectedShares[1])) > 0.03 {
+			t.Errorf("with a delay of %v, the shares of the intervals below and above 0.5 are %.3f, expected %v", test.delay, shares, test.expectedShares)
 		}
 	}
 }

@@ -30,10 +30,14 @@ const (
 
 var defaultPadding = controlstate.DerivePadding(directory.DefaultRoundInterval)
 
+// controlPadding has defaultPadding's noise, and a minimum that the default population never reaches. With
+// equal seeds, the difference between their AUCs is the leak of defaultPadding, without most of the sampling error.
+var controlPadding = controlstate.Padding{MinHintCount: 20, MeanExtraCount: defaultPadding.MeanExtraCount}
+
 // comparedPaddings are the production padding, and alternatives that show what each of its parts gains.
 var comparedPaddings = []controlstate.Padding{
 	{}, {MeanExtraCount: 2}, {MeanExtraCount: 10}, {MinHintCount: 4, MeanExtraCount: 2}, {MinHintCount: 5, MeanExtraCount: 1},
-	defaultPadding, {MinHintCount: 8, MeanExtraCount: 2},
+	defaultPadding, {MinHintCount: 8, MeanExtraCount: 2}, controlPadding,
 }
 
 // scenario describes a member who writes to one of two buckets. The entry must say which.
@@ -70,12 +74,12 @@ type PaddingModel struct {
 	RequiredRounds map[string]int `json:"required_rounds"`
 }
 
-// RunModels evaluates each padding. Its recordings have roundCount rounds of the population in options.
+// RunModels evaluates each padding on the same writes: those of roundCount rounds of the population in options.
 func RunModels(options Options, roundCount int) (models []PaddingModel) {
-	random := rand.New(rand.NewPCG(options.Seed, 1))
 	options.RoundCount = roundCount
-	plan := drawSchedule(random, options)
+	plan := drawSchedule(rand.New(rand.NewPCG(options.Seed, 1)), options)
 	for _, padding := range comparedPaddings {
+		random := rand.New(rand.NewPCG(options.Seed, 2))
 		model := PaddingModel{modelDisclosure(random, options, plan, padding), map[string]int{}}
 		extraCounts := sampleExtraCounts(random, padding)
 		for _, modeled := range scenarios {
@@ -111,8 +115,11 @@ func modelDisclosure(random *rand.Rand, options Options, plan *schedule, padding
 		}
 	}
 	name := fmt.Sprintf("%d + %d", padding.MinHintCount, padding.MeanExtraCount)
-	if padding == defaultPadding {
+	switch padding {
+	case defaultPadding:
 		name += " (default)"
+	case controlPadding:
+		name += " (control)"
 	}
 	return rankPartners(name, correlateIndexes(plan.sessions, buckets, hintCounts), plan.pairs)
 }

@@ -102,20 +102,32 @@ const maxSeparationAUC = 0.55
 type Separation struct {
 	Name        string `json:"name"`
 	SampleCount int    `json:"sample_count"`
-	// AUC is that of the better of the two directions. Chance is 0.5.
+	// AUC is the probability that a sample of class 1 exceeds one of class 0 in its stratum. Chance is 0.5.
 	AUC Estimate `json:"auc"`
-	// IsSeparated is true if AUC exceeds maxSeparationAUC, and exceeds chance at significanceLevel.
+	// IsSeparated is true if AUC or 1-AUC exceeds maxSeparationAUC, and exceeds chance at significanceLevel.
 	// From about 2,400 samples, the first implies the second.
 	IsSeparated bool `json:"is_separated"`
 }
 
-// compareClasses returns a SampleCount of 0 if either class is empty.
-func compareClasses(name string, classes [2][]float64) Separation {
-	firstCount, secondCount := float64(len(classes[0])), float64(len(classes[1]))
-	if firstCount == 0 || secondCount == 0 {
+// stratum holds the samples of each class that were taken under equal conditions.
+type stratum [2][]float64
+
+// compareClasses is van Elteren's stratified rank test: it weights each stratum's AUC by the inverse of its
+// variance under chance. It ignores a stratum with an empty class, and returns a SampleCount of 0 if all have one.
+func compareClasses(name string, strata ...stratum) Separation {
+	var sampleCount int
+	var weightedSum, totalWeight float64
+	for _, classes := range strata {
+		if firstCount, secondCount := len(classes[0]), len(classes[1]); firstCount > 0 && secondCount > 0 {
+			weight := 12 * float64(firstCount) * float64(secondCount) / float64(firstCount+secondCount+1)
+			weightedSum += weight * computeAUC(classes[1], classes[0])
+			sampleCount, totalWeight = sampleCount+firstCount+secondCount, totalWeight+weight
+		}
+	}
+	if sampleCount == 0 {
 		return Separation{Name: name}
 	}
-	auc, standardError := computeAUC(classes[0], classes[1]), math.Sqrt((firstCount+secondCount+1)/(12*firstCount*secondCount))
-	auc = max(auc, 1-auc)
-	return Separation{name, int(firstCount + secondCount), estimateProbability(auc, standardError), auc > max(maxSeparationAUC, 0.5+significanceQuantile*standardError)}
+	auc, standardError := weightedSum/totalWeight, 1/math.Sqrt(totalWeight)
+	isSeparated := max(auc, 1-auc) > max(maxSeparationAUC, 0.5+significanceQuantile*standardError)
+	return Separation{name, sampleCount, estimateProbability(auc, standardError), isSeparated}
 }

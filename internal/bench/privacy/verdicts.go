@@ -55,7 +55,7 @@ func measureVerdicts(ctx context.Context, cluster *localcluster.Cluster, members
 	}
 	var separations []Separation
 	for index, name := range verdictMeasurements {
-		var classes [2][]float64
+		var classes stratum
 		for step, sample := range samples {
 			classes[permutation[step]%2] = append(classes[permutation[step]%2], sample[index])
 		}
