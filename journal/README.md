@@ -11,6 +11,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [commitment-trees](commitment-trees.md) | Sharing one signature among onions without linking them |
 | [onion-format](onion-format.md) | Nested HPKE instead of Sphinx, and deterministic replies |
 | [dummy-hints](dummy-hints.md) | Why additive noise in index sizes leaked, and the padding that replaced it |
+| [privacy-statistics](privacy-statistics.md) | Two intervals that excluded chance: sampling error, a confounded test, and the size of the real leak |
 | [time-and-directories](time-and-directories.md) | Agreed time, and directories that survive a rollback |
 
 ## Rounds

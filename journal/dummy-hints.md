@@ -72,6 +72,9 @@ Halving the padding with the interval is not enough, because a Poisson count's s
 that is no weaker than before in any column, so the minimum is 4, plus 4 for each second of the interval. The modeled day is harsher at
 500 ms: its members write with the same probability in twice as many rounds.
 
+Each AUC above is one simulation, with a standard deviation of 0.03. Reading 0.49 as no leak was wrong: the mean for 6 + 2 is 0.516.
+[privacy-statistics](privacy-statistics.md) has the paired measurement, and the paddings that would lower it.
+
 ## Related leaks, found by reading
 
 | Leak | Fix |
