@@ -43,6 +43,8 @@ type connection struct {
 	// unsentReceipt is nil or in unsent. Its submission arrived at submissionTime.
 	unsentReceipt  *hushpb.ServerFrame
 	submissionTime time.Time
+	// unsentAllowance, unless it is nil, goes with the next write, whenever that is.
+	unsentAllowance *hushpb.ServerFrame
 	// isClosed means that no more frames are sent.
 	isClosed bool
 	// pendingCount is the number of submissions that await a refusal or replies.
@@ -127,6 +129,15 @@ func (c *connection) sendReplies(frame *hushpb.ServerFrame) (deadline time.Time)
 	return c.delayLocked(frame, deadline)
 }
 
+// sendAllowance leaves frame to the next write, unless it isUrgent and the connection has carried a submission.
+func (c *connection) sendAllowance(frame *hushpb.ServerFrame, isUrgent bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.unsentAllowance = frame; isUrgent && !c.indexDeadline.IsZero() {
+		c.writeLocked()
+	}
+}
+
 // delayLocked returns deadline, or zero if an earlier one applies.
 func (c *connection) delayLocked(frame *hushpb.ServerFrame, deadline time.Time) time.Time {
 	if c.unsent = append(c.unsent, frame); len(c.unsent) > 1 && !deadline.Before(c.flushDeadline) {
@@ -140,7 +151,7 @@ func (c *connection) delayLocked(frame *hushpb.ServerFrame, deadline time.Time) 
 func (c *connection) flushDueFrames(limit time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.flushDeadline.Before(limit) {
+	if len(c.unsent) > 0 && c.flushDeadline.Before(limit) {
 		c.writeLocked()
 	}
 }
@@ -149,6 +160,9 @@ func (c *connection) writeLocked(frames ...*hushpb.ServerFrame) {
 	if c.unsentReceipt != nil {
 		c.unsentReceipt.SubmissionAgeMs = uint32(time.Since(c.submissionTime).Milliseconds())
 		c.unsentReceipt = nil
+	}
+	if c.unsentAllowance != nil {
+		c.unsent, c.unsentAllowance = append(c.unsent, c.unsentAllowance), nil
 	}
 	for _, frame := range frames {
 		c.unsent = append(c.unsent, frame)

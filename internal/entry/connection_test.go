@@ -217,3 +217,19 @@ func TestReceiptWaitsOnlyForRepliesInTransit(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAnUrgentAllowanceTakesAWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, pong := newPipeConnection(t), &hushpb.ServerFrame{Pong: new(hushpb.Pong)}
+		allowances := []*hushpb.ServerFrame{{SlotAllowance: 1}, {SlotAllowance: 2}, {SlotAllowance: 3}}
+		conn.sendAllowance(allowances[0], true) // The connection may be a standby.
+		conn.setIndexDeadline(time.Now())
+		conn.sendAllowance(allowances[1], false)
+		conn.sendFrames(pong)
+		conn.sendAllowance(allowances[2], true)
+		expectFrames(t, conn, allowances[1], pong, allowances[2])
+		if writeCount := conn.link.(*pipeLink).writeCount; writeCount != 2 {
+			t.Errorf("%d writes, expected 2", writeCount)
+		}
+	})
+}
