@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	gojson "github.com/goccy/go-json"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -54,7 +53,7 @@ func NewWriter(output io.Writer, header Header) (*Writer, error) {
 	header.Version, header.Origin = Version, time.Now()
 	writer := &Writer{origin: header.Origin, openBatch: takeBatch(), batches: make(chan *[]Event, queueCapacity)}
 	writer.encoding.Go(func() {
-		encoder := gojson.NewEncoder(compressor) // It has the output of encoding/json, in a third of the time.
+		encoder := json.NewEncoder(compressor)
 		err := encoder.Encode(header)
 		for batch := range writer.batches {
 			for index := 0; index < len(*batch) && err == nil; index++ {
