@@ -143,3 +143,5 @@ libsignal 0.2.1, the newest release, formats its debug messages before it calls 
 | --- | --- |
 | Verify the trailers of several members in one vector | Five of eight lanes are used, so at most 30 µs. It must wait outside the client's transaction |
 | A memory store of typed values | It would make the generator cheaper than a real client |
+
+`goccy/go-json` (f358186) was reverted afterwards. The history is the checker's evidence, and 0.09 cores did not justify an encoder that is built on `unsafe`.

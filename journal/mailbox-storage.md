@@ -174,3 +174,6 @@ overflowed links, their erasure, export and import.
 deduplication, staging before the import ends, imported reports behind the intake cursor, early erasure, and staging
 after the decision. The seventh, answers dropped on abort, stops progress and shows as a test timeout.
 That test is now part of the [round simulation](round-simulation.md).
+
+On 32 cores at 8,000 messages/s, with the size switched every 6 s, tasks of 128 items took 99 ms from the decision to the results, against 159 ms with 512. On a fast host it was 53 against 95 ms. So tasks now have 128.
+The windows with 512 came first, and were busier, so that overstates the gain.

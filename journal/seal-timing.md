@@ -56,7 +56,7 @@ These were judged on paper:
 | A fixed tolerance | Background members make the count vary by its square root, and a late batch is smaller than that. So the tolerance doubles after each wait that times out, and decays slowly |
 | Members subtract the longest extension from their lead | A member who alone is late would be refused in every round |
 
-Members can cause waits by submitting in alternate rounds. A few raise the tolerance, so a stall refuses that many more. Over 5% of a shard can add 200 ms to its rounds.
+The review found that nine members who submitted just before the timeout delayed every round by 190 ms. A long mean wait now raises the tolerance too, so a stall refuses that many more. Over 5% of a shard can add 200 ms to its rounds.
 
 ## The collector and the poller
 

@@ -21,7 +21,7 @@ import (
 const NumberKeySize = 1 + 8
 
 // itemsPerTask keeps the setup cost of a task's iterators small.
-const itemsPerTask = 512
+const itemsPerTask = 128
 
 // BuildKey returns a key that sorts by table, then by number, then by the suffixes.
 func BuildKey(table byte, number uint64, suffixes ...[]byte) []byte {
