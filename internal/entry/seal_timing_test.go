@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 )
@@ -60,7 +59,6 @@ func measureSealExtension(t *testing.T, s *Shard, load roundLoad) time.Duration 
 func TestSealWaitsOnlyForManyLateSubmissions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
-		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		for _, step := range []struct {
 			name                   string
 			timelyCount, lateCount int
@@ -84,7 +82,6 @@ func TestSealWaitsOnlyForManyLateSubmissions(t *testing.T) {
 func TestSealStopsWaitingForRecurringDeficits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
-		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		extendedCount := 0
 		for index := range 300 {
 			if measureSealExtension(t, s, roundLoad{timelyCount: 200 - index%2*40}) > 0 {
@@ -100,7 +97,6 @@ func TestSealStopsWaitingForRecurringDeficits(t *testing.T) {
 func TestFewMembersCannotDelayTheSeal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
-		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		members := make([]entrystate.MemberKey, minToleratedDeficit)
 		for index := range members {
 			rand.Read(members[index][:])
@@ -119,7 +115,6 @@ func TestSealStopsWaitingForMembersWhoAreAlwaysLate(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newUnstartedShard(t)
-			s.slotAllowance.Store(directory.MaxSlotAllowance)
 			measureSealExtension(t, s, roundLoad{timelyCount: 100 + test.lateCount})
 			extendedCount := 0
 			for range 100 {
@@ -137,7 +132,6 @@ func TestSealStopsWaitingForMembersWhoAreAlwaysLate(t *testing.T) {
 func TestClockStepDoesNotLengthenTheSealExtension(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
-		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		measureSealExtension(t, s, roundLoad{timelyCount: 1000})
 		time.AfterFunc(sealDelay+maxSealExtension/2-s.measureAge(s.env.CurrentRound()+1), func() {
 			s.env.Clock.AddSample([]string{"hop1-1"}, "hop1-1", time.Now().Add(-time.Minute), time.Now())

@@ -49,10 +49,8 @@ type Shard struct {
 	// isServing is true while this replica accepts members.
 	isServing     atomic.Bool
 	slotAllowance atomic.Uint32
-	// commitDelay is the time.Duration that the last admission took to commit.
-	commitDelay atomic.Int64
-	tolerance   deficitTolerance
-	load        loadMeter
+	tolerance     deficitTolerance
+	load          loadMeter
 	// sealSignal is broadcast when a round has been sealed.
 	sealSignal notify.Signal
 
