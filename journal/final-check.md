@@ -176,3 +176,63 @@ and intersection 0.442 (0.388 to 0.496). Index sizes gave 0.529 in the other run
 | The tests of key caches and of replacing replicas | Stricter |
 
 Not repeated: the command-line checks, the 30-day window, the web pages, `simultaneous-failures.toml` and the overload runs.
+
+# Fourth check, with standby connections and the seal's wait
+
+A fourth model that wrote none of the code ran commit `4674ea9`, with up to five clusters at once on one 32-core VM. It checked all 15 histories with `hush-bench check` and with a new
+script, which is not committed. That script has the first check's four requirements, and detected each of six planted errors. No promise failed, and no code changed.
+
+| Promise | Evidence |
+| --- | --- |
+| Exactly once, all or nothing, right verdicts, no wrong answer under faults | No violation by either checker, and no failed message |
+| Within three rounds | With no allowance, one decision was recorded 10 µs after a receipt of the third round after it |
+| Reports verify after a hop's rollback or wipe, and after clock jumps of 31 days | All 188 |
+| One node's kill or pause aborts no round | None in 165 such faults |
+| It adds at most 2 s | True on 15 cores, and at the limit for entry faults in quick succession. **False on 8 cores** |
+
+## Runs of the fourth check
+
+Each soak had 330 s of load on 7 cores, at 500 deliveries/s except for the first, which had 650. All were overloaded: 29 to 54% of the submissions with real slots were refused or not sent,
+and the generator took 1.9 to 2.7 cores. No older commit ran beside them, so their latencies neither show nor exclude a regression.
+
+| Seed | Change to `soak.toml` | Faults, client restarts | Messages | Aborted rounds | Send to read p50, p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 9130201 | Only `hop1-*`, 0.5 s apart; 48 restarting members | 126, 1,541 | 212,085 | 2 | 12, 91 |
+| 9130202 | `round_capacity` 3,000; half of the members boosted for 90 s, and a tenth for 60 s; 32 restarting | 513, 1,064 | 162,411 | 6 | 8, 66 |
+| 9130203 | Only `mailbox-*`, 0.5 s apart; 3 mailbox shards and P = 3; 32 restarting | 187, 1,010 | 163,111 | 7 | 4, 32 |
+| 9130204 | Clock skew, pauses, kills and slow links, 1 s apart; 60-round epochs; a tenth of the texts long; 5% boosted; 64 restarting | 455, 1,980 | 163,102 | 8 | 56, 214 |
+
+[Guarantees](../docs/guarantees.md#measurements) has the other figures. Seeds: `rollback.toml` 9130301, `partitions.toml` 9130302 and `slow-nodes.toml` 9130106. `failover.toml`, in the order
+of its table: 9130109 (60 s), 9130108 (170 s), 9130102 (450 s), 9130107 (150 s), 9130104 (180 s), 9130105 (300 s), 9130101 (520 s) and 9130103 (240 s).
+
+## Failover
+
+**The 2 s target needs idle cores.** The 8-core runs used 5.5 to 6.3 cores, with X at about 60 µs. After the first one missed, the 15-core runs were added, with other seeds. They are shorter, and have 64 faults against 101.
+On 8 cores, the worst times followed pauses of entry nodes, but a kill of the mailbox control leader also gave 3.7 s from the first attempt.
+Two separate clusters, one without any fault, stalled in the same 10 s, about 45 s after two soaks had started. The cause was not isolated.
+
+**`send_to_read_isolated` is fair, but not sufficient.** It selects by the schedule alone, so not by the outcome, and it includes the wait for a slot, which the time from the first attempt omits. Its maximum, less the minimum
+without a fault, bounds what a fault adds to those messages. But the target says any message, and it drops 78% of them, including all that queue behind a slot lost to the fault.
+In five of six runs with faults, some message took longer from its first attempt than any isolated one from its send. So the docs give both measures. On 15 cores, the maximum of `send_to_read` was 3.2 s, against 2.6 s without a fault.
+
+## Changes after `a63584b`
+
+| Commit | Finding |
+| --- | --- |
+| `633500f` | No defect. Only `MarkRead` also rewrites a record, and only an incoming one. Deletion and expiry need a final state, deleting a conversation removes its entries, and a failed commit stops the client |
+| `a332daa` | No defect. Only the operators' identity keys reach it, and both table sizes pass the same test cases |
+| `dc31931` | No defect. The base point gives the same public key, and the low-order check remains |
+| `ab01241` | No defect. It only rotates the candidates, with authenticated node names, and health still sorts them |
+| `a4d532b` | No defect. A deferred allowance is always the newest, and precedes the frames of the call that writes it. It affects only the offered load |
+
+| Edit to a test or benchmark | Judgement |
+| --- | --- |
+| The checker, and the workloads' values | Unchanged. A comment in `failover.toml` now names the isolated measure, which alone would be weaker |
+| `TestMemberReturnsToItsHomeReplica` | Moved, with every assertion |
+| The entry's connection and shard tests; the frame test | New signatures and names, with every assertion |
+| The send lead and the index delay | New exact values for the new formulas. The bound on recovery is unchanged |
+| The mailbox harness | It fetches results from the exit node that ran the Peel task, as production does. No assertion changed |
+| The privacy run's arrival order | The same thresholds, in both directions. Stratifying removes differences between rounds by design, and a new test detects a planted delay |
+
+Not repeated: promise 4 and the privacy runs, the command-line checks, the full 30-day window, power loss, `mixed-faults.toml`, `simultaneous-failures.toml` and the overload runs.
+Both checkers still rely on the client's signature verification. The script could not test all-or-nothing for about 6,400 attempts with receipts, whose rounds' decisions are not in the histories.
