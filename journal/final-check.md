@@ -224,6 +224,7 @@ In five of six runs with faults, some message took longer from its first attempt
 | `dc31931` | No defect. The base point gives the same public key, and the low-order check remains |
 | `ab01241` | No defect. It only rotates the candidates, with authenticated node names, and health still sorts them |
 | `a4d532b` | No defect. A deferred allowance is always the newest, and precedes the frames of the call that writes it. It affects only the offered load |
+| `3a2c6d0` | **Read, but later than every run.** It changes only when a throttled shard seals and when an allowance is written. No assertion changed, and it adds no test for a full quota |
 
 | Edit to a test or benchmark | Judgement |
 | --- | --- |
