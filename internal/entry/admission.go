@@ -270,7 +270,9 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
 	for _, sub := range batch {
 		sub.Slots, sub.isOnlyCopy = nil, false
 	}
+	start := time.Now()
 	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
+	s.commitDelay.Store(int64(time.Since(start)))
 	sendToEach(batch, func(sub *submission) {
 		if !s.answerFromState(ctx, sub) {
 			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)

@@ -145,10 +145,10 @@ func (s *Shard) publishPublicState(ctx context.Context) {
 	})
 }
 
-// publishSlotAllowance spends a write only on a change by over a sixteenth. A throttled network has a smaller one in most rounds.
+// publishSlotAllowance spends a write only on a change by a factor of 2. A throttled network has a smaller one in most rounds.
 func (s *Shard) publishSlotAllowance(allowance uint32) {
 	if previous := s.slotAllowance.Swap(allowance); previous != allowance {
-		frame, isUrgent := &hushpb.ServerFrame{SlotAllowance: allowance}, 16*max(previous, allowance) > 17*min(previous, allowance)
+		frame, isUrgent := &hushpb.ServerFrame{SlotAllowance: allowance}, max(previous, allowance) >= 2*min(previous, allowance)
 		sendToEach(s.members.listConnections(), func(conn *connection) { conn.sendAllowance(frame, isUrgent) })
 	}
 }

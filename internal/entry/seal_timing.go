@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/notify"
 )
 
@@ -62,13 +64,25 @@ func (t *deficitTolerance) observeWait(extension time.Duration, deficit, expecte
 	}
 }
 
+func (s *Shard) isThrottled() bool { return s.slotAllowance.Load() < directory.MaxSlotAllowance }
+
 // computeAdmissionLimit returns the time after a round's close until which this replica proposes first attempts.
+// A throttled network loses submissions to overload, which no wait remedies.
 func (s *Shard) computeAdmissionLimit() time.Duration {
+	if s.isThrottled() {
+		return sealDelay
+	}
 	return sealDelay + min(maxSealExtension, s.env.Network.RoundInterval/2)
 }
 
 // waitForLateAdmissions returns when the leader should seal round.
 func (s *Shard) waitForLateAdmissions(ctx context.Context, round uint64) {
+	if s.isThrottled() {
+		// The other replicas' last admissions reach the leader late. After the seal, they would be
+		// replicated only to be refused.
+		s.waitForPhase(ctx, round, entrystate.PhaseSealed, min(time.Duration(s.commitDelay.Load()), s.env.Network.RoundInterval/2))
+		return
+	}
 	// The agreed clock may be set back during the wait.
 	start, timeout := time.Now(), s.computeAdmissionLimit()-max(s.measureAge(round), sealDelay)
 	if timeout <= 0 {

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"hushmarket.example/hush/internal/directory"
 	"hushmarket.example/hush/internal/entry/entrystate"
 	"hushmarket.example/hush/internal/hushpb"
 )
@@ -59,6 +60,7 @@ func measureSealExtension(t *testing.T, s *Shard, load roundLoad) time.Duration 
 func TestSealWaitsOnlyForManyLateSubmissions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
+		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		for _, step := range []struct {
 			name                   string
 			timelyCount, lateCount int
@@ -82,6 +84,7 @@ func TestSealWaitsOnlyForManyLateSubmissions(t *testing.T) {
 func TestSealStopsWaitingForRecurringDeficits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
+		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		extendedCount := 0
 		for index := range 300 {
 			if measureSealExtension(t, s, roundLoad{timelyCount: 200 - index%2*40}) > 0 {
@@ -97,6 +100,7 @@ func TestSealStopsWaitingForRecurringDeficits(t *testing.T) {
 func TestFewMembersCannotDelayTheSeal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
+		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		members := make([]entrystate.MemberKey, minToleratedDeficit)
 		for index := range members {
 			rand.Read(members[index][:])
@@ -115,6 +119,7 @@ func TestSealStopsWaitingForMembersWhoAreAlwaysLate(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newUnstartedShard(t)
+			s.slotAllowance.Store(directory.MaxSlotAllowance)
 			measureSealExtension(t, s, roundLoad{timelyCount: 100 + test.lateCount})
 			extendedCount := 0
 			for range 100 {
@@ -132,6 +137,7 @@ func TestSealStopsWaitingForMembersWhoAreAlwaysLate(t *testing.T) {
 func TestClockStepDoesNotLengthenTheSealExtension(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
+		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		measureSealExtension(t, s, roundLoad{timelyCount: 1000})
 		time.AfterFunc(sealDelay+maxSealExtension/2-s.measureAge(s.env.CurrentRound()+1), func() {
 			s.env.Clock.AddSample([]string{"hop1-1"}, "hop1-1", time.Now().Add(-time.Minute), time.Now())

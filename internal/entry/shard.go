@@ -49,8 +49,10 @@ type Shard struct {
 	// isServing is true while this replica accepts members.
 	isServing     atomic.Bool
 	slotAllowance atomic.Uint32
-	tolerance     deficitTolerance
-	load          loadMeter
+	// commitDelay is the time.Duration that the last admission took to commit.
+	commitDelay atomic.Int64
+	tolerance   deficitTolerance
+	load        loadMeter
 	// sealSignal is broadcast when a round has been sealed.
 	sealSignal notify.Signal
 

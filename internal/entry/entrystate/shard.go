@@ -288,7 +288,7 @@ func (s *Shard) CountDeficit(number uint64) (deficit, expectedCount int) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	expectedCount = s.getExpectedCount()
-	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen && round.onionCount < int(round.plan.ShardQuota) {
+	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
 		deficit = expectedCount - len(round.slotCounts)
 	}
 	return deficit, expectedCount
