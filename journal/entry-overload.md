@@ -295,3 +295,28 @@ The candidate had more goodput in nine of twelve pairs, but also the worst run, 
 
 - The wrong guess was that an empty round is lost goodput. The bottleneck is idle for only 1 to 5% of the overload, so it works on the backlog meanwhile. With Window, fewer rounds were partly refused, and more were empty.
 - Two p50 recoveries of 8 and 9 rounds, the unchanged build's, had a p90 recovery of 3. In the second, p50 was 1.4 s in the sixth round and 1.8 s in the eighth, against a baseline of 1.3 s. The cause of that second rise was not found.
+
+## With the seal's wait and standby connections
+
+Standbys doubled the writes of each new allowance, so a change by less than a factor of 2 now goes with the next write. Two series alternated, each with four clusters side by side on a 32-core VM without AVX-512.
+A cell has each run's uncorrected goodput and p50 recovery. Runs after the semicolon had `--max-speed 14000`. No run had a violation or an aborted round.
+
+| Series | Build | Hops 2 to 5 on one core | Hop 1 on one core | Mean goodput |
+| --- | --- | --- | --- | --- |
+| 1 | a63584b | 93/5, 89/0, 79/3; 92/3, 86/3, 84/3 | 96/3, 85/5, 77/15; 85/4, 92/3, 88/4 | 87% |
+| | 4674ea9 (chosen) | 77/1, 77/3, 98/3; 79/2, 87/3, 90/10 | 89/1, 86/4, 84/1; 83/0, 84/2, 79/1 | 84% |
+| 2 | 4674ea9 | 93/5, 85/1, 87/3; 90/2, 91/2, 91/0 | 82/3, 95/1, 68/0; 96/1, 90/1, 82/1 | 87% |
+| | A throttled shard waits for late submissions too, and an allowance is written at once from a change of 1/16 (3a2c6d0, reverted) | 74/8, 89/3, 85/3; 82/1, 79/3, 95/3 | 63/3, 73/2, 102/2; 81/2, 84/2, 96/1 | 84% |
+
+Series 1 suggested a regression, and 3a2c6d0 was meant to fix it. That was a wrong guess: one build differs from itself by as much.
+Twelve earlier runs of these changes on the busy development VM gave 72 to 97%, with two below 80% and two recoveries above 5 rounds.
+
+### Why single runs miss
+
+- **The denominator varies more than the controller's margin.** One cluster's peak ranged from 3,568 to 5,413 onions/s. Four of the five runs of 4674ea9 below 80% have the highest or second-highest peak of their six.
+  The peak is also a maximum over 6 s windows, so it is biased upward against a mean over 30 s.
+- **A core's speed changes by a factor of 2.3 within a run,** from 10,700 to 25,200 X25519/s in one trace. At the low end, the load from before the overload took over 90% of the core, so the backlog could not drain. `--max-speed` removes only the fast periods.
+- **No large loss is left to remove.** The bottleneck is idle for 1 to 7% of the overload. In an entry-bound trace, 4% of the proposed slots followed their seal. In a mix-bound profile, curve arithmetic had
+  24% of the core during the onset and 25% later, and page faults 0.2%, which refuted the guess that the onset wastes time on them.
+
+The controller has a mean of 86%, with a standard deviation of about 7, and no variant has measurably exceeded that. Showing 80% in every run needs a machine with cores of constant speed.

@@ -63,3 +63,19 @@ The review found that nine members who submitted just before the timeout delayed
 Each member connection held a parked goroutine. With the standby connections, the entry's collector used 0.84 cores, a third of it in contention while scanning those stacks. Without the goroutines it uses 0.37.
 Edge-triggered `epoll` took the pollers of entry and generator from 0.39 to 0.21 cores. These are from one profile each, and the second had four times the messages.
 Eight threads for each of four generator slices gave an overhead of 590 ms, against 616 with five.
+
+## Why 8,000 messages/s and 50 ms receipts are missed
+
+At 8,000 messages/s among 25,000 members, slot queueing alone has a p99 of 4.24 s, so 5 s leaves an overhead of about 760 ms. Six rounds on a fast host had 706 ms. On a slow one, the load needs 28 of the 32 cores, and the overhead is 1,500 ms.
+It falls below 760 ms at about 23 cores. The generator's real clients use 12 of the 28, and these are the savings that were found:
+
+| Saving | Cores | Status |
+| --- | --- | --- |
+| [A second pass over the client](client-cpu.md) | About 0.25 | Kept |
+| Our own ratchet and disk codec | About 1.2 | Reverted, to stay on libraries |
+| [Pebble's options](mailbox-storage.md) | None measurable | |
+| More slots for each member, which lower the 4.24 s | Negative | They also exceed 25 MB an hour |
+
+Serving a backlog's newest messages first would lower the p99 on paper, but only by making the oldest wait for a whole busy period. That helps no member.
+
+A receipt's p99 is 36 to 56 ms in rounds on a fast host. On a slow one, all cores are busy while members submit, and it was already 200 ms or more before receipts waited for replies. Where the two conflict, send-to-read latency ranks first.
