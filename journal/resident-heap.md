@@ -75,7 +75,7 @@ That tenth is not in one place. Of 22 cores in such a profile:
 
 A third of it is the load generator, which real members would run on their own devices.
 
-[seal-timing.md](seal-timing.md) later removed about that tenth, and two feedback loops.
+[seal-timing.md](seal-timing.md) later found two feedback loops as well.
 
 ## The cost of new memory
 

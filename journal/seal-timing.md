@@ -64,6 +64,18 @@ Each member connection held a parked goroutine. With the standby connections, th
 Edge-triggered `epoll` took the pollers of entry and generator from 0.39 to 0.21 cores. These are from one profile each, and the second had four times the messages.
 Eight threads for each of four generator slices gave an overhead of 590 ms, against 616 with five.
 
+## Result
+
+Old and new alternated for 60 s each, with the same three seeds. The new build also has standby connections and the [heap's changes](resident-heap.md#the-cost-of-new-memory). It has four generator slices, not two, so a seed gives other messages.
+
+| Build | Send to read p50, s | p99, s | Receipt p99, ms |
+| --- | --- | --- | --- |
+| a63584b | 1.50, 1.41, 1.52 | 3.29, 3.03, 3.12 | 185, 136, 161 |
+| New | 1.32, 1.30, 1.30 | 2.91, 3.11, 2.90 | 210, 221, 203 |
+
+The second pair's p99 is worse, and its slot queueing of about 2.2 s does not explain that. Two earlier runs of these changes gave 2.89 and 2.80 s. The first two runs here had 3a2c6d0, which differs only under throttling or a full quota.
+Server CPU per onion did not fall: 227 to 236 µs, against 224 to 237, although the host was slower in two pairs.
+
 ## Why 8,000 messages/s and 50 ms receipts are missed
 
 At 8,000 messages/s among 25,000 members, slot queueing alone has a p99 of 4.24 s, so 5 s leaves an overhead of about 760 ms. Six rounds on a fast host had 706 ms. On a slow one, the load needs 28 of the 32 cores, and the overhead is 1,500 ms.
