@@ -237,3 +237,6 @@ In five of six runs with faults, some message took longer from its first attempt
 
 Not repeated: promise 4 and the privacy runs, the command-line checks, the full 30-day window, power loss, `mixed-faults.toml`, `simultaneous-failures.toml` and the overload runs.
 Both checkers still rely on the client's signature verification. The script could not test all-or-nothing for about 6,400 attempts with receipts, whose rounds' decisions are not in the histories.
+
+`TestStagingReplicaComputesResults` passed on 2 cores and failed on 32. Its 30 rounds took 1.5 s, within the 2 s for which a node that was not yet listening is asked last. With more rounds, six of eight runs passed at the 42nd to 44th, and two at the third.
+It now runs 60 rounds first, and keeps its 30 checked rounds and its criterion.

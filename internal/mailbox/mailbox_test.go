@@ -130,6 +130,8 @@ func TestStagingReplicaComputesResults(t *testing.T) {
 		}
 		return stageSeconds, resultSeconds
 	}
+	// A node that was not yet listening at the start is asked last for 2 s, or 40 rounds.
+	h.runRounds(60)
 	// An election or a hedge can affect a single round. A rotation by round would give a replica only one remainder.
 	hasRemainder := make([][3]bool, len(h.chain.gatherers))
 	for range 30 {
