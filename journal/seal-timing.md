@@ -78,7 +78,7 @@ Server CPU per onion did not fall: 227 to 236 µs, against 224 to 237, although 
 
 ## Why 8,000 messages/s and 50 ms receipts are missed
 
-At 8,000 messages/s among 25,000 members, slot queueing alone has a p99 of 4.24 s, so 5 s leaves an overhead of about 760 ms. Six rounds on a fast host had 706 ms. On a slow one, the load needs 28 of the 32 cores, and the overhead is 1,500 ms.
+At 8,000 messages/s among 25,000 members, slot queueing alone has a p99 of 4.24 s, so 5 s leaves an overhead of about 760 ms. Three runs of 30 s gave 4.19, 4.40 and 5.12 s, with X at 36, 41 and 65 µs. The 4.24 s is for 60 s and another seed, and so is no strict bound on them. Six rounds on a fast host had 706 ms. On a slow one, the load needs 28 of the 32 cores, and the overhead is 1,500 ms.
 It falls below 760 ms at about 23 cores. The generator's real clients use 12 of the 28, and these are the savings that were found:
 
 | Saving | Cores | Status |
