@@ -27,6 +27,8 @@ Settings changed every 6 s within a run, and rounds were divided by the host's s
 The first row includes the run's first window, in which heaps were still growing, so it overstates the first gain. The last row would also make receipts take 375 ms on a fast host.
 The product's receipt waits only once the previous round is decided, and for at most 200 ms. On an idle machine the replies precede the next submission, so it does not wait at all.
 
+A member used to ping after twice its recent time to a receipt, so that wait would have added 400 ms to the detection of a pause. It now allows at most 150 ms more than that time. This was not measured alone.
+
 ## The seal
 
 The seal now waits while the round is much smaller than recent ones. A member's lead then covers only its own lateness and the network.

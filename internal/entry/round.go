@@ -90,7 +90,7 @@ func (s *Shard) proposeClose(ctx context.Context, round uint64) error {
 		}
 		command.Command, delay = &hushpb.EntryShardCommand_Abandon{Abandon: round}, abandonDelay
 	} else if !s.group.Status().IsLeader {
-		delay += followerSealDelay
+		delay = followerSealDelay
 	}
 	if s.waitForPhase(ctx, round, entrystate.PhaseSealed, delay) {
 		return nil

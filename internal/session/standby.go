@@ -25,13 +25,13 @@ var (
 // maintainStandby returns once ctx ends, or a standby has been promoted and has then failed.
 func (s *Session) maintainStandby(ctx context.Context, dialer *dialer, delay time.Duration) error {
 	for dialer.lastAddress = ""; notify.Sleep(ctx, delay) == nil; delay = s.drawStandbyDelay() {
-		shardNumber, addresses := s.selectShard(dialer)
 		s.mutex.Lock()
 		primary, isNeeded := s.connection, s.needsStandby()
 		s.mutex.Unlock()
 		if primary == nil || !isNeeded {
 			continue
 		}
+		shardNumber, addresses := s.selectShard(dialer)
 		connection, err := dialer.dialAny(ctx, slices.DeleteFunc(addresses, func(address string) bool { return address == primary.address }))
 		if err != nil {
 			continue

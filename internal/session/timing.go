@@ -41,7 +41,7 @@ func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) ti
 }
 
 // computeSendLead takes the greater of the session's offset in the spread and its transitDelay. With their
-// sum, slow receipts would move all members into the previous round's mixing, and so stay slow.
+// sum, a delay from load would move all members into the previous round's mixing, and so persist.
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	spreadOffset := time.Duration(t.spreadPosition * sendSpread * float64(t.roundInterval))
 	loadDelay := time.Duration(t.transitDelay) - roundTrip
