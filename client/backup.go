@@ -10,7 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
 )
 
 // backupItem is one key of the store. A backup is a sequence of them in CBOR, encrypted with age

@@ -12,7 +12,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )

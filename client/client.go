@@ -13,9 +13,9 @@ import (
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // Client is one member.

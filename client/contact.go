@@ -14,9 +14,9 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/symmetric"
-	"hushmarket.example/hush/internal/textcode"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/textcode"
 	"hushmarket.example/hush/internal/testutil"
-	"hushmarket.example/hush/internal/textcode"
 )
 
 func FuzzLink(f *testing.F) {

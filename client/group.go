@@ -10,8 +10,8 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // An admin's call records an intent. reconcileGroup proposes the intents as one change to the current

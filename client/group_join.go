@@ -8,8 +8,8 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/textcode"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
 // Joining takes four envelopes, in the order of this file: the request on the link's channel, the

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 const (

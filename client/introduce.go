@@ -6,7 +6,7 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // Introduce makes two clients of this process contacts, and returns the conversation's ID. It runs the

@@ -12,7 +12,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/ratchet"
-	"hushmarket.example/hush/internal/textcode"
+	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
 const (

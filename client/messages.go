@@ -7,7 +7,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // maxReorderDistance bounds how far back in a history a late message is inserted.

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/modclient"
+	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/node/nodetest"
-	"hushmarket.example/hush/internal/server"
+	"hushmarket.example/hush/internal/node/server"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 

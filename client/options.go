@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
 )
 
 // Options says where a profile is kept and how its client runs.

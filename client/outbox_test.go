@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 )
 

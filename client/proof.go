@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 )
 
 // ProofSummary is what a valid [ReportProof] shows. It names neither the sender nor the reporter.

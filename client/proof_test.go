@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/testutil"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/onion"
 )
 

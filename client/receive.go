@@ -3,7 +3,7 @@ package client
 import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/reportwire"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 )
 
 // PreviewReport returns exactly what a report of an incoming text, name or request shows a moderator.

@@ -7,7 +7,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // requestRecord is an unanswered request. A member's newer request for the same conversation replaces it.

@@ -7,8 +7,8 @@ import (
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // Send queues text for a contact or a group. The message is durable when Send returns.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
 )
 
 // GetStatus returns the state of the connection and the progress of a catch-up.

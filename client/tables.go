@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // table is the first byte of a key in the store. The values are part of the disk format.

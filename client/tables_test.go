@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
 

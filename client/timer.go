@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // The range of a disappearing-message timer. The minimum leaves time to report a message.

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"hushmarket.example/hush/internal/curvebatch"
-	"hushmarket.example/hush/internal/merkle"
-	"hushmarket.example/hush/internal/strided"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/base/strided"
+	"hushmarket.example/hush/internal/crypto/curvebatch"
+	"hushmarket.example/hush/internal/crypto/merkle"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
 // CommitterConfig identifies one hop's work in one round.

@@ -3,8 +3,8 @@ package franking
 import (
 	"fmt"
 
-	"hushmarket.example/hush/internal/strided"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/base/strided"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
 // BuildInitialTrailers writes tag || envelope || sender binding for each

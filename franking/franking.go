@@ -30,8 +30,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"hushmarket.example/hush/internal/merkle"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/crypto/merkle"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
 // Sizes and counts fixed by the protocol.

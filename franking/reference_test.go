@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/testutil"
 )
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"hushmarket.example/hush/internal/merkle"
+	"hushmarket.example/hush/internal/crypto/merkle"
 )
 
 const (

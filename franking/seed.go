@@ -4,8 +4,8 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 
-	"hushmarket.example/hush/internal/sha256batch"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/crypto/sha256batch"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
 // Seed is the secret that opens one message's tag and trailer. The sender puts

@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 
-	"hushmarket.example/hush/internal/curvebatch"
+	"hushmarket.example/hush/internal/crypto/curvebatch"
 )
 
 // SignedTag is a member's signature on the tag of one onion.

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"slices"
 
-	"hushmarket.example/hush/internal/curvebatch"
-	"hushmarket.example/hush/internal/merkle"
+	"hushmarket.example/hush/internal/crypto/curvebatch"
+	"hushmarket.example/hush/internal/crypto/merkle"
 )
 
 var (

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hpkebatch"
-	"hushmarket.example/hush/internal/strided"
+	"hushmarket.example/hush/internal/base/strided"
+	"hushmarket.example/hush/internal/crypto/hpkebatch"
 )
 
 // A hop's key serves many rounds, and a round's parameters serve every member in the process.

@@ -3,7 +3,7 @@ package onion
 import (
 	"crypto/rand"
 
-	"hushmarket.example/hush/internal/hpkebatch"
+	"hushmarket.example/hush/internal/crypto/hpkebatch"
 )
 
 // GenerateKey returns a random X25519 key pair for a hop's onion layers.

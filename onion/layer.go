@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"hushmarket.example/hush/internal/hpkebatch"
+	"hushmarket.example/hush/internal/crypto/hpkebatch"
 )
 
 // Domain-separation labels. They carry the format version, which therefore

@@ -28,7 +28,7 @@ import (
 	"fmt"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
 // Sizes and counts fixed by the protocol.

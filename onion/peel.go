@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hpkebatch"
-	"hushmarket.example/hush/internal/strided"
+	"hushmarket.example/hush/internal/base/strided"
+	"hushmarket.example/hush/internal/crypto/hpkebatch"
 )
 
 // peelGroupSize is the number of onions whose HPKE contexts are set up together.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"hushmarket.example/hush/internal/strided"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/base/strided"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
 // ReplyKeySize is the size of a ReplyKey.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates internal/hushpb from proto/hush/v1. Arguments select files by base name; the default is all.
+# Regenerates internal/protocol/hushpb from proto/hush/v1. Arguments select files by base name; the default is all.
 # Requires protoc, protoc-gen-go and protoc-gen-go-grpc on PATH.
 set -euo pipefail
 cd "$(dirname "$0")"

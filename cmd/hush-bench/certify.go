@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hushmarket.example/hush/internal/bench/certify"
-	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/deploy/localcluster"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hushmarket.example/hush/internal/app/cli/operatorcli"
 	"hushmarket.example/hush/internal/bench/impairment"
-	"hushmarket.example/hush/internal/cli/operatorcli"
-	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/deploy/provision"
 )
 
 // newNodeCommand returns the command with which a local cluster runs this binary as a node. It is that

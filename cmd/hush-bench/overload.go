@@ -17,7 +17,7 @@ import (
 	"hushmarket.example/hush/internal/bench"
 	"hushmarket.example/hush/internal/bench/overload"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/deploy/localcluster"
 )
 
 func newOverloadCommand() *cobra.Command {

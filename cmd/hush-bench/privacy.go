@@ -10,7 +10,7 @@ import (
 
 	"hushmarket.example/hush/internal/bench"
 	"hushmarket.example/hush/internal/bench/privacy"
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 func newPrivacyCommand() *cobra.Command {

@@ -16,8 +16,8 @@ import (
 
 	"hushmarket.example/hush/internal/bench"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/gctune"
-	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/node/gctune"
 )
 
 const (

@@ -15,13 +15,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/modclient"
-	"hushmarket.example/hush/internal/provision"
-	"hushmarket.example/hush/internal/webui"
-	"hushmarket.example/hush/internal/webui/memberapi"
-	"hushmarket.example/hush/internal/webui/modapi"
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/memberapi"
+	"hushmarket.example/hush/internal/app/webui/modapi"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 const (

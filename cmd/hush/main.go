@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hushmarket.example/hush/internal/cli"
-	"hushmarket.example/hush/internal/cli/membercli"
-	"hushmarket.example/hush/internal/cli/modcli"
-	"hushmarket.example/hush/internal/cli/operatorcli"
+	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/cli/membercli"
+	"hushmarket.example/hush/internal/app/cli/modcli"
+	"hushmarket.example/hush/internal/app/cli/operatorcli"
 )
 
 // version is set by the linker in a release archive.

@@ -19,14 +19,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/fault"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/load"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 
 	"hushmarket.example/hush/internal/bench/impairment"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 const clusterStartTimeout = 2 * time.Minute

@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/round"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/deploy/localcluster"
 )
 
 const roundUsageInterval = 100 * time.Millisecond

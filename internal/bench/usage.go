@@ -9,8 +9,8 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/history"
-	"hushmarket.example/hush/internal/notify"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 var errMalformedPart = errors.New("chunk does not match its header or the part's manifest")

@@ -16,11 +16,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/transport"
 )
 
 // In round 0, this task prefers hop2-1, and then hop2-2.

@@ -3,7 +3,7 @@ package dataflow
 import (
 	"crypto/sha256"
 
-	"hushmarket.example/hush/internal/sha256batch"
+	"hushmarket.example/hush/internal/crypto/sha256batch"
 )
 
 // maxAnnouncedCount is the most elements of a slice whose manifest announces its digest. That lets the

@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 func TestInterleavedAttemptsDeliverEachChunkOnce(t *testing.T) {

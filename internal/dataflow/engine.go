@@ -12,11 +12,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/gctune"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/node/gctune"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/parallel"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 const (

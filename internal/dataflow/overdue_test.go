@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 func TestOverdueTimeoutGrowsOnlyForAnOversizedTask(t *testing.T) {

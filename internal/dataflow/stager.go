@@ -3,8 +3,8 @@ package dataflow
 import (
 	"slices"
 
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // recordStager records that a mailbox node fetches the operations of plan from this exit node.

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // One core encrypts all that a connection sends, and networks limit the rate of one flow. So a part

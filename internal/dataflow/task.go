@@ -13,9 +13,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // The stages, in the order that data flows. proto/hush/v1/round.proto describes each.

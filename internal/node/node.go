@@ -19,15 +19,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"hushmarket.example/hush/internal/clock"
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/gossip"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/outlier"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/node/clock"
+	"hushmarket.example/hush/internal/node/gossip"
+	"hushmarket.example/hush/internal/node/outlier"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/transport"
 )
 
 const restartDelay = time.Second

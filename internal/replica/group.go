@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/consensus"
 	"hushmarket.example/hush/internal/replica/wal"
 )

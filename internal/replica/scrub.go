@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/replica/wal"
 )
 

@@ -14,7 +14,7 @@ import (
 	"strconv"
 	"strings"
 
-	"hushmarket.example/hush/internal/durable"
+	"hushmarket.example/hush/internal/base/durable"
 )
 
 // A snapshot file is: version (1), index (8, big-endian), content, CRC-32C of all that (4).

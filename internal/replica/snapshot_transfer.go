@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/consensus"
 )
 

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/consensus"
 )
 

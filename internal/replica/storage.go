@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"hushmarket.example/hush/internal/durable"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/consensus"
 	"hushmarket.example/hush/internal/replica/wal"
 )

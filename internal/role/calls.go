@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/grpc"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // CallControl makes a hedged call to operator's control replicas, in the order of its topology.

@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/grpc"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // DecisionSubscription describes a stream of the mailbox tier's decisions.

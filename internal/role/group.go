@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/replica"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/replica"
 )
 

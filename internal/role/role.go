@@ -11,12 +11,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"hushmarket.example/hush/internal/clock"
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/outlier"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/node/clock"
+	"hushmarket.example/hush/internal/node/outlier"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/replica"
-	"hushmarket.example/hush/internal/transport"
 )
 
 // Role is one job of a node. Its constructor takes an Environment, starts its Raft group, and

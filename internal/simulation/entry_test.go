@@ -10,10 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/entry/entrystate"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/mailbox/mailboxtest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )

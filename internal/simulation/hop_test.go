@@ -9,10 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/mailbox/mailboxtest"
-	"hushmarket.example/hush/internal/mix/hopstate"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
+	"hushmarket.example/hush/internal/role/mix/hopstate"
 )
 
 // floorLagRounds is far shorter than in production, so that late commands often fall below the floor.

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/mailbox/controlstate"
-	"hushmarket.example/hush/internal/mailbox/kv"
-	"hushmarket.example/hush/internal/mailbox/mailboxtest"
-	"hushmarket.example/hush/internal/mailbox/partitionmap"
-	"hushmarket.example/hush/internal/mailbox/shardstate"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/mailbox/controlstate"
+	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
+	"hushmarket.example/hush/internal/role/mailbox/partitionmap"
+	"hushmarket.example/hush/internal/role/mailbox/shardstate"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )

@@ -3,10 +3,10 @@ package simulation
 import (
 	"slices"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/mailbox/controlstate"
-	"hushmarket.example/hush/internal/mailbox/mailboxtest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/mailbox/controlstate"
+	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/onion"
 )
 

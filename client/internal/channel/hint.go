@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/onion"
 )
 

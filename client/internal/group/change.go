@@ -10,9 +10,9 @@ import (
 	"filippo.io/edwards25519"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/curvebatch"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/crypto/curvebatch"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
 )
 

@@ -15,7 +15,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // MaxSize is the most members of a group.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // newTestState returns a group of three in which member i has the member key and the author seed {i}.

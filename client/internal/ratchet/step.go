@@ -9,7 +9,7 @@ import (
 	"go.mau.fi/libsignal/keys/root"
 	"go.mau.fi/libsignal/state/record"
 
-	"hushmarket.example/hush/internal/curvebatch"
+	"hushmarket.example/hush/internal/crypto/curvebatch"
 )
 
 // stepRatchet is the Diffie-Hellman ratchet step for a new peerKey. The library would otherwise take

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/text/unicode/norm"
 
-	"hushmarket.example/hush/internal/durable"
-	"hushmarket.example/hush/internal/symmetric"
+	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
 // A key file is version || salt || the database key, sealed under Argon2id(passphrase, salt).

@@ -14,7 +14,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 	_ "github.com/ncruces/go-sqlite3/vfs/adiantum" // Encrypts every page of the database and its journal.
 
-	"hushmarket.example/hush/internal/durable"
+	"hushmarket.example/hush/internal/base/durable"
 )
 
 const (

@@ -15,12 +15,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/invite"
-	"hushmarket.example/hush/internal/memberlink"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/invite"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 )
 
 const (

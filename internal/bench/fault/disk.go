@@ -10,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/daemon"
-	"hushmarket.example/hush/internal/provision"
 )
 
 const (

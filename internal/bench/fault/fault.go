@@ -15,12 +15,12 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/impairment"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
 )
 

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/impairment"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/deploy/localcluster"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/notify"
 )
 
 // maxOutageDuration exceeds the default round timeout.

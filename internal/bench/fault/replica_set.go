@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
 )
 

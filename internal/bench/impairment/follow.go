@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/replica/wal"
-	"hushmarket.example/hush/internal/transport"
 )
 
 const pollInterval = 25 * time.Millisecond

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
 )
 
 // floodBoost outlasts any run: a flooding member always uses the per-member slot limit.

@@ -5,10 +5,10 @@ import (
 	"sync"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/reportwire"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/onion"
 )
 

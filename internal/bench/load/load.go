@@ -15,12 +15,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/base/parallel"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/parallel"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/notify"
 )
 
 // member is a simulated member who chats through the public client.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/history"
-	"hushmarket.example/hush/internal/notify"
 )
 
 const (

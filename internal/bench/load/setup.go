@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/notify"
 )
 
 // stepTimeout bounds one member's join, and its first connection.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 const (

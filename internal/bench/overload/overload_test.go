@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // recordRounds returns 40 rounds of 100 onions, one a second, each with a message that takes 1 s.

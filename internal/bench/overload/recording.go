@@ -8,8 +8,8 @@ import (
 
 	"hushmarket.example/hush/internal/bench/check"
 	"hushmarket.example/hush/internal/bench/history"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 const (

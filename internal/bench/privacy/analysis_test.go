@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/mailbox/controlstate"
+	"hushmarket.example/hush/internal/role/mailbox/controlstate"
 )
 
 func TestStatisticsMatchKnownValues(t *testing.T) {

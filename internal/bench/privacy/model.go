@@ -9,8 +9,8 @@ import (
 	"sort"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/mailbox/controlstate"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/role/mailbox/controlstate"
 )
 
 const (

@@ -11,13 +11,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/provision"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
 )
 

@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/session"
-	"hushmarket.example/hush/internal/textcode"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
 const (

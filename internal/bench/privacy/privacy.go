@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/deploy/localcluster"
 )
 
 const (

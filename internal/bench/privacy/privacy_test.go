@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/internal/app/cli/operatorcli"
 	"hushmarket.example/hush/internal/bench"
-	"hushmarket.example/hush/internal/cli/operatorcli"
 	"hushmarket.example/hush/internal/testutil"
 )
 

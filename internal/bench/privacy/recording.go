@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/memberlink"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/onion"
 )
 

@@ -7,7 +7,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // DayRounds is the number of rounds in a day at the default round interval.

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/localcluster"
+	"hushmarket.example/hush/internal/deploy/localcluster"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/localcluster"
-	"hushmarket.example/hush/internal/modclient"
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // verdictMeasurements names the elements of a verdictSample.

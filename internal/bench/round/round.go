@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/notify"
-	"hushmarket.example/hush/internal/session"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/deploy/provision"
 )
 
 // Version is the version of the workload format.

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/moderation"
-	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/transport"
+	"hushmarket.example/hush/internal/role/moderation"
 )
 
 // FirstIncarnation is the incarnation of a group that has never lost a majority of its disks.

@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"slices"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
-	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // adminClient ignores the proxy variables, and keeps no connection to any of a network's many nodes.

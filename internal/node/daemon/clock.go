@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"hushmarket.example/hush/internal/clock"
-	"hushmarket.example/hush/internal/durable"
-	"hushmarket.example/hush/internal/notify"
+	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/node/clock"
 )
 
 const clockOffsetPollInterval = 200 * time.Millisecond

@@ -13,11 +13,11 @@ import (
 	"slices"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
+	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node"
-	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/node/server"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/server"
 )
 
 // ShutdownTimeout bounds how long Run continues after its context ends.

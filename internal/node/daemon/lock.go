@@ -12,7 +12,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"hushmarket.example/hush/internal/durable"
+	"hushmarket.example/hush/internal/base/durable"
 )
 
 const (

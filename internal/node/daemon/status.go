@@ -9,8 +9,8 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/outlier"
+	"hushmarket.example/hush/internal/node/outlier"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
-	"hushmarket.example/hush/internal/outlier"
+	"hushmarket.example/hush/internal/node/outlier"
 )
 
 func TestReadGaugeCopiesOutlierLevel(t *testing.T) {

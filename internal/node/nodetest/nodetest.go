@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"hushmarket.example/hush/internal/directory"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node"
-	"hushmarket.example/hush/internal/provision"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
-	"hushmarket.example/hush/internal/transport"
 )
 
 const waitTimeout = 2 * time.Minute

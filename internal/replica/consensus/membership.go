@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // reconciler is the leader's state for moving the membership towards Config.Members, one change at a time.

@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // recovery implements "recover before voting". A replica's disk may be older than the votes and acknowledgements

@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/wal"
 )
 

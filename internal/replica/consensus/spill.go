@@ -3,7 +3,7 @@ package consensus
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // SpilledEntryType marks an entry of Output.Messages whose data is a locator from MarkSpilled. Before it sends the

@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"hushmarket.example/hush/internal/durable"
+	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/replica"
 )
 

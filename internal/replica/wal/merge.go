@@ -3,7 +3,7 @@ package wal
 import (
 	"slices"
 
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // Merge returns one record with the effect of records in order, or nil if there are none. It does not modify them.

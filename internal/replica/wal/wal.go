@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"strings"
 
-	"hushmarket.example/hush/internal/durable"
-	"hushmarket.example/hush/internal/hushpb"
+	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // ErrCorrupt marks damage that a crash cannot explain.

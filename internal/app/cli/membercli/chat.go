@@ -1,0 +1,109 @@
+package membercli
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/safetext"
+)
+
+func newChatCommand() *cobra.Command {
+	return newParentCommand("chat", "List and configure your conversations",
+		action{use: "list", short: "List your contacts and groups, with unread counts", example: "chat list", addFlags: addOfflineFlag, run: listConversations},
+		action{
+			use: "rename NAME NEW_NAME", short: "Set the local name, which only you see", example: "chat rename steward treasurer",
+			run: withConversation(func(i *invocation, conversation client.Conversation) error {
+				return i.confirmChange(i.SetLocalName(conversation.ID, i.arguments[1]), "Renamed.")
+			}),
+		},
+		action{
+			use: "pin NAME", short: "List a conversation first, and catch up on it first", example: "chat pin steward", addFlags: addUndoFlag,
+			run: withConversation(func(i *invocation, conversation client.Conversation) error {
+				return i.confirmChange(i.SetPinned(conversation.ID, !i.getBool("undo")), "Saved.")
+			}),
+		},
+		action{
+			use: "timer NAME DURATION", short: "Propose or agree to disappearing messages", example: "chat timer steward 24h\nchat timer steward off", addFlags: addWaitFlag,
+			run: withConversation(func(i *invocation, conversation client.Conversation) error {
+				timer, err := parseDuration(i.arguments[1])
+				if err != nil {
+					return err
+				}
+				return i.confirmSent(i.SetTimer(conversation.ID, timer), "Saved. Messages disappear only while both of you have set the same timer.")
+			}),
+		},
+		action{
+			use: "names NAME", short: "List received names and request notes, with the IDs that report them", example: "chat names steward",
+			run: withConversation(func(i *invocation, conversation client.Conversation) error {
+				return i.printMessages(i.ListNames(conversation.ID))
+			}),
+		},
+		action{
+			use: "delete NAME", short: "Erase a conversation, its keys and its evidence", example: "chat delete steward",
+			run: withConversation(func(i *invocation, conversation client.Conversation) error {
+				return i.confirmChange(i.DeleteConversation(conversation.ID), "Deleted.")
+			}),
+		},
+	)
+}
+
+// withConversation resolves an action's first argument, a name or an ID.
+func withConversation(run func(*invocation, client.Conversation) error) func(*invocation) error {
+	return func(i *invocation) error {
+		conversation, err := i.FindConversation(i.arguments[0])
+		if err != nil {
+			return fmt.Errorf("%w\n'hush chat list' shows your conversations", err)
+		}
+		return run(i, conversation)
+	}
+}
+
+// withSyncedConversation is withConversation after a sync.
+func withSyncedConversation(run func(*invocation, client.Conversation) error) func(*invocation) error {
+	return func(i *invocation) error {
+		if err := i.syncUnlessOffline(); err != nil {
+			return err
+		}
+		return withConversation(run)(i)
+	}
+}
+
+func formatConversationName(conversation client.Conversation) string {
+	return safetext.Escape(cmp.Or(conversation.Name, conversation.DisplayName, conversation.ID))
+}
+
+func listConversations(i *invocation) error {
+	if err := i.syncUnlessOffline(); err != nil {
+		return err
+	}
+	conversations, err := i.ListConversations()
+	if err != nil {
+		return err
+	}
+	return cli.PrintTable(i.command, conversations, "NAME\tUNREAD\tSTATE\tTIMER\tWITH", func(conversation client.Conversation) []any {
+		participants := conversation.Member
+		if conversation.IsGroup {
+			participants = fmt.Sprintf("group of %d", conversation.MemberCount)
+		}
+		return []any{formatConversationName(conversation), conversation.UnreadCount, conversation.State, formatTimer(conversation), participants}
+	})
+}
+
+func formatTimer(conversation client.Conversation) string {
+	formatSeconds := func(seconds uint32) string {
+		if seconds == 0 {
+			return "off"
+		}
+		return (time.Duration(seconds) * time.Second).String()
+	}
+	own, peer := formatSeconds(conversation.OwnTimerSeconds), formatSeconds(conversation.PeerTimerSeconds)
+	if own == peer {
+		return own
+	}
+	return fmt.Sprintf("off (you: %s, they: %s)", own, peer)
+}

@@ -1,0 +1,168 @@
+package membercli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/mdp/qrterminal/v3"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
+)
+
+func newContactCommand() *cobra.Command {
+	return newParentCommand("contact", "Exchange links, answer requests, verify and block members",
+		action{
+			use: "link", short: "Print a link with which others can ask to be your contact", example: "contact link --single-use --qr", addFlags: addLinkFlags,
+			run: func(i *invocation) error { return createLink(i, client.Conversation{}) },
+		},
+		action{use: "links", short: "List your contact links and group links", example: "contact links", run: listLinks},
+		action{
+			use: "revoke ID", short: "Revoke a link; existing contacts stay", example: "contact revoke \"$LINK_ID\"",
+			run: func(i *invocation) error { return i.confirmChange(i.RevokeLink(i.arguments[0]), "Revoked.") },
+		},
+		action{
+			use: "add LINK", short: "Send a contact request", example: "contact add \"$LINK\" --name steward --wait", addFlags: addRequestFlags,
+			run: func(i *invocation) error { return sendRequest(i, i.AddContact) },
+		},
+		action{
+			use: "requests", short: "List unanswered contact requests", example: "contact requests", addFlags: addOfflineFlag,
+			run: func(i *invocation) error { return listRequests(i, client.Conversation{}) },
+		},
+		action{
+			use: "accept ID", short: "Accept a contact request", example: "contact accept \"$REQUEST_ID\" --name tenant --wait", addFlags: addLocalNameFlags,
+			run: func(i *invocation) error {
+				conversation, err := i.AcceptRequest(i.arguments[0], i.getString("name"))
+				return confirmConversation(i, conversation, err, "Accepted")
+			},
+		},
+		newDeclineAction("contact"),
+		action{
+			use: "safety-number NAME", short: "Show the number to compare with a contact", example: "contact safety-number steward",
+			run: withConversation(func(i *invocation, contact client.Conversation) error {
+				number, err := i.GetSafetyNumber(contact.ID)
+				if err != nil {
+					return err
+				}
+				return i.printLine(map[string]any{"safety_number": number, "is_verified": contact.IsVerified},
+					"%s\nCompare it in person. If both of you see the same number, run 'hush contact verify'.", number)
+			}),
+		},
+		action{
+			use: "verify NAME", short: "Record that your safety numbers match", example: "contact verify steward", addFlags: addUndoFlag,
+			run: withConversation(func(i *invocation, contact client.Conversation) error {
+				return i.confirmChange(i.SetVerified(contact.ID, !i.getBool("undo")), "Saved.")
+			}),
+		},
+		action{
+			use: "block NAME|FINGERPRINT", short: "Ignore a member everywhere; they are not told", example: "contact block steward\ncontact block steward --undo", addFlags: addUndoFlag,
+			run: func(i *invocation) error {
+				return i.confirmChange(i.SetBlocked(i.resolveMember(i.arguments[0]), !i.getBool("undo")), "Saved.")
+			},
+		},
+		action{
+			use: "blocked", short: "List blocked members", example: "contact blocked",
+			run: func(i *invocation) error {
+				members, err := i.ListBlocked()
+				if err != nil {
+					return err
+				}
+				return cli.PrintTable(i.command, members, "MEMBER", func(member string) []any { return []any{member} })
+			},
+		},
+	)
+}
+
+func newDeclineAction(parentName string) action {
+	return action{
+		use: "decline ID", short: "Discard a request; the requester is not told", example: parentName + " decline \"$REQUEST_ID\"",
+		run: func(i *invocation) error { return i.confirmChange(i.DeclineRequest(i.arguments[0]), "Declined.") },
+	}
+}
+
+// resolveMember returns the fingerprint of the named contact, or else its argument.
+func (i *invocation) resolveMember(nameOrFingerprint string) string {
+	// Only the local name counts: a contact could choose another member's fingerprint as a display name.
+	contact, err := i.FindConversation(nameOrFingerprint)
+	if err == nil && !contact.IsGroup && strings.EqualFold(contact.Name, strings.TrimSpace(nameOrFingerprint)) {
+		return contact.Member
+	}
+	return nameOrFingerprint
+}
+
+func addLinkFlags(flags *pflag.FlagSet) {
+	flags.Bool("single-use", false, "revoke the link at its first request")
+	flags.String("label", "", "a description that only you see")
+	flags.Bool("qr", false, "also print a QR code")
+}
+
+func addLocalNameFlags(flags *pflag.FlagSet) {
+	flags.String("name", "", "the local name for this conversation, which only you see")
+	addWaitFlag(flags)
+}
+
+func addRequestFlags(flags *pflag.FlagSet) {
+	flags.String("note", "", "a note to send with the request")
+	addLocalNameFlags(flags)
+}
+
+// createLink prints a link to group, or a contact link if group is the zero value.
+func createLink(i *invocation, group client.Conversation) error {
+	link, err := i.CreateLink(client.LinkOptions{GroupID: group.ID, Label: i.getString("label"), IsSingleUse: i.getBool("single-use")})
+	if err != nil {
+		return err
+	}
+	return cli.Print(i.command, link, func(output io.Writer) {
+		if i.getBool("qr") {
+			// Upper case selects the QR code's denser alphanumeric mode.
+			qrterminal.GenerateHalfBlock(strings.ToUpper(link.Code), qrterminal.L, output)
+		}
+		fmt.Fprintln(output, link.Code)
+	})
+}
+
+func listLinks(i *invocation) error {
+	links, err := i.ListLinks()
+	if err != nil {
+		return err
+	}
+	return cli.PrintTable(i.command, links, "ID\tCREATED\tFOR GROUP\tSINGLE USE\tREQUESTS\tLABEL", func(link client.Link) []any {
+		return []any{link.ID, cli.FormatTime(link.CreatedAt), link.GroupID != "", link.IsSingleUse, link.RequestCount, link.Label}
+	})
+}
+
+func sendRequest(i *invocation, send func(link, localName, note string) (client.Conversation, error)) error {
+	conversation, err := send(i.arguments[0], i.getString("name"), i.getString("note"))
+	return confirmConversation(i, conversation, err, "Requested")
+}
+
+func confirmConversation(i *invocation, conversation client.Conversation, err error, verb string) error {
+	if err == nil {
+		err = i.sendQueued(i.Flush)
+	}
+	if err != nil {
+		return err
+	}
+	return i.printLine(conversation, "%s: %s", verb, formatConversationName(conversation))
+}
+
+// listRequests prints the requests to join group, or the contact requests if group is the zero value.
+func listRequests(i *invocation, group client.Conversation) error {
+	if err := i.syncUnlessOffline(); err != nil {
+		return err
+	}
+	requests, err := i.ListRequests()
+	if err != nil {
+		return err
+	}
+	requests = slices.DeleteFunc(requests, func(request client.Request) bool {
+		return request.IsGroup != (group.ID != "") || request.IsGroup && request.ConversationID != group.ID
+	})
+	return cli.PrintTable(i.command, requests, "ID\tMEMBER\tNAME\tNOTE", func(request client.Request) []any {
+		return []any{request.ID, request.Member, request.Name, request.Note}
+	})
+}

@@ -1,0 +1,89 @@
+package membercli
+
+import (
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
+)
+
+func newGroupCommand() *cobra.Command {
+	addToggleFlags := func(flags *pflag.FlagSet) {
+		addWaitFlag(flags)
+		addUndoFlag(flags)
+	}
+	return newParentCommand("group", "Create, join and administer groups; post with 'hush send'",
+		action{
+			use: "create NAME", short: "Create a group, with you as its admin", example: "group create \"Building 4\"",
+			run: func(i *invocation) error {
+				group, err := i.CreateGroup(i.arguments[0])
+				if err != nil {
+					return err
+				}
+				return i.printLine(group, "Created %s. Invite members with 'hush group link'.", formatConversationName(group))
+			},
+		},
+		action{
+			use: "link GROUP", short: "Print a link with which others can ask to join", example: "group link \"Building 4\" --qr",
+			addFlags: addLinkFlags, run: withConversation(createLink),
+		},
+		action{
+			use: "join LINK", short: "Ask to join a group", example: "group join \"$LINK\" --name building --wait", addFlags: addRequestFlags,
+			run: func(i *invocation) error { return sendRequest(i, i.JoinGroup) },
+		},
+		action{
+			use: "requests GROUP", short: "List unanswered requests to join", example: "group requests \"Building 4\"",
+			addFlags: addOfflineFlag, run: withConversation(listRequests),
+		},
+		action{
+			use: "accept ID", short: "Add a requester to the group", example: "group accept \"$REQUEST_ID\" --wait", addFlags: addWaitFlag,
+			run: func(i *invocation) error {
+				group, err := i.AcceptRequest(i.arguments[0], "")
+				return confirmConversation(i, group, err, "Accepted into")
+			},
+		},
+		newDeclineAction("group"),
+		action{use: "members GROUP", short: "List a group's members", example: "group members \"Building 4\"", addFlags: addOfflineFlag, run: withSyncedConversation(listGroupMembers)},
+		action{
+			use: "remove GROUP MEMBER", short: "Remove a member and change the group's key", example: "group remove \"Building 4\" \"$FINGERPRINT\" --wait", addFlags: addWaitFlag,
+			run: withConversation(func(i *invocation, group client.Conversation) error {
+				return i.confirmSent(i.RemoveGroupMember(group.ID, i.resolveMember(i.arguments[1])), "Removed.")
+			}),
+		},
+		action{
+			use: "admin GROUP MEMBER", short: "Make a member an admin", example: "group admin \"Building 4\" \"$FINGERPRINT\"", addFlags: addToggleFlags,
+			run: withConversation(func(i *invocation, group client.Conversation) error {
+				return i.confirmSent(i.SetGroupAdmin(group.ID, i.resolveMember(i.arguments[1]), !i.getBool("undo")), "Saved.")
+			}),
+		},
+		action{
+			use: "announce-only GROUP", short: "Let only admins post", example: "group announce-only \"Building 4\"", addFlags: addToggleFlags,
+			run: withConversation(func(i *invocation, group client.Conversation) error {
+				return i.confirmSent(i.SetAnnouncementOnly(group.ID, !i.getBool("undo")), "Saved.")
+			}),
+		},
+		action{
+			use: "rename GROUP NAME", short: "Change the name that all members see", example: "group rename \"Building 4\" \"Buildings 4 and 5\"", addFlags: addWaitFlag,
+			run: withConversation(func(i *invocation, group client.Conversation) error {
+				return i.confirmSent(i.RenameGroup(group.ID, i.arguments[1]), "Renamed.")
+			}),
+		},
+		action{
+			use: "leave GROUP", short: "Leave a group; its history stays", example: "group leave \"Building 4\" --wait", addFlags: addWaitFlag,
+			run: withConversation(func(i *invocation, group client.Conversation) error {
+				return i.confirmSent(i.LeaveGroup(group.ID), "Left.")
+			}),
+		},
+	)
+}
+
+func listGroupMembers(i *invocation, group client.Conversation) error {
+	members, err := i.ListGroupMembers(group.ID)
+	if err != nil {
+		return err
+	}
+	return cli.PrintTable(i.command, members, "MEMBER\tADMIN\tNAME", func(member client.GroupMember) []any {
+		return []any{member.Member, member.IsAdmin, member.DisplayName}
+	})
+}

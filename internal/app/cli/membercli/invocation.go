@@ -1,0 +1,137 @@
+package membercli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
+)
+
+// oneShotSendTimeout bounds how long a command without --wait stays online to send.
+const oneShotSendTimeout = 10 * time.Second
+
+const queueHint = "whatever was queued is kept, and is sent the next time this profile is online ('hush run')"
+
+// invocation is one run of an action.
+type invocation struct {
+	*client.Client
+	// ctx ends at the command's --timeout.
+	ctx       context.Context
+	command   *cobra.Command
+	arguments []string
+	caller    caller
+	// goOnline starts the client, once. It is nil if the client runs already.
+	goOnline func()
+}
+
+// caller is what an action needs from the user's own process.
+type caller struct {
+	Input            string
+	WorkingDirectory string
+}
+
+func (i *invocation) runOneShot(run func(*invocation) error) error {
+	var online sync.WaitGroup
+	defer online.Wait()
+	ctx, cancel := context.WithCancelCause(i.command.Context())
+	defer cancel(nil)
+	i.goOnline = sync.OnceFunc(func() { online.Go(func() { cancel(i.Run(ctx)) }) })
+	defer cli.ExplainWait(func() string { return i.GetStatus().Cause })()
+	return i.runWithTimeout(ctx, run)
+}
+
+func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) error) error {
+	var cancel context.CancelFunc
+	i.ctx, cancel = context.WithTimeout(ctx, getTimeout(i.command))
+	defer cancel()
+	switch err := run(i); {
+	case errors.Is(err, context.DeadlineExceeded):
+		status := i.GetStatus()
+		return fmt.Errorf("timed out after %v; the connection is %s\n%s",
+			getTimeout(i.command), strings.TrimSuffix(status.State+": "+status.Cause, ": "), queueHint)
+	case errors.Is(err, context.Canceled) && ctx.Err() != nil:
+		return fmt.Errorf("%w\n%s", context.Cause(ctx), queueHint)
+	default:
+		return err
+	}
+}
+
+// connectClient makes sure that the client runs, and returns the context in which to wait for it.
+func (i *invocation) connectClient() context.Context {
+	if i.goOnline != nil {
+		i.goOnline()
+	}
+	return i.ctx
+}
+
+// syncUnlessOffline reads what has arrived. The command needs addOfflineFlag.
+func (i *invocation) syncUnlessOffline() error {
+	if i.getBool("offline") {
+		return nil
+	}
+	return i.Sync(i.connectClient())
+}
+
+// sendQueued calls waitSent if the command was given --wait. Otherwise a running client sends in
+// its own time, and a one-shot command makes one brief attempt. The command needs addWaitFlag.
+func (i *invocation) sendQueued(waitSent func(context.Context) error) error {
+	if i.getBool("wait") {
+		return waitSent(i.connectClient())
+	}
+	if i.goOnline == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(i.connectClient(), oneShotSendTimeout)
+	defer cancel()
+	err := i.Flush(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		i.command.PrintErrln("Not sent yet. It is queued for the next time this profile is online ('hush run').")
+		return nil
+	}
+	return err
+}
+
+// printLine prints value as JSON, or else one formatted line.
+func (i *invocation) printLine(value any, format string, arguments ...any) error {
+	return cli.Print(i.command, value, func(output io.Writer) { fmt.Fprintf(output, format+"\n", arguments...) })
+}
+
+// confirmChange returns err, or else prints message.
+func (i *invocation) confirmChange(err error, message string) error {
+	if err != nil {
+		return err
+	}
+	return i.printLine(map[string]bool{"ok": true}, "%s", message)
+}
+
+// confirmSent is confirmChange for a change that others must be told of.
+func (i *invocation) confirmSent(err error, message string) error {
+	if err != nil {
+		return err
+	}
+	return i.confirmChange(i.sendQueued(i.Flush), message)
+}
+
+func (i *invocation) resolvePath(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(i.caller.WorkingDirectory, path)
+}
+
+func (i *invocation) getBool(flagName string) bool {
+	return i.getString(flagName) == "true"
+}
+
+func (i *invocation) getString(flagName string) string {
+	return i.command.Flag(flagName).Value.String()
+}

@@ -1,0 +1,164 @@
+package membercli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/safetext"
+)
+
+const textIndent = "    "
+
+func newSendCommand() *cobra.Command {
+	return action{
+		use:     "send NAME TEXT",
+		short:   "Send a message to a contact or a group; TEXT - reads standard input",
+		example: "send steward \"Meeting at 7\" --wait\nsend steward - < minutes.txt",
+		addFlags: func(flags *pflag.FlagSet) {
+			addWaitFlag(flags)
+			flags.String("reply-to", "", "`ID` of the message that this one answers")
+		},
+		readInput: func(command *cobra.Command, arguments []string) (string, error) {
+			if arguments[1] != "-" {
+				return arguments[1], nil
+			}
+			text, err := io.ReadAll(io.LimitReader(command.InOrStdin(), client.MaxTextSize+1))
+			if len(text) > client.MaxTextSize {
+				return "", fmt.Errorf("standard input exceeds the limit of %d bytes: split it into several messages", client.MaxTextSize)
+			}
+			return string(text), err
+		},
+		run: withConversation(func(i *invocation, conversation client.Conversation) error {
+			if conversation.IsGroup && !conversation.CanSend { // An acceptance or a new role may be waiting.
+				if err := i.Sync(i.connectClient()); err != nil {
+					return err
+				}
+			}
+			return i.deliverMessage(i.SendReply(conversation.ID, i.caller.Input, i.getString("reply-to")))
+		}),
+	}.buildCommand()
+}
+
+func (i *invocation) deliverMessage(message client.Message, err error) error {
+	if err != nil {
+		return err
+	}
+	if err := i.sendQueued(func(ctx context.Context) error {
+		_, err := i.WaitMessage(ctx, message.ID)
+		return err
+	}); err != nil {
+		return err
+	}
+	if message, err = i.GetMessage(message.ID); err != nil {
+		return err
+	}
+	if err := i.printLine(message, "%s %s", message.State, message.ID); err != nil || message.State != client.MessageFailed {
+		return err
+	}
+	return fmt.Errorf("the message failed, and the recipient will not see it: run 'hush message retry %s'", message.ID)
+}
+
+func newReadCommand() *cobra.Command {
+	return action{
+		use:     "read NAME",
+		short:   "Fetch new messages, print a conversation, and mark it read",
+		example: "read steward --last 20",
+		addFlags: func(flags *pflag.FlagSet) {
+			addOfflineFlag(flags)
+			flags.Int("last", 0, "print only the newest `N` messages")
+		},
+		run: withSyncedConversation(readConversation),
+	}.buildCommand()
+}
+
+func readConversation(i *invocation, conversation client.Conversation) error {
+	notices, err := i.ListNotices()
+	if err != nil {
+		return err
+	}
+	writeNotices(i.command.ErrOrStderr(), notices)
+	limit, _ := i.command.Flags().GetInt("last")
+	messages, err := i.ListMessages(conversation.ID, client.Page{Limit: limit})
+	// Marking starts disappearing-message timers, so it must not cover a message that was not printed.
+	if err := i.printMessages(messages, err); err != nil || len(messages) == 0 || countUnread(messages) < conversation.UnreadCount {
+		return err
+	}
+	return i.MarkRead(conversation.ID, messages[len(messages)-1].ID)
+}
+
+func countUnread(messages []client.Message) (count int) {
+	for _, message := range messages {
+		if message.IsUnread {
+			count++
+		}
+	}
+	return count
+}
+
+func newMessageCommand() *cobra.Command {
+	return newParentCommand("message", "Search, retry and delete messages",
+		action{
+			use: "search QUERY [NAME]", short: "Search your stored messages, newest first", example: "message search rent\nmessage search rent steward",
+			addFlags: func(flags *pflag.FlagSet) { flags.Int("limit", 100, "the most messages to print; 0 means all") },
+			run:      searchMessages,
+		},
+		action{
+			use: "retry ID", short: "Send a failed message again", example: "message retry \"$MESSAGE_ID\" --wait", addFlags: addWaitFlag,
+			run: func(i *invocation) error { return i.deliverMessage(i.RetryMessage(i.arguments[0])) },
+		},
+		action{
+			use: "delete ID", short: "Erase a message and its evidence from this profile", example: "message delete \"$MESSAGE_ID\"",
+			run: func(i *invocation) error { return i.confirmChange(i.DeleteMessage(i.arguments[0]), "Deleted.") },
+		},
+	)
+}
+
+func searchMessages(i *invocation) (err error) {
+	var conversation client.Conversation
+	if len(i.arguments) > 1 {
+		if conversation, err = i.FindConversation(i.arguments[1]); err != nil {
+			return err
+		}
+	}
+	limit, _ := i.command.Flags().GetInt("limit")
+	return i.printMessages(i.SearchMessages(conversation.ID, i.arguments[0], limit))
+}
+
+// printMessages returns err, or else prints each message as a heading and its indented text.
+type messageView struct {
+	client.Message
+	// TextBase64 is set if Text is invalid UTF-8, which a JSON string cannot hold.
+	TextBase64 []byte `json:"text_base64,omitempty"`
+}
+
+func (i *invocation) printMessages(messages []client.Message, err error) error {
+	if err != nil {
+		return err
+	}
+	views := make([]messageView, len(messages))
+	for index, message := range messages {
+		if views[index].Message = message; !utf8.ValidString(message.Text) {
+			views[index].TextBase64 = []byte(message.Text)
+		}
+	}
+	return cli.Print(i.command, views, func(output io.Writer) {
+		for _, message := range messages {
+			author := "from " + safetext.Escape(cmp.Or(message.SenderName, message.Sender))
+			if message.Direction == client.Outgoing {
+				author = fmt.Sprintf("you (%s)", message.State)
+			}
+			if message.ReplyTo != "" {
+				author = "reply to " + message.ReplyTo + "  " + author
+			}
+			fmt.Fprintf(output, "%s  %s  %s\n%s%s\n", cli.FormatTime(message.Time), message.ID, author, textIndent, safetext.EscapeLines(message.Text, textIndent))
+		}
+	})
+}

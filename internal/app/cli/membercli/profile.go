@@ -1,0 +1,202 @@
+package membercli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/safetext"
+	"hushmarket.example/hush/internal/base/durable"
+)
+
+const backupPassphraseVariable = "HUSH_BACKUP_PASSPHRASE"
+
+var noticeTexts = map[client.NoticeKind]string{
+	client.NoticeMissedMessages: "You were offline for longer than messages are kept. Unread messages from before this time are lost.",
+	client.NoticeUndecryptable:  "A contact's message could not be decrypted after a restore. Ask them to send it again.",
+	client.NoticeWarning:        "A moderator warned you.",
+}
+
+func getHome(command *cobra.Command) (string, error) {
+	if home := cmp.Or(command.Flag("home").Value.String(), os.Getenv("HUSH_HOME")); home != "" {
+		return filepath.Abs(home)
+	}
+	configDirectory, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("%w: pass --home", err)
+	}
+	return filepath.Join(configDirectory, "hush"), nil
+}
+
+func readProfileOptions(home string) (client.Options, error) {
+	if !client.HasProfile(home) {
+		return client.Options{}, fmt.Errorf("%s holds no profile: run 'hush join CODE --name NAME', or pass --home", home)
+	}
+	passphrase, err := cli.ReadPassphrase(passphraseVariable, "Passphrase", false)
+	return client.Options{Directory: home, Passphrase: passphrase}, err
+}
+
+func openProfile(options client.Options) (*client.Client, error) {
+	member, err := client.Open(options)
+	if errors.Is(err, client.ErrWrongPassphrase) && options.Passphrase == os.Getenv(passphraseVariable) {
+		err = fmt.Errorf("%w\ncorrect %s, or unset it to get a prompt", err, passphraseVariable)
+	} else if errors.Is(err, client.ErrNoProfile) {
+		err = fmt.Errorf("%w: run 'hush join CODE --name NAME'", err)
+	}
+	return member, err
+}
+
+// createProfile asks for a new passphrase, calls create, and prints the profile.
+func createProfile(command *cobra.Command, create func(client.Options) (*client.Client, error)) error {
+	home, err := getHome(command)
+	if err != nil {
+		return err
+	}
+	passphrase, err := cli.ReadPassphrase(passphraseVariable, "Choose a passphrase for this profile", true)
+	if err != nil {
+		return err
+	}
+	member, err := create(client.Options{Directory: home, Passphrase: passphrase})
+	if err != nil {
+		return err
+	}
+	profile := member.GetProfile()
+	return errors.Join(member.Close(), cli.Print(command, profile, func(output io.Writer) {
+		fmt.Fprintf(output, "You are %s, member %s.\nNext: 'hush ui' serves your page, and 'hush contact link' prints a link to give to others.\n",
+			safetext.Escape(profile.Name), profile.Member)
+	}))
+}
+
+func newJoinCommand() *cobra.Command {
+	var name string
+	command := &cobra.Command{
+		Use:     "join CODE",
+		Short:   "Create a profile from an invite code",
+		Example: "  hush join \"$CODE\" --name Organizer",
+		Args:    cobra.MinimumNArgs(1), // The shell splits a code that was pasted with spaces.
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return createProfile(command, func(options client.Options) (*client.Client, error) {
+				ctx, cancel := context.WithTimeout(command.Context(), getTimeout(command))
+				defer cancel()
+				defer cli.ExplainWait(func() string { return "the network has not answered" })()
+				member, err := client.Join(ctx, options, strings.Join(arguments, ""), name)
+				if errors.Is(err, client.ErrExists) {
+					err = fmt.Errorf("%w\npass --home with another directory for a second profile", err)
+				} else if errors.Is(err, client.ErrWrongPassphrase) {
+					err = fmt.Errorf("%w\nan earlier join set this directory's passphrase: use it, or pass --home with another directory", err)
+				}
+				return member, err
+			})
+		},
+	}
+	command.Flags().StringVar(&name, "name", "", "the display name that your contacts see")
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	cli.AddJSONFlag(command)
+	addTimeoutFlag(command)
+	return command
+}
+
+func newProfileCommand() *cobra.Command {
+	command := newParentCommand("profile", "Show, rename, back up or restore your profile",
+		action{use: "show", short: "Show your fingerprint, the connection and any notices", example: "profile show", run: showProfile},
+		action{
+			use: "rename NAME", short: "Change the display name that others see", example: "profile rename Steward", addFlags: addWaitFlag,
+			run: func(i *invocation) error { return i.confirmSent(i.SetDisplayName(i.arguments[0]), "Renamed.") },
+		},
+		action{
+			use: "dismiss NOTICE", short: "Dismiss a notice", example: "profile dismiss \"$NOTICE_ID\"",
+			run: func(i *invocation) error { return i.confirmChange(i.DismissNotice(i.arguments[0]), "Dismissed.") },
+		},
+		action{use: "boost DURATION", short: "Make the running client send and read faster for a fixed time", example: "profile boost 1m", run: boostClient},
+		action{
+			use: "backup FILE", short: "Write an encrypted backup (passphrase: prompt or " + backupPassphraseVariable + ")", example: "profile backup hush.backup",
+			readInput: func(*cobra.Command, []string) (string, error) {
+				return cli.ReadPassphrase(backupPassphraseVariable, "Choose a passphrase for the backup", true)
+			},
+			run: writeBackup,
+		},
+	)
+	restore := &cobra.Command{
+		Use: "restore FILE", Short: "Create a profile from a backup", Example: "  hush profile restore hush.backup",
+		Args: cobra.ExactArgs(1), RunE: restoreBackup,
+	}
+	cli.AddJSONFlag(restore)
+	command.AddCommand(restore)
+	return command
+}
+
+func showProfile(i *invocation) error {
+	notices, err := i.ListNotices()
+	if err != nil {
+		return err
+	}
+	view := struct {
+		client.Profile
+		Status  client.Status   `json:"status"`
+		Notices []client.Notice `json:"notices,omitempty"`
+	}{i.GetProfile(), i.GetStatus(), notices}
+	return cli.Print(i.command, view, func(output io.Writer) {
+		fmt.Fprintf(output, "Name\t%s\nMember\t%s\nConnection\t%s\nUnsent\t%d\n", safetext.Escape(view.Name), view.Member, view.Status.State, view.Status.OutboxSize)
+		writeNotices(output, notices)
+	})
+}
+
+func writeNotices(output io.Writer, notices []client.Notice) {
+	for _, notice := range notices {
+		fmt.Fprintf(output, "Notice, %s: %s ('hush profile dismiss %s')\n", cli.FormatTime(notice.Time), noticeTexts[notice.Kind], notice.ID)
+	}
+}
+
+func boostClient(i *invocation) error {
+	if i.goOnline != nil {
+		return errors.New("this profile has no running client: start 'hush run' or 'hush ui' first")
+	}
+	duration, err := parseDuration(i.arguments[0])
+	if err == nil {
+		i.Boost(duration)
+	}
+	return i.confirmChange(err, "Boosted. The entry server can tell that you probably have much to send or read now, but not with whom.")
+}
+
+func parseDuration(text string) (time.Duration, error) {
+	text = strings.ToLower(strings.TrimSpace(text))
+	duration, err := time.ParseDuration(text)
+	if text != "off" && (err != nil || duration < 0) {
+		return 0, fmt.Errorf("%q is not a duration: expected a value such as 90s, 15m, 24h or off", text)
+	}
+	return duration, nil
+}
+
+func writeBackup(i *invocation) error {
+	var backup bytes.Buffer
+	if err := i.WriteBackup(&backup, i.caller.Input); err != nil {
+		return err
+	}
+	return i.confirmChange(durable.WriteFile(i.resolvePath(i.arguments[0]), backup.Bytes()), "Backup written.")
+}
+
+func restoreBackup(command *cobra.Command, arguments []string) error {
+	backup, err := os.Open(arguments[0])
+	if err != nil {
+		return err
+	}
+	defer backup.Close()
+	passphrase, err := cli.ReadPassphrase(backupPassphraseVariable, "Passphrase of the backup", false)
+	if err != nil {
+		return err
+	}
+	return createProfile(command, func(options client.Options) (*client.Client, error) {
+		return client.Restore(options, backup, passphrase)
+	})
+}

@@ -1,0 +1,107 @@
+package membercli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/safetext"
+	"hushmarket.example/hush/internal/base/durable"
+)
+
+func newReportCommand() *cobra.Command {
+	command := action{
+		use:     "report ID",
+		short:   "Report a message, name or request to the moderators, anonymously",
+		example: "report \"$MESSAGE_ID\" --preview\nreport \"$MESSAGE_ID\" --category threat --block --wait",
+		addFlags: func(flags *pflag.FlagSet) {
+			addWaitFlag(flags)
+			flags.String("category", string(client.CategoryOther), "threat, harassment, spam or other")
+			flags.Bool("block", false, "also block the sender")
+			flags.Bool("preview", false, "show what a moderator would see, and send nothing")
+			flags.String("export", "", "write the report to `FILE`, and send nothing")
+			flags.String("proof", "", "write the signed proof of an earlier report's submission and answer to `FILE`")
+		},
+		run: reportMessage,
+	}.buildCommand()
+	command.MarkFlagsMutuallyExclusive("preview", "export", "proof", "wait")
+	command.MarkFlagsMutuallyExclusive("preview", "export", "proof", "block")
+	return command
+}
+
+func reportMessage(i *invocation) error {
+	messageID := i.arguments[0]
+	if i.command.Flags().Changed("export") {
+		encoded, err := i.ExportReport(messageID)
+		return i.writeEvidence(i.getString("export"), encoded, err)
+	}
+	if i.command.Flags().Changed("proof") {
+		proof, err := i.GetReportProof(messageID)
+		if err != nil {
+			return err
+		}
+		encoded, err := json.Marshal(proof)
+		return i.writeEvidence(i.getString("proof"), encoded, err)
+	}
+	preview, err := i.PreviewReport(messageID)
+	if err != nil {
+		return err
+	}
+	if i.getBool("preview") {
+		return i.printLine(preview, "A moderator would see only this, and not who reported it:\nSender\t%s\nSent\t%s\nKind\t%s\n%s%s\nYou can report it until %s.",
+			preview.Sender, cli.FormatTime(preview.Time), preview.Kind, textIndent,
+			safetext.EscapeLines(strings.TrimPrefix(preview.Name+"\n"+preview.Text, "\n"), textIndent), cli.FormatTime(preview.ReportableUntil))
+	}
+	report, err := i.SubmitReport(messageID, client.Category(strings.ToLower(strings.TrimSpace(i.getString("category")))))
+	if err == nil && i.getBool("block") {
+		err = i.SetBlocked(preview.Sender, true)
+	}
+	if err == nil {
+		err = i.sendQueued(func(ctx context.Context) error {
+			_, err := i.WaitVerdict(ctx, report.ID)
+			return err
+		})
+	}
+	if err == nil {
+		report, err = i.GetReport(report.ID)
+	}
+	if err != nil {
+		return err
+	}
+	return i.printLine(report, "Report %s. Follow it with 'hush reports'.", report.State)
+}
+
+func (i *invocation) writeEvidence(path string, encoded []byte, err error) error {
+	if err != nil {
+		return err
+	}
+	return i.confirmChange(durable.WriteFile(i.resolvePath(path), encoded), "Written. The file holds the message's text, unencrypted.")
+}
+
+func newReportsCommand() *cobra.Command {
+	return action{use: "reports", short: "Show the status of your reports", example: "reports", addFlags: addOfflineFlag, run: listReports}.buildCommand()
+}
+
+func listReports(i *invocation) error {
+	if !i.getBool("offline") {
+		if err := i.RefreshReports(i.connectClient()); err != nil {
+			return err
+		}
+	}
+	reports, err := i.ListReports()
+	for index := 0; err == nil && index < len(reports) && !i.getBool("offline"); index++ {
+		reports[index], err = i.WaitVerdict(i.ctx, reports[index].ID)
+	}
+	if err != nil {
+		return err
+	}
+	return cli.PrintTable(i.command, reports, "ID\tCATEGORY\tSTATE\tDUE\tRESOLUTION", func(report client.Report) []any {
+		return []any{report.ID, report.Category, report.State, cli.FormatTime(report.DueAt), cmp.Or(report.Resolution, "-")}
+	})
+}

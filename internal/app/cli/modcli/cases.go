@@ -1,0 +1,123 @@
+package modcli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/safetext"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+func newQueueCommand() *cobra.Command {
+	type groupView struct {
+		FirstCase       caseView `json:"first_case"`
+		UnresolvedCount uint64   `json:"unresolved_count"`
+		Standing        string   `json:"standing"`
+	}
+	presentGroup := func(group *hushpb.SenderGroup) groupView {
+		return groupView{presentCase(group.FirstCase), group.UnresolvedCount, formatStanding(group.Standing)}
+	}
+	return addLimitFlag(newConsoleCommand("queue", "List each reported sender once, most urgent first", "queue --limit 20", func(i invocation) error {
+		groups, err := collectPages(i, presentGroup, func(page *hushpb.Page) ([]*hushpb.SenderGroup, []byte, error) {
+			response, err := i.ListQueue(i.ctx, page)
+			return response.GetGroups(), response.GetNextPageToken(), err
+		})
+		if err != nil {
+			return err
+		}
+		return cli.PrintTable(i.command, groups, "SENDER\tCASES\tMOST URGENT\tSTATE\tCATEGORY\tDUE\tTEXT", func(group groupView) []any {
+			first := group.FirstCase
+			return []any{first.formatSender(), group.UnresolvedCount, first.ID, first.State, first.Category, cli.FormatTime(first.DueAt), first.formatExcerpt()}
+		})
+	}))
+}
+
+func newCasesCommand() *cobra.Command {
+	var stateName, sender string
+	request := new(hushpb.ListCasesRequest)
+	command := newConsoleCommand("cases", "List or search cases", "cases --overdue\ncases --state closed --search eviction", func(i invocation) error {
+		request.State = hushpb.CaseState(hushpb.CaseState_value[caseStatePrefix+strings.ToUpper(strings.TrimSpace(stateName))])
+		if stateName != "" && request.State == hushpb.CaseState_CASE_STATE_UNSPECIFIED {
+			return fmt.Errorf("--state is %q, expected open, escalated or closed", stateName)
+		}
+		if i.command.Flags().Changed("sender") {
+			request.Sender = &sender
+		}
+		cases, err := collectPages(i, presentCase, func(page *hushpb.Page) ([]*hushpb.Case, []byte, error) {
+			request.Page = page
+			response, err := i.ListCases(i.ctx, request)
+			return response.GetCases(), response.GetNextPageToken(), err
+		})
+		if err != nil {
+			return err
+		}
+		return cli.PrintTable(i.command, cases, "ID\tSTATE\tCATEGORY\tDUE\tSENDER\tTEXT", func(view caseView) []any {
+			return []any{view.ID, cmp.Or(view.Resolution, view.State), view.Category, cli.FormatTime(view.DueAt), view.formatSender(), view.formatExcerpt()}
+		})
+	})
+	command.Flags().StringVar(&stateName, "state", "", "open, escalated or closed")
+	command.Flags().StringVar(&sender, "sender", "", "only cases against this `fingerprint`")
+	command.Flags().BoolVar(&request.Overdue, "overdue", false, "only unresolved cases past their due date")
+	command.Flags().StringVar(&request.Query, "search", "", "part of the text, or the start of a case ID or fingerprint")
+	return addLimitFlag(command)
+}
+
+func newShowCommand() *cobra.Command {
+	return newConsoleCommand("show CASE", "Show a case: its exact text, five commitments and history", `show "$CASE_ID"`, func(i invocation) error {
+		detail, err := i.GetCase(i.ctx, &hushpb.GetCaseRequest{Id: i.arguments[0]})
+		if err != nil {
+			return err
+		}
+		view := struct {
+			caseView
+			Standing    string           `json:"standing"`
+			Commitments []commitmentView `json:"commitments"`
+			History     []auditView      `json:"history"`
+		}{presentCase(detail.Case), formatStanding(detail.Standing), presentCommitments(detail.Commitments), []auditView{}}
+		for _, entry := range detail.History {
+			view.History = append(view.History, presentAuditEntry(entry))
+		}
+		return cli.Print(i.command, view, func(output io.Writer) {
+			fmt.Fprintf(output, "State\t%s\nCategory\t%s\nReports\t%d\nReported\t%s\nDue\t%s\nStanding\t%s\n", cmp.Or(view.Resolution, view.State),
+				view.Category, view.ReportCount, cli.FormatTime(view.ReportedAt), cli.FormatTime(view.DueAt), view.Standing)
+			for _, entry := range view.History {
+				fmt.Fprintf(output, "Action\t%s by %s, %s  %s\n", entry.Action, entry.Moderator, cli.FormatTime(entry.Time), safetext.Escape(entry.Note))
+			}
+			view.writeEvidence(output, view.Commitments)
+		})
+	})
+}
+
+func newActionCommands() (commands []*cobra.Command) {
+	for _, definition := range []struct {
+		action              hushpb.Action
+		use, short, example string
+	}{
+		{hushpb.Action_ACTION_DISMISS, "dismiss CASE...", "Close cases with no sanction", `dismiss "$CASE_ID" --note "Not abuse"`},
+		{hushpb.Action_ACTION_WARN, "warn [CASE...]", "Close cases and warn their senders", `warn "$CASE_ID"`},
+		{hushpb.Action_ACTION_SUSPEND, "suspend [CASE...]", "Close cases and suspend their senders", "suspend \"$CASE_ID\"\nsuspend --member \"$FINGERPRINT\""},
+		{hushpb.Action_ACTION_REINSTATE, "reinstate FINGERPRINT", "End a member's suspension", `reinstate "$FINGERPRINT"`},
+		{hushpb.Action_ACTION_ESCALATE, "escalate CASE...", "Refer cases to a senior moderator", `escalate "$CASE_ID"`},
+	} {
+		request := &hushpb.TakeActionRequest{Action: definition.action}
+		command := newConsoleCommand(definition.use, definition.short, definition.example, func(i invocation) error {
+			if request.Action == hushpb.Action_ACTION_REINSTATE {
+				request.Member = i.arguments[0]
+			} else {
+				request.CaseIds = i.arguments
+			}
+			return i.confirmChange(i.TakeAction(i.ctx, request))
+		})
+		command.Flags().StringVar(&request.Note, "note", "", "a note for the audit log")
+		if definition.action == hushpb.Action_ACTION_WARN || definition.action == hushpb.Action_ACTION_SUSPEND {
+			command.Flags().StringVar(&request.Member, "member", "", "act on this `fingerprint`, without a case")
+		}
+		commands = append(commands, command)
+	}
+	return commands
+}

@@ -1,0 +1,117 @@
+package modcli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/invite"
+)
+
+const maxProofSize = 4 << 20
+
+func newVerifyCommand() *cobra.Command {
+	return newConsoleCommand("verify FILE", "Verify an exported report, without opening a case", "verify report.bin --dir network", func(i invocation) error {
+		report, err := readFilePrefix(i.arguments[0], franking.MaxReportSize+1)
+		if err != nil {
+			return err
+		}
+		response := &hushpb.VerifyReportResponse{Verdict: uint32(franking.VerdictRejected)}
+		if len(report) <= franking.MaxReportSize {
+			if response, err = i.VerifyReport(i.ctx, &hushpb.VerifyReportRequest{Report: report}); err != nil {
+				return err
+			}
+		}
+		verdict := franking.Verdict(response.Verdict)
+		view := struct {
+			Verdict string `json:"verdict"`
+			messageView
+			Commitments []commitmentView `json:"commitments,omitempty"`
+		}{verdict.String(), presentMessage(response.Message), presentCommitments(response.Commitments)}
+		err = cli.Print(i.command, view, func(output io.Writer) {
+			fmt.Fprintf(output, "Verdict\t%s\n", verdict)
+			if response.Message != nil {
+				view.writeEvidence(output, view.Commitments)
+			}
+		})
+		if err == nil && verdict != franking.VerdictVerified {
+			return fmt.Errorf("the verdict is %s", verdict)
+		}
+		return err
+	})
+}
+
+func newCheckProofCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check-proof FILE",
+		Short: "Check a reporter's proof of submission; needs no credential and no connection",
+		Long: "Check a file from 'hush report ID --proof FILE': when the report was submitted, whether its\n" +
+			"message is genuine, and what moderation answered. It names neither sender nor reporter.\n\n" +
+			"Identify the network with any of its invite codes, even a used or expired one.\n" +
+			"Get that code from someone other than the reporter.",
+		Example: formatExample(`check-proof proof.json --invite "$CODE"`),
+		Args:    cobra.ExactArgs(1),
+		RunE:    checkProof,
+	}
+	command.Flags().String("invite", "", "any invite `code` of the network")
+	cli.AddJSONFlag(command)
+	return command
+}
+
+func getNetworkID(command *cobra.Command) ([32]byte, error) {
+	if text := command.Flag("invite").Value.String(); text != "" {
+		code, err := invite.ParseCode(text)
+		return code.NetworkID, err
+	}
+	networkDirectory := command.Flag("dir").Value.String()
+	if networkDirectory == "" {
+		return [32]byte{}, errors.New("the network is not identified: pass --invite CODE or --dir")
+	}
+	cluster, err := localcluster.Open(networkDirectory, localcluster.Options{})
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return cluster.Network.ID, nil
+}
+
+func checkProof(command *cobra.Command, arguments []string) error {
+	networkID, err := getNetworkID(command)
+	if err != nil {
+		return err
+	}
+	encoded, err := readFilePrefix(arguments[0], maxProofSize+1)
+	if err != nil {
+		return err
+	}
+	var proof client.ReportProof
+	if len(encoded) > maxProofSize || json.Unmarshal(encoded, &proof) != nil {
+		return fmt.Errorf("%s is not a proof: expected a file from 'hush report ID --proof FILE'", arguments[0])
+	}
+	summary, err := proof.Verify(networkID)
+	if err != nil {
+		return err
+	}
+	return cli.Print(command, summary, func(output io.Writer) {
+		const absent = "none in this proof"
+		fmt.Fprintf(output, "The proof is valid.\nSubmitted\t%s\nCategory\t%s\nVerdict\t%s\nDue\t%s\nResolution\t%s\n",
+			cli.FormatTime(summary.SubmittedAt), summary.Category, cmp.Or(summary.Verdict, absent), cli.FormatTime(summary.DueAt), cmp.Or(summary.Resolution, absent))
+		if !summary.IsChainValid {
+			fmt.Fprintln(output, "Message\tnot shown to be genuine")
+			return
+		}
+		fmt.Fprintln(output, "Message\tgenuine: all five hops signed it")
+		if summary.Verdict == franking.VerdictRejected.String() {
+			fmt.Fprintln(output, "Warning\tmoderation signed a false rejection")
+		}
+		writeContent(output, summary.Name, summary.Text)
+	})
+}

@@ -1,0 +1,190 @@
+package operatorcli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/node/daemon"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// separateOperators takes the steps of docs/operations.md, in one directory for each of six operators.
+type separateOperators struct {
+	fixture
+	root           string
+	groups         []string
+	adminAddresses map[string]string
+}
+
+func (s *separateOperators) getDirectory(group string) string {
+	return filepath.Join(s.root, strings.Replace(group, "mailbox", "hop5", 1))
+}
+
+func (s *separateOperators) getConfigFlag(nodeName string) string {
+	return "--config=" + filepath.Join(s.root, nodeName, "node.toml")
+}
+
+func (s *separateOperators) runAs(group string, arguments ...string) string {
+	s.Helper()
+	return s.runCommand(append([]string{"operator", "--dir=" + s.getDirectory(group)}, arguments...)...)
+}
+
+func (s *separateOperators) sharePublicFile(owner, fileName string) {
+	content := testutil.RequireValue(os.ReadFile(filepath.Join(s.getDirectory(owner), "public", fileName)))
+	for _, group := range s.groups {
+		publicDirectory := filepath.Join(s.getDirectory(group), "public")
+		testutil.PanicOnError(os.MkdirAll(publicDirectory, 0o700))
+		testutil.PanicOnError(os.WriteFile(filepath.Join(publicDirectory, fileName), content, 0o600))
+	}
+}
+
+func (s *separateOperators) startNode(group, nodeName string) {
+	s.adminAddresses[nodeName] = testutil.RequireValue(provision.AllocateLoopback(nodeName))
+	s.runAs(group, "bundle", nodeName, "--output", filepath.Join(s.root, nodeName), "--data-dir=data", "--admin-address", s.adminAddresses[nodeName])
+	s.runCommand("node", "check", s.getConfigFlag(nodeName))
+	s.runCommand("node", "bootstrap", s.getConfigFlag(nodeName))
+	process := exec.Command(testutil.RequireValue(os.Executable()), "node", "run", "--exit-with-stdin", s.getConfigFlag(nodeName))
+	input := testutil.RequireValue(process.StdinPipe())
+	testutil.PanicOnError(process.Start())
+	s.Cleanup(func() {
+		input.Close()
+		testutil.PanicOnError(process.Wait())
+	})
+}
+
+func (s *separateOperators) waitForNode(nodeName string) (status daemon.Status) {
+	testutil.PanicOnError(json.Unmarshal([]byte(s.runCommand("node", "status", s.getConfigFlag(nodeName), "--wait=2m", "--json")), &status))
+	return status
+}
+
+func (s *separateOperators) editTopology(group string, edit func(string) string) {
+	path := filepath.Join(s.getDirectory(group), group, "topology.toml")
+	testutil.PanicOnError(os.WriteFile(path, []byte(edit(string(testutil.RequireValue(os.ReadFile(path))))), 0o600))
+}
+
+func (s *separateOperators) startNetwork() {
+	for _, group := range s.groups {
+		s.runAs(group, "init", group, "a.invalid", "b.invalid", "c.invalid")
+		s.editTopology(group, func(text string) string {
+			return regexp.MustCompile(`.\.invalid:\d+`).ReplaceAllStringFunc(text, func(string) string { return testutil.RequireValue(provision.AllocateLoopback("")) })
+		})
+		s.sharePublicFile(group, group+".identity")
+	}
+	s.runAs("hop3", "genesis", "--round-interval-ms=250")
+	s.sharePublicFile("hop3", "genesis")
+	for _, group := range s.groups {
+		s.runAs(group, "sign", group)
+		s.sharePublicFile(group, group+".topology")
+	}
+	for _, group := range s.groups {
+		for number := 1; number <= 3; number++ {
+			s.startNode(group, fmt.Sprintf("%s-%d", group, number))
+		}
+	}
+	for nodeName := range s.adminAddresses {
+		s.waitForNode(nodeName)
+	}
+}
+
+func (s *separateOperators) fetchAdminPage(nodeName, path string) (statusCode int, body string) {
+	response := testutil.RequireValue(http.Get("http://" + s.adminAddresses[nodeName] + path)) //nolint:bodyclose // The linter does not see through testutil.RequireValue.
+	defer response.Body.Close()
+	return response.StatusCode, string(testutil.RequireValue(io.ReadAll(response.Body)))
+}
+
+// checkAlertRules checks that some node exports each metric of the alert rules, with the label that the rule selects.
+func (s *separateOperators) checkAlertRules() {
+	var exported strings.Builder
+	for nodeName := range s.adminAddresses {
+		_, body := s.fetchAdminPage(nodeName, "/metrics")
+		exported.WriteString(body)
+	}
+	selectors := regexp.MustCompile(`(hush_\w+)(?:\{(.*?)\})?`).FindAllStringSubmatch(string(testutil.RequireValue(os.ReadFile("../../../../deploy/alerts.yml"))), -1)
+	if len(selectors) == 0 {
+		s.Error("the alert rules name no metric")
+	}
+	for _, selector := range selectors {
+		if !regexp.MustCompile(`\n` + selector[1] + `[{ ].*` + regexp.QuoteMeta(selector[2])).MatchString(exported.String()) {
+			s.Errorf("no node exports %s", selector[0])
+		}
+	}
+}
+
+func TestSeparateOperators(t *testing.T) {
+	s := &separateOperators{fixture: newFixture(t), root: t.TempDir(), adminAddresses: map[string]string{}}
+	for _, operator := range directory.Operators {
+		s.groups = append(s.groups, directory.FormatOperator(operator))
+	}
+	s.startNetwork()
+	c := s.startConversation(s.createInvite(testutil.RequireValue(localcluster.Open(s.getDirectory("moderation"), localcluster.Options{}))))
+	messageID := c.deliverMessage()
+
+	// Hop 2's operator loses its directory, restores it, and moves all mixing to a new worker.
+	backupPath := filepath.Join(s.root, "hop2.age")
+	s.runAs("hop2", "backup", "hop2", backupPath)
+	testutil.PanicOnError(os.RemoveAll(s.getDirectory("hop2")))
+	testutil.PanicOnError(os.CopyFS(filepath.Join(s.getDirectory("hop2"), "public"), os.DirFS(filepath.Join(s.root, "hop2-1", "public"))))
+	s.runAs("hop2", "restore", "hop2", backupPath)
+	staleDirectory := filepath.Join(s.root, "stale")
+	testutil.PanicOnError(os.CopyFS(staleDirectory, os.DirFS(s.getDirectory("hop2"))))
+	s.editTopology("hop2", func(text string) string {
+		text = regexp.MustCompile(`workers = .*`).ReplaceAllString(text, `workers = ["hop2-new"]`)
+		return text + fmt.Sprintf("[[node]]\nname = 'hop2-new'\naddress = %q\n", testutil.RequireValue(provision.AllocateLoopback("")))
+	})
+	s.runAs("hop2", "publish", "hop2", "--admin-address", s.adminAddresses["hop2-1"])
+	s.startNode("hop2", "hop2-new")
+	if _, err := os.Stat(filepath.Join(s.root, "hop2-new", "identity.key")); err == nil {
+		t.Error("the bundle of a node that only mixes holds the identity key")
+	}
+	nodetest.WaitUntil(t, "hop4 has hop2's new topology", func() bool { return s.waitForNode("hop4-1").TopologyVersions["hop2"] == 2 })
+	s.runAs("hop4", "sync", "--admin-address", s.adminAddresses["hop4-1"])
+	if version := testutil.RequireValue(provision.Deployment(s.getDirectory("hop4")).LoadStore()).Topology(directory.Hops[1]).Version; version != 2 {
+		t.Errorf("after sync, hop4's operator has version %d of hop2's topology, expected 2", version)
+	}
+	c.deliverMessage()
+	c.checkReceived()
+	c.checkReportVerifies(messageID)
+
+	s.expectFailure("based on version 1", "operator", "publish", "hop2", "--dir", staleDirectory, "--admin-address", s.adminAddresses["hop2-1"])
+	s.expectFailure("no control replica", "operator", "publish", "hop2", "--dir", staleDirectory, "--admin-address", s.adminAddresses["hop2-new"])
+	s.expectFailure("a running node holds", "node", "bootstrap", s.getConfigFlag("hop2-1"), "--discard-state")
+	if output := s.runCommand("node", "bootstrap", s.getConfigFlag("hop2-1"), "--data-dir", t.TempDir()); !strings.Contains(output, "from version 2") {
+		t.Errorf("a node with an old bundle did not bootstrap from the current topology: %s", output)
+	}
+	for path, expected := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusOK, "/debug/pprof/": http.StatusNotFound} {
+		if statusCode, _ := s.fetchAdminPage("hop2-new", path); statusCode != expected {
+			t.Errorf("%s has status %d, expected %d", path, statusCode, expected)
+		}
+	}
+	s.checkAlertRules()
+	s.checkPublishRequiresRetainedReplica()
+}
+
+func (s *separateOperators) checkPublishRequiresRetainedReplica() {
+	deployment, operator := provision.Deployment(s.getDirectory("hop4")), directory.Hops[3]
+	original := testutil.RequireValue(deployment.LoadStore()).Topology(operator)
+	for oldText, newText := range map[string]string{
+		"hop4-1":                            "hop4-new",
+		"control = ['hop4-1', ":             "control = [",
+		original.FindNode("hop4-1").Address: testutil.RequireValue(provision.AllocateLoopback("")),
+	} {
+		testutil.PanicOnError(deployment.WriteTopology(original.Topology))
+		s.editTopology("hop4", func(text string) string { return strings.ReplaceAll(text, oldText, newText) })
+		s.expectFailure("publish through one of [hop4-2 hop4-3]", "operator", "publish", "hop4", "--dir", string(deployment), "--admin-address", s.adminAddresses["hop4-1"])
+	}
+	if version := testutil.RequireValue(deployment.LoadStore()).Topology(operator).Version; version != original.Version {
+		s.Errorf("a refused publish signed version %d", version)
+	}
+}

@@ -1,0 +1,130 @@
+// Package modclient is the client of the moderator console, whose methods proto/hush/v1/console.proto
+// documents.
+//
+// A call moves between replicas until one answers, and takes effect at most once however often it
+// is retried. A refusal's text is written for the moderator, and status.Code gives its kind:
+// InvalidArgument, NotFound, FailedPrecondition or PermissionDenied. After Unavailable, the call
+// may or may not have taken effect.
+package modclient
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+const (
+	// defaultCallTimeout applies to a context without a deadline.
+	defaultCallTimeout = 30 * time.Second
+	// initialAttemptTimeout doubles after each attempt that times out.
+	initialAttemptTimeout = 2 * time.Second
+	retryDelay            = 50 * time.Millisecond
+	maxReconnectDelay     = 500 * time.Millisecond
+	// maxResponseSize holds the largest page of the largest cases.
+	maxResponseSize = 16 << 20
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	hushpb.ModerationConsoleClient
+	replicas *replicaSet
+}
+
+// New returns a client. It does not wait for the network.
+func New(credential Credential) (*Client, error) {
+	if len(credential.Addresses) == 0 {
+		return nil, errors.New("the moderator credential lists no address")
+	}
+	replicas := &replicaSet{token: credential.Token}
+	client := &Client{hushpb.NewModerationConsoleClient(replicas), replicas}
+	for _, address := range credential.Addresses {
+		connection, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))),
+			grpc.WithNoProxy(),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 2, MaxDelay: maxReconnectDelay},
+				MinConnectTimeout: defaultCallTimeout,
+			}),
+		)
+		if err != nil {
+			return nil, errors.Join(err, client.Close())
+		}
+		replicas.connections = append(replicas.connections, connection)
+	}
+	return client, nil
+}
+
+// Close closes the connections.
+func (c *Client) Close() (err error) {
+	for _, connection := range c.replicas.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	return err
+}
+
+// replicaSet is a grpc.ClientConnInterface with failover.
+type replicaSet struct {
+	token       [TokenSize]byte
+	connections []*grpc.ClientConn
+	// preferredIndex is the connection that last answered.
+	preferredIndex atomic.Int64
+}
+
+func (r *replicaSet) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	// gRPC reports a request that cannot be encoded as Internal, like a transport failure.
+	if _, err := proto.Marshal(request.(proto.Message)); err != nil {
+		return statusError{status.New(codes.InvalidArgument, "an argument is not valid UTF-8")}
+	}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, defaultCallTimeout)
+		defer cancel()
+	}
+	var nonce [NonceSize]byte
+	rand.Read(nonce[:])
+	ctx = metadata.AppendToOutgoingContext(ctx, TokenHeader, string(r.token[:]), NonceHeader, string(nonce[:]))
+	for index, timeout := int(r.preferredIndex.Load()), initialAttemptTimeout; ; index = (index + 1) % len(r.connections) {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err := r.connections[index].Invoke(attemptContext, method, request, response, options...)
+		cancel()
+		switch outcome := status.Convert(err); {
+		case err == nil:
+			r.preferredIndex.Store(int64(index))
+			return nil
+		case transport.IsFinal(err) || outcome.Code() == codes.NotFound:
+			r.preferredIndex.Store(int64(index))
+			return statusError{outcome}
+		case outcome.Code() == codes.ResourceExhausted || outcome.Code() == codes.Unimplemented:
+			return statusError{status.New(codes.InvalidArgument, outcome.Message())}
+		case notify.Sleep(ctx, retryDelay) != nil:
+			return statusError{status.Newf(codes.Unavailable, "no moderation replica answered (%s): check that a majority of them is running", outcome.Message())}
+		case outcome.Code() == codes.DeadlineExceeded:
+			timeout *= 2
+		}
+	}
+}
+
+func (r *replicaSet) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, errors.ErrUnsupported // The console has no streaming method.
+}
+
+// statusError is a gRPC status whose text is only its message.
+type statusError struct{ status *status.Status }
+
+func (e statusError) Error() string              { return e.status.Message() }
+func (e statusError) GRPCStatus() *status.Status { return e.status }

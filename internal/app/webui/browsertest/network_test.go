@@ -1,0 +1,99 @@
+package browsertest
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/memberapi"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/node/server"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+const passphrase = "test passphrase"
+
+func startNetwork(t *testing.T) (*nodetest.Cluster, *modclient.Client) {
+	findBrowser(t)
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles})
+	cluster.WaitReady()
+	console := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
+	t.Cleanup(func() { console.Close() })
+	return cluster, console
+}
+
+// joinMember returns an in-memory member that is not yet online.
+func joinMember(t *testing.T, console *modclient.Client, name string) *client.Client {
+	code := testutil.RequireValue(console.CreateInvite(t.Context(), &hushpb.CreateInviteRequest{})).Code
+	return testutil.RequireValue(client.Join(t.Context(), client.Options{}, code, name))
+}
+
+// runMember keeps the result of getMember, unless it is nil, online until the test ends.
+func runMember(t *testing.T, getMember func() *client.Client) {
+	var running sync.WaitGroup
+	var member *client.Client
+	running.Go(func() {
+		if member = getMember(); member != nil {
+			_ = member.Run(t.Context())
+		}
+	})
+	t.Cleanup(func() {
+		if running.Wait(); member != nil {
+			testutil.PanicOnError(member.Close())
+		}
+	})
+}
+
+// openMemberTab does what hush ui does. member may be nil.
+func openMemberTab(t *testing.T, home string, member *client.Client) *tab {
+	api := memberapi.New(home, member)
+	runMember(t, func() *client.Client { return api.WaitMember(t.Context()) })
+	return openTab(t, webui.MemberPage, api)
+}
+
+func (b *tab) fillNewPassphrase() {
+	b.t.Helper()
+	b.fillField("Choose a passphrase", passphrase)
+	b.fillField("Type it again", passphrase)
+}
+
+func (b *tab) joinNetwork(inviteCode, name string) {
+	b.t.Helper()
+	b.fillField("Invite code", inviteCode)
+	b.fillField("Your name", name)
+	b.fillNewPassphrase()
+	b.clickControls("Join")
+}
+
+func (b *tab) fillRequest(link, note string) {
+	b.t.Helper()
+	b.clickControls("New chat", "Paste a link")
+	b.fillField("Contact or group link", link)
+	b.fillField("Note", note)
+}
+
+func (b *tab) openChat(name string) {
+	b.t.Helper()
+	b.clickControls(name)
+	b.waitForText("main h1", name)
+}
+
+func (b *tab) openDetails() {
+	b.t.Helper()
+	b.clickControls("Chat details")
+	b.waitForText("dialog h2", "Chat details")
+}
+
+func (b *tab) sendMessage(text string) {
+	b.t.Helper()
+	b.fillField("Write a message", text)
+	b.runActions(chromedp.KeyEvent(kb.Enter))
+}

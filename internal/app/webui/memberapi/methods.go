@@ -1,0 +1,143 @@
+package memberapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"rsc.io/qr"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/protocol/textcode"
+)
+
+// boostDuration is fixed, so that its end says nothing about the member's backlog.
+const boostDuration = time.Minute
+
+// call holds the open profile and the arguments of all methods. Each method reads a few of them.
+type call struct {
+	*client.Client `json:"-"`
+	ctx            context.Context
+
+	// ID names the object in the method's name.
+	ID             string          `json:"id"`
+	ConversationID string          `json:"conversation_id"`
+	Member         string          `json:"member"`
+	Name           string          `json:"name"`
+	Text           string          `json:"text"`
+	Link           string          `json:"link"`
+	ReplyTo        string          `json:"reply_to"`
+	Passphrase     string          `json:"passphrase"`
+	IsEnabled      bool            `json:"is_enabled"`
+	Seconds        uint32          `json:"seconds"`
+	AnchorIDs      []string        `json:"anchor_ids"`
+	MessageIDs     []string        `json:"message_ids"`
+	Category       client.Category `json:"category"`
+	Evidence       []byte          `json:"evidence"`
+	client.LinkOptions
+}
+
+var memberMethods = map[string]func(call) (any, error){
+	"getOverview":    getOverview,
+	"setDisplayName": func(c call) (any, error) { return nil, c.SetDisplayName(c.Name) },
+	"dismissNotice":  func(c call) (any, error) { return nil, c.DismissNotice(c.ID) },
+	"setBlocked":     func(c call) (any, error) { return nil, c.SetBlocked(c.Member, c.IsEnabled) },
+	"setBackground":  func(c call) (any, error) { c.SetBackground(c.IsEnabled); return nil, nil },
+	"boost":          func(c call) (any, error) { c.Boost(boostDuration); return nil, nil },
+	"createBackup":   createBackup,
+
+	"createLink":     func(c call) (any, error) { return c.CreateLink(c.LinkOptions) },
+	"revokeLink":     func(c call) (any, error) { return nil, c.RevokeLink(c.ID) },
+	"encodeQRCode":   encodeQRCode,
+	"sendRequest":    sendRequest,
+	"acceptRequest":  func(c call) (any, error) { return c.AcceptRequest(c.ID, "") },
+	"declineRequest": func(c call) (any, error) { return nil, c.DeclineRequest(c.ID) },
+
+	"getHistory":          getHistory,
+	"searchMessages":      func(c call) (any, error) { return c.SearchMessages("", c.Text, pageSize) },
+	"findDeletedMessages": findDeletedMessages,
+	"sendMessage":         func(c call) (any, error) { return c.SendReply(c.ConversationID, c.Text, c.ReplyTo) },
+	"retryMessage":        func(c call) (any, error) { return c.RetryMessage(c.ID) },
+	"deleteMessage":       func(c call) (any, error) { return nil, c.DeleteMessage(c.ID) },
+	"markRead":            func(c call) (any, error) { return nil, c.MarkRead(c.ConversationID, c.ID) },
+
+	"getDetails":         getDetails,
+	"setLocalName":       func(c call) (any, error) { return nil, c.SetLocalName(c.ConversationID, c.Name) },
+	"setPinned":          func(c call) (any, error) { return nil, c.SetPinned(c.ConversationID, c.IsEnabled) },
+	"setVerified":        func(c call) (any, error) { return nil, c.SetVerified(c.ConversationID, c.IsEnabled) },
+	"deleteConversation": func(c call) (any, error) { return nil, c.DeleteConversation(c.ConversationID) },
+	"setTimer": func(c call) (any, error) {
+		return nil, c.SetTimer(c.ConversationID, time.Duration(c.Seconds)*time.Second)
+	},
+
+	"createGroup":         func(c call) (any, error) { return c.CreateGroup(c.Name) },
+	"renameGroup":         func(c call) (any, error) { return nil, c.RenameGroup(c.ConversationID, c.Name) },
+	"leaveGroup":          func(c call) (any, error) { return nil, c.LeaveGroup(c.ConversationID) },
+	"removeGroupMember":   func(c call) (any, error) { return nil, c.RemoveGroupMember(c.ConversationID, c.Member) },
+	"setGroupAdmin":       func(c call) (any, error) { return nil, c.SetGroupAdmin(c.ConversationID, c.Member, c.IsEnabled) },
+	"setAnnouncementOnly": func(c call) (any, error) { return nil, c.SetAnnouncementOnly(c.ConversationID, c.IsEnabled) },
+
+	"previewReport":  previewReport,
+	"submitReport":   submitReport,
+	"refreshReports": refreshReports,
+	"getReportProof": func(c call) (any, error) { return c.GetReportProof(c.ID) },
+}
+
+func createBackup(c call) (any, error) {
+	var backup bytes.Buffer
+	err := c.WriteBackup(&backup, c.Passphrase)
+	return backup.Bytes(), err
+}
+
+// sendRequest takes either kind of link, so that the member need not know which one they hold.
+func sendRequest(c call) (any, error) {
+	if textcode.DetectKind(c.Link) == textcode.GroupLink {
+		return c.JoinGroup(c.Link, c.Name, c.Text)
+	}
+	return c.AddContact(c.Link, c.Name, c.Text)
+}
+
+// encodeQRCode returns the dark modules as an SVG path.
+func encodeQRCode(c call) (any, error) {
+	code, err := qr.Encode(strings.ToUpper(c.Link), qr.L) // Upper case selects the denser alphanumeric mode.
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrLimitExceeded, err)
+	}
+	var path strings.Builder
+	for y := range code.Size {
+		for x := range code.Size {
+			if code.Black(x, y) {
+				fmt.Fprintf(&path, "M%d %dh1v1h-1z", x, y)
+			}
+		}
+	}
+	return map[string]any{"size": code.Size, "path": path.String()}, nil
+}
+
+// previewReport returns the name and text as bytes, because a JSON string cannot hold invalid UTF-8.
+func previewReport(c call) (any, error) {
+	preview, err := c.PreviewReport(c.ID)
+	if err != nil {
+		return nil, err
+	}
+	evidence, err := c.ExportReport(c.ID)
+	return map[string]any{"preview": preview, "name": []byte(preview.Name), "text": []byte(preview.Text), "evidence": evidence}, err
+}
+
+// submitReport uses the evidence from previewReport if the message has disappeared since.
+func submitReport(c call) (any, error) {
+	report, err := c.SubmitReport(c.ID, c.Category)
+	if errors.Is(err, client.ErrNotFound) && len(c.Evidence) > 0 {
+		return c.SubmitEncodedReport(c.Evidence, c.Category)
+	}
+	return report, err
+}
+
+func refreshReports(c call) (any, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, networkTimeout)
+	defer cancel()
+	return nil, c.RefreshReports(ctx)
+}

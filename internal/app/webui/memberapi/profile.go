@@ -1,0 +1,117 @@
+package memberapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/protocol/invite"
+)
+
+const (
+	networkTimeout     = 45 * time.Second
+	maxCredentialsSize = 64 << 10
+	maxBackupSize      = 4 << 30
+	// preferencesFileName carries the version of the file's format.
+	preferencesFileName = "page-v1.json"
+)
+
+// preferences are needed before the profile is unlocked, so they are not encrypted. The browser
+// cannot keep them, because the page's origin changes with its port.
+type preferences struct {
+	Language string `json:"language"`
+	Theme    string `json:"theme"`
+	IsMuted  bool   `json:"is_muted"`
+}
+
+type credentials struct {
+	Passphrase string `json:"passphrase"`
+	InviteCode string `json:"invite_code"`
+	Name       string `json:"name"`
+}
+
+// WaitMember returns the client once the profile is open, or nil if ctx ends first.
+func (a *API) WaitMember(ctx context.Context) *client.Client {
+	select {
+	case <-a.opened:
+	case <-ctx.Done():
+	}
+	return a.member.Load()
+}
+
+func (a *API) setMember(member *client.Client) {
+	a.member.Store(member)
+	close(a.opened)
+}
+
+func (a *API) getSession(*http.Request) (any, error) {
+	phase := "new"
+	if a.member.Load() != nil {
+		phase = "open"
+	} else if client.HasProfile(a.home) {
+		phase = "locked"
+	}
+	var stored preferences
+	if encoded, err := os.ReadFile(filepath.Join(a.home, preferencesFileName)); err == nil {
+		_ = json.Unmarshal(encoded, &stored) // A missing or corrupt file means the defaults.
+	}
+	return map[string]any{"phase": phase, "home": a.home, "preferences": stored}, nil
+}
+
+func (a *API) setPreferences(_ context.Context, updated preferences) (any, error) {
+	encoded, err := json.Marshal(updated)
+	if err = errors.Join(err, os.MkdirAll(a.home, 0o700)); err != nil {
+		return nil, err
+	}
+	return nil, durable.WriteFile(filepath.Join(a.home, preferencesFileName), encoded)
+}
+
+func (a *API) openProfile(passphrase string, open func(client.Options) (*client.Client, error)) error {
+	a.openMutex.Lock()
+	defer a.openMutex.Unlock()
+	if a.member.Load() != nil {
+		return webui.NewError("already_open", errors.New("the profile is already open"))
+	}
+	member, err := open(client.Options{Directory: a.home, Passphrase: passphrase})
+	if err == nil {
+		a.setMember(member)
+	}
+	return err
+}
+
+func (a *API) unlockProfile(_ context.Context, given credentials) (any, error) {
+	return nil, a.openProfile(given.Passphrase, client.Open)
+}
+
+func (a *API) joinNetwork(ctx context.Context, given credentials) (any, error) {
+	if _, err := invite.ParseCode(given.InviteCode); err != nil {
+		return nil, webui.NewError("malformed_invite", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
+	defer cancel()
+	return nil, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
+		return client.Join(ctx, options, given.InviteCode, given.Name)
+	})
+}
+
+// restoreProfile reads credentials in JSON, followed by the backup. The backup's passphrase becomes the profile's.
+func (a *API) restoreProfile(request *http.Request) (any, error) {
+	body := http.MaxBytesReader(nil, request.Body, maxBackupSize)
+	defer func() { _, _ = io.Copy(io.Discard, body) }() // A browser reads no response until its upload ends.
+	var given credentials
+	decoder := json.NewDecoder(io.LimitReader(body, maxCredentialsSize))
+	if err := decoder.Decode(&given); err != nil {
+		return nil, webui.NewError("invalid_argument", err)
+	}
+	return nil, a.openProfile(given.Passphrase, func(options client.Options) (*client.Client, error) {
+		return client.Restore(options, io.MultiReader(decoder.Buffered(), body), given.Passphrase)
+	})
+}

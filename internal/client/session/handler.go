@@ -1,0 +1,137 @@
+package session
+
+import (
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
+)
+
+// Handler is the upper layer of a client. A session calls it serially, in the order of events, and
+// not on the goroutine that submits, so its running time never changes when a submission is sent.
+// It may call any method of the Session except Run. An error ends Session.Run.
+//
+// A decision, or the receipt of a round that held only cover, may be reported up to a round late.
+// Decisions and indexes are shared between sessions and must not be modified.
+type Handler interface {
+	// FillSlots returns at most slotCount slots for round, which runs under keys. The session adds
+	// cover. Rounds strictly increase. Persist each attempt before returning. If it returns any slot,
+	// exactly one HandleOutcome follows for round before Run returns.
+	FillSlots(round uint64, keys *directory.Directory, slotCount int) ([]Slot, error)
+	// HandleReceipt reports a verified receipt, also for a round that held only cover.
+	HandleReceipt(receipt Receipt) error
+	// HandleOutcome ends a round for which FillSlots returned slots. Outcomes may be out of round order.
+	HandleOutcome(outcome Outcome) error
+	// HandleDecision reports a verified decision. Rounds strictly increase but may be omitted. Every
+	// round up to decision.Round is final: it can no longer store a write.
+	HandleDecision(decision *hushpb.Decision) error
+	// HandleIndex reports verified hints. Every round up to index.LastRound is final. Unless
+	// index.IsBroadcast, Session.Store holds the directory under which those rounds ran.
+	HandleIndex(index Index) error
+	// HandleMembership reports a membership with newer public state, to be persisted.
+	HandleMembership(membership Membership) error
+	// HandleStatus reports a change of Session.Status.
+	HandleStatus(status Status) error
+}
+
+// Slot is the content of one onion.
+type Slot struct {
+	Operation onion.Operation
+	// Seed derives the tag and the masks. If it is zero, the session draws them at random. A caller
+	// that verifies the stored trailer of a write supplies the seed, to at most one slot in a round.
+	Seed franking.Seed
+	// Content is the encoded franking.Content, or nil for a throwaway tag.
+	Content []byte
+}
+
+// Receipt means that a quorum of the entry shard has saved all slots of a round.
+type Receipt struct {
+	Round uint64
+	// SlotCount includes cover.
+	SlotCount int
+	// Latency is the time since the submission was first sent.
+	Latency time.Duration
+}
+
+// OutcomeKind says how a round ended for this member.
+type OutcomeKind uint8
+
+// Only a Result or OutcomeAborted is evidence about a write. The entry's claims are not.
+const (
+	// OutcomeUnknown means that no replies arrived in time. A write may have been stored.
+	OutcomeUnknown OutcomeKind = iota
+	// OutcomeReplied means that replies arrived: see Outcome.Results.
+	OutcomeReplied
+	// OutcomeAborted means that a signed decision shows that the round aborted or was never opened.
+	OutcomeAborted
+	// OutcomeRefused means that the entry refused the submission, or that it was never sent. There was
+	// no receipt, and the slots can be retried at once.
+	OutcomeRefused
+)
+
+// String returns the kind's name in lower case.
+func (k OutcomeKind) String() string {
+	return [...]string{"unknown", "replied", "aborted", "refused"}[k]
+}
+
+// Outcome is the end of one round.
+type Outcome struct {
+	Round uint64
+	Kind  OutcomeKind
+	// Results is set with OutcomeReplied, and parallels the slots from FillSlots. A reply that is not
+	// authentic has kind onion.ResultNone, which says nothing about the operation.
+	Results []onion.Result
+}
+
+// Index holds the hints of the rounds from FirstRound to LastRound.
+type Index struct {
+	// IsBroadcast distinguishes the broadcast index from that of the member's bucket.
+	IsBroadcast bool
+	// FirstRound is the round after the previous Index of the same kind, unless FollowsGap.
+	FirstRound, LastRound uint64
+	// FollowsGap means that the hints of some rounds before FirstRound will never arrive. For the
+	// member's bucket, they fell out of retention. For the broadcast index, the session was not
+	// streaming it: this is the first Index, or it was offline or in the background.
+	FollowsGap bool
+	// Rounds is ascending, and omits rounds without hints.
+	Rounds []RoundHints
+}
+
+// RoundHints holds the hints of one round, dummies included.
+type RoundHints = directory.RoundHints
+
+// State is the state of a session's connection.
+type State uint8
+
+// A failover between replicas does not leave StateOnline.
+const (
+	StateConnecting State = iota
+	StateOnline
+	StateOffline
+	StateSuspended
+)
+
+// String returns the state's name in lower case.
+func (s State) String() string {
+	return [...]string{"connecting", "online", "offline", "suspended"}[s]
+}
+
+// Status is what a user interface shows of a session. It is comparable.
+type Status struct {
+	State State
+	// Cause explains StateOffline.
+	Cause string
+	// IsCatchingUp is true during the burst of slots that follows connecting.
+	IsCatchingUp bool
+	// IsBoosted is true during the period requested with Session.Boost.
+	IsBoosted bool
+	// IsOverloaded is true while the entry reduces every member's slot rate.
+	IsOverloaded bool
+	// SyncRound is the newest decided round at the time when the session came online. The member has
+	// all hints written before then once an Index of its bucket has reached this round.
+	SyncRound uint64
+	// WarnedUnixMs is the time of the last warning from a moderator, or 0.
+	WarnedUnixMs uint64
+}

@@ -1,0 +1,151 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/node/daemon"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+)
+
+// Bootstrap writes the initial state of the named nodes, or of all on this machine if none is
+// named. It is for a group's first start only: a node that loses its disk later must start empty,
+// and copy the state of its peers.
+func (c *Cluster) Bootstrap(nodeNames ...string) error {
+	if len(nodeNames) == 0 {
+		nodeNames = c.ListNodes()
+	}
+	return runForEach(nodeNames, func(name string) error {
+		return c.bootstrapNode(name, daemon.BootstrapOptions{Incarnation: daemon.FirstIncarnation})
+	})
+}
+
+func (c *Cluster) bootstrapNode(nodeName string, options daemon.BootstrapOptions) error {
+	topology, err := c.findLocalTopology(nodeName)
+	if err != nil {
+		return err
+	}
+	return daemon.Bootstrap(topology, nodeName, c.GetDataDirectory(nodeName), options)
+}
+
+// Rebootstrap returns an operator's Raft group to service with empty state, after it has lost its
+// disks. An empty raftGroup selects all of the operator's groups. It stops the group's nodes on
+// this machine, deletes what the group has stored, and starts them. incarnation must be new.
+func (c *Cluster) Rebootstrap(operator directory.Operator, raftGroup string, incarnation uint64) error {
+	options := daemon.BootstrapOptions{Incarnation: incarnation, DiscardState: true}
+	if raftGroup != "" {
+		options.RaftGroups = []string{raftGroup}
+	}
+	names := slices.DeleteFunc(c.ListNodes(), func(name string) bool {
+		return !slices.ContainsFunc(role.ListGroups(c.Store.Topology(operator), name), options.SelectsGroup)
+	})
+	if len(names) == 0 {
+		return fmt.Errorf("this machine has no replica of %s %s", directory.FormatOperator(operator), raftGroup)
+	}
+	if err := runForEach(names, c.StopNode); err != nil {
+		return err
+	}
+	if err := runForEach(names, func(name string) error { return c.bootstrapNode(name, options) }); err != nil {
+		return err
+	}
+	return c.Start(names...)
+}
+
+// RestartNodes restarts the named nodes one at a time, each only while every node is ready and rounds commit.
+func (c *Cluster) RestartNodes(ctx context.Context, nodeNames []string, onRestart func(nodeName string)) error {
+	for _, name := range nodeNames {
+		if err := c.WaitReady(ctx); err != nil {
+			return err
+		}
+		onRestart(name)
+		if err := errors.Join(c.StopNode(name), c.StartNode(name)); err != nil {
+			return err
+		}
+	}
+	return c.WaitReady(ctx)
+}
+
+// ChangeTopology replaces an operator's editable topology by an edited copy of the current one, in
+// which it gives new nodes loopback addresses, and then calls ApplyTopology.
+func (c *Cluster) ChangeTopology(ctx context.Context, operator directory.Operator, edit func(*hushpb.Topology)) error {
+	topology := proto.CloneOf(c.Store.Topology(operator).Topology)
+	edit(topology)
+	if err := provision.AssignAddresses(topology, provision.AllocateLoopback); err != nil {
+		return err
+	}
+	if err := c.Deployment.WriteTopology(topology); err != nil {
+		return err
+	}
+	return c.ApplyTopology(ctx, operator)
+}
+
+// ApplyTopology publishes an operator's editable topology to the running cluster. It then bootstraps
+// the new shards, starts the new nodes and stops the removed ones, which keep their data. Nodes on
+// other hosts are left to the caller. Calls for one operator must not overlap.
+func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator) error {
+	previous := c.Store.Topology(operator)
+	adminAddress, err := c.findControlReplica(ctx, previous)
+	if err != nil {
+		return err
+	}
+	if err := daemon.PublishTopology(ctx, adminAddress, c.Deployment, c.Store, operator); err != nil {
+		return err
+	}
+	next := c.Store.Topology(operator)
+	if err := c.Deployment.AddTestNodes(c.Network, next.Topology, provision.TestNetwork{}); err != nil {
+		return err
+	}
+	for _, node := range next.Nodes {
+		if c.isLocal(node) && previous.FindNode(node.Name) == nil {
+			err = errors.Join(err, c.startNewNode(previous, next, node.Name))
+		}
+	}
+	for _, node := range previous.Nodes {
+		if c.isLocal(node) && next.FindNode(node.Name) == nil {
+			err = errors.Join(err, c.StopNode(node.Name), os.RemoveAll(filepath.Dir(c.Deployment.GetNodeConfigPath(node.Name))))
+		}
+	}
+	return err
+}
+
+func (c *Cluster) startNewNode(previous, next *directory.Topology, nodeName string) error {
+	for _, group := range role.ListGroups(next, nodeName) {
+		if group.Shard != 0 && previous.FindShard(group.Shard) == nil {
+			options := daemon.BootstrapOptions{RaftGroups: []string{group.Name}, Incarnation: daemon.FirstIncarnation}
+			if err := c.bootstrapNode(nodeName, options); err != nil {
+				return err
+			}
+		}
+	}
+	return c.StartNode(nodeName)
+}
+
+// findControlReplica returns the admin address of a control replica that answers and that the editable
+// topology retains: a ready one if possible.
+func (c *Cluster) findControlReplica(ctx context.Context, topology *directory.Topology) (adminAddress string, _ error) {
+	retained, err := c.Deployment.ListRetainedControl(topology)
+	if err != nil {
+		return "", err
+	}
+	for _, name := range retained {
+		status, err := c.GetNodeStatus(ctx, name)
+		if err != nil || status.State == StateReady {
+			return status.AdminAddress, err
+		} else if status.Detail != nil {
+			adminAddress = status.AdminAddress
+		}
+	}
+	if adminAddress == "" {
+		return "", fmt.Errorf("no control replica of %s answers and keeps its name and address in the edit: start the cluster, and change one replica at a time", directory.FormatOperator(topology.Operator))
+	}
+	return adminAddress, nil
+}

@@ -1,0 +1,41 @@
+package provision
+
+import "hushmarket.example/hush/internal/protocol/directory"
+
+// WriteBundle writes all that one node needs into outputDirectory: its configuration, a new
+// certificate, the public files and, only if it hosts a replica, its operator's identity key.
+// It returns the path of the configuration.
+func (d Deployment) WriteBundle(outputDirectory, nodeName, dataDirectory, adminAddress string) (string, error) {
+	store, err := d.LoadStore()
+	if err != nil {
+		return "", err
+	}
+	topology, err := FindNodeTopology(store, nodeName)
+	if err != nil {
+		return "", err
+	}
+	identityKey, err := d.LoadIdentityKey(store.Network, topology.Operator)
+	if err != nil {
+		return "", err
+	}
+	bundle := Deployment(outputDirectory)
+	config := NodeConfig{Name: nodeName, NetworkDirectory: ".", DataDirectory: dataDirectory, AdminAddress: adminAddress}
+	config.setListenAddresses(topology.FindNode(nodeName))
+	if needsIdentityKey(topology.Topology, nodeName) {
+		config.IdentityKeyFile = identityKeyFileName
+	}
+	if err := writeNodeFiles(outputDirectory, config, identityKey); err != nil {
+		return "", err
+	}
+	if config.IdentityKeyFile != "" {
+		if err := createKeyFile(bundle.joinPath(identityKeyFileName), identityKey); err != nil {
+			return "", err
+		}
+	}
+	for _, operator := range directory.Operators {
+		if err := bundle.saveSignedTopology(store.Topology(operator)); err != nil {
+			return "", err
+		}
+	}
+	return bundle.joinPath(configFileName), createFile(bundle.GetGenesisPath(), store.Network.Genesis)
+}

@@ -1,0 +1,110 @@
+package provision
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// ShardReplicaCount is the number of replicas of a generated shard.
+const ShardReplicaCount = 3
+
+// Shape describes generated topologies. The zero value has three nodes for each operator.
+//
+// An operator's nodes are named OPERATOR-1, OPERATOR-2 and so on: first the control replicas,
+// then the shards' replicas, then the extra workers.
+type Shape struct {
+	// ControlCount is the number of control replicas of each operator. It defaults to 3.
+	ControlCount int
+	// DedicatedControl keeps shards and mixing off the control replicas, and so needs extra
+	// workers. Otherwise the control replicas mix, and the first three also host shard 1.
+	DedicatedControl bool
+	// ExtraWorkerCount is the number of nodes of each hop that only mix.
+	ExtraWorkerCount int
+	// EntryShardCount, MailboxShardCount and PartitionCount default to 1.
+	EntryShardCount   int
+	MailboxShardCount int
+	PartitionCount    uint32
+	// RoundCapacity and ActiveMemberCount are the fields of hushpb.Topology.
+	RoundCapacity     uint32
+	ActiveMemberCount uint64
+}
+
+func (s Shape) applyDefaults() Shape {
+	s.ControlCount, s.PartitionCount = cmp.Or(s.ControlCount, ShardReplicaCount), cmp.Or(s.PartitionCount, 1)
+	s.EntryShardCount, s.MailboxShardCount = cmp.Or(s.EntryShardCount, 1), cmp.Or(s.MailboxShardCount, 1)
+	return s
+}
+
+// Validate checks the ranges of the counts.
+func (s Shape) Validate() error {
+	s = s.applyDefaults()
+	minWorkerCount := 0
+	if s.DedicatedControl {
+		minWorkerCount = 1
+	}
+	for _, limit := range []struct {
+		name                    string
+		value, minimum, maximum int
+	}{
+		{"control replica count", s.ControlCount, ShardReplicaCount, 9},
+		{"extra worker count", s.ExtraWorkerCount, minWorkerCount, directory.MaxPartitionCount},
+		{"entry shard count", s.EntryShardCount, 1, 1024},
+		{"mailbox shard count", s.MailboxShardCount, 1, 1024},
+		{"partition count", int(s.PartitionCount), 1, directory.MaxPartitionCount},
+	} {
+		if limit.value < limit.minimum || limit.value > limit.maximum {
+			return fmt.Errorf("%s is %d, expected %d to %d", limit.name, limit.value, limit.minimum, limit.maximum)
+		}
+	}
+	return nil
+}
+
+// BuildTopology returns an operator's first topology, without addresses. The shape must be valid.
+func (s Shape) BuildTopology(operator directory.Operator) *hushpb.Topology {
+	s = s.applyDefaults()
+	topology := &hushpb.Topology{Operator: operator, Version: 1}
+	topology.Control = AddNodes(topology, s.ControlCount)
+	var shardCount int
+	switch operator {
+	case directory.Entry:
+		shardCount, topology.PartitionCount, topology.RoundCapacity = s.EntryShardCount, s.PartitionCount, s.RoundCapacity
+	case directory.Mailbox:
+		shardCount = s.MailboxShardCount
+	}
+	for index := range shardCount {
+		replicas := slices.Clone(topology.Control[:ShardReplicaCount])
+		if index > 0 || s.DedicatedControl {
+			replicas = AddNodes(topology, ShardReplicaCount)
+		}
+		topology.Shards = append(topology.Shards, &hushpb.Shard{Number: uint32(index + 1), Replicas: replicas})
+	}
+	if operator <= directory.Exit {
+		topology.ActiveMemberCount = s.ActiveMemberCount
+		if !s.DedicatedControl {
+			topology.Workers = slices.Clone(topology.Control)
+		}
+		topology.Workers = append(topology.Workers, AddNodes(topology, s.ExtraWorkerCount)...)
+	}
+	return topology
+}
+
+// AddNodes appends count nodes without addresses, numbered after the highest in use, and returns their names.
+func AddNodes(topology *hushpb.Topology, count int) (names []string) {
+	prefix, lastNumber := directory.FormatOperator(topology.Operator)+"-", 0
+	for _, node := range topology.Nodes {
+		if number, err := strconv.Atoi(strings.TrimPrefix(node.Name, prefix)); err == nil {
+			lastNumber = max(lastNumber, number)
+		}
+	}
+	for index := range count {
+		name := prefix + strconv.Itoa(lastNumber+1+index)
+		topology.Nodes, names = append(topology.Nodes, &hushpb.Node{Name: name}), append(names, name)
+	}
+	return names
+}

@@ -1,0 +1,107 @@
+package provision
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"net"
+	"os"
+	"path"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// TestNetwork describes a network whose operators share one deployment directory. Whoever holds
+// that directory holds every key, so such a network gives its members no privacy.
+type TestNetwork struct {
+	Shape
+	// Parameters defaults to the production parameters.
+	Parameters *hushpb.Parameters
+	// Allocate defaults to AllocateLoopback.
+	Allocate Allocator
+	// ExposeAdmin binds each admin endpoint to its host's address instead of loopback.
+	ExposeAdmin bool
+	EnablePprof bool
+}
+
+func (n TestNetwork) allocateAddress(nodeName string) (string, error) {
+	if n.Allocate == nil {
+		return AllocateLoopback(nodeName)
+	}
+	return n.Allocate(nodeName)
+}
+
+// GetNodeConfigPath returns the path of a test network's node.toml.
+func (d Deployment) GetNodeConfigPath(nodeName string) string {
+	return d.joinPath("nodes", nodeName, configFileName)
+}
+
+// CreateTestNetwork takes the steps of every operator. It writes nothing if options is invalid.
+func (d Deployment) CreateTestNetwork(options TestNetwork) error {
+	parameters := cmp.Or(options.Parameters, directory.NewDefaultParameters())
+	placeholderKeys := slices.Repeat([]ed25519.PublicKey{make([]byte, ed25519.PublicKeySize)}, len(directory.Operators))
+	if _, err := directory.NewNetwork(time.Now(), placeholderKeys, parameters); err != nil {
+		return err
+	}
+	if err := options.Validate(); err != nil {
+		return err
+	}
+	var topologies []*hushpb.Topology
+	for _, operator := range directory.Operators {
+		topology := options.BuildTopology(operator)
+		if err := AssignAddresses(topology, options.allocateAddress); err != nil {
+			return err
+		}
+		topologies = append(topologies, topology)
+	}
+	for _, topology := range topologies {
+		if err := d.InitializeOperator(topology); err != nil {
+			return err
+		}
+	}
+	network, err := d.CreateGenesis(parameters)
+	if err != nil {
+		return err
+	}
+	for _, topology := range topologies {
+		if _, err := d.SignTopology(network, topology.Operator, nil); err != nil {
+			return err
+		}
+		if err := d.AddTestNodes(network, topology, options); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AddTestNodes writes the configuration and certificate of each node of topology that has none.
+func (d Deployment) AddTestNodes(network *directory.Network, topology *hushpb.Topology, options TestNetwork) error {
+	identityKey, err := d.LoadIdentityKey(network, topology.Operator)
+	if err != nil {
+		return err
+	}
+	const root = "../.."
+	for _, node := range topology.Nodes {
+		if _, err := os.Stat(d.GetNodeConfigPath(node.Name)); err == nil {
+			continue
+		}
+		config := NodeConfig{Name: node.Name, NetworkDirectory: root, DataDirectory: path.Join(root, "data", node.Name), EnablePprof: options.EnablePprof}
+		if needsIdentityKey(topology, node.Name) {
+			config.IdentityKeyFile = path.Join(root, directory.FormatOperator(topology.Operator), identityKeyFileName)
+		}
+		if config.AdminAddress, err = options.allocateAddress(node.Name); err != nil {
+			return err
+		}
+		if host, port, _ := net.SplitHostPort(config.AdminAddress); !options.ExposeAdmin && !IsLoopback(host) {
+			config.AdminAddress = net.JoinHostPort("127.0.0.1", port)
+		}
+		config.AdminAddress = chooseListenAddress(config.AdminAddress)
+		config.setListenAddresses(node)
+		if err := writeNodeFiles(d.joinPath("nodes", node.Name), config, identityKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// topologyFile is topology.toml: a hushpb.Topology without its version, which signing assigns.
+type topologyFile struct {
+	Format            int          `toml:"format"`
+	Operator          string       `toml:"operator"`
+	Control           []string     `toml:"control" comment:"Replicas of the control group: 5 in production."`
+	Workers           []string     `toml:"workers,omitempty" comment:"Nodes that mix onions."`
+	PartitionCount    uint32       `toml:"partition_count,omitempty" comment:"Mix partitions of each round, at every hop."`
+	RoundCapacity     uint32       `toml:"round_capacity,omitempty" comment:"Most onions admitted to one round."`
+	ActiveMemberCount uint64       `toml:"active_member_count,omitempty" comment:"Daily active members. The lowest of the five hops' values sets the number of buckets."`
+	AcceptedLossRound uint64       `toml:"accepted_loss_round,omitempty" comment:"A group that lost rounds up to this one resumes without them."`
+	Shards            []shardEntry `toml:"shard,omitempty"`
+	Nodes             []nodeEntry  `toml:"node"`
+}
+
+type shardEntry struct {
+	Number   uint32   `toml:"number"`
+	Replicas []string `toml:"replicas"`
+	Draining bool     `toml:"draining"`
+}
+
+type nodeEntry struct {
+	Name          string `toml:"name"`
+	Address       string `toml:"address"`
+	PublicAddress string `toml:"public_address,omitempty"`
+}
+
+func encodeTopology(t *hushpb.Topology) ([]byte, error) {
+	file := topologyFile{
+		Format: fileFormat, Operator: directory.FormatOperator(t.Operator), Control: t.Control, Workers: t.Workers,
+		PartitionCount: t.PartitionCount, RoundCapacity: t.RoundCapacity,
+		ActiveMemberCount: t.ActiveMemberCount, AcceptedLossRound: t.AcceptedLossRound,
+	}
+	for _, shard := range t.Shards {
+		file.Shards = append(file.Shards, shardEntry{shard.Number, shard.Replicas, shard.Draining})
+	}
+	for _, node := range t.Nodes {
+		file.Nodes = append(file.Nodes, nodeEntry{node.Name, node.Address, node.PublicAddress})
+	}
+	return toml.Marshal(file)
+}
+
+func parseTopology(data []byte) (*hushpb.Topology, error) {
+	var file topologyFile
+	if err := DecodeTOML(data, &file); err != nil {
+		return nil, err
+	}
+	operator, err := directory.ParseOperator(file.Operator)
+	t := &hushpb.Topology{
+		Operator: operator, Control: file.Control, Workers: file.Workers,
+		PartitionCount: file.PartitionCount, RoundCapacity: file.RoundCapacity,
+		ActiveMemberCount: file.ActiveMemberCount, AcceptedLossRound: file.AcceptedLossRound,
+	}
+	for _, shard := range file.Shards {
+		t.Shards = append(t.Shards, &hushpb.Shard{Number: shard.Number, Replicas: shard.Replicas, Draining: shard.Draining})
+	}
+	for _, node := range file.Nodes {
+		t.Nodes = append(t.Nodes, &hushpb.Node{Name: node.Name, Address: node.Address, PublicAddress: node.PublicAddress})
+	}
+	if err := errors.Join(validateFormat(file.Format), err); err != nil {
+		return nil, err
+	}
+	return t, errors.Join(validateApplicableKeys(t), validateNodeAddresses(t))
+}
+
+// validateApplicableKeys refuses a setting that the operator's nodes would ignore.
+func validateApplicableKeys(t *hushpb.Topology) error {
+	for _, key := range []struct {
+		name                string
+		isSet, isApplicable bool
+	}{
+		{"workers", len(t.Workers) > 0, t.Operator <= directory.Exit},
+		{"shard", len(t.Shards) > 0, t.Operator == directory.Entry || t.Operator == directory.Mailbox},
+		{"partition_count", t.PartitionCount > 0, t.Operator == directory.Entry},
+		{"round_capacity", t.RoundCapacity > 0, t.Operator == directory.Entry},
+		{"active_member_count", t.ActiveMemberCount > 0, t.Operator <= directory.Exit},
+		{"accepted_loss_round", t.AcceptedLossRound > 0, t.Operator == directory.Mailbox},
+	} {
+		if key.isSet && !key.isApplicable {
+			return fmt.Errorf("key %q does not apply to %s", key.name, directory.FormatOperator(t.Operator))
+		}
+	}
+	return nil
+}
+
+func validateNodeAddresses(t *hushpb.Topology) error {
+	var problems []error
+	keysByAddress := map[string]string{}
+	checkAddress := func(key, address string) {
+		if err := validateAddress(key, address, true); err != nil {
+			problems = append(problems, err)
+		} else if other, isUsed := keysByAddress[address]; isUsed {
+			problems = append(problems, fmt.Errorf("%s and %s are both %s", other, key, address))
+		}
+		keysByAddress[address] = key
+	}
+	for _, node := range t.Nodes {
+		checkAddress("address of node "+node.Name, node.Address)
+		if node.PublicAddress != "" || needsPublicAddress(t, node.Name) {
+			checkAddress("public_address of node "+node.Name, node.PublicAddress)
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// needsPublicAddress reports whether members or moderators connect to the named node.
+func needsPublicAddress(t *hushpb.Topology, nodeName string) bool {
+	return t.Operator == directory.Moderation || t.Operator == directory.Entry && hostsShard(t, nodeName)
+}
+
+func hostsShard(t *hushpb.Topology, nodeName string) bool {
+	return slices.ContainsFunc(t.Shards, func(shard *hushpb.Shard) bool { return slices.Contains(shard.Replicas, nodeName) })
+}

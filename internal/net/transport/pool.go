@@ -1,0 +1,129 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+)
+
+// Pool holds the connections and the failure detector for each node that has been dialed.
+type Pool struct {
+	// NodeName is this node's. Dialer, if not nil, replaces the TCP dialer. Set them before the first use.
+	NodeName string
+	Dialer   Dialer
+
+	store       *directory.Store
+	certificate tls.Certificate
+
+	mutex sync.Mutex
+	links map[string]*link // nil after Close
+	// stopMonitor is set with the first link.
+	stopMonitor context.CancelFunc
+}
+
+// NewPool returns a pool that presents certificate and finds nodes' addresses in store.
+func NewPool(store *directory.Store, certificate tls.Certificate) *Pool {
+	return &Pool{store: store, certificate: certificate, links: map[string]*link{}}
+}
+
+// Dial returns the connection to the named node. It does not wait for the network.
+func (p *Pool) Dial(nodeName string) (grpc.ClientConnInterface, error) {
+	link, err := p.getLink(nodeName)
+	if err != nil {
+		return nil, err
+	}
+	return link.connection, nil
+}
+
+// Close closes every connection.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, link := range p.links {
+		link.close()
+	}
+	p.links = nil
+	if p.stopMonitor != nil {
+		p.stopMonitor()
+	}
+}
+
+func (p *Pool) getLink(nodeName string) (*link, error) {
+	operator, err := directory.ParseNodeOperator(nodeName)
+	if err != nil {
+		return nil, err
+	}
+	node := p.store.Topology(operator).FindNode(nodeName)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if node == nil || p.links == nil {
+		return nil, status.Errorf(codes.Unavailable, "node %s is not in the topology, or the pool is closed", nodeName)
+	}
+	if existing := p.links[nodeName]; existing != nil {
+		if existing.address == node.Address {
+			return existing, nil
+		}
+		existing.close()
+	}
+	config := NewClientTLSConfig(p.store.Network.IdentityKey(operator), nodeName)
+	config.Certificates = []tls.Certificate{p.certificate}
+	added := &link{nodeName: nodeName, address: node.Address, isLocal: nodeName == p.NodeName, bulkConfig: config.Clone()}
+	added.dial, added.bulkConfig.NextProtos = added.monitorReads(p.Dialer), []string{bulkProtocol}
+	added.connection, err = grpc.NewClient("passthrough:///"+node.Address,
+		grpc.WithTransportCredentials(newCredentials(config)),
+		grpc.WithNoProxy(),
+		grpc.WithContextDialer(added.dial),
+		grpc.WithDisableRetry(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)),
+		grpc.WithStaticStreamWindowSize(streamWindowSize),
+		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithReadBufferSize(0), // recordConn has the buffer.
+		grpc.WithWriteBufferSize(writeBufferSize),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: minRetryDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: maxReconnectDelay},
+			MinConnectTimeout: connectTimeout,
+		}),
+	)
+	if err != nil {
+		return nil, err
+	}
+	p.links[nodeName] = added
+	if p.stopMonitor == nil {
+		var ctx context.Context
+		ctx, p.stopMonitor = context.WithCancel(context.Background())
+		go p.monitorLinks(ctx)
+	}
+	return added, nil
+}
+
+// isSuspected probes the node again if it is suspected.
+func (p *Pool) isSuspected(nodeName string) bool {
+	link, err := p.getLink(nodeName)
+	return err != nil || link.isSuspected() && link.probe()
+}
+
+// sortByHealth returns nodeNames with the deprioritized nodes after the healthy ones, and the suspected nodes last.
+func (p *Pool) sortByHealth(nodeNames []string) []string {
+	var healthy, deprioritized, suspected []string
+	for _, name := range nodeNames {
+		if p.isSuspected(name) {
+			suspected = append(suspected, name)
+		} else if link, err := p.getLink(name); err == nil && link.isDeprioritized(time.Now()) {
+			deprioritized = append(deprioritized, name)
+		} else {
+			healthy = append(healthy, name)
+		}
+	}
+	return slices.Concat(healthy, deprioritized, suspected)
+}

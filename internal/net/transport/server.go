@@ -1,0 +1,147 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+)
+
+// Server serves each gRPC service, and the bulk handler, only to the operators that it was registered for.
+type Server struct {
+	store       *directory.Store
+	server      *grpc.Server
+	health      *health.Server
+	bulkHandler BulkHandler
+	stopBulk    context.CancelFunc
+	// callers maps a service name to its allowed operators. It does not change after Serve.
+	callers map[string][]directory.Operator
+}
+
+// NewServer returns a server that presents certificate and admits the nodes listed in store.
+func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
+	bulkContext, stopBulk := context.WithCancel(context.Background())
+	s := &Server{store: store, health: health.NewServer(), stopBulk: stopBulk, callers: map[string][]directory.Operator{}}
+	serveBulk := func(conn net.Conn, authInfo credentials.AuthInfo) { s.serveBulk(bulkContext, conn, authInfo) }
+	s.server = grpc.NewServer(
+		grpc.Creds(dispatchingCredentials{newCredentials(newMutualTLSConfig(store.Network, certificate)), serveBulk}),
+		grpc.MaxRecvMsgSize(maxMessageSize),
+		grpc.MaxConcurrentStreams(maxStreamCount),
+		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.ReadBufferSize(0), // recordConn has the buffer.
+		grpc.WriteBufferSize(writeBufferSize),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := s.authorizeCall(ctx, info.FullMethod); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if err := s.authorizeCall(stream.Context(), info.FullMethod); err != nil {
+				return err
+			}
+			operator, nodeName := GetCaller(stream.Context())
+			return handler(service, revocableStream{stream, s, operator, nodeName})
+		}),
+	)
+	grpc_health_v1.RegisterHealthServer(s.AllowCallers(directory.Operators...), s.health)
+	return s
+}
+
+// AllowCallers returns a registrar whose services only the given operators' nodes may call.
+// Use it before Serve.
+func (s *Server) AllowCallers(operators ...directory.Operator) grpc.ServiceRegistrar {
+	return registrar{s, operators}
+}
+
+type registrar struct {
+	owner     *Server
+	operators []directory.Operator
+}
+
+func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	r.owner.callers[description.ServiceName] = r.operators
+	r.owner.server.RegisterService(description, implementation)
+}
+
+// Serve accepts connections until ctx ends. It then closes listener and waits for the handlers.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	stop := func() {
+		s.stopBulk()
+		s.server.Stop()
+	}
+	defer stop()
+	defer context.AfterFunc(ctx, stop)()
+	if err := s.server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func parseServiceName(method string) string {
+	serviceName, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
+	return serviceName
+}
+
+func (s *Server) authorizeCall(ctx context.Context, method string) error {
+	operator, nodeName := GetCaller(ctx)
+	if !slices.Contains(s.callers[parseServiceName(method)], operator) {
+		return status.Errorf(codes.PermissionDenied, "node %s may not call %s", nodeName, method)
+	}
+	return s.checkMembership(operator, nodeName)
+}
+
+func (s *Server) checkMembership(operator directory.Operator, nodeName string) error {
+	if s.store.Topology(operator).FindNode(nodeName) == nil {
+		// Retryable, because a new node's topology may still be spreading.
+		return status.Errorf(codes.Unauthenticated, "node %s is not in its operator's topology", nodeName)
+	}
+	return nil
+}
+
+// revocableStream passes no message once its caller has left the topology. A removed node cannot fetch
+// the topology that removes it, so over its open streams it would remain a Raft leader.
+type revocableStream struct {
+	grpc.ServerStream
+	server   *Server
+	operator directory.Operator
+	nodeName string
+}
+
+func (r revocableStream) RecvMsg(message any) error {
+	if err := r.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	return r.server.checkMembership(r.operator, r.nodeName)
+}
+
+func (r revocableStream) SendMsg(message any) error {
+	if err := r.server.checkMembership(r.operator, r.nodeName); err != nil {
+		return err
+	}
+	return r.ServerStream.SendMsg(message)
+}
+
+// GetCaller returns the authenticated caller of the handler that received ctx.
+func GetCaller(ctx context.Context) (operator directory.Operator, nodeName string) {
+	caller, _ := peer.FromContext(ctx)
+	nodeName = caller.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0].Subject.CommonName
+	operator, _ = directory.ParseNodeOperator(nodeName) // The handshake validated the name.
+	return operator, nodeName
+}

@@ -1,0 +1,104 @@
+package transport_test
+
+import (
+	"crypto/tls"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestPeersAreAuthenticatedAndAuthorized(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		hushpb.RegisterHopControlServer(env.Server.AllowCallers(env.Operator), hushpb.UnimplementedHopControlServer{})
+		return nil, nil
+	}})
+	nodetest.WaitUntil(t, "hop1-1 serves", cluster.GetNode("hop1-1").Clock.IsAgreed)
+	issueCertificate := func(issuer directory.Operator, nodeName string) tls.Certificate {
+		certificate, err := transport.IssueCertificate(cluster.IdentityKeys[issuer], nodeName)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return certificate
+	}
+	for _, caller := range []struct {
+		issuer   directory.Operator
+		nodeName string
+		expected codes.Code
+	}{
+		{directory.Entry, "hop1-2", codes.Unimplemented}, // The call reached the handler.
+		{directory.Exit, "hop5-1", codes.PermissionDenied},
+		{directory.Entry, "hop1-removed", codes.Unauthenticated},
+		{directory.Exit, "hop1-2", codes.Unavailable}, // The handshake failed.
+	} {
+		pool := transport.NewPool(cluster.Store, issueCertificate(caller.issuer, caller.nodeName))
+		connection, err := pool.Dial("hop1-1")
+		if err == nil {
+			_, err = hushpb.NewHopControlClient(connection).GetRoundKeys(t.Context(), &hushpb.GetRoundKeysRequest{})
+		}
+		if pool.Close(); status.Code(err) != caller.expected {
+			t.Errorf("%+v: got %v", caller, err)
+		}
+	}
+	for _, pinned := range []struct {
+		operator   directory.Operator
+		nodeName   string
+		isAccepted bool
+	}{{directory.Entry, "hop1-1", true}, {directory.Entry, "hop1-2", false}, {directory.Exit, "", false}} {
+		config := transport.NewClientTLSConfig(cluster.Network.IdentityKey(pinned.operator), pinned.nodeName)
+		connection, err := tls.Dial("tcp", cluster.Store.Topology(directory.Entry).FindNode("hop1-1").Address, config)
+		if err == nil {
+			connection.Close()
+		}
+		if (err == nil) != pinned.isAccepted {
+			t.Errorf("%+v: got %v", pinned, err)
+		}
+	}
+}
+
+func TestRemovingANodeRevokesItsOpenStreams(t *testing.T) {
+	serverStreams := make(chan grpc.ServerStream, 1)
+	description := grpc.StreamDesc{StreamName: "Open", ClientStreams: true, ServerStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
+		serverStreams <- stream
+		<-stream.Context().Done()
+		return nil
+	}}
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		env.Server.AllowCallers(env.Operator).RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Streams: []grpc.StreamDesc{description}}, nil)
+		return nil, nil
+	}})
+	pool := transport.NewPool(cluster.Store, testutil.RequireValue(transport.IssueCertificate(cluster.IdentityKeys[directory.Moderation], "moderation-3")))
+	defer pool.Close()
+	clientStream := testutil.RequireValue(testutil.RequireValue(pool.Dial("moderation-1")).NewStream(t.Context(), &description, "/Test/Open", grpc.WaitForReady(true)))
+	serverStream := testutil.ReceiveValue(t, serverStreams)
+	checkBothDirections := func(expected codes.Code) {
+		t.Helper()
+		testutil.RequireNoError(t, clientStream.SendMsg(&emptypb.Empty{}))
+		if err := serverStream.RecvMsg(&emptypb.Empty{}); status.Code(err) != expected {
+			t.Errorf("RecvMsg returned %v, expected %v", err, expected)
+		}
+		if err := serverStream.SendMsg(&emptypb.Empty{}); status.Code(err) != expected {
+			t.Errorf("SendMsg returned %v, expected %v", err, expected)
+		}
+	}
+	checkBothDirections(codes.OK)
+
+	topology := proto.CloneOf(cluster.Store.Topology(directory.Moderation).Topology)
+	topology.Control, topology.Nodes = topology.Control[:2], topology.Nodes[:2]
+	topology.Version++
+	cluster.PublishTopology(topology)
+	nodetest.WaitUntil(t, "moderation-1 has the topology without moderation-3", func() bool {
+		return cluster.GetNodeStore("moderation-1").Topology(directory.Moderation).FindNode("moderation-3") == nil
+	})
+	checkBothDirections(codes.Unauthenticated)
+}

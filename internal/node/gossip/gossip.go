@@ -1,0 +1,153 @@
+// Package gossip keeps a node's topologies, directories and agreed clock current.
+//
+// Every node pulls from its own operator's control replicas, which also sample its clock, and each
+// control replica pulls from one control replica of every other operator. Traffic is therefore linear
+// in the node count. The documents are signed, so their source does not matter.
+package gossip
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+)
+
+const (
+	syncInterval = time.Second
+	// urgentSyncInterval applies while the node lacks the agreed time or the current directory.
+	urgentSyncInterval = 100 * time.Millisecond
+	syncTimeout        = 3 * time.Second
+	// The other nodes of a large operator pull less often, to spare its control replicas.
+	nodesPerInterval  = 50
+	maxIntervalFactor = 5
+
+	// The cache file is a version byte and an encoded PublicState.
+	cacheFileName = "public-state"
+	cacheVersion  = 1
+)
+
+// Gossip is the role that every node runs.
+type Gossip struct {
+	hushpb.UnimplementedGossipServer
+	env *role.Environment
+	// inFlight holds the names of the nodes that have an outstanding call.
+	inFlight sync.Map
+}
+
+// New loads the cached documents and registers the gossip service.
+func New(env *role.Environment) *Gossip {
+	g := &Gossip{env: env}
+	if err := g.loadCache(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		env.Logger.Warn("cached public state is unreadable; fetching it from other nodes", "error", err)
+	}
+	hushpb.RegisterGossipServer(env.Server.AllowCallers(directory.Operators...), g)
+	return g
+}
+
+// Sync implements hushpb.GossipServer.
+func (g *Gossip) Sync(_ context.Context, request *hushpb.SyncRequest) (*hushpb.SyncResponse, error) {
+	return &hushpb.SyncResponse{Missing: g.env.Store.Export(request), WallUnixNs: g.env.Clock.ReadWall().UnixNano()}, nil
+}
+
+// Run implements role.Role.
+func (g *Gossip) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { g.saveChanges(ctx) })
+	for {
+		for _, nodeName := range g.choosePeers() {
+			if _, isBusy := g.inFlight.LoadOrStore(nodeName, true); !isBusy {
+				workers.Go(func() {
+					defer g.inFlight.Delete(nodeName)
+					g.pullFrom(ctx, nodeName)
+				})
+			}
+		}
+		interval := syncInterval
+		if !g.env.Clock.IsAgreed() || g.env.Store.FindNewestDirectory(g.env.CurrentRound()) == nil {
+			interval = urgentSyncInterval
+		}
+		if topology := g.env.Topology(); !slices.Contains(topology.Control, g.env.NodeName) {
+			interval *= time.Duration(min(1+len(topology.Nodes)/nodesPerInterval, maxIntervalFactor))
+		}
+		if notify.WaitForTick(ctx, interval) != nil {
+			return nil
+		}
+	}
+}
+
+func (g *Gossip) choosePeers() []string {
+	peers := slices.Clone(g.env.Topology().Control)
+	if slices.Contains(peers, g.env.NodeName) {
+		for _, operator := range directory.Operators {
+			if control := g.env.Store.Topology(operator).Control; operator != g.env.Operator && len(control) > 0 {
+				peers = append(peers, control[rand.IntN(len(control))])
+			}
+		}
+	}
+	return peers
+}
+
+func (g *Gossip) pullFrom(ctx context.Context, nodeName string) {
+	connection, err := g.env.Pool.Dial(nodeName)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	requested := time.Now()
+	response, err := hushpb.NewGossipClient(connection).Sync(ctx, g.env.Store.Summarize())
+	if err != nil {
+		return
+	}
+	if voters := g.env.Topology().Control; slices.Contains(voters, nodeName) {
+		g.env.Clock.AddSample(voters, nodeName, time.Unix(0, response.WallUnixNs), requested)
+	}
+	if err := g.env.Store.Merge(response.Missing); err != nil {
+		g.env.Logger.Warn("peer sent an invalid document", "peer", nodeName, "error", err)
+	}
+}
+
+func (g *Gossip) loadCache() error {
+	data, err := os.ReadFile(filepath.Join(g.env.DataDirectory, cacheFileName))
+	if err != nil {
+		return err
+	}
+	if len(data) == 0 || data[0] != cacheVersion {
+		return errors.New("unknown file version")
+	}
+	documents, err := hushpb.Unmarshal[hushpb.PublicState](data[1:])
+	if err != nil {
+		return err
+	}
+	return g.env.Store.Merge(documents)
+}
+
+func (g *Gossip) saveChanges(ctx context.Context) {
+	for {
+		changed := g.env.Store.Changed()
+		var retry <-chan time.Time
+		data := append([]byte{cacheVersion}, hushpb.Marshal(g.env.Store.Export(nil))...)
+		if err := durable.WriteFile(filepath.Join(g.env.DataDirectory, cacheFileName), data); err != nil {
+			g.env.Logger.Warn("cannot save public state", "error", err)
+			retry = time.After(syncTimeout)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,204 @@
+// Package outlier makes a node that is much slower than its peers leave its work to them. Such a node
+// answers probes, so no failure detector suspects it, and yet every round would wait for it.
+//
+// At a timer's deadline, a node asks two peers for their commit indexes. Its response lag ends with the
+// first answer, and so covers its scheduling delay and its links. Its apply lag ends once it has applied
+// those indexes, and also covers its syncs and state machines. The two are compared separately, because
+// a leader with a slow link gives its followers an apply lag too. Both exclude the least round trip to
+// that peer, so distance makes no outlier. Only a comparison with both peers makes one, so an overload
+// of all nodes moves no work. No safety property depends on this package.
+package outlier
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica"
+)
+
+const (
+	peerCount = 2
+	// sampleInterval is a mean. Intervals are random, so that samples fall in every phase of a round.
+	sampleInterval = 200 * time.Millisecond
+	// idleSampleDivisor reduces the rate, and so the CPU cost, while neither this node nor a peer lags.
+	idleSampleDivisor = 4
+	// tickInterval is that of the node's other periodic tasks, whose wake-ups a sample shares.
+	tickInterval = 50 * time.Millisecond
+	// peerTimeout is how long after its last answer a peer counts as unreachable.
+	peerTimeout       = 1500 * time.Millisecond
+	applyPollInterval = 2 * time.Millisecond
+)
+
+// Config holds the parts of a node that a Detector uses.
+type Config struct {
+	Operator directory.Operator
+	// ListNodes returns the nodes that have the same work as this one, and includes it.
+	ListNodes func() []string
+	Server    *transport.Server
+	Pool      *transport.Pool
+	Replicas  *replica.Host
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+}
+
+// Detector keeps one node's Level.
+type Detector struct {
+	hushpb.UnimplementedOutlierServer
+	config                Config
+	level                 atomic.Int32
+	responseLag, applyLag atomic.Int64
+	calls                 sync.WaitGroup
+	// isPeerLagging requests a sample in the next interval.
+	isPeerLagging atomic.Bool
+	// peerReports holds each peer's last answer, or nil.
+	peerReports [peerCount]atomic.Pointer[peerReport]
+}
+
+type peerReport struct {
+	*hushpb.NodeProgress
+	nodeName string
+	received time.Time
+	// minRoundTrip is the least duration of any call to nodeName.
+	minRoundTrip time.Duration
+}
+
+// NewDetector returns a detector, and registers its service with config.Server.
+func NewDetector(config Config) *Detector {
+	d := &Detector{config: config}
+	hushpb.RegisterOutlierServer(config.Server.AllowCallers(config.Operator), d)
+	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "hush_outlier_level",
+		Help: "1 if this node is avoided because it is much slower than its peers, and 2 if it also refuses members.",
+	}, func() float64 { return float64(d.GetLevel()) })
+	return d
+}
+
+// GetLevel returns the node's current level.
+func (d *Detector) GetLevel() Level { return Level(d.level.Load()) }
+
+// GetProgress implements hushpb.OutlierServer.
+func (d *Detector) GetProgress(_ context.Context, request *hushpb.GetProgressRequest) (*hushpb.NodeProgress, error) {
+	if request.IsLagging {
+		d.isPeerLagging.Store(true)
+	}
+	progress := &hushpb.NodeProgress{ResponseLagNs: d.responseLag.Load(), ApplyLagNs: d.applyLag.Load(), CommitIndexes: map[string]uint64{}}
+	for _, status := range d.config.Replicas.Statuses() {
+		progress.CommitIndexes[status.Name] = status.CommitIndex
+	}
+	return progress, nil
+}
+
+// Run samples the lag and applies the level until ctx ends.
+func (d *Detector) Run(ctx context.Context) error {
+	defer d.calls.Wait()
+	var response, apply classifier
+	deadline, isLagging := time.Now(), false
+	for intervalIndex := 0; ; intervalIndex++ {
+		deadline = drawDeadline(deadline)
+		if notify.Sleep(ctx, time.Until(deadline)) != nil {
+			return nil
+		}
+		if !d.isPeerLagging.Swap(false) && !isLagging && intervalIndex%idleSampleDivisor != 0 {
+			continue
+		}
+		responseSample, applySample := d.measureLags(ctx, deadline, &hushpb.GetProgressRequest{IsLagging: isLagging})
+		now := time.Now()
+		peerResponseLag, peerApplyLag := d.findPeerLags()
+		level := max(response.addSample(now, responseSample, peerResponseLag), apply.addSample(now, applySample, peerApplyLag))
+		isLagging = max(applySample, apply.computeLag()) > minOutlierLag || level == LevelEjected
+		d.responseLag.Store(int64(response.computeLag()))
+		d.applyLag.Store(int64(apply.computeLag()))
+		if Level(d.level.Swap(int32(level))) != level {
+			d.config.Logger.Warn("outlier level changed", "outlier_level", level,
+				"response_lag", response.computeLag(), "peer_response_lag", peerResponseLag, "apply_lag", apply.computeLag(), "peer_apply_lag", peerApplyLag)
+			d.config.Server.SetAvoided(level != LevelNormal)
+		}
+		if level != LevelNormal {
+			d.config.Replicas.TransferLeaderships()
+		}
+	}
+}
+
+// drawDeadline returns a future tick, on average sampleInterval after previous.
+func drawDeadline(previous time.Time) time.Time {
+	remaining := max(sampleInterval/2+rand.N(sampleInterval)-time.Since(previous), 0)
+	return time.Now().Add(remaining.Truncate(tickInterval) + notify.ComputeTickDelay(tickInterval))
+}
+
+// measureLags returns the lags since start, by the first answer of a peer. Both are maxLag if none answers in
+// time, or there are too few peers. The other call continues, and updates peerReports.
+func (d *Detector) measureLags(ctx context.Context, start time.Time, request *hushpb.GetProgressRequest) (responseLag, applyLag time.Duration) {
+	nodeNames := transport.PreferNode(d.config.ListNodes(), d.config.Pool.NodeName)
+	if len(nodeNames) <= peerCount {
+		return maxLag, maxLag
+	}
+	reports, timeout := make(chan *peerReport, peerCount), maxLag
+	for index, name := range nodeNames[1:][:peerCount] {
+		lastReport := &d.peerReports[index]
+		if previous := lastReport.Load(); previous != nil {
+			timeout = max(timeout, previous.minRoundTrip+maxLag)
+		}
+		d.calls.Go(func() {
+			if report, err := d.fetchReport(ctx, name, request); err == nil {
+				if previous := lastReport.Load(); previous != nil && previous.nodeName == name {
+					report.minRoundTrip = min(report.minRoundTrip, previous.minRoundTrip)
+				}
+				lastReport.Store(report)
+				reports <- report
+			}
+		})
+	}
+	select {
+	case report := <-reports:
+		start = start.Add(report.minRoundTrip)
+		responseLag = time.Since(start)
+		d.waitUntilApplied(report.CommitIndexes, start.Add(maxLag))
+		return responseLag, time.Since(start)
+	case <-time.After(timeout - time.Since(start)):
+	case <-ctx.Done():
+	}
+	return maxLag, maxLag
+}
+
+func (d *Detector) waitUntilApplied(commitIndexes map[string]uint64, deadline time.Time) {
+	isBehind := func(status replica.Status) bool { return status.AppliedIndex < commitIndexes[status.Name] }
+	for slices.ContainsFunc(d.config.Replicas.Statuses(), isBehind) && time.Now().Before(deadline) {
+		time.Sleep(applyPollInterval)
+	}
+}
+
+func (d *Detector) fetchReport(ctx context.Context, nodeName string, request *hushpb.GetProgressRequest) (*peerReport, error) {
+	connection, err := d.config.Pool.Dial(nodeName)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	start := time.Now()
+	progress, err := hushpb.NewOutlierClient(connection).GetProgress(ctx, request)
+	return &peerReport{progress, nodeName, time.Now(), time.Since(start)}, err
+}
+
+// findPeerLags returns the greatest lags of the peers, or maxLag if one is unreachable.
+func (d *Detector) findPeerLags() (responseLag, applyLag time.Duration) {
+	for index := range d.peerReports {
+		report := d.peerReports[index].Load()
+		if report == nil || time.Since(report.received) > peerTimeout {
+			return maxLag, maxLag
+		}
+		responseLag, applyLag = max(responseLag, time.Duration(report.ResponseLagNs)), max(applyLag, time.Duration(report.ApplyLagNs))
+	}
+	return responseLag, applyLag
+}

@@ -1,0 +1,44 @@
+// Package server assigns roles to nodes. It is the only package that imports them all.
+package server
+
+import (
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/entry"
+	"hushmarket.example/hush/internal/role/mailbox"
+	"hushmarket.example/hush/internal/role/mix"
+	"hushmarket.example/hush/internal/role/moderation"
+)
+
+// BuildRoles constructs the roles that the topology assigns to env's node.
+func BuildRoles(env *role.Environment) ([]role.Role, error) {
+	var roles []role.Role
+	if env.Operator <= directory.Exit {
+		roles = append(roles, mix.NewWorker(env))
+	}
+	for _, group := range role.ListGroups(env.Topology(), env.NodeName) {
+		built, err := buildReplica(env, group)
+		if err != nil {
+			return nil, err
+		}
+		roles = append(roles, built)
+	}
+	return roles, nil
+}
+
+func buildReplica(env *role.Environment, group role.Group) (role.Role, error) {
+	switch {
+	case env.Operator == directory.Moderation:
+		return moderation.New(env)
+	case env.Operator == directory.Mailbox && group == role.ControlGroup:
+		return mailbox.NewControl(env)
+	case env.Operator == directory.Mailbox:
+		return mailbox.NewShard(env, group.Shard)
+	case group == role.ControlGroup:
+		return mix.NewControl(env)
+	case group == role.RoundsGroup:
+		return entry.NewControl(env)
+	default:
+		return entry.NewShard(env, group.Shard)
+	}
+}

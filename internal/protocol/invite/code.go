@@ -1,0 +1,96 @@
+// Package invite holds the two formats with which a member joins: the invite code, and the join
+// request that redeems it. The entry forwards a request but cannot read or redirect its secret.
+package invite
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/textcode"
+)
+
+const (
+	// MaxAddresses is the most entry addresses in one code.
+	MaxAddresses = 4
+
+	secretSize  = 16
+	codeVersion = 1
+	// The payload is network ID || entry key || secret || addresses separated by spaces.
+	codeHeaderSize = 32 + ed25519.PublicKeySize + secretSize
+	labelID        = "hush/v1/invite-id\x00"
+)
+
+var (
+	errMalformedCode = errors.New("this invite code is malformed: ask a moderator for a new one")
+	printablePattern = regexp.MustCompile(`^[!-~]+$`)
+)
+
+// Secret is the bearer token of an invite.
+type Secret [secretSize]byte
+
+// DeriveID returns the invite's public identifier. Moderation stores this, and never the secret.
+func (s Secret) DeriveID() string {
+	sum := sha256.Sum256(append([]byte(labelID), s[:]...))
+	return hex.EncodeToString(sum[:secretSize])
+}
+
+// Code holds all that a client needs to find, pin and join a network.
+type Code struct {
+	NetworkID [32]byte
+	// EntryKey is the entry operator's identity key, which authenticates the first connection.
+	EntryKey ed25519.PublicKey
+	Secret   Secret
+	// Addresses holds the public host:port of 1 to MaxAddresses entry shard replicas.
+	Addresses []string
+}
+
+// NewCode returns the code for secret. Its addresses are spread over the active shards of entry. They
+// are the same in every code: otherwise a joining member's replica would show the entry who shares an invite.
+func NewCode(network *directory.Network, entry *directory.Topology, secret Secret) Code {
+	code := Code{NetworkID: network.ID, EntryKey: network.IdentityKey(directory.Entry), Secret: secret}
+	for replicaIndex := range MaxAddresses {
+		for _, shard := range entry.Shards {
+			if shard.Draining || replicaIndex >= len(shard.Replicas) || len(code.Addresses) == MaxAddresses {
+				continue
+			}
+			if address := entry.FindNode(shard.Replicas[replicaIndex]).PublicAddress; address != "" {
+				code.Addresses = append(code.Addresses, address)
+			}
+		}
+	}
+	return code
+}
+
+// Encode returns the text that a moderator hands out.
+func (c Code) Encode() string {
+	return textcode.Encode(textcode.Invite, codeVersion,
+		slices.Concat(c.NetworkID[:], []byte(c.EntryKey), c.Secret[:], []byte(strings.Join(c.Addresses, " "))))
+}
+
+// ParseCode is the inverse of Code.Encode, with the tolerance of textcode.Decode.
+func ParseCode(text string) (Code, error) {
+	payload, err := textcode.Decode(textcode.Invite, codeVersion, text)
+	if err != nil {
+		return Code{}, err
+	}
+	if len(payload) < codeHeaderSize {
+		return Code{}, errMalformedCode
+	}
+	addresses := strings.Split(string(payload[codeHeaderSize:]), " ")
+	if len(addresses) > MaxAddresses || slices.ContainsFunc(addresses, isMalformedAddress) {
+		return Code{}, errMalformedCode
+	}
+	return Code{NetworkID: [32]byte(payload), EntryKey: payload[32:64:64], Secret: Secret(payload[64:]), Addresses: addresses}, nil
+}
+
+func isMalformedAddress(address string) bool {
+	_, _, err := net.SplitHostPort(address)
+	return err != nil || !printablePattern.MatchString(address)
+}

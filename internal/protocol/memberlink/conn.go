@@ -1,0 +1,173 @@
+// Package memberlink implements what both ends of the link between a member and the entry share:
+// the framed TLS connection, the signature in Hello, and submission digests and receipts.
+// docs/entry.md specifies the formats.
+package memberlink
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/net/transport"
+)
+
+// Numbers fixed by the protocol.
+const (
+	// Protocol is the ALPN name, and so the version, of the link.
+	Protocol = "hush-member/1"
+	// MaxClientFrameSize bounds an encoded ClientFrame.
+	MaxClientFrameSize = 128 << 10
+	// MaxServerFrameSize bounds an encoded ServerFrame.
+	MaxServerFrameSize = 4 << 20
+	// MaxIndexDelayRounds bounds Submission.index_delay_ms.
+	MaxIndexDelayRounds = 16
+
+	headerSize = 4
+)
+
+// ErrMalformedFrame is wrapped by the error for a frame that is too large or does not decode.
+var ErrMalformedFrame = errors.New("malformed frame")
+
+// bufferPool lends a buffer for the duration of one frame, so that an idle connection holds none.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// Conn carries length-prefixed protobuf frames. One goroutine may read while any number write.
+// After an error other than netpoll.ErrWouldBlock, the connection must be closed.
+type Conn struct {
+	stream *tls.Conn
+	// ReadLimit is the size of the largest frame that ReadFrame accepts. Only the reader may change it.
+	ReadLimit int
+	partial   partialFrame
+}
+
+// Dial connects to the entry replica at address.
+func Dial(ctx context.Context, address string, entryKey ed25519.PublicKey) (*Conn, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(ctx, raw, entryKey)
+}
+
+// NewClient runs the member's side of the handshake. It accepts only a node certified by entryKey,
+// the entry's identity key. It closes raw on failure.
+func NewClient(ctx context.Context, raw net.Conn, entryKey ed25519.PublicKey) (*Conn, error) {
+	return runHandshake(ctx, tls.Client(raw, configureLink(transport.NewClientTLSConfig(entryKey, ""))), MaxServerFrameSize)
+}
+
+// NewServer runs the entry's side of the handshake. It closes raw on failure.
+func NewServer(ctx context.Context, raw net.Conn, certificate tls.Certificate) (*Conn, error) {
+	return runHandshake(ctx, tls.Server(raw, configureLink(transport.NewPublicTLSConfig(certificate))), MaxClientFrameSize)
+}
+
+func configureLink(config *tls.Config) *tls.Config {
+	config.NextProtos = []string{Protocol}
+	// crypto/tls makes one system call per record, and would start with records of one TCP segment.
+	config.DynamicRecordSizingDisabled = true
+	return config
+}
+
+func runHandshake(ctx context.Context, stream *tls.Conn, readLimit int) (*Conn, error) {
+	conn := &Conn{stream: stream, ReadLimit: readLimit}
+	err := stream.HandshakeContext(ctx)
+	if err == nil && stream.ConnectionState().NegotiatedProtocol != Protocol {
+		err = fmt.Errorf("peer does not support protocol %s", Protocol)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// ReadFrame decodes the next frame into message. It returns io.EOF if the peer closed between frames.
+// After netpoll.ErrWouldBlock, the next call continues the frame.
+func (c *Conn) ReadFrame(message proto.Message) error {
+	return c.ReadFrameFunc(func(body []byte) error { return proto.Unmarshal(body, message) })
+}
+
+// ReadFrameFunc is ReadFrame with another decoder, which must not retain body.
+func (c *Conn) ReadFrameFunc(decode func(body []byte) error) error {
+	return c.partial.readFrame(c.stream, c.ReadLimit, decode)
+}
+
+// partialFrame holds the bytes that have been read of the next frame.
+type partialFrame struct {
+	header       [headerSize]byte
+	headerLength int
+	// body is from bufferPool. It is nil until header is complete.
+	body *[]byte
+}
+
+func (f *partialFrame) readFrame(reader io.Reader, sizeLimit int, decode func([]byte) error) error {
+	err := f.readRemainder(reader, sizeLimit)
+	if err != nil {
+		if f.headerLength > 0 && errors.Is(err, io.EOF) {
+			return io.ErrUnexpectedEOF
+		}
+		return err
+	}
+	if err = decode(*f.body); err != nil {
+		err = fmt.Errorf("%w: %w", ErrMalformedFrame, err)
+	}
+	bufferPool.Put(f.body)
+	*f = partialFrame{}
+	return err
+}
+
+func (f *partialFrame) readRemainder(reader io.Reader, sizeLimit int) error {
+	count, err := io.ReadFull(reader, f.header[f.headerLength:])
+	if f.headerLength += count; err != nil {
+		return err
+	}
+	size := int64(binary.BigEndian.Uint32(f.header[:]))
+	if size > int64(sizeLimit) {
+		return fmt.Errorf("%w: size %d exceeds the limit of %d bytes", ErrMalformedFrame, size, sizeLimit)
+	}
+	if f.body == nil {
+		f.body = bufferPool.Get().(*[]byte)
+		*f.body = slices.Grow((*f.body)[:0], int(size))
+	}
+	body := *f.body
+	count, err = io.ReadFull(reader, body[len(body):size])
+	*f.body = body[:len(body)+count]
+	return err
+}
+
+// WriteFrame sends each message as a frame, in one system call for every 16 KiB.
+func (c *Conn) WriteFrame(messages ...proto.Message) (err error) {
+	buffer := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(buffer)
+	encoded := (*buffer)[:0]
+	for _, message := range messages {
+		start := len(encoded)
+		encoded = append(encoded, make([]byte, headerSize)...)
+		if encoded, err = (proto.MarshalOptions{}).MarshalAppend(encoded, message); err != nil {
+			return err
+		}
+		binary.BigEndian.PutUint32(encoded[start:], uint32(len(encoded)-start-headerSize))
+	}
+	*buffer = encoded
+	_, err = c.stream.Write(encoded)
+	return err
+}
+
+// SetReadDeadline sets the deadline of current and future ReadFrame calls.
+func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.stream.SetReadDeadline(deadline) }
+
+// SetWriteDeadline sets the deadline of current and future WriteFrame calls.
+func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.stream.SetWriteDeadline(deadline) }
+
+// Close closes the socket, which interrupts reads and writes. It never blocks: it sends no TLS
+// closure alert, because frames carry their own lengths.
+func (c *Conn) Close() error { return c.stream.NetConn().Close() }

@@ -1,0 +1,281 @@
+package entry
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+)
+
+// Admission rejects cheaply first. A connection's reader checks sizes and the replicated state, one
+// goroutine forms batches, and then batches are verified and proposed in parallel.
+
+// maxClockError is how much more than a round interval before its round opens a submission may arrive.
+const maxClockError = time.Second
+
+// submission is a Submission on its way to exactly one call of conn.finishSubmission.
+type submission struct {
+	// Slots is nil once the submission has been proposed.
+	entrystate.Submission
+	conn *connection
+	// isOnlyCopy is true while no replica can have proposed the submission.
+	isOnlyCopy bool
+	received   time.Time
+}
+
+func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request *hushpb.Submission) {
+	slotCount := len(request.Slots) / s.slotSize
+	sub := &submission{
+		Submission: entrystate.Submission{
+			Member:          conn.member,
+			Digest:          memberlink.HashSubmission(conn.member, request),
+			Round:           request.Round,
+			DirectorySerial: request.DirectorySerial,
+			SlotCount:       slotCount,
+			Slots:           request.Slots,
+		},
+		conn:       conn,
+		isOnlyCopy: request.FirstAttempt,
+		received:   time.Now(),
+	}
+	if request.FirstAttempt {
+		conn.setIndexDeadline(sub.received.Add(min(time.Duration(request.IndexDelayMs)*time.Millisecond, memberlink.MaxIndexDelayRounds*s.env.Network.RoundInterval)))
+	}
+	if cause := conn.startSubmission(); cause != nil {
+		s.dropSubmission(ctx, sub, cause)
+		return
+	}
+	if sub.Round == 0 || slotCount == 0 || slotCount > s.env.Network.Schedule.SlotLimit || len(sub.Slots)%s.slotSize != 0 {
+		s.refuseInvalid(sub, errInvalidSlots)
+		return
+	}
+	network, now := s.env.Network, s.env.Clock.Now()
+	currentRound, lastRound := network.RoundAt(now), network.RoundAt(now.Add(maxClockError))+1
+	// An overloaded replica reads submissions after their round has closed. They are demand too.
+	if currentRound <= sub.Round+1 && sub.Round <= lastRound && sub.Round > conn.lastDemandRound {
+		conn.lastDemandRound = sub.Round
+		s.load.addDemand(sub.Round, estimateDemand(request, slotCount, s.env.Network.Schedule.SlotLimit, s.slotAllowance.Load()))
+	}
+	isEarly := currentRound <= sub.Round && sub.Round <= lastRound && s.state.ViewRound(sub.Round).Phase == entrystate.PhaseUnknown
+	switch {
+	case !isEarly && s.answerFromState(ctx, sub):
+	case !s.bufferSlots.TryAcquire(int64(slotCount)):
+		s.dropSubmission(ctx, sub, errQueueFull)
+	case isEarly:
+		s.holdEarlySubmission(ctx, sub)
+	default:
+		s.queue <- sub
+	}
+}
+
+func (s *Shard) holdEarlySubmission(ctx context.Context, sub *submission) {
+	s.earlyMutex.Lock()
+	defer s.earlyMutex.Unlock()
+	round := sub.Round
+	held, isWaiting := s.earlySubmissions[round]
+	if s.earlySubmissions[round] = append(held, sub); !isWaiting {
+		s.workers.Go(func() { s.releaseEarlySubmissions(ctx, round) })
+	}
+}
+
+// releaseEarlySubmissions queues the submissions that are held for round, once it opens or its close
+// time passes. It queues those of a closed connection earlier, or one member could fill bufferSlots by reconnecting.
+func (s *Shard) releaseEarlySubmissions(ctx context.Context, round uint64) {
+	for isDue := false; !isDue; {
+		remaining := s.env.Network.CloseTime(round).Sub(s.env.Clock.Now())
+		isDue = s.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) || remaining <= retryInterval || ctx.Err() != nil
+		s.earlyMutex.Lock()
+		s.earlySubmissions[round] = slices.DeleteFunc(s.earlySubmissions[round], func(sub *submission) bool {
+			isReleased := isDue || !sub.conn.isOpen()
+			if isReleased {
+				sub.received = time.Now()
+				s.queue <- sub
+			}
+			return isReleased
+		})
+		if isDue {
+			delete(s.earlySubmissions, round)
+		}
+		s.earlyMutex.Unlock()
+	}
+}
+
+// answerFromState answers sub and returns true, unless sub can be admitted now.
+func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
+	switch saved, cause := s.state.FindOutcome(&sub.Submission); {
+	case saved.Batch != nil:
+		s.sendReceipt(sub, saved)
+		s.subscribeToReplies(ctx, sub, saved)
+	case cause == entrystate.ErrOutcomeUnknown, cause == nil && !s.uptime.coversRound(sub.Round):
+		s.dropSubmission(ctx, sub, errRoundNotOpen)
+	case cause != nil:
+		s.refuseSubmission(sub, cause)
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
+	receipt, now := saved.SignReceipt(s.env.Network, s.env.IdentityKey), time.Now()
+	isReplyPassRunning := s.decisions.isSettled(saved.Batch.Plan.PreviousRound)
+	s.flushes.scheduleFlush(sub.conn, sub.conn.sendReceipt(receipt, sub.received, now.Add(s.env.Network.RoundInterval), isReplyPassRunning))
+	s.metrics.receiptedOnions.Add(float64(sub.SlotCount))
+	s.metrics.receiptLatency.Observe(now.Sub(sub.received).Seconds())
+}
+
+// refuseSubmission requires a cause that holds on every replica.
+func (s *Shard) refuseSubmission(sub *submission, cause *refusal, decisions ...*hushpb.Signed) {
+	s.metrics.refusals[cause.Reason].Inc()
+	frame := cause.BuildFrame(sub.Round)
+	frame.Decisions = decisions
+	sub.conn.finishSubmission(frame)
+}
+
+// refuseInvalid also ends the connection, so that each invalid signature costs its sender a handshake.
+func (s *Shard) refuseInvalid(sub *submission, cause *refusal) {
+	s.refuseSubmission(sub, cause)
+	sub.conn.closeWithRefusal(cause)
+}
+
+// dropSubmission refuses sub for a cause that is local to this replica. If a copy may be in the
+// round nonetheless, it reports an unknown outcome instead, with the round's decision if there is one.
+func (s *Shard) dropSubmission(ctx context.Context, sub *submission, cause *refusal) {
+	sub.Slots = nil
+	switch {
+	case sub.isOnlyCopy:
+		s.refuseSubmission(sub, cause)
+	case !s.decisions.isSettled(sub.Round):
+		s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
+	default:
+		s.workers.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			if settled, err := s.decisions.findDecision(ctx, sub.Round); err == nil {
+				s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown, settled.signed)
+			} else {
+				s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
+			}
+		})
+	}
+}
+
+// batchSubmissions groups the queue by round. While every core verifies, the queue grows, and so do batches.
+func (s *Shard) batchSubmissions(ctx context.Context) {
+	cores := parallel.NewCoreLimiter() // With that of dataflow, receipts would wait for the previous round's chunks.
+	window := semaphore.NewWeighted(maxUncommittedSlotsPerCore)
+	for {
+		batches, slotCount := map[uint64][]*submission{}, 0
+		for slotCount == 0 || slotCount < maxBatchSlots && len(s.queue) > 0 {
+			select {
+			case sub := <-s.queue:
+				batches[sub.Round], slotCount = append(batches[sub.Round], sub), slotCount+sub.SlotCount
+			case <-ctx.Done():
+				return
+			}
+		}
+		for _, batch := range batches {
+			batchSlotCount := int64(countSlots(batch))
+			// GOMAXPROCS follows changes of the process's CPU limit. With one core's window, only one
+			// full batch would be in flight.
+			slotsPerCore := 1 + (batchSlotCount-1)/int64(max(runtime.GOMAXPROCS(0), 2))
+			if window.Acquire(ctx, slotsPerCore) != nil {
+				return
+			}
+			releaseCore := cores.AcquireCore()
+			s.workers.Go(func() {
+				defer s.bufferSlots.Release(batchSlotCount)
+				defer window.Release(slotsPerCore)
+				// The round may have filled or closed while the batch was queued.
+				batch = slices.DeleteFunc(batch, func(sub *submission) bool { return s.answerFromState(ctx, sub) || s.refuseIfLate(sub) })
+				batch = s.verifyBatch(batch)
+				releaseCore()
+				s.commitBatch(ctx, batch)
+			})
+		}
+		if slotCount < maxBatchSlots {
+			time.Sleep(s.computeBatchDelay())
+		}
+	}
+}
+
+// computeBatchDelay returns the time to the next batch. All replicas form theirs at the same times, so
+// that they share syncs and packets. A round's last follows its close by readDelay.
+func (s *Shard) computeBatchDelay() time.Duration {
+	network, now := s.env.Network, s.env.Clock.Now().Add(-readDelay)
+	return network.CloseTime(network.RoundAt(now)).Sub(now) % batchInterval
+}
+
+// refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.
+func (s *Shard) refuseIfLate(sub *submission) bool {
+	isLate := sub.isOnlyCopy && s.measureAge(sub.Round) > s.computeAdmissionLimit()
+	if isLate {
+		s.refuseSubmission(sub, errRoundNotOpen)
+	}
+	return isLate
+}
+
+func countSlots(batch []*submission) (slotCount int) {
+	for _, sub := range batch {
+		slotCount += sub.SlotCount
+	}
+	return slotCount
+}
+
+// verifyBatch refuses the submissions that have an invalid tag signature, and returns the others.
+func (s *Shard) verifyBatch(batch []*submission) []*submission {
+	tags := make([]franking.SignedTag, 0, countSlots(batch))
+	for _, sub := range batch {
+		for slot := range slices.Chunk(sub.Slots, s.slotSize) {
+			tags = append(tags, franking.SignedTag{
+				MemberKey: sub.Member,
+				Round:     sub.Round,
+				Tag:       [franking.TagSize]byte(slot),
+				Signature: [franking.SignatureSize]byte(slot[franking.TagSize:]),
+			})
+		}
+	}
+	valid := make([]bool, len(tags))
+	franking.VerifyTags(s.env.Network.ID, tags, valid)
+	verified := batch[:0]
+	for _, sub := range batch {
+		if slices.Contains(valid[:sub.SlotCount], false) {
+			s.refuseInvalid(sub, errInvalidTag)
+		} else {
+			verified = append(verified, sub)
+		}
+		valid = valid[sub.SlotCount:]
+	}
+	return verified
+}
+
+// commitBatch proposes verified submissions of one round, and answers each from the resulting state.
+func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
+	if len(batch) == 0 {
+		return
+	}
+	submissions := make([]*entrystate.Submission, len(batch))
+	for index, sub := range batch {
+		submissions[index] = &sub.Submission
+	}
+	command := entrystate.EncodeAdmission(submissions, s.getLane(), s.slotSize)
+	for _, sub := range batch {
+		sub.Slots, sub.isOnlyCopy = nil, false
+	}
+	start := time.Now()
+	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
+	s.commitDelay.Store(int64(time.Since(start)))
+	sendToEach(batch, func(sub *submission) {
+		if !s.answerFromState(ctx, sub) {
+			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
+		}
+	})
+}

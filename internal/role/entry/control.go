@@ -1,0 +1,170 @@
+package entry
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+)
+
+// Control is one replica of the group that opens rounds.
+type Control struct {
+	hushpb.UnimplementedEntryRoundsServer
+	hushpb.UnimplementedEntryControlServer
+
+	env       *role.Environment
+	group     *replica.Group
+	state     *entrystate.Control
+	uptime    *uptime
+	decisions *decisionFeed
+	reports   reportTable
+	metrics   controlMetrics
+
+	// Every replica runs the governor, so a new leader continues with its predecessor's estimates.
+	governorMutex    sync.Mutex
+	governor         *governor
+	lastSampledRound uint64
+}
+
+// NewControl starts this node's replica of role.RoundsGroup and registers its services.
+func NewControl(env *role.Environment) (*Control, error) {
+	c := &Control{
+		env:       env,
+		uptime:    newUptime(env),
+		decisions: newDecisionFeed(env),
+		reports:   reportTable{byNode: map[string]timedReport{}},
+		governor:  newGovernor(env.Network.Schedule, env.Network.RoundInterval, env.Network.RoundTimeout),
+		metrics:   newControlMetrics(env.Metrics),
+	}
+	var err error
+	c.group, err = env.StartGroup(role.RoundsGroup, func(string) (replica.StateMachine, error) {
+		c.state = entrystate.NewControl()
+		return c.state, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	hushpb.RegisterEntryRoundsServer(env.Server.AllowCallers(directory.Entry, directory.Mailbox), c)
+	hushpb.RegisterEntryControlServer(env.Server.AllowCallers(directory.Entry), c)
+	return c, nil
+}
+
+// Run implements role.Role.
+func (c *Control) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { c.decisions.followDecisions(ctx, nil) })
+	workers.Go(func() {
+		_ = c.decisions.WaitUntil(ctx, func() bool {
+			if !c.group.Status().IsLeader {
+				c.planLimits(c.reports.listReports(exclusionTimeout), 0)
+			}
+			return false
+		})
+	})
+	// Until every running shard has reported, a plan would omit some of them.
+	if notify.Sleep(ctx, 2*reportInterval) != nil {
+		return nil
+	}
+	c.group.RunAsLeader(ctx, func(ctx context.Context) {
+		workers.Go(func() { c.abortUnsealableRounds(ctx) })
+		workers.Go(func() {
+			c.env.TransferLeadershipIfIsolated(ctx, c.group, directory.Mailbox, (*directory.Topology).GetControl)
+		})
+		(&opener{Control: c}).openRounds(ctx)
+	})
+	return nil
+}
+
+// planLimits gives the governor the rounds that have finished, and returns its limits for the next one.
+func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, slotAllowance uint32) {
+	c.governorMutex.Lock()
+	defer c.governorMutex.Unlock()
+	if skippedCount > 0 {
+		c.governor.observeSkippedRounds(skippedCount)
+	}
+	for _, decided := range c.decisions.listRecent() {
+		if decided.Round <= c.lastSampledRound {
+			continue
+		}
+		if sample, isFinished := reports.sampleRound(decided.Decision); isFinished {
+			c.governor.observeRound(sample)
+			c.lastSampledRound = decided.Round
+		}
+	}
+	maxRoundSize := c.env.Network.Parameters.MaxRoundSize
+	return c.governor.planRound(min(cmp.Or(c.env.Topology().RoundCapacity, maxRoundSize), maxRoundSize), reports.sumDemand())
+}
+
+// ReportShard implements hushpb.EntryControlServer.
+func (c *Control) ReportShard(ctx context.Context, report *hushpb.ShardReport) (*hushpb.ReportShardResponse, error) {
+	_, nodeName := transport.GetCaller(ctx)
+	c.reports.addReport(nodeName, report)
+	return &hushpb.ReportShardResponse{}, nil
+}
+
+// WatchPlans implements hushpb.EntryRoundsServer.
+func (c *Control) WatchPlans(request *hushpb.WatchPlansRequest, stream grpc.ServerStreamingServer[hushpb.WatchPlansResponse]) error {
+	ctx := stream.Context()
+	// The mailbox tier detects its own rollback from the first response, so that must be current.
+	if err := c.group.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	afterRound := request.AfterRound
+	for unsent := []*hushpb.RoundPlan{nil}; ; unsent = nil {
+		changed := c.state.Changed()
+		state := c.state.GetState()
+		for _, plan := range state.Undecided {
+			if plan.Round > afterRound {
+				unsent, afterRound = append(unsent, plan), plan.Round
+			}
+		}
+		for _, plan := range unsent {
+			if err := stream.Send(&hushpb.WatchPlansResponse{Plan: plan, LastDecision: state.LastDecision, SlotAllowance: state.SlotAllowance}); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// abortUnsealableRounds runs for one leadership term.
+func (c *Control) abortUnsealableRounds(ctx context.Context) {
+	// This replica may have missed reports before its term, so silence counts from now.
+	for delay := abortTimeout; notify.Sleep(ctx, delay) == nil; delay = retryInterval {
+		for _, plan := range c.state.GetState().Undecided {
+			// The barrier stops a deposed leader that finds every report stale after a pause.
+			if c.isUnsealable(plan) && c.group.ReadBarrier(ctx) == nil && c.isUnsealable(plan) {
+				c.metrics.abortRequests.Inc()
+				requestAbort(ctx, c.env, plan.Round)
+			}
+		}
+	}
+}
+
+// isUnsealable reports whether an undecided round names a shard that went silent before sealing it.
+func (c *Control) isUnsealable(plan *hushpb.RoundPlan) bool {
+	if c.decisions.isSettled(plan.Round) {
+		return false
+	}
+	recent, older := c.reports.listReports(abortTimeout), c.reports.listReports(abortTimeout+c.env.Network.RoundTimeout)
+	for _, shard := range plan.EntryShards {
+		if _, isSealed := older.findSealedSize(shard, plan.Round); !isSealed && len(recent[shard]) == 0 {
+			return true
+		}
+	}
+	return false
+}

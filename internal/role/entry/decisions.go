@@ -1,0 +1,119 @@
+package entry
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+)
+
+// decision is a verified decision of the mailbox tier. The zero value means none.
+type decision struct {
+	*hushpb.Decision
+	signed *hushpb.Signed
+}
+
+// settlesRound reports whether d decides round, or shows that round will never be decided.
+func (d decision) settlesRound(round uint64) bool {
+	return d.GetPreviousRound() < round && round <= d.GetRound()
+}
+
+func (d decision) commitsRound(round uint64) bool {
+	return d.GetRound() == round && d.GetCommitted()
+}
+
+// decisionFeed follows the mailbox tier's decisions.
+type decisionFeed struct {
+	// Signal is broadcast after each new decision.
+	notify.Signal
+	env         *role.Environment
+	lookupSlots *semaphore.Weighted
+
+	mutex  sync.Mutex
+	recent []decision // ascending, at most recentDecisionCount
+}
+
+func newDecisionFeed(env *role.Environment) *decisionFeed {
+	return &decisionFeed{env: env, lookupSlots: semaphore.NewWeighted(maxConcurrentLookups)}
+}
+
+// followDecisions runs until ctx ends. publishIndexes, if not nil, receives each decided round's indexes.
+func (f *decisionFeed) followDecisions(ctx context.Context, publishIndexes func(context.Context, decision, *hushpb.WatchDecisionsResponse)) {
+	f.env.FollowDecisions(ctx, role.DecisionSubscription{
+		IdleTimeout: f.env.Network.RoundInterval + streamIdleMargin,
+		RetryDelay:  resubscribeDelay,
+		BuildRequest: func() *hushpb.WatchDecisionsRequest {
+			return &hushpb.WatchDecisionsRequest{AfterRound: f.getNewest().GetRound(), WithIndexes: publishIndexes != nil}
+		},
+		Handle: func(verified *hushpb.Decision, response *hushpb.WatchDecisionsResponse) error {
+			next := decision{verified, response.Decision}
+			if next.Round <= f.getNewest().GetRound() {
+				return nil
+			}
+			f.mutex.Lock()
+			f.recent = append(f.recent[max(len(f.recent)+1-recentDecisionCount, 0):], next)
+			f.mutex.Unlock()
+			f.Broadcast()
+			if publishIndexes != nil {
+				publishIndexes(ctx, next, response)
+			}
+			return nil
+		},
+	})
+}
+
+// listRecent returns the retained decisions, which are never modified.
+func (f *decisionFeed) listRecent() []decision {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.recent
+}
+
+func (f *decisionFeed) getNewest() decision {
+	if recent := f.listRecent(); len(recent) > 0 {
+		return recent[len(recent)-1]
+	}
+	return decision{}
+}
+
+func (f *decisionFeed) isSettled(round uint64) bool { return round <= f.getNewest().GetRound() }
+
+// waitForDecision returns the decision that settles round. It fails only when ctx ends.
+func (f *decisionFeed) waitForDecision(ctx context.Context, round uint64) (decision, error) {
+	if err := f.WaitUntil(ctx, func() bool { return f.isSettled(round) }); err != nil {
+		return decision{}, err
+	}
+	for {
+		if found, err := f.findDecision(ctx, round); err == nil {
+			return found, nil
+		}
+		if err := notify.Sleep(ctx, retryInterval); err != nil {
+			return decision{}, err
+		}
+	}
+}
+
+// findDecision returns the decision of a settled round. For a round that is past the mailbox tier's
+// retention, it returns a later decision.
+func (f *decisionFeed) findDecision(ctx context.Context, round uint64) (decision, error) {
+	for _, recent := range slices.Backward(f.listRecent()) {
+		if recent.settlesRound(round) {
+			return recent, nil
+		}
+	}
+	if err := f.lookupSlots.Acquire(ctx, 1); err != nil {
+		return decision{}, err
+	}
+	defer f.lookupSlots.Release(1)
+	return callControl(ctx, f.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (decision, error) {
+		verified, signed, err := f.env.FetchDecision(ctx, connection, round-1, func(*hushpb.Decision) bool { return true })
+		return decision{verified, signed}, err
+	})
+}

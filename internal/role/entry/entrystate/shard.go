@@ -1,0 +1,353 @@
+package entrystate
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/internal/replica"
+)
+
+const (
+	memberKeySize = 32
+	digestSize    = len(memberlink.Digest{})
+)
+
+type MemberKey = [memberKeySize]byte
+
+// Phase only increases, and a round is either sealed or abandoned, never both.
+type Phase int
+
+// The phases of a round on a shard.
+const (
+	PhaseUnknown Phase = iota
+	PhaseOpen
+	PhaseSealed
+	PhaseAbandoned
+	PhaseReleased
+)
+
+// Shard is the state machine of an entry shard. Onions exist only in the Raft log and, as
+// slices of its commands, in memory: a snapshot is taken at an index before every retained round.
+type Shard struct {
+	// Signal is broadcast after every command but an admission.
+	notify.Signal
+	// elementSize is the size of a member key and a slot.
+	elementSize int
+	// slotLimit is the most slots of one member in one round.
+	slotLimit int
+
+	mutex        sync.RWMutex
+	appliedIndex uint64
+	// rounds holds only rounds above releasedRound.
+	rounds        map[uint64]*shardRound
+	releasedRound uint64
+	suspensions   *SuspensionList
+	// recentMemberCounts holds the numbers of members in the last closed rounds. It is not replicated state.
+	recentMemberCounts [2]int
+}
+
+type shardRound struct {
+	plan  *hushpb.RoundPlan
+	phase Phase
+	// baseIndex is the index of the last command before the one that opened the round.
+	baseIndex uint64
+	// lanes holds the elements of the Sealed stage, in log order.
+	lanes      [dataflow.LaneCount][][]byte
+	onionCount int // at most plan.ShardQuota
+	admissions map[memberlink.Digest]Admission
+	slotCounts map[MemberKey]int // each at most slotLimit
+}
+
+// Admission locates a saved submission. The zero value means none.
+type Admission struct {
+	Batch *AdmittedBatch
+	// leafIndex is its index in Batch.digests, and FirstElement that of its first slot in the lane.
+	leafIndex, FirstElement int
+}
+
+// AdmittedBatch holds the submissions that one command added. They share a receipt root.
+type AdmittedBatch struct {
+	Plan    *hushpb.RoundPlan
+	Lane    uint32
+	digests []memberlink.Digest
+
+	// receipts is a local cache, not replicated state.
+	signOnce sync.Once
+	receipts []*hushpb.Receipt
+}
+
+// SignReceipt returns the submission's receipt. The first call signs those of its whole batch.
+func (a Admission) SignReceipt(network *directory.Network, identityKey ed25519.PrivateKey) *hushpb.Receipt {
+	batch := a.Batch
+	batch.signOnce.Do(func() {
+		batch.receipts = memberlink.SignReceipts(network, identityKey, batch.Plan.Round, batch.digests)
+	})
+	return batch.receipts[a.leafIndex]
+}
+
+// Submission is one member's slots for one round.
+type Submission struct {
+	Member          MemberKey
+	Digest          memberlink.Digest
+	Round           uint64
+	DirectorySerial uint64
+	SlotCount       int
+	// Slots is read only by EncodeAdmission.
+	Slots []byte
+}
+
+// SuspensionList is immutable.
+type SuspensionList struct {
+	Signed    *hushpb.Signed
+	Version   uint64
+	standings map[string]*hushpb.MemberStanding
+}
+
+// FindStanding returns nil for a member without sanctions.
+func (l *SuspensionList) FindStanding(member MemberKey) *hushpb.MemberStanding {
+	return l.standings[string(member[:])]
+}
+
+// NewShard returns the state before any command. slotSize is the size of a tag, its signature and an onion.
+func NewShard(slotSize, slotLimit int) *Shard {
+	return &Shard{slotLimit: slotLimit, elementSize: memberKeySize + slotSize, rounds: map[uint64]*shardRound{}, suspensions: new(SuspensionList)}
+}
+
+// Apply implements replica.StateMachine. Every command is idempotent.
+func (s *Shard) Apply(index uint64, record []byte) ([]byte, error) {
+	var header hushpb.EntryShardCommand
+	body, err := decodeRecord(record, &header)
+	if err != nil {
+		return nil, err
+	}
+	if header.GetAdmit() == nil {
+		defer s.Broadcast()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch command := header.Command.(type) {
+	case *hushpb.EntryShardCommand_Open:
+		s.openRound(command.Open)
+	case *hushpb.EntryShardCommand_Admit:
+		err = s.admitBatch(command.Admit, body)
+	case *hushpb.EntryShardCommand_Seal:
+		s.closeRound(command.Seal, PhaseSealed)
+	case *hushpb.EntryShardCommand_Abandon:
+		s.closeRound(command.Abandon, PhaseAbandoned)
+	case *hushpb.EntryShardCommand_Release:
+		s.releasedRound = max(s.releasedRound, command.Release)
+		maps.DeleteFunc(s.rounds, func(number uint64, _ *shardRound) bool { return number <= s.releasedRound })
+	case *hushpb.EntryShardCommand_Suspensions:
+		err = s.updateSuspensions(command.Suspensions)
+	default:
+		err = errors.New("unknown entry shard command")
+	}
+	s.appliedIndex = index
+	return nil, err
+}
+
+func (s *Shard) openRound(plan *hushpb.RoundPlan) {
+	if plan.Round > s.releasedRound && s.rounds[plan.Round] == nil {
+		s.rounds[plan.Round] = &shardRound{
+			plan:       plan,
+			phase:      PhaseOpen,
+			baseIndex:  s.appliedIndex,
+			admissions: make(map[memberlink.Digest]Admission, s.getExpectedCount()),
+			slotCounts: make(map[MemberKey]int, s.getExpectedCount()),
+		}
+	}
+}
+
+func (s *Shard) closeRound(number uint64, phase Phase) {
+	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
+		// Only an open round reads slotCounts.
+		round.phase, round.slotCounts, s.recentMemberCounts = phase, nil, [2]int{len(round.slotCounts), s.recentMemberCounts[0]}
+	}
+}
+
+func (s *Shard) getExpectedCount() int { return slices.Max(s.recentMemberCounts[:]) }
+
+func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte) error {
+	var onionCount int
+	for _, slotCount := range header.SlotCounts {
+		onionCount += int(slotCount)
+	}
+	if header.Lane >= dataflow.LaneCount || slices.Contains(header.SlotCounts, 0) ||
+		len(header.Digests) != len(header.SlotCounts)*digestSize || len(elements) != onionCount*s.elementSize {
+		return fmt.Errorf("admission to round %d does not match its body of %d bytes", header.Round, len(elements))
+	}
+	round := s.rounds[header.Round]
+	if round == nil {
+		return nil
+	}
+	batch := &AdmittedBatch{Plan: round.plan, Lane: header.Lane, digests: make([]memberlink.Digest, 0, len(header.SlotCounts))}
+	lane := &round.lanes[header.Lane]
+	for index, slotCount := range header.SlotCounts {
+		next := Submission{MemberKey(elements), memberlink.Digest(header.Digests[index*digestSize:]), header.Round, round.plan.DirectorySerial, int(slotCount), nil}
+		size := next.SlotCount * s.elementSize
+		if existing, refused := round.findOutcome(&next, s.slotLimit); existing.Batch == nil && refused == nil {
+			round.admissions[next.Digest] = Admission{batch, len(batch.digests), len(*lane)}
+			round.slotCounts[next.Member] += next.SlotCount
+			round.onionCount += next.SlotCount
+			batch.digests = append(batch.digests, next.Digest)
+			*lane = slices.AppendSeq(*lane, slices.Chunk(elements[:size], s.elementSize))
+		}
+		elements = elements[size:]
+	}
+	return nil
+}
+
+// findOutcome holds the admission rules. It returns neither value if c can be admitted now. Each
+// refusal's condition stays true forever, so it is correct on a replica that lags.
+func (r *shardRound) findOutcome(c *Submission, slotLimit int) (Admission, *Refusal) {
+	existing := r.admissions[c.Digest]
+	switch {
+	case existing.Batch != nil:
+		return existing, nil
+	case r.phase == PhaseAbandoned:
+		return Admission{}, ErrOutcomeUnknown
+	case r.phase == PhaseSealed:
+		return Admission{}, ErrRoundSealed
+	case c.DirectorySerial != r.plan.DirectorySerial:
+		return Admission{}, ErrStaleDirectory
+	case r.onionCount+c.SlotCount > int(r.plan.ShardQuota):
+		return Admission{}, ErrQuotaReached
+	case r.slotCounts[c.Member]+c.SlotCount > slotLimit:
+		return Admission{}, ErrSlotLimit
+	default:
+		return Admission{}, nil
+	}
+}
+
+func (s *Shard) updateSuspensions(signed *hushpb.Signed) error {
+	list, err := hushpb.Unmarshal[hushpb.SuspensionList](signed.GetPayload())
+	if err != nil || list.Version <= s.suspensions.Version {
+		return err
+	}
+	s.suspensions = &SuspensionList{signed, list.Version, make(map[string]*hushpb.MemberStanding, len(list.Standings))}
+	for _, standing := range list.Standings {
+		s.suspensions.standings[string(standing.MemberKey)] = standing
+	}
+	return nil
+}
+
+// Snapshot implements replica.StateMachine. Its content is newer than its index. Replay converges
+// nonetheless, because both fields only increase and rounds do not affect each other.
+func (s *Shard) Snapshot() (replica.Snapshot, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	index := s.appliedIndex
+	for _, round := range s.rounds {
+		index = min(index, round.baseIndex)
+	}
+	state := &hushpb.EntryShardState{ReleasedRound: s.releasedRound, Suspensions: s.suspensions.Signed}
+	return replica.NewBytesSnapshot(index, encodeRecord(state, 0)), nil
+}
+
+// Restore implements replica.StateMachine.
+func (s *Shard) Restore(index uint64, reader io.Reader) error {
+	var state hushpb.EntryShardState
+	if err := readSnapshot(reader, &state); err != nil {
+		return err
+	}
+	defer s.Broadcast()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.rounds)
+	s.appliedIndex, s.releasedRound, s.suspensions = index, state.ReleasedRound, new(SuspensionList)
+	return s.updateSuspensions(state.Suspensions)
+}
+
+// Close implements replica.StateMachine.
+func (s *Shard) Close() error { return nil }
+
+// FindOutcome returns the admission of c, its refusal, or neither if c can be admitted now. For a round
+// that is not held, it returns ErrOutcomeUnknown.
+func (s *Shard) FindOutcome(c *Submission) (Admission, *Refusal) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if round := s.rounds[c.Round]; round != nil {
+		return round.findOutcome(c, s.slotLimit)
+	}
+	return Admission{}, ErrOutcomeUnknown
+}
+
+// CountDeficit returns by how many members the numbered round falls short of expectedCount, that of a recent
+// round, or 0 unless it is open. It does not count submissions, because one member may send several.
+func (s *Shard) CountDeficit(number uint64) (deficit, expectedCount int) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	expectedCount = s.getExpectedCount()
+	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
+		deficit = expectedCount - len(round.slotCounts)
+	}
+	return deficit, expectedCount
+}
+
+// RoundView is an immutable view of a round. Only phase is set for a round that is not held.
+type RoundView struct {
+	Plan  *hushpb.RoundPlan
+	Phase Phase
+	Lanes [dataflow.LaneCount][][]byte
+}
+
+// ViewRound returns the current view of the numbered round.
+func (s *Shard) ViewRound(number uint64) RoundView {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if round := s.rounds[number]; round != nil {
+		return RoundView{round.plan, round.phase, round.lanes}
+	}
+	if number <= s.releasedRound {
+		return RoundView{Phase: PhaseReleased}
+	}
+	return RoundView{}
+}
+
+// ListPlans returns the plans of the retained rounds, in no particular order.
+func (s *Shard) ListPlans() (plans []*hushpb.RoundPlan) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, round := range s.rounds {
+		plans = append(plans, round.plan)
+	}
+	return plans
+}
+
+// BuildReport returns the fields of a ShardReport that come from the replicated state.
+func (s *Shard) BuildReport() *hushpb.ShardReport {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	report := &hushpb.ShardReport{LastRound: s.releasedRound, SealedSizes: map[uint64]uint32{}}
+	for number, round := range s.rounds {
+		report.LastRound = max(report.LastRound, number)
+		if round.phase == PhaseSealed {
+			report.SealedSizes[number] = uint32(round.onionCount)
+		}
+	}
+	return report
+}
+
+// GetReleasedRound returns the round up to which all rounds are released.
+func (s *Shard) GetReleasedRound() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.releasedRound
+}
+
+// GetSuspensions returns the newest list, which is never nil.
+func (s *Shard) GetSuspensions() *SuspensionList {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.suspensions
+}

@@ -1,0 +1,192 @@
+package entry
+
+import (
+	"math"
+	"time"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+)
+
+const (
+	// minCapacity keeps the governor from throttling rounds whose cost hardly depends on their size.
+	minCapacity = 512
+	// failoverRoundCount is the most rounds that a failover delays: those in flight, and the next one.
+	failoverRoundCount = directory.MaxUndecidedRounds + 1
+	// idleCongestion is the congestion up to which a delay is noise.
+	idleCongestion = 0.125
+	// The first rounds of a burst open before any feedback. They may exceed a recent estimate by
+	// burstFactor, or by idleBurstFactor, which covers every member's catch-up, if its delay was noise.
+	burstFactor     = 1.5
+	idleBurstFactor = 6
+	// The base delay, and a margin for variance, may each take 1/overheadDivisor of a round's undecided period.
+	overheadDivisor = 10
+	// sampleWeight is the weight of one round in the capacity.
+	sampleWeight = 0.25
+	// maxFutileRoundCount is several times the number of rounds in which a backlog drains.
+	maxFutileRoundCount = 16
+	allowanceStepCount  = 32
+	// quotaMargin lets a round exceed the capacity by the rounding of the slot allowance and the variance between shards.
+	quotaMargin = 1.125
+)
+
+// roundSample describes one finished round.
+type roundSample struct {
+	onionCount float64
+	// delay is defined by hushpb.ShardReport.DelaysNs.
+	delay       time.Duration
+	isCommitted bool
+}
+
+// governor is a delay-based congestion controller for the whole network. A round's congestion is the
+// share of delayBudget by which its delay exceeds baseDelay. The capacity is the round size at which
+// the congestion is 1. journal/entry-overload.md compares the alternatives.
+type governor struct {
+	schedule directory.Schedule
+	// baseDelay is the part of the delay that load does not cause: the least delay observed.
+	baseDelay, delayBudget, roundInterval, roundTimeout time.Duration
+	// capacity limits rounds while isThrottling, and burstLimit, unless it is 0, otherwise.
+	capacity, burstLimit float64
+	isThrottling         bool
+	// deficitCount is the number of consecutive rounds that showed a capacity below sustainedDemand.
+	deficitCount                int
+	lastDemand, sustainedDemand demand
+	// lastSize is the expected size of the last round that was planned.
+	lastSize float64
+	// provenSize is the mean size of recent rounds that met the demand. futileCount is the number of
+	// consecutive rounds that were slow at half of that size.
+	provenSize  float64
+	futileCount int
+}
+
+func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.Duration) *governor {
+	// From half a round more, the limit on undecided rounds skips rounds. Rounds under 500 ms do not
+	// shorten a failover or the scheduler's delays.
+	roundInterval = max(roundInterval, 500*time.Millisecond)
+	delayBudget := roundInterval * (2*directory.MaxUndecidedRounds - 1) / 2
+	return &governor{schedule: schedule, baseDelay: roundTimeout / 3, delayBudget: delayBudget, roundInterval: roundInterval, roundTimeout: roundTimeout}
+}
+
+// observeRound takes finished rounds in order.
+func (g *governor) observeRound(sample roundSample) {
+	isTimeout := !sample.isCommitted && sample.delay > g.roundTimeout/2
+	if !sample.isCommitted && !isTimeout {
+		return
+	}
+	g.baseDelay = min(g.baseDelay, max(sample.delay, 0))
+	congestion := max(float64(sample.delay-g.baseDelay)/float64(g.computeDelayBudget()), idleCongestion)
+	// Above a congestion of 1, the limit on undecided rounds binds, so by Little's law the estimate is the
+	// throughput. Below 1, that would overestimate a single bottleneck, so the square root applies.
+	estimate := sample.onionCount / max(congestion, math.Sqrt(congestion))
+	if g.isThrottling && congestion < 1 {
+		// A round that opened late is small for that reason alone.
+		estimate = max(estimate, g.capacity/2)
+	}
+
+	if g.deficitCount++; congestion == idleCongestion || quotaMargin*estimate >= g.sustainedDemand.slotCount {
+		g.deficitCount = 0
+	}
+	// A failover throttles nobody, because the capacity from before it still covers the demand.
+	if !g.isThrottling && g.deficitCount > 0 && g.deficitCount <= failoverRoundCount {
+		g.capacity = max(g.capacity, estimate)
+	} else {
+		g.capacity += sampleWeight * (estimate - g.capacity)
+		g.updateBurstLimit(sample, congestion, estimate)
+	}
+
+	switch {
+	case isTimeout:
+		g.capacity, g.isThrottling = min(g.capacity, estimate), true
+	case congestion == idleCongestion:
+		g.isThrottling = false
+	case !g.isThrottling && quotaMargin*g.capacity < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
+		g.isThrottling = true
+		g.capacity *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
+	}
+	g.detectFixedDelay(sample, congestion)
+}
+
+// observeSkippedRounds ends the period in which a burst may exceed the capacity. A skipped round
+// precedes the first slow sample, which waits for the reply pass, by up to several seconds.
+func (g *governor) observeSkippedRounds(skippedCount uint64) {
+	if g.capacity == 0 {
+		return
+	}
+	throughput := g.lastSize * directory.MaxUndecidedRounds / float64(directory.MaxUndecidedRounds+skippedCount)
+	g.burstLimit = max(quotaMargin*g.capacity, throughput)
+}
+
+// computeDelayBudget aligns the target delay of a throttled network to the round interval. A round
+// counts as undecided for whole intervals, so a delay just above a multiple wastes most of one.
+func (g *governor) computeDelayBudget() time.Duration {
+	if !g.isThrottling {
+		return g.delayBudget
+	}
+	// No round is skipped at this target. If baseDelay takes a large share of it, larger rounds gain more than that.
+	period := directory.MaxUndecidedRounds * g.roundInterval
+	if g.baseDelay > period/overheadDivisor {
+		period += g.roundInterval
+		return max(period-period/overheadDivisor-g.baseDelay, g.delayBudget)
+	}
+	return period - period/overheadDivisor - g.baseDelay
+}
+
+// updateBurstLimit raises burstLimit at once, and lowers it gradually.
+func (g *governor) updateBurstLimit(sample roundSample, congestion, estimate float64) {
+	limit := burstFactor * estimate
+	if congestion == idleCongestion {
+		limit = idleBurstFactor * estimate
+	} else if congestion > 1 {
+		limit = quotaMargin * estimate
+	}
+	if g.burstLimit = max(limit, g.burstLimit+sampleWeight*(limit-g.burstLimit)); sample.onionCount < minCapacity {
+		g.burstLimit = 0
+	}
+}
+
+// detectFixedDelay raises baseDelay if halving the rounds has not halved their congestion.
+func (g *governor) detectFixedDelay(sample roundSample, congestion float64) {
+	if !g.isThrottling && g.deficitCount == 0 {
+		g.provenSize += (sample.onionCount - g.provenSize) / maxFutileRoundCount
+	}
+	if g.futileCount++; !sample.isCommitted || congestion < 0.5 || sample.onionCount > max(g.provenSize/2, quotaMargin*minCapacity) {
+		g.futileCount = 0
+	} else if g.futileCount == maxFutileRoundCount {
+		g.baseDelay, g.futileCount = min(sample.delay, g.roundTimeout/3), 0
+	}
+}
+
+// planRound returns the limits of the next round. maxCapacity is the configured capacity.
+func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllowance uint32) {
+	// During a failover, one round's demand may be incomplete or counted twice.
+	limit, lower, higher := float64(maxCapacity), newest, g.lastDemand
+	if lower.slotCount > higher.slotCount {
+		lower, higher = higher, lower
+	}
+	g.lastDemand, g.sustainedDemand = newest, lower
+
+	if g.isThrottling = g.isThrottling && g.capacity < min(higher.slotCount, limit); g.isThrottling {
+		limit = min(limit, max(g.capacity, minCapacity))
+	} else if g.burstLimit > 0 {
+		limit = min(limit, max(g.burstLimit, g.capacity, minCapacity))
+	}
+	quota = uint32(min(quotaMargin*limit, float64(maxCapacity)))
+	g.lastSize = min(float64(quota), newest.slotCount)
+	return quota, computeAllowance(g.schedule, lower, limit)
+}
+
+// computeAllowance divides capacity with max-min fairness: it slows the members at the slot limit,
+// and the others only if their own slots exceed capacity.
+func computeAllowance(schedule directory.Schedule, offered demand, capacity float64) uint32 {
+	if offered.slotCount <= capacity {
+		return directory.MaxSlotAllowance
+	}
+	foregroundRate := float64(schedule.ForegroundSlots)
+	baseCount := min(foregroundRate*offered.submissionCount, offered.slotCount)
+	rate := foregroundRate * capacity / baseCount
+	if capacity > baseCount {
+		rate = foregroundRate + (float64(schedule.SlotLimit)-foregroundRate)*(capacity-baseCount)/(offered.slotCount-baseCount)
+	}
+	// Each change costs a frame to every member, so there are only allowanceStepCount values for each doubling.
+	rate = math.Exp2(math.Round(allowanceStepCount*math.Log2(rate)) / allowanceStepCount)
+	return uint32(max(math.Round(directory.AllowanceRounds*rate), 1))
+}

@@ -1,0 +1,176 @@
+package entry
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/connlimit"
+	"hushmarket.example/hush/internal/net/netpoll"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
+)
+
+// acceptConnections serves members until ctx ends, and then closes listener.
+func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
+	s.workers.Go(func() {
+		<-ctx.Done()
+		listener.Close()
+	})
+	s.workers.Go(func() { s.joins.serveQueue(ctx) })
+	anonymous := connlimit.NewTable(maxAnonymousCount) // The connections that are not in the memberTable.
+	connectionSlots := semaphore.NewWeighted(maxConnectionCount)
+	for ctx.Err() == nil {
+		raw, err := listener.Accept()
+		if err != nil {
+			if notify.Sleep(ctx, retryInterval) == nil {
+				s.env.Logger.Warn("cannot accept a member connection", "error", err)
+			}
+			continue
+		}
+		if connectionSlots.Acquire(ctx, 1) != nil {
+			raw.Close()
+			return
+		}
+		socket := newMemberSocket(raw)
+		if !anonymous.AddConnection(socket) {
+			socket.Close()
+			connectionSlots.Release(1)
+			continue
+		}
+		s.connectionCount.Add(1)
+		s.workers.Add(1)
+		stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
+		go s.startConnection(ctx, socket, func() { anonymous.RemoveConnection(socket) }, func() {
+			stopClosing()
+			anonymous.RemoveConnection(socket)
+			s.connectionCount.Add(-1)
+			connectionSlots.Release(1)
+			s.workers.Done()
+		})
+	}
+}
+
+func newMemberSocket(raw net.Conn) *netpoll.Socket {
+	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP {
+		// idleTimeout detects a dead peer. Keepalive probes would wake each background member every 15 s.
+		_ = tcpConn.SetKeepAlive(false)
+	}
+	return netpoll.NewSocket(raw, maxWriteBacklogSize, writeTimeout)
+}
+
+// startConnection returns after the handshake. It calls onClosed once socket is closed and no handler runs.
+func (s *Shard) startConnection(ctx context.Context, socket *netpoll.Socket, onRegistered, onClosed func()) {
+	_ = socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
+	link, err := memberlink.NewServer(ctx, socket, s.env.Certificate)
+	if err != nil {
+		onClosed()
+		return
+	}
+	conn := &connection{socket: socket, link: link}
+	hello, err := s.authenticateMember(ctx, link, conn, socket.RemoteAddr())
+	if err == nil {
+		err = s.registerMember(conn, hello)
+	}
+	if err != nil {
+		closeConnection(conn, err)
+		onClosed()
+		return
+	}
+	onRegistered()
+	s.startReader(ctx, link, conn, func(err error) {
+		closeConnection(conn, err)
+		s.unregisterMember(conn) // A closing connection still has a backlog, which only the memberTable bounds.
+		onClosed()
+	})
+}
+
+// closeConnection returns once the socket is closed.
+func closeConnection(conn *connection, err error) {
+	if errors.Is(err, memberlink.ErrMalformedFrame) {
+		err = errInvalidFrame
+	}
+	if cause, isRefusal := errors.AsType[*refusal](err); isRefusal {
+		conn.closeWithRefusal(cause)
+	} else {
+		conn.closeImmediately()
+	}
+	<-conn.socket.Closed()
+}
+
+// authenticateMember answers join requests until a valid Hello arrives, and then sets conn.member.
+func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, conn *connection, source net.Addr) (*hushpb.Hello, error) {
+	for allowance := maxAnonymousFrames; allowance > 0; {
+		var frame hushpb.ClientFrame
+		err := link.ReadFrame(&frame)
+		switch hello, join := frame.GetHello(), frame.GetJoin(); {
+		case err != nil:
+			return nil, err
+		case hello != nil:
+			if conn.member, err = link.VerifyHello(s.env.Network, hello); err != nil {
+				return nil, errInvalidHello
+			}
+			return hello, nil
+		case join == nil:
+			return nil, errInvalidFrame
+		default:
+			if allowance, err = s.answerJoin(ctx, conn, source, join.SealedRequests, allowance); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, errFrameRate
+}
+
+// startReader handles an authenticated member's frames. No handler may block, because s.poller
+// runs those of many members in sequence.
+func (s *Shard) startReader(ctx context.Context, link *memberlink.Conn, conn *connection, handleResult func(error)) {
+	// One allocation holds the reader's state, because each separate one costs a cache miss per frame.
+	reader := struct {
+		limiter   rate.Limiter
+		frame     hushpb.ClientFrame
+		resetTime time.Time // of idleTimer
+	}{limiter: *rate.NewLimiter(framesPerSecond, frameBurst)}
+	idleTimer := time.AfterFunc(idleTimeout, conn.closeImmediately)
+	s.poller.StartServing(conn.socket, func() error {
+		for {
+			if err := link.ReadFrame(&reader.frame); err != nil {
+				return err
+			}
+			now := time.Now()
+			if !reader.limiter.AllowN(now, 1) {
+				return errFrameRate
+			}
+			if now.Sub(reader.resetTime) > idleTimerInterval {
+				reader.resetTime = now
+				idleTimer.Reset(idleTimeout + idleTimerInterval)
+			}
+			if err := s.handleRequest(ctx, conn, &reader.frame); err != nil {
+				return err
+			}
+			reader.frame.Reset() // An idle connection must not retain its last submission.
+		}
+	}, func(err error) {
+		idleTimer.Stop()
+		handleResult(err)
+	})
+}
+
+func (s *Shard) handleRequest(ctx context.Context, conn *connection, frame *hushpb.ClientFrame) error {
+	switch request := frame.Frame.(type) {
+	case *hushpb.ClientFrame_Submission:
+		s.receiveSubmission(ctx, conn, request.Submission)
+	case *hushpb.ClientFrame_IndexRequest:
+		s.subscribeToIndex(ctx, conn, request.IndexRequest)
+	case *hushpb.ClientFrame_Ping:
+		conn.sendFrames(&hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: s.env.Clock.Now().UnixNano()}})
+	default:
+		return errInvalidFrame
+	}
+	return nil
+}

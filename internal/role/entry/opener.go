@@ -1,0 +1,106 @@
+package entry
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+)
+
+// firstRound is the lowest round that is opened. A stream of decisions cannot be asked to start at
+// round 1, because after_round 0 means the newest.
+const firstRound = 2
+
+// opener opens rounds for one leadership term.
+type opener struct {
+	*Control
+	// inFlight holds the undecided rounds of this term, ascending.
+	inFlight []uint64
+}
+
+// openRounds tries to open the current round from its open time until its close time, after which
+// that number is skipped.
+func (o *opener) openRounds(ctx context.Context) {
+	for ctx.Err() == nil {
+		decided := o.decisions.Changed()
+		o.observeDecisions()
+		round := o.env.CurrentRound()
+		if err := o.openRound(ctx, round); err != nil && ctx.Err() == nil {
+			o.env.Logger.Warn("cannot open round", "round", round, "error", err)
+		}
+		select {
+		case <-decided:
+		case <-time.After(min(retryInterval, o.env.Network.CloseTime(round).Sub(o.env.Clock.Now()))):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (o *opener) observeDecisions() {
+	for ; len(o.inFlight) > 0 && o.decisions.isSettled(o.inFlight[0]); o.inFlight = o.inFlight[1:] {
+		o.metrics.decisionLatency.Observe(o.env.Clock.Now().Sub(o.env.Network.CloseTime(o.inFlight[0])).Seconds())
+	}
+}
+
+// openRound does nothing, without an error, if a condition for opening round does not hold now.
+func (o *opener) openRound(ctx context.Context, round uint64) error {
+	network, topology := o.env.Network, o.env.Topology()
+	state, err := entrystate.ApplyDecision(o.state.GetState(), o.decisions.getNewest().signed)
+	if err != nil || round < firstRound || !entrystate.CanOpenRound(state, round) || !o.uptime.coversRound(round) {
+		return err
+	}
+	reports := o.reports.listReports(exclusionTimeout)
+	shards := slices.DeleteFunc(topology.ListActiveShards(), func(shard uint32) bool { return len(reports[shard]) == 0 })
+	roundDirectory := o.env.Store.FindNewestDirectory(round)
+	if len(shards) == 0 || roundDirectory == nil {
+		return nil
+	}
+	lastShardRound := reports.findLastRound()
+	timeoutRounds := network.CountRounds(network.RoundTimeout) + 1
+	if lastShardRound > state.LastRound && round <= lastShardRound+timeoutRounds {
+		return nil // This group was rolled back, and the rounds that it lost may still be undecided.
+	}
+	if round > state.LastRound+timeoutRounds {
+		if err := o.confirmClock(ctx, round); err != nil {
+			return err
+		}
+	}
+
+	capacity, slotAllowance := o.planLimits(reports, round-state.LastRound-1)
+	command := &hushpb.EntryControlCommand{LastDecision: state.LastDecision, SlotAllowance: slotAllowance, Plan: &hushpb.RoundPlan{
+		Round:           round,
+		PreviousRound:   state.LastRound,
+		DirectorySerial: roundDirectory.Serial,
+		PartitionCount:  topology.PartitionCount,
+		EntryShards:     shards,
+		ShardQuota:      capacity / uint32(len(shards)),
+	}}
+	if err := proposeCommand(ctx, o.group, entrystate.EncodeCommand(command)); err != nil || o.state.GetState().LastRound != round {
+		return err
+	}
+	o.inFlight = append(o.inFlight, round)
+	o.metrics.openedRounds.Inc()
+	o.metrics.roundCapacity.Set(float64(capacity))
+	o.metrics.slotAllowance.Set(float64(slotAllowance))
+	return nil
+}
+
+// confirmClock checks that round is not far ahead of every mailbox control replica's clock. Round
+// numbers only ascend, so opening one by a wrong clock would stop the network until that time.
+func (o *opener) confirmClock(ctx context.Context, round uint64) error {
+	earliest := o.env.Network.OpenTime(round).Add(-o.env.Network.RoundTimeout)
+	_, err := callControl(ctx, o.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
+		response, err := hushpb.NewGossipClient(connection).Sync(ctx, o.env.Store.Summarize())
+		if err == nil && time.Unix(0, response.WallUnixNs).Before(earliest) {
+			err = fmt.Errorf("the entry's clock is more than %v ahead of this node's", o.env.Network.RoundTimeout)
+		}
+		return response, err
+	})
+	return err
+}

@@ -1,0 +1,168 @@
+package entry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+)
+
+// liveRound is one replica's unreplicated state of a round.
+type liveRound struct {
+	plan *hushpb.RoundPlan
+
+	mutex sync.Mutex
+	lanes [dataflow.LaneCount]liveLane
+	// firstResultTime is when the first lane got its result.
+	firstResultTime time.Time
+}
+
+type liveLane struct {
+	startOnce sync.Once
+	// recipients is empty once result is set.
+	recipients []replyRecipient
+	result     *laneResult
+}
+
+// replyRecipient is a submission that has its receipt.
+type replyRecipient struct {
+	conn                    *connection
+	firstElement, slotCount int
+}
+
+// laneResult is immutable.
+type laneResult struct {
+	round         uint64
+	decisionDelay time.Duration
+	decisions     []*hushpb.Signed
+	// replies has one element for each of the lane's onions, or none.
+	replies [][]byte
+}
+
+func (r *laneResult) buildFrame(recipient replyRecipient) *hushpb.ServerFrame {
+	replies := &hushpb.Replies{Round: r.round}
+	switch {
+	case len(r.replies) == 0:
+	case recipient.slotCount == 1:
+		replies.Data = r.replies[recipient.firstElement]
+	default:
+		replies.Data = slices.Concat(r.replies[recipient.firstElement:][:recipient.slotCount]...)
+	}
+	return &hushpb.ServerFrame{Decisions: r.decisions, Replies: replies}
+}
+
+// subscribeToReplies finishes a saved submission with its round's decision and its replies. A
+// resubmission may be in another replica's lane, which this replica then fetches too.
+func (s *Shard) subscribeToReplies(ctx context.Context, sub *submission, saved entrystate.Admission) {
+	round := s.startRound(ctx, saved.Batch.Plan)
+	s.startReplyPass(ctx, round, saved.Batch.Lane)
+	recipient := replyRecipient{sub.conn, saved.FirstElement, sub.SlotCount}
+	round.mutex.Lock()
+	defer round.mutex.Unlock()
+	if lane := &round.lanes[saved.Batch.Lane]; lane.result == nil {
+		lane.recipients = append(lane.recipients, recipient)
+	} else {
+		sub.conn.finishSubmission(lane.result.buildFrame(recipient))
+	}
+}
+
+// startReplyPass has an effect once for each lane.
+func (s *Shard) startReplyPass(ctx context.Context, round *liveRound, laneIndex uint32) {
+	round.lanes[laneIndex].startOnce.Do(func() {
+		s.workers.Go(func() {
+			result, err := s.waitForResult(ctx, round, laneIndex)
+			if err != nil {
+				return
+			}
+			sendToEach(round.setResult(laneIndex, result), func(recipient replyRecipient) {
+				s.flushes.scheduleFlush(recipient.conn, recipient.conn.sendReplies(result.buildFrame(recipient)))
+			})
+			if laneIndex == s.getLane() {
+				s.load.finishRound(result.round, result.decisionDelay, s.measureAge(result.round))
+			}
+		})
+	})
+}
+
+// measureAge returns the time since round's close.
+func (s *Shard) measureAge(round uint64) time.Duration {
+	return s.env.Clock.Now().Sub(s.env.Network.CloseTime(round))
+}
+
+// setResult returns the recipients that were waiting for result.
+func (r *liveRound) setResult(laneIndex uint32, result *laneResult) (recipients []replyRecipient) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.firstResultTime.IsZero() {
+		r.firstResultTime = time.Now()
+	}
+	lane := &r.lanes[laneIndex]
+	recipients, lane.recipients, lane.result = lane.recipients, nil, result
+	return recipients
+}
+
+func (r *liveRound) hasReplyPassEnded() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.firstResultTime.IsZero() && time.Since(r.firstResultTime) > lateFetchWindow
+}
+
+// waitForResult fails only when ctx ends. It asks for the replies before the decision, so that the
+// request has already reached the mailbox tier when the round commits.
+func (s *Shard) waitForResult(ctx context.Context, round *liveRound, lane uint32) (*laneResult, error) {
+	fetchContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var replies [][]byte
+	fetched := make(chan error, 1)
+	s.workers.Go(func() {
+		var err error
+		replies, err = s.fetchReplies(fetchContext, round, lane)
+		fetched <- err
+	})
+	settled, err := s.decisions.waitForDecision(ctx, round.plan.Round)
+	if err != nil {
+		return nil, err
+	}
+	result := &laneResult{round: round.plan.Round, decisionDelay: s.measureAge(round.plan.Round), decisions: []*hushpb.Signed{settled.signed}}
+	if settled.commitsRound(result.round) {
+		defer time.AfterFunc(replyTimeout, cancel).Stop()
+		if err := <-fetched; err != nil && ctx.Err() == nil {
+			s.metrics.lostLanes.Inc()
+			s.env.Logger.Warn("committed round has no replies", "round", result.round, "lane", lane, "error", err)
+		}
+		result.replies = replies
+	}
+	return result, ctx.Err()
+}
+
+func (s *Shard) fetchReplies(ctx context.Context, round *liveRound, lane uint32) ([][]byte, error) {
+	view, err := s.waitForSeal(ctx, round.plan.Round)
+	if err != nil {
+		return nil, err
+	}
+	if round.hasReplyPassEnded() {
+		return nil, errors.New("the resubmission arrived after the reply pass")
+	}
+	order := computeSealedOrder(view.Lanes[lane])
+	partition, _ := dataflow.FindEntryPartition(round.plan, s.number, lane)
+	task := dataflow.Task{Operator: directory.Entry, Stage: dataflow.Wrap, Partition: partition}
+	part, err := s.env.Dataflow.Fetch(ctx, round.plan, task, &hushpb.Selector{})
+	if err != nil {
+		return nil, err
+	}
+	if len(part.Elements) != len(view.Lanes[lane]) {
+		return nil, fmt.Errorf("received %d replies, expected %d", len(part.Elements), len(view.Lanes[lane]))
+	}
+	replies := make([][]byte, len(order))
+	for index, laneIndex := range order {
+		replies[laneIndex] = part.Elements[index]
+	}
+	return replies, nil
+}

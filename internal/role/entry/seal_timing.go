@@ -1,0 +1,96 @@
+package entry
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+)
+
+// A stall of a replica, or of a path that many members share, makes their submissions late together. The
+// seal then waits for them, so that members need no margin for it in every round. See journal/seal-timing.md.
+const (
+	// maxSealExtension bounds that wait, as does half of a round interval.
+	maxSealExtension = 200 * time.Millisecond
+	sealPollInterval = 2 * time.Millisecond
+	// minToleratedDeficit is the number of missing members that never delays a seal.
+	minToleratedDeficit = 8
+	// toleranceDecay applies in each round. A wait then times out in about one round in 180.
+	toleranceDecay = 1.0 / 256
+	// A deficit above both of these bounds is a failure, not variance.
+	minFailureDeficit = 64
+	minFailureShare   = 0.05
+	// maxMeanExtension bounds the mean wait, over about meanExtensionRounds, that a smaller deficit can cause.
+	maxMeanExtension    = maxSealExtension / 4
+	meanExtensionRounds = 32
+)
+
+// deficitTolerance is the number of members by which a round may fall short of recent ones without a wait.
+// It adapts to the variance that background members and lossy links cause. The zero value is ready to use.
+type deficitTolerance struct {
+	mutex sync.Mutex
+	limit float64
+	// meanExtension is the moving average of the waits since it last raised limit.
+	meanExtension time.Duration
+}
+
+func (t *deficitTolerance) isExceededBy(deficit int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return float64(deficit) > max(t.limit, minToleratedDeficit)
+}
+
+// observeWait takes the duration of a round's wait, and the deficit that remained after it.
+func (t *deficitTolerance) observeWait(extension time.Duration, deficit, expectedCount int) {
+	failureDeficit := max(minFailureDeficit, minFailureShare*float64(expectedCount))
+	if float64(deficit) > failureDeficit {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.limit = max(t.limit, minToleratedDeficit)
+	t.meanExtension += (extension - t.meanExtension) / meanExtensionRounds
+	switch {
+	case float64(deficit) > t.limit:
+		t.limit *= 2
+	case t.meanExtension > maxMeanExtension && t.limit < failureDeficit:
+		// Otherwise a few members could delay every round, by submitting just before its wait times out.
+		t.limit, t.meanExtension = min(2*t.limit, failureDeficit), 0
+	default:
+		t.limit -= t.limit * toleranceDecay
+	}
+}
+
+func (s *Shard) isThrottled() bool { return s.slotAllowance.Load() < directory.MaxSlotAllowance }
+
+// computeAdmissionLimit returns the time after a round's close until which this replica proposes first attempts.
+// A throttled network loses submissions to overload, which no wait remedies.
+func (s *Shard) computeAdmissionLimit() time.Duration {
+	if s.isThrottled() {
+		return sealDelay
+	}
+	return sealDelay + min(maxSealExtension, s.env.Network.RoundInterval/2)
+}
+
+// waitForLateAdmissions returns when the leader should seal round.
+func (s *Shard) waitForLateAdmissions(ctx context.Context, round uint64) {
+	if s.isThrottled() {
+		// The other replicas' last admissions reach the leader late. After the seal, they would be
+		// replicated only to be refused.
+		s.waitForPhase(ctx, round, entrystate.PhaseSealed, min(time.Duration(s.commitDelay.Load()), s.env.Network.RoundInterval/2))
+		return
+	}
+	// The agreed clock may be set back during the wait.
+	start, timeout := time.Now(), s.computeAdmissionLimit()-max(s.measureAge(round), sealDelay)
+	if timeout <= 0 {
+		return // This replica is catching up.
+	}
+	deficit, expectedCount := s.state.CountDeficit(round)
+	for s.tolerance.isExceededBy(deficit) && time.Since(start) < timeout && notify.Sleep(ctx, sealPollInterval) == nil {
+		deficit, expectedCount = s.state.CountDeficit(round)
+	}
+	s.tolerance.observeWait(time.Since(start), deficit, expectedCount)
+}

@@ -1,0 +1,149 @@
+package entry
+
+import (
+	"cmp"
+	"crypto/rand"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+)
+
+const lateAdmissionDelay = 51 * time.Millisecond
+
+// roundLoad describes the submissions of one round.
+type roundLoad struct {
+	timelyCount, lateCount int
+	// lateness follows sealDelay. Its default is lateAdmissionDelay.
+	lateness time.Duration
+	// Each of splittingMembers sends its slot limit, as one submission for each slot.
+	splittingMembers []entrystate.MemberKey
+}
+
+// measureSealExtension runs the next round.
+func measureSealExtension(t *testing.T, s *Shard, load roundLoad) time.Duration {
+	round := s.env.CurrentRound() + 1
+	applyCommand := func(command []byte) {
+		if _, err := s.state.Apply(round, command); err != nil {
+			t.Error(err)
+		}
+	}
+	admitSubmissions := func(count int, member entrystate.MemberKey) {
+		submissions := make([]*entrystate.Submission, count)
+		for index := range submissions {
+			submissions[index] = &entrystate.Submission{Round: round, SlotCount: 1, Slots: make([]byte, s.slotSize)}
+			rand.Read(submissions[index].Digest[:])
+			submissions[index].Member = cmp.Or(member, submissions[index].Digest)
+		}
+		if count > 0 {
+			applyCommand(entrystate.EncodeAdmission(submissions, 0, s.slotSize))
+		}
+	}
+	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: &hushpb.RoundPlan{Round: round, ShardQuota: 1 << 20}}}))
+	var distinctMembers entrystate.MemberKey
+	admitSubmissions(load.timelyCount, distinctMembers)
+	for _, member := range load.splittingMembers {
+		admitSubmissions(s.env.Network.Schedule.SlotLimit, member)
+	}
+	time.Sleep(sealDelay - s.measureAge(round))
+	defer time.AfterFunc(cmp.Or(load.lateness, lateAdmissionDelay), func() { admitSubmissions(load.lateCount, distinctMembers) }).Stop()
+	start := time.Now()
+	s.waitForLateAdmissions(t.Context(), round)
+	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Seal{Seal: round}}))
+	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Release{Release: round}}))
+	return time.Since(start)
+}
+
+func TestSealWaitsOnlyForManyLateSubmissions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newUnstartedShard(t)
+		s.slotAllowance.Store(directory.MaxSlotAllowance)
+		for _, step := range []struct {
+			name                   string
+			timelyCount, lateCount int
+			expected               time.Duration
+		}{
+			{"first round", 1000, 0, 0},
+			{"stall", 700, 300, lateAdmissionDelay.Round(sealPollInterval)},
+			{"few members are late", 1000 - minToleratedDeficit, minToleratedDeficit, 0},
+			{"many members leave", 600, 0, maxSealExtension},
+			{"second round without them", 600, 0, maxSealExtension},
+			{"third round without them", 600, 0, 0},
+			{"small stall after that failure", 590, 10, lateAdmissionDelay.Round(sealPollInterval)},
+		} {
+			if actual := measureSealExtension(t, s, roundLoad{timelyCount: step.timelyCount, lateCount: step.lateCount}); actual != step.expected {
+				t.Errorf("%s: the seal waited %v, expected %v", step.name, actual, step.expected)
+			}
+		}
+	})
+}
+
+func TestSealStopsWaitingForRecurringDeficits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newUnstartedShard(t)
+		s.slotAllowance.Store(directory.MaxSlotAllowance)
+		extendedCount := 0
+		for index := range 300 {
+			if measureSealExtension(t, s, roundLoad{timelyCount: 200 - index%2*40}) > 0 {
+				extendedCount++
+			}
+		}
+		if extendedCount == 0 || extendedCount > 5 {
+			t.Errorf("the seal waited in %d of 300 rounds, expected 1 to 5", extendedCount)
+		}
+	})
+}
+
+func TestFewMembersCannotDelayTheSeal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newUnstartedShard(t)
+		s.slotAllowance.Store(directory.MaxSlotAllowance)
+		members := make([]entrystate.MemberKey, minToleratedDeficit)
+		for index := range members {
+			rand.Read(members[index][:])
+		}
+		measureSealExtension(t, s, roundLoad{timelyCount: 1000, splittingMembers: members})
+		if extension := measureSealExtension(t, s, roundLoad{timelyCount: 1000}); extension != 0 {
+			t.Errorf("the seal waited %v for %d members, expected 0", extension, len(members))
+		}
+	})
+}
+
+func TestSealStopsWaitingForMembersWhoAreAlwaysLate(t *testing.T) {
+	for _, test := range []struct{ lateCount, minExtendedCount, maxExtendedCount int }{
+		{minToleratedDeficit + 1, 1, 30},
+		{minFailureDeficit + 2, 100, 100},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newUnstartedShard(t)
+			s.slotAllowance.Store(directory.MaxSlotAllowance)
+			measureSealExtension(t, s, roundLoad{timelyCount: 100 + test.lateCount})
+			extendedCount := 0
+			for range 100 {
+				if measureSealExtension(t, s, roundLoad{timelyCount: 100, lateCount: test.lateCount, lateness: maxSealExtension - 9*time.Millisecond}) > 0 {
+					extendedCount++
+				}
+			}
+			if extendedCount < test.minExtendedCount || extendedCount > test.maxExtendedCount {
+				t.Errorf("%+v: the seal waited in %d of 100 rounds", test, extendedCount)
+			}
+		})
+	}
+}
+
+func TestClockStepDoesNotLengthenTheSealExtension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newUnstartedShard(t)
+		s.slotAllowance.Store(directory.MaxSlotAllowance)
+		measureSealExtension(t, s, roundLoad{timelyCount: 1000})
+		time.AfterFunc(sealDelay+maxSealExtension/2-s.measureAge(s.env.CurrentRound()+1), func() {
+			s.env.Clock.AddSample([]string{"hop1-1"}, "hop1-1", time.Now().Add(-time.Minute), time.Now())
+		})
+		if extension := measureSealExtension(t, s, roundLoad{timelyCount: 500}); extension != maxSealExtension {
+			t.Errorf("the seal waited %v, expected %v", extension, maxSealExtension)
+		}
+	})
+}

@@ -1,0 +1,161 @@
+package entry
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/net/connlimit"
+	"hushmarket.example/hush/internal/net/netpoll"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+)
+
+// Shard is one replica of an entry shard. A submission passes through listener.go, admission.go,
+// seal_timing.go, round.go and replies.go. Members also receive frames from index.go, members.go and suspensions.go.
+type Shard struct {
+	env      *role.Environment
+	number   uint32
+	slotSize int
+	group    *replica.Group
+	state    *entrystate.Shard
+	uptime   *uptime
+	metrics  shardMetrics
+	// workers counts the goroutines that Run waits for.
+	workers sync.WaitGroup
+
+	decisions *decisionFeed
+	indexes   *indexCache
+	joins     *joinForwarder
+	members   memberTable
+	flushes   flushSchedule
+	poller    netpoll.Poller
+	// A standby is refused while connectionCount is at least standbyLimit, which leaves room for other connections.
+	connectionCount atomic.Int64
+	standbyLimit    int64
+	// hasRecovered is true once the state includes everything committed before this replica started.
+	hasRecovered atomic.Bool
+	// isServing is true while this replica accepts members.
+	isServing     atomic.Bool
+	slotAllowance atomic.Uint32
+	// commitDelay is the time.Duration that the last admission took to commit.
+	commitDelay atomic.Int64
+	tolerance   deficitTolerance
+	load        loadMeter
+	// sealSignal is broadcast when a round has been sealed.
+	sealSignal notify.Signal
+
+	// queue never blocks a sender, because each submission in it holds at least one of bufferSlots.
+	queue       chan *submission
+	bufferSlots *semaphore.Weighted
+
+	earlyMutex sync.Mutex
+	// earlySubmissions holds, by round, the submissions that enter queue when it opens. releaseEarlySubmissions runs for each key.
+	earlySubmissions map[uint64][]*submission
+
+	roundsMutex sync.Mutex
+	rounds      map[uint64]*liveRound
+}
+
+// NewShard starts this node's replica of the numbered shard and registers the Sealed stage.
+func NewShard(env *role.Environment, number uint32) (*Shard, error) {
+	s := &Shard{
+		env:         env,
+		number:      number,
+		slotSize:    memberlink.GetSlotSize(env.Network),
+		uptime:      newUptime(env),
+		metrics:     newShardMetrics(env.Metrics),
+		decisions:   newDecisionFeed(env),
+		indexes:     newIndexCache(env),
+		joins:       newJoinForwarder(env),
+		members:     memberTable{byKey: map[entrystate.MemberKey][]*connection{}},
+		queue:       make(chan *submission, maxBufferedSlots),
+		bufferSlots: semaphore.NewWeighted(maxBufferedSlots),
+		rounds:      map[uint64]*liveRound{},
+
+		standbyLimit:     int64(min(connlimit.GetDescriptorLimit(), maxConnectionCount) * standbyPercent / 100),
+		earlySubmissions: map[uint64][]*submission{},
+	}
+	s.slotAllowance.Store(directory.MaxSlotAllowance)
+	var err error
+	s.group, err = env.StartGroup(role.ShardGroup(number), func(string) (replica.StateMachine, error) {
+		s.state = entrystate.NewShard(s.slotSize, env.Network.Schedule.SlotLimit)
+		return s.state, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation), suspensionService{Shard: s})
+	env.Dataflow.RegisterStage(dataflow.Sealed, s.computeSealed)
+	return s, nil
+}
+
+// Run implements role.Role.
+func (s *Shard) Run(ctx context.Context) error {
+	listener, err := s.env.ListenPublic()
+	if err != nil {
+		return err
+	}
+	defer s.workers.Wait()
+	s.workers.Go(func() { s.acceptConnections(ctx, listener) })
+	s.workers.Go(func() { s.decisions.followDecisions(ctx, s.publishIndexes) })
+	// The node reports a failure of the group, and then ends ctx.
+	if s.group.WaitReady(ctx) != nil || s.env.Clock.WaitUntil(ctx, s.env.Network.OpenTime(0)) != nil {
+		return nil
+	}
+	s.hasRecovered.Store(true)
+	for _, run := range []func(context.Context){
+		s.followPlans, s.followSuspensions, s.batchSubmissions, s.startRounds,
+		s.sendReports, s.monitorHealth, s.publishPublicState, s.enforceSuspensions,
+	} {
+		s.workers.Go(func() { run(ctx) })
+	}
+	return nil
+}
+
+// getLane returns the lane to which this replica admits onions.
+func (s *Shard) getLane() uint32 {
+	index := slices.Index(s.env.Topology().FindShard(s.number).GetReplicas(), s.env.NodeName)
+	return uint32(max(index, 0)) % dataflow.LaneCount
+}
+
+func (s *Shard) proposeHeader(ctx context.Context, command *hushpb.EntryShardCommand) error {
+	return proposeCommand(ctx, s.group, entrystate.EncodeCommand(command))
+}
+
+// followPlans copies this shard's plans into its log. Every replica does so, and any one suffices.
+func (s *Shard) followPlans(ctx context.Context) {
+	var afterRound uint64
+	role.FollowStream(ctx, s.env, "plans", resubscribeDelay, transport.Subscription[hushpb.WatchPlansResponse]{
+		ListNodes:   func() []string { return s.env.Topology().Control },
+		IdleTimeout: s.env.Network.RoundInterval + streamIdleMargin,
+		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchPlansResponse], error) {
+			return hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound})
+		},
+		Handle: func(response *hushpb.WatchPlansResponse) error {
+			plan := response.Plan
+			if plan == nil {
+				return nil
+			}
+			s.publishSlotAllowance(response.SlotAllowance)
+			if slices.Contains(plan.EntryShards, s.number) && s.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
+				if err := s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}}); err != nil {
+					return err
+				}
+			}
+			afterRound = plan.Round
+			return nil
+		},
+	})
+}

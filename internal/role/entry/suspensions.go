@@ -1,0 +1,70 @@
+package entry
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+)
+
+// followSuspensions copies moderation's suspension list into the log, where it outlives restarts.
+func (s *Shard) followSuspensions(ctx context.Context) {
+	role.FollowStream(ctx, s.env, "suspensions", resubscribeDelay, transport.Subscription[hushpb.WatchSuspensionsResponse]{
+		ListNodes:   func() []string { return s.env.Store.Topology(directory.Moderation).Control },
+		IdleTimeout: suspensionIdleTimeout,
+		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchSuspensionsResponse], error) {
+			request := &hushpb.WatchSuspensionsRequest{HeldList: s.state.GetSuspensions().Signed}
+			return hushpb.NewModerationMembersClient(connection).WatchSuspensions(ctx, request)
+		},
+		Handle: func(response *hushpb.WatchSuspensionsResponse) error {
+			if response.List == nil {
+				return nil
+			}
+			var list hushpb.SuspensionList
+			if err := s.env.Network.Verify(directory.Moderation, response.List, &list); err != nil || list.Version <= s.state.GetSuspensions().Version {
+				return err
+			}
+			return s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: response.List}})
+		},
+	})
+}
+
+type suspensionService struct {
+	hushpb.UnimplementedEntrySuspensionsServer
+	*Shard
+}
+
+// GetHeldSuspensions implements hushpb.EntrySuspensionsServer.
+func (s suspensionService) GetHeldSuspensions(ctx context.Context, _ *hushpb.GetHeldSuspensionsRequest) (*hushpb.GetHeldSuspensionsResponse, error) {
+	if err := s.group.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return &hushpb.GetHeldSuspensionsResponse{List: s.state.GetSuspensions().Signed}, nil
+}
+
+// enforceSuspensions passes on warnings, and ends the connections of suspended members.
+func (s *Shard) enforceSuspensions(ctx context.Context) {
+	enforced := new(entrystate.SuspensionList)
+	for s.state.WaitUntil(ctx, func() bool { return s.state.GetSuspensions() != enforced }) == nil {
+		previous := enforced
+		enforced = s.state.GetSuspensions()
+		for _, conn := range s.members.listConnections() {
+			standing := enforced.FindStanding(conn.member)
+			sendWarning(conn, previous.FindStanding(conn.member), standing)
+			if standing.GetSuspended() {
+				conn.closeWithRefusal(errSuspended)
+			}
+		}
+	}
+}
+
+func sendWarning(conn *connection, previous, current *hushpb.MemberStanding) {
+	if current.GetWarnedUnixMs() > previous.GetWarnedUnixMs() {
+		conn.sendFrames(&hushpb.ServerFrame{WarnedUnixMs: current.WarnedUnixMs})
+	}
+}

@@ -1,0 +1,107 @@
+package mailbox
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/mailbox/controlstate"
+	"hushmarket.example/hush/internal/role/mailbox/kv"
+)
+
+// indexCache holds the signed indexes of the newest requested round, which all live streams share.
+type indexCache struct {
+	mutex sync.Mutex
+	round uint64
+	load  func() ([]*hushpb.Signed, error)
+}
+
+func (c *indexCache) getIndexes(round uint64, build func() ([]*hushpb.Signed, error)) ([]*hushpb.Signed, error) {
+	c.mutex.Lock()
+	if round > c.round {
+		c.round, c.load = round, sync.OnceValues(build)
+	}
+	if round == c.round {
+		build = c.load
+	}
+	c.mutex.Unlock()
+	return build()
+}
+
+func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, stream grpc.ServerStreamingServer[hushpb.WatchDecisionsResponse]) error {
+	afterRound := request.AfterRound
+	if afterRound == 0 {
+		if !s.group.Status().Ready {
+			return errNotReady
+		}
+		afterRound = s.group.head.Load().LastDecision.GetPreviousRound()
+	}
+	for {
+		err := s.group.waitWhileReady(stream.Context(), func(head *controlstate.Head) bool { return head.LastDecision.GetRound() > afterRound })
+		if err != nil {
+			return err
+		}
+		var decisions []*hushpb.Decision // Never empty, because the last decision is always retained.
+		if err := s.group.readState(func(reader *kv.Reader, _ *controlstate.Head) {
+			decisions = controlstate.ListDecisions(reader, afterRound, 1)
+		}); err != nil {
+			return err
+		}
+		decision := decisions[0]
+		response := &hushpb.WatchDecisionsResponse{Decision: s.env.Network.Sign(s.env.IdentityKey, decision)}
+		if request.WithIndexes {
+			indexes, err := s.indexes.getIndexes(decision.Round, func() ([]*hushpb.Signed, error) { return s.signRoundIndexes(decision) })
+			if err != nil {
+				return err
+			}
+			response.Indexes, response.BroadcastIndex = indexes[:len(indexes)-1], indexes[len(indexes)-1]
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		afterRound = decision.Round
+	}
+}
+
+func (c *Control) signRoundIndexes(decision *hushpb.Decision) ([]*hushpb.Signed, error) {
+	var indexes []*hushpb.Index
+	if err := c.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
+		indexes = controlstate.BuildRoundIndexes(reader, head, decision)
+	}); err != nil {
+		return nil, err
+	}
+	return directory.SignBatch(c.env.Network, c.env.IdentityKey, indexes), nil
+}
+
+func (s controlService) GetIndexes(ctx context.Context, request *hushpb.GetIndexesRequest) (*hushpb.GetIndexesResponse, error) {
+	// The caller may know last_round from a replica that is ahead of this one.
+	if request.LastRound > s.group.head.Load().LastDecision.GetRound() {
+		if err := s.group.ReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.indexLookupSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.indexLookupSlots.Release(1)
+	var indexes []*hushpb.Index
+	response := &hushpb.GetIndexesResponse{LastRound: max(request.FirstRound, 1) - 1}
+	if err := s.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
+		for size := 0; size < maxIndexResponseBytes; {
+			index := controlstate.BuildRangeIndex(reader, head, request.BucketPrefix, response.LastRound+1, request.LastRound)
+			if index == nil {
+				return
+			}
+			indexes, response.LastRound, size = append(indexes, index), index.LastRound, size+proto.Size(index)+ed25519.SignatureSize
+		}
+	}); err != nil {
+		return nil, err
+	}
+	response.Indexes = directory.SignBatch(s.env.Network, s.env.IdentityKey, indexes)
+	return response, nil
+}

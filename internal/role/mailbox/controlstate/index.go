@@ -1,0 +1,156 @@
+package controlstate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	// NoiseSeedSize is the size of MailboxControlCommand.Open.noise_seed.
+	NoiseSeedSize = 32
+	// SegmentRounds is the length of the aligned round ranges in which a bucket's hints are stored
+	// together. An Index holds hints of one segment only, which bounds its size.
+	SegmentRounds = 1024
+
+	stagedHintSize = 4 + onion.HintSize
+)
+
+type hint = [onion.HintSize]byte
+
+// AppendStagedHint appends an operation's hint, if it has one, in the format of StagedReport.hints.
+func AppendStagedHint(hints []byte, write *onion.Operation) []byte {
+	if write.Kind != onion.OperationWrite || write.Bucket == onion.BucketNone || write.Bucket == onion.BucketReport {
+		return hints
+	}
+	return append(binary.BigEndian.AppendUint32(hints, write.Bucket), write.Hint[:]...)
+}
+
+func (t transaction) takeStagedHints(round uint64) (hints []byte) {
+	for key, loadValue := range t.Scan(kv.BuildKey(stagedHintTable, round), kv.BuildKey(stagedHintTable, round+1)) {
+		hints = append(hints, loadValue()...)
+		t.Delete(key)
+	}
+	return hints
+}
+
+// storeHints adds dummies to the hints of a committed round, and stores them by bucket.
+func (t transaction) storeHints(decision *hushpb.Decision, open *hushpb.MailboxControlCommand_Open, stagedHints []byte) {
+	if held, _ := findDirectory(t.head, decision.Round); held.GetBucketBits() != open.BucketBits || !bytes.Equal(held.GetDirectoryDigest(), open.DirectoryDigest) {
+		t.head.DirectoryChanges = append(t.head.DirectoryChanges, &hushpb.MailboxControlHead_DirectoryChange{
+			FirstRound: decision.PreviousRound + 1, BucketBits: open.BucketBits, DirectoryDigest: open.DirectoryDigest,
+		})
+	}
+	hintsByBucket := map[uint32][]hint{}
+	for ; len(stagedHints) >= stagedHintSize; stagedHints = stagedHints[stagedHintSize:] {
+		bucket := binary.BigEndian.Uint32(stagedHints)
+		hintsByBucket[bucket] = append(hintsByBucket[bucket], hint(stagedHints[4:]))
+	}
+	// ChaCha8Rand is a specified, cryptographically strong generator, so all replicas draw the same dummies.
+	noise := rand.NewChaCha8([NoiseSeedSize]byte(open.NoiseSeed))
+	for _, bucket := range listBuckets(open.BucketBits) {
+		// A repeated hint would be recognizably real.
+		hints := slices.Compact(sortHints(hintsByBucket[bucket]))
+		for range t.Padding.DrawDummyCount(noise, len(hints)) {
+			hints = append(hints, hint(binary.BigEndian.AppendUint64(nil, noise.Uint64())))
+		}
+		// Sorting hides which hints are dummies.
+		var value []byte
+		for _, sorted := range sortHints(hints) {
+			value = append(value, sorted[:]...)
+		}
+		if len(value) > 0 {
+			t.Set(buildIndexKey(bucket, decision.Round), value)
+		}
+	}
+}
+
+func sortHints(hints []hint) []hint {
+	slices.SortFunc(hints, func(a, b hint) int { return bytes.Compare(a[:], b[:]) })
+	return hints
+}
+
+// listBuckets returns the members' buckets, and then the broadcast bucket.
+func listBuckets(bucketBits uint32) (buckets []uint32) {
+	for bucket := range uint32(1) << bucketBits {
+		buckets = append(buckets, bucket)
+	}
+	return append(buckets, onion.BucketBroadcast)
+}
+
+func buildIndexKey(bucket uint32, round uint64) []byte {
+	key := binary.BigEndian.AppendUint32(kv.BuildKey(indexTable, round/SegmentRounds), bucket)
+	return binary.BigEndian.AppendUint16(key, uint16(round%SegmentRounds))
+}
+
+// findDirectory returns the change in effect at a decided round, or nil, and the last decided round before the next change.
+func findDirectory(head *Head, round uint64) (current *hushpb.MailboxControlHead_DirectoryChange, lastRound uint64) {
+	for _, change := range head.DirectoryChanges {
+		if change.FirstRound > round {
+			return current, change.FirstRound - 1
+		}
+		current = change
+	}
+	return current, head.LastDecision.GetRound()
+}
+
+// BuildRoundIndexes returns the index of every bucket, the broadcast bucket last, for the rounds
+// from decision's previous round + 1 to its own.
+func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision) (indexes []*hushpb.Index) {
+	if decision.Round < head.FirstRetainedRound {
+		reader.SetError(fmt.Errorf("the hints of round %d have expired", decision.Round))
+	}
+	current, _ := findDirectory(head, decision.Round)
+	for _, bucket := range listBuckets(current.GetBucketBits()) {
+		index := &hushpb.Index{
+			Bucket: bucket, BucketBits: current.GetBucketBits(), DirectoryDigest: current.GetDirectoryDigest(),
+			FirstRound: decision.PreviousRound + 1, LastRound: decision.Round,
+		}
+		if hints := reader.Get(buildIndexKey(bucket, decision.Round)); hints != nil {
+			appendHints(index, decision.Round, hints)
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// BuildRangeIndex returns the first Index that covers the retained, decided rounds of a range, or
+// nil if there are none. It ends with the range, at a change of directory, or with the first
+// segment that has a decision, so that a gap of any length takes one Index.
+func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRound, lastRound uint64) *hushpb.Index {
+	firstRound = max(firstRound, head.FirstRetainedRound, 1)
+	decisions := ListDecisions(reader, firstRound-1, 1)
+	if firstRound > lastRound || len(decisions) == 0 {
+		return nil
+	}
+	segmentStart := decisions[0].Round / SegmentRounds * SegmentRounds
+	current, lastDirectoryRound := findDirectory(head, firstRound)
+	index := &hushpb.Index{
+		Bucket:          directory.BucketOf(bucketPrefix, current.GetBucketBits()),
+		BucketBits:      current.GetBucketBits(),
+		DirectoryDigest: current.GetDirectoryDigest(),
+		FirstRound:      firstRound,
+		LastRound:       min(lastRound, lastDirectoryRound, segmentStart+SegmentRounds-1),
+	}
+	for key, loadValue := range reader.Scan(buildIndexKey(index.Bucket, decisions[0].Round), append(buildIndexKey(index.Bucket, index.LastRound), 0)) {
+		appendHints(index, segmentStart+uint64(binary.BigEndian.Uint16(key[len(key)-2:])), loadValue())
+	}
+	return index
+}
+
+// appendHints adds a round of index's range. Rounds must ascend.
+func appendHints(index *hushpb.Index, round uint64, hints []byte) {
+	remainingCount := int(index.LastRound - round + 1)
+	if index.HintCounts == nil {
+		index.HintCounts = make([]uint32, remainingCount)
+	}
+	index.HintCounts[len(index.HintCounts)-remainingCount] = uint32(len(hints) / onion.HintSize)
+	index.Hints = append(index.Hints, hints...)
+}

@@ -1,0 +1,89 @@
+// Package controlstate is the replicated state machine of the mailbox control group.
+//
+// It makes one decision for each opened round, in round order, and stores the decisions, the hints
+// of committed rounds, the partition map and moderation's queued answers. It uses no clock, socket or
+// randomness. Applying a command again, at any later time, is harmless.
+package controlstate
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/mailbox/kv"
+)
+
+// Key tables. See kv.BuildKey.
+const (
+	answerTable     = 'a' // due round, address, write ID: body
+	decisionTable   = 'd' // round: Decision
+	indexTable      = 'i' // segment, bucket, offset of the round in the segment: sorted hints
+	stagedHintTable = 's' // round, shard: StagedReport.hints
+)
+
+// Short names for the generated types.
+type (
+	Head         = hushpb.MailboxControlHead
+	PendingRound = hushpb.MailboxControlHead_PendingRound
+	Command      = hushpb.MailboxControlCommand
+)
+
+// resultRefused is the result of a command that was not executed. All other results are empty.
+var resultRefused = []byte{1}
+
+// Config must be the same on every replica.
+type Config struct {
+	// RetentionRounds is how long decisions and hints are kept.
+	RetentionRounds uint64
+	Padding         Padding
+}
+
+// transaction is the application of one command.
+type transaction struct {
+	Config
+	kv.Writer
+	head *Head
+}
+
+// Apply implements pebblestate.Config.Apply. The result is not empty if the command was refused,
+// because the group is halted or the answer queue is full.
+func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []byte, err error) {
+	command, err := hushpb.Unmarshal[Command](encoded)
+	if err != nil {
+		return nil, err
+	}
+	err = kv.Write(batch, func(writer kv.Writer) {
+		t := transaction{c, writer, kv.LoadHead[Head](writer.Reader)}
+		if !t.executeCommand(command) {
+			result = resultRefused
+		}
+		t.StoreHead(t.head)
+	})
+	return result, err
+}
+
+func (t transaction) executeCommand(command *Command) (isAccepted bool) {
+	if t.head.LostDecision != nil && command.GetEvidence() == nil && command.GetResume() == nil {
+		return false
+	}
+	switch command := command.Command.(type) {
+	case *hushpb.MailboxControlCommand_Open_:
+		t.openRound(command.Open)
+	case *hushpb.MailboxControlCommand_Staged:
+		t.recordStaged(command.Staged)
+	case *hushpb.MailboxControlCommand_AbortRound:
+		t.abortRound(command.AbortRound)
+	case *hushpb.MailboxControlCommand_Answers:
+		return t.enqueueAnswers(command.Answers.Answers)
+	case *hushpb.MailboxControlCommand_Imported:
+		t.recordImported(command.Imported)
+	case *hushpb.MailboxControlCommand_Evidence:
+		t.haltIfLost(command.Evidence)
+	case *hushpb.MailboxControlCommand_Resume_:
+		t.resumeAfterLoss(command.Resume)
+	default:
+		t.SetError(errors.New("mailbox control command has an unknown type: upgrade this node"))
+	}
+	return true
+}

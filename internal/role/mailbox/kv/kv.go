@@ -1,0 +1,202 @@
+// Package kv gives the mailbox state machines a compact interface to Pebble.
+//
+// Errors are sticky, as in bufio.Writer: after the first one, reads find nothing and writes do
+// nothing, and Read or Write returns it. The caller must then discard whatever it computed.
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/base/parallel"
+)
+
+// NumberKeySize is the size of a key from BuildKey without its suffixes.
+const NumberKeySize = 1 + 8
+
+// itemsPerTask keeps the setup cost of a task's iterators small.
+const itemsPerTask = 128
+
+// BuildKey returns a key that sorts by table, then by number, then by the suffixes.
+func BuildKey(table byte, number uint64, suffixes ...[]byte) []byte {
+	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), table), number)
+	for _, suffix := range suffixes {
+		key = append(key, suffix...)
+	}
+	return key
+}
+
+// ParseKey is the inverse of BuildKey.
+func ParseKey(key []byte) (number uint64, suffix []byte) {
+	return binary.BigEndian.Uint64(key[1:]), key[NumberKeySize:]
+}
+
+// Reader reads from a snapshot or a batch. It is not safe for concurrent use: see RunParallel.
+type Reader struct {
+	source pebble.Reader
+	// sourceMutex serializes NewIter: a batch's iterators may be used, but not created, concurrently.
+	sourceMutex *sync.Mutex
+	lookups     []*tableLookup
+	err         error
+}
+
+// tableLookup serves Get for one table. Unlike pebble.Reader.Get, an iterator keeps its files and blocks between
+// nearby keys.
+type tableLookup struct {
+	options  pebble.IterOptions // bounded by the table
+	iterator *pebble.Iterator
+	// isStale is true if iterator does not see the batch's latest writes.
+	isStale bool
+}
+
+// Read calls read with a Reader on source, and returns the first error.
+func Read(source pebble.Reader, read func(*Reader)) error {
+	reader := &Reader{source: source, sourceMutex: new(sync.Mutex)}
+	read(reader)
+	reader.closeLookups()
+	return reader.err
+}
+
+// SetError records err, unless it is nil or another error came first.
+func (r *Reader) SetError(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+func (r *Reader) closeLookups() {
+	for _, lookup := range r.lookups {
+		r.SetError(lookup.iterator.Close())
+	}
+}
+
+func (r *Reader) getLookupIterator(table byte) *pebble.Iterator {
+	for _, lookup := range r.lookups {
+		if lookup.options.LowerBound[0] == table {
+			if lookup.isStale {
+				lookup.iterator.SetOptions(&lookup.options)
+				lookup.isStale = false
+			}
+			return lookup.iterator
+		}
+	}
+	r.sourceMutex.Lock()
+	defer r.sourceMutex.Unlock()
+	options := pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}}
+	iterator, err := r.source.NewIter(&options)
+	if r.SetError(err); err == nil {
+		r.lookups = append(r.lookups, &tableLookup{options: options, iterator: iterator})
+	}
+	return iterator
+}
+
+// Get returns the value of key, or nil. The value is valid until the next Get or write. Ascending keys are fastest.
+func (r *Reader) Get(key []byte) []byte {
+	iterator := r.getLookupIterator(key[0])
+	if r.err != nil {
+		return nil
+	}
+	// With the default comparer, a key's prefix is the whole key.
+	if isAtKey := iterator.Valid() && bytes.Equal(iterator.Key(), key); !isAtKey && !iterator.SeekPrefixGE(key) {
+		r.SetError(iterator.Error())
+		return nil
+	}
+	value, err := iterator.ValueAndErr()
+	r.SetError(err)
+	return value
+}
+
+// GetMessage decodes the value of key into message, and reports whether the key exists.
+func (r *Reader) GetMessage(key []byte, message proto.Message) bool {
+	value := r.Get(key)
+	r.SetError(proto.Unmarshal(value, message))
+	return value != nil
+}
+
+// Scan yields each key in [start, end) and a function that loads its value. Both are valid for one
+// iteration. The scan does not see writes made during it.
+func (r *Reader) Scan(start, end []byte) iter.Seq2[[]byte, func() []byte] {
+	return func(yield func([]byte, func() []byte) bool) {
+		if r.err != nil || bytes.Compare(start, end) >= 0 {
+			return
+		}
+		iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if err != nil {
+			r.SetError(err)
+			return
+		}
+		loadValue := func() []byte {
+			value, err := iterator.ValueAndErr()
+			r.SetError(err)
+			return value
+		}
+		for isValid := iterator.First(); isValid && r.err == nil && yield(iterator.Key(), loadValue); {
+			isValid = iterator.Next()
+		}
+		r.SetError(iterator.Close())
+	}
+}
+
+// RunParallel splits items into contiguous ranges and processes them concurrently. Each call gets
+// its own Reader, on which it may call only Get.
+func RunParallel[T any](r *Reader, items []T, process func(*Reader, []T)) {
+	taskErrors := make([]error, (len(items)+itemsPerTask-1)/itemsPerTask)
+	parallel.RunTasks(len(taskErrors), func(index int) {
+		reader := &Reader{source: r.source, sourceMutex: r.sourceMutex, err: r.err}
+		process(reader, items[index*len(items)/len(taskErrors):(index+1)*len(items)/len(taskErrors)])
+		reader.closeLookups()
+		taskErrors[index] = reader.err
+	})
+	r.SetError(cmp.Or(taskErrors...))
+}
+
+// Writer adds to an indexed batch, and reads its own writes.
+type Writer struct {
+	*Reader
+	batch *pebble.Batch
+}
+
+// Write calls write with a Writer on batch, and returns the first error.
+func Write(batch *pebble.Batch, write func(Writer)) error {
+	return Read(batch, func(reader *Reader) { write(Writer{reader, batch}) })
+}
+
+func (w Writer) invalidateLookups() {
+	for _, lookup := range w.lookups {
+		lookup.isStale = true
+	}
+}
+
+// Set stores value, which must not be empty. Neither argument may be a result of Get.
+func (w Writer) Set(key, value []byte) {
+	if w.invalidateLookups(); w.err == nil {
+		w.err = w.batch.Set(key, value, nil)
+	}
+}
+
+// Append adds suffix to the value of key, which need not exist, without reading it.
+func (w Writer) Append(key, suffix []byte) {
+	if w.invalidateLookups(); w.err == nil {
+		w.err = w.batch.Merge(key, suffix, nil) // Pebble's default merger concatenates.
+	}
+}
+
+// Delete removes key.
+func (w Writer) Delete(key []byte) {
+	if w.invalidateLookups(); w.err == nil {
+		w.err = w.batch.Delete(key, nil)
+	}
+}
+
+// DeleteRange removes the keys in [start, end).
+func (w Writer) DeleteRange(start, end []byte) {
+	if w.invalidateLookups(); w.err == nil && bytes.Compare(start, end) < 0 {
+		w.err = w.batch.DeleteRange(start, end, nil)
+	}
+}

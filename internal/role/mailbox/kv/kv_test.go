@@ -1,0 +1,43 @@
+package kv_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestLookupsSeeEveryEarlierWrite(t *testing.T) {
+	database := testutil.RequireValue(pebble.Open("", &pebble.Options{FS: vfs.NewMem()}))
+	defer database.Close()
+	keys := [][]byte{kv.BuildKey('a', 7), kv.BuildKey('a', 7, []byte{1}), kv.BuildKey('a', 8), kv.BuildKey('b', 7)}
+	rapid.Check(t, func(t *rapid.T) {
+		batch, expected := database.NewIndexedBatch(), map[string][]byte{}
+		defer batch.Close()
+		testutil.RequireNoError(t, kv.Write(batch, func(writer kv.Writer) {
+			for step := range byte(50) {
+				key := rapid.SampledFrom(keys).Draw(t, "key")
+				switch rapid.IntRange(0, 6).Draw(t, "action") {
+				case 0:
+					writer.Set(key, []byte{step})
+					expected[string(key)] = []byte{step}
+				case 1:
+					writer.Append(key, []byte{step})
+					expected[string(key)] = append(expected[string(key)], step)
+				case 2:
+					writer.DeleteRange(key, append(bytes.Clone(key), 0))
+					delete(expected, string(key))
+				default:
+					if value := writer.Get(key); !bytes.Equal(value, expected[string(key)]) {
+						t.Fatalf("key %x has value %x, expected %x", key, value, expected[string(key)])
+					}
+				}
+			}
+		}))
+	})
+}

@@ -1,0 +1,171 @@
+package mailbox
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/mailbox/controlstate"
+	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/role/mailbox/shardstate"
+)
+
+var errStagingRefused = errors.New("the shard has staged different content for the round")
+
+// roundInput is a fetched Input and what identifies it.
+type roundInput struct {
+	planDigest [32]byte
+	partitions []byte
+	input      *shardstate.Input
+}
+
+// stageRound stages a round and reports that to control. It retries until the round is decided.
+func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignment) {
+	isDecided := func(head *shardstate.Head) bool { return head.LastDecision.GetRound() >= assignment.Plan.Round }
+	s.group.runUntil(ctx, isDecided, func(ctx context.Context) {
+		retryStep(ctx, s.env.Logger, "stage a round", func(ctx context.Context) error {
+			report, err := s.fetchAndStage(ctx, assignment)
+			if err != nil {
+				return err
+			}
+			_, err = role.CallPreferredControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
+				return hushpb.NewMailboxControlClient(connection).ReportStaged(ctx, report)
+			})
+			return err
+		})
+	})
+}
+
+func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssignment) (*hushpb.StagedReport, error) {
+	round, planDigest := assignment.Plan.Round, dataflow.HashPlan(assignment.Plan)
+	report := &hushpb.StagedReport{Shard: s.config.Shard, Round: round, PlanDigest: planDigest[:], AddressPartitions: assignment.AddressPartitions}
+	if err := s.env.Clock.WaitUntil(ctx, s.env.Network.CloseTime(round)); err != nil {
+		return nil, err
+	}
+	input, err := s.fetchInput(ctx, assignment.Plan, assignment.AddressPartitions)
+	if transport.IsFinal(err) {
+		s.env.Logger.Warn("aborting a round that a hop refused", "round", round, "error", err)
+		report.Refused = true
+		return report, nil
+	} else if err != nil {
+		return nil, err
+	}
+	s.lastInput.Store(&roundInput{planDigest, assignment.AddressPartitions, input})
+	for _, operation := range input.Operations {
+		report.Hints = controlstate.AppendStagedHint(report.Hints, &operation.Operation)
+	}
+	return report, s.stageWrites(ctx, assignment, input)
+}
+
+func (s *Shard) fetchInput(ctx context.Context, plan *hushpb.RoundPlan, partitions []byte) (*shardstate.Input, error) {
+	if last := s.lastInput.Load(); last != nil && last.planDigest == dataflow.HashPlan(plan) && bytes.Equal(last.partitions, partitions) {
+		return last.input, nil
+	}
+	if plan.PartitionCount == 0 || plan.PartitionCount > directory.MaxPartitionCount {
+		return nil, status.Errorf(codes.InvalidArgument, "partition_count is %d, expected 1 to %d", plan.PartitionCount, directory.MaxPartitionCount)
+	}
+	tasks := dataflow.ListTasks(directory.Exit, dataflow.Peel, plan.PartitionCount)
+	parts, err := s.env.Dataflow.FetchAll(ctx, plan, tasks, &hushpb.Selector{AddressPartitions: partitions})
+	if err != nil {
+		return nil, err
+	}
+	if err := dataflow.VerifyManifests(parts); err != nil {
+		return nil, err
+	}
+	input, err := s.config.ParseInput(parts)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return input, nil
+}
+
+// stageWrites proposes the round's chunks concurrently, so that they share Raft's round trips and syncs.
+func (s *Shard) stageWrites(ctx context.Context, assignment *hushpb.RoundAssignment, input *shardstate.Input) error {
+	defer prometheus.NewTimer(s.stepDuration.WithLabelValues("stage")).ObserveDuration()
+	if _, err := s.group.waitForHead(ctx, func(head *shardstate.Head) bool { return !s.config.IsImportPending(head, assignment.Plan.Round) }); err != nil {
+		return err
+	}
+	proposers, ctx := errgroup.WithContext(ctx)
+	proposers.SetLimit(maxConcurrentChunks)
+	round, builders := s.config.SplitStageCommands(assignment, input)
+	for _, buildCommand := range builders {
+		proposers.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return s.group.proposeCommand(ctx, buildCommand())
+		})
+	}
+	if err := proposers.Wait(); err != nil {
+		return err
+	}
+	if !shardstate.HasStaged(s.group.head.Load(), round) {
+		return errStagingRefused
+	}
+	return nil
+}
+
+// computeResults is the Results stage. It fetches the operations while the decision is being applied.
+// The exit asks only after the decision, so a long wait here counts as overdue and is hedged.
+func (s *Shard) computeResults(ctx context.Context, plan *hushpb.RoundPlan, shard uint32) (dataflow.Output, error) {
+	if err := s.checkShard(shard); err != nil {
+		return nil, err
+	}
+	if err := s.checkStaged(ctx, plan.Round); err != nil {
+		return nil, err
+	}
+	round := shardstate.FindRound(s.group.head.Load().StagedRounds, plan.Round)
+	if round == nil {
+		if err := s.readCommittedRound(ctx, plan, func(_ *kv.Reader, committed *shardstate.Round) { round = committed }); err != nil {
+			return nil, err
+		}
+	}
+	input, fetchErr := s.fetchInput(ctx, plan, round.AddressPartitions)
+	var parts dataflow.Parts
+	err := s.readCommittedRound(ctx, plan, func(reader *kv.Reader, _ *shardstate.Round) {
+		if reader.SetError(fetchErr); fetchErr == nil {
+			parts = s.config.ComputeResults(reader, plan.Round, input, func(acknowledgements []*hushpb.ReportAcknowledgement) []*hushpb.Signed {
+				return directory.SignBatch(s.env.Network, s.env.IdentityKey, acknowledgements)
+			})
+		}
+	})
+	return parts, err
+}
+
+// checkStaged sends the caller to another replica if this one lags. A quorum has staged every committed round.
+func (s *Shard) checkStaged(ctx context.Context, round uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, maxStagingLag)
+	defer cancel()
+	if s.group.waitWhileReady(ctx, func(head *shardstate.Head) bool {
+		return head.LastDecision.GetRound() >= round || head.LostRound != 0 || shardstate.FindRound(head.StagedRounds, round) != nil
+	}) != nil {
+		return status.Errorf(codes.Unavailable, "node %s has not staged round %d yet", s.env.NodeName, round)
+	}
+	return nil
+}
+
+// readCommittedRound waits for the decision of plan, and calls read if its results can be computed.
+func (s *Shard) readCommittedRound(ctx context.Context, plan *hushpb.RoundPlan, read func(*kv.Reader, *shardstate.Round)) error {
+	return s.readAfterRound(ctx, plan.Round, func(reader *kv.Reader, head *shardstate.Head) {
+		round, planDigest := shardstate.FindRound(head.CommittedRounds, plan.Round), dataflow.HashPlan(plan)
+		switch {
+		case plan.Round < head.FirstResultRound:
+			reader.SetError(status.Errorf(codes.FailedPrecondition, "the results of round %d are no longer retained", plan.Round))
+		case !bytes.Equal(round.GetPlanDigest(), planDigest[:]):
+			reader.SetError(status.Errorf(codes.Aborted, "shard %d did not commit this plan of round %d", s.config.Shard, plan.Round))
+		default:
+			read(reader, round)
+		}
+	})
+}

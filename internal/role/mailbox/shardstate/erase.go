@@ -1,0 +1,59 @@
+package shardstate
+
+import (
+	"bytes"
+
+	"hushmarket.example/hush/internal/role/mailbox/kv"
+)
+
+// eraseIntervalRounds spaces the erase passes, to keep Pebble's range tombstones few.
+const eraseIntervalRounds = 16
+
+func subtractRounds(round, count uint64) uint64 { return round - min(round, count) }
+
+// findEraseEnd returns the round below which no result can show a record. It is derived from a
+// committed round, which every hop and the control group checked against their clocks (invariant I9).
+func (c Config) findEraseEnd(head *Head) uint64 {
+	var round uint64
+	if len(head.CommittedRounds) > 0 {
+		round = head.CommittedRounds[0].Round
+	} else if head.LastDecision.GetCommitted() {
+		round = head.LastDecision.Round
+	}
+	return subtractRounds(round, c.LifetimeRounds) / eraseIntervalRounds * eraseIntervalRounds
+}
+
+// IsEraseDue reports whether an Erase command has work to do.
+func (c Config) IsEraseDue(head *Head) bool {
+	return len(head.EraseKey) > 0 || c.findEraseEnd(head) > head.EraseEndRound
+}
+
+// eraseExpired continues a pass over the expired records, which name the mailboxes to trim.
+// The pass ends by deleting their range.
+func (t transaction) eraseExpired() {
+	if !t.IsEraseDue(t.head) {
+		return
+	}
+	if len(t.head.EraseKey) == 0 {
+		t.head.EraseKey, t.head.EraseEndRound = kv.BuildKey(pageTable, t.head.EraseEndRound), t.findEraseEnd(t.head)
+	}
+	start, end := t.head.EraseKey, kv.BuildKey(pageTable, t.head.EraseEndRound)
+	t.head.EraseKey = nil
+	var removals []*change
+	for key, loadPage := range t.Scan(start, end) {
+		if len(removals) >= t.BatchKeys {
+			t.head.EraseKey = bytes.Clone(key)
+			break
+		}
+		for _, expired := range t.parsePage(key, loadPage()) {
+			removals = append(removals, &change{address: expired.getAddress()})
+		}
+	}
+	// A record has no link if it is a duplicate or its partition has moved away.
+	t.updateMailboxes(removals, func(m *mailbox, _ *change) { m.removeFirstLink(t.head.EraseEndRound) })
+	if t.head.EraseKey != nil {
+		return
+	}
+	t.DeleteRange([]byte{pageTable}, end)
+	t.DeleteRange([]byte{reportTable}, kv.BuildKey(reportTable, subtractRounds(t.head.EraseEndRound, t.ReportRounds-t.LifetimeRounds)))
+}

@@ -1,0 +1,121 @@
+package shardstate
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
+	"hushmarket.example/hush/onion"
+)
+
+// Operation is one element of the exit's output.
+type Operation struct {
+	onion.Operation
+	// element is the whole element, and position its index in the part of exit partition part.
+	element        []byte
+	part, position int
+}
+
+// Input holds a shard's operations of one round. It is immutable.
+type Input struct {
+	// Operations is sorted by address and then by content, so its order is independent of the hops'.
+	Operations []Operation
+	partSizes  []int
+}
+
+// ParseInput decodes the shard's part of each of the exit's Peel tasks. The result aliases parts.
+func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
+	input, trailerOffset, count := new(Input), dataflow.InputIndexSize+c.Layout.OperationSize(), 0
+	for _, part := range parts {
+		input.partSizes, count = append(input.partSizes, len(part.Elements)), count+len(part.Elements)
+	}
+	operations := make([]Operation, 0, count)
+	for partIndex, part := range parts {
+		for position, element := range part.Elements {
+			if len(element) < trailerOffset {
+				return nil, fmt.Errorf("an operation of exit partition %d has %d bytes, expected at least %d", partIndex, len(element), trailerOffset)
+			}
+			operation, err := c.Layout.ParseOperation(element[dataflow.InputIndexSize:trailerOffset])
+			expectedSize := trailerOffset
+			if operation.Kind == onion.OperationWrite {
+				expectedSize += c.Layout.TrailerSize
+			}
+			if err != nil || operation.Kind == onion.OperationNoop || len(element) != expectedSize {
+				return nil, fmt.Errorf("exit partition %d: %w", partIndex, onion.ErrMalformedOperation)
+			}
+			operations = append(operations, Operation{operation, element, partIndex, position})
+		}
+	}
+	input.Operations = sortByPrefix(operations, func(o *Operation) uint64 { return binary.BigEndian.Uint64(o.Address[:]) }, func(a, b *Operation) int {
+		return cmp.Or(bytes.Compare(a.Address[:], b.Address[:]), bytes.Compare(a.element[dataflow.InputIndexSize:], b.element[dataflow.InputIndexSize:]))
+	})
+	return input, nil
+}
+
+// SplitStageCommands describes a round, and returns a function for each command that stages the
+// writes of input and the answers of assignment. There is at least one. They may be called concurrently
+// and applied in any order. Of several writes with the same address and write ID, the first is staged.
+func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *Input) (round *Round, builders []func() *Command) {
+	var writes []*Operation
+	for _, answer := range assignment.Answers {
+		writes = append(writes, &Operation{Operation: onion.Operation{
+			Address: address(answer.Address), WriteID: writeID(answer.WriteId), Bucket: onion.BucketNone, Body: answer.Body,
+		}})
+	}
+	for index := range input.Operations {
+		if operation := &input.Operations[index]; operation.Kind == onion.OperationWrite {
+			writes = append(writes, operation)
+		}
+	}
+	compareKeys := func(a, b *Operation) int {
+		return cmp.Or(bytes.Compare(a.Address[:], b.Address[:]), bytes.Compare(a.WriteID[:], b.WriteID[:]))
+	}
+	slices.SortStableFunc(writes, compareKeys)
+	writes = slices.CompactFunc(writes, func(a, b *Operation) bool { return compareKeys(a, b) == 0 })
+
+	planDigest, keyHash := dataflow.HashPlan(assignment.Plan), sha256.New()
+	for _, write := range writes {
+		keyHash.Write(write.Address[:])
+		keyHash.Write(write.WriteID[:])
+	}
+	chunkCount := len(writes)*c.getRecordSize()/c.BatchBytes + 1
+	round = &Round{
+		Round:             assignment.Plan.Round,
+		PlanDigest:        planDigest[:],
+		AddressPartitions: assignment.AddressPartitions,
+		ChunkCount:        uint32(chunkCount),
+		KeyDigest:         keyHash.Sum(nil),
+	}
+	for chunkIndex := range chunkCount {
+		builders = append(builders, func() *Command {
+			records := c.encodeRecords(writes[chunkIndex*len(writes)/chunkCount : (chunkIndex+1)*len(writes)/chunkCount])
+			stage := &hushpb.MailboxShardCommand_Stage{Round: round, ChunkIndex: uint32(chunkIndex), Records: records}
+			return &Command{Command: &hushpb.MailboxShardCommand_Stage_{Stage: stage}}
+		})
+	}
+	return round, builders
+}
+
+func (c Config) encodeRecords(writes []*Operation) []byte {
+	records := make([]byte, len(writes)*c.getRecordSize())
+	for index, write := range writes {
+		encoded := records[index*c.getRecordSize():][:c.getRecordSize()]
+		copy(encoded, write.Address[:])
+		copy(encoded[writeIDOffset:], write.WriteID[:])
+		if write.Bucket == onion.BucketReport {
+			encoded[fragmentCountOffset] = byte(reportwire.CountFragments(write.Body))
+		}
+		body, trailer := c.splitRecord(encoded)
+		copy(body, write.Body)
+		if write.element != nil { // An answer has a zero trailer.
+			copy(trailer, write.element[len(write.element)-len(trailer):])
+		}
+	}
+	return records
+}

@@ -1,0 +1,154 @@
+package mix
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/onion"
+)
+
+// extractOperations is the exit's processChunk. Each output is: input index, operation, and for a
+// write, its trailer. Cover ends here. The exit does not shuffle, because its operator also runs the
+// mailbox tier, and it need not drop duplicates, because every operation is idempotent.
+func (t *peelTask) extractOperations(first int, layers onion.Layers, input []byte, scratch *chunkScratch) error {
+	layout, inputStride := t.network.OnionLayout, t.getElementSize()
+	operationSize, trailerOffset := layout.OperationSize(), layout.OnionSize(t.position)
+	operations := resizeBuffer(&scratch.operations, len(layers.Valid)*operationSize)
+	if err := t.peeler.PeelOnions(layers, input, inputStride, operations, operationSize); err != nil {
+		return err
+	}
+	// Every input is a leaf. In trees of writes only, a sender's leaf indexes would count the other writes.
+	trailers := resizeBuffer(&scratch.trailers, len(layers.Valid)*layout.TrailerSize)
+	if err := t.committer.CommitAndMask(layers.MaskSeeds, input[trailerOffset:], inputStride, trailers, layout.TrailerSize); err != nil {
+		return err
+	}
+	for index, isValid := range layers.Valid {
+		encoded := operations[index*operationSize:][:operationSize]
+		operation, err := layout.ParseOperation(encoded)
+		if !isValid || err != nil || operation.Kind == onion.OperationNoop {
+			continue
+		}
+		var trailer []byte
+		if operation.Kind == onion.OperationWrite {
+			trailer = trailers[index*layout.TrailerSize:][:layout.TrailerSize]
+		}
+		element := binary.BigEndian.AppendUint32(make([]byte, 0, dataflow.InputIndexSize+operationSize+len(trailer)), uint32(first+index))
+		t.outputs[first+index] = append(append(element, encoded...), trailer...)
+		t.destinations[first+index] = uint16(dataflow.AddressPartitionOf(operation.Address))
+	}
+	return nil
+}
+
+// operationOutput gives each mailbox shard the operations on its addresses.
+type operationOutput struct {
+	manifest          *hushpb.Manifest
+	elements          [][]byte
+	addressPartitions []uint16
+}
+
+func (o operationOutput) SelectPart(selector *hushpb.Selector) (dataflow.Part, error) {
+	var partitions dataflow.AddressPartitions
+	if copy(partitions[:], selector.GetAddressPartitions()) != len(partitions) {
+		return dataflow.Part{}, status.Errorf(codes.InvalidArgument, "address_partitions must have %d bytes", len(partitions))
+	}
+	part := dataflow.Part{Manifest: o.manifest}
+	for index, element := range o.elements {
+		if element != nil && partitions.Contains(int(o.addressPartitions[index])) {
+			part.Elements = append(part.Elements, element)
+		}
+	}
+	return part, nil
+}
+
+// runExitWrap is the exit's Wrap stage: it seals the mailbox shards' results.
+func (w *Worker) runExitWrap(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	forward, err := w.env.Dataflow.Compute(ctx, plan, dataflow.Peel, partition)
+	if err != nil {
+		return nil, err
+	}
+	sources, err := w.listResultTasks(ctx, plan.Round)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := w.env.Dataflow.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
+	if err != nil {
+		return nil, err
+	}
+	peeled := forward.(*peelTask)
+	results, err := collectResults(parts, len(peeled.outputs))
+	if err != nil {
+		return nil, err
+	}
+	if err := w.bindInput(ctx, plan, true, partition, hashResults(results)); err != nil {
+		return nil, err
+	}
+	return peeled.sealResults(partition, results), nil
+}
+
+func (t *peelTask) sealResults(partition uint32, results [][]byte) dataflow.Parts {
+	hasReply := func(index int) bool { return t.isValid[index] }
+	return t.buildReplies(partition, hasReply, func(first, end int, output []byte) error {
+		return t.network.OnionLayout.SealReplies(t.replyKeys[first:end], results[first:end], output)
+	})
+}
+
+// listResultTasks waits for the round's decision, which names the shards that hold its results.
+func (w *Worker) listResultTasks(ctx context.Context, round uint64) ([]dataflow.Task, error) {
+	defer dataflow.StartInputWait(ctx)()
+	decision, err := role.CallPreferredControl(ctx, w.env, directory.Mailbox,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.Decision, error) {
+			decision, _, err := w.env.FetchDecision(ctx, connection, round-1, func(d *hushpb.Decision) bool { return d.Round >= round })
+			return decision, err
+		})
+	if err != nil {
+		return nil, err
+	}
+	if decision.Round != round || !decision.Committed {
+		return nil, status.Errorf(codes.Aborted, "round %d was not committed", round)
+	}
+	tasks := make([]dataflow.Task, len(decision.MailboxShards))
+	for index, shard := range decision.MailboxShards {
+		tasks[index] = dataflow.Task{Operator: directory.Mailbox, Stage: dataflow.Results, Partition: shard}
+	}
+	return tasks, nil
+}
+
+// collectResults puts the results in input order.
+func collectResults(parts []dataflow.Part, inputCount int) ([][]byte, error) {
+	results := make([][]byte, inputCount)
+	for _, part := range parts {
+		for _, element := range part.Elements {
+			if len(element) < dataflow.InputIndexSize || int64(binary.BigEndian.Uint32(element)) >= int64(inputCount) {
+				return nil, status.Errorf(codes.InvalidArgument, "a result has no input index below %d", inputCount)
+			}
+			results[binary.BigEndian.Uint32(element)] = element[dataflow.InputIndexSize:]
+		}
+	}
+	return results, nil
+}
+
+// hashResults returns the digest for the exit's reply binding.
+func hashResults(results [][]byte) [sha256.Size]byte {
+	chunkCount := dataflow.CountChunks(len(results))
+	chunkDigests := make([]byte, chunkCount*sha256.Size)
+	parallel.RunTasks(chunkCount, func(index int) {
+		hash := sha256.New()
+		var length [4]byte
+		for _, result := range dataflow.SliceChunk(results, index) {
+			hash.Write(binary.BigEndian.AppendUint32(length[:0], uint32(len(result))))
+			hash.Write(result)
+		}
+		hash.Sum(chunkDigests[:index*sha256.Size])
+	})
+	return sha256.Sum256(chunkDigests)
+}

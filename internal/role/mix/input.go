@@ -1,0 +1,98 @@
+package mix
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// chunkProcessor does a stage's work on the input that another operator sends.
+type chunkProcessor interface {
+	// getElementSize returns the size that every input element must have.
+	getElementSize() int
+	// allocate is called once, before any chunk.
+	allocate(partSizes []int)
+	// processChunk is as dataflow.Consumer.ConsumeChunk.
+	processChunk(chunk dataflow.InputChunk) error
+}
+
+// boundInput is a dataflow.Consumer that hashes and processes chunks in parallel, as they arrive.
+type boundInput struct {
+	processor  chunkProcessor
+	bindDigest func([sha256.Size]byte) error
+
+	manifests []*hushpb.Manifest
+	hashers   []dataflow.PartHasher
+	// If every manifest announces its part's digest, earlyBinding binds those while the parts arrive.
+	isAnnounced  bool
+	earlyBinding errgroup.Group
+}
+
+// processInput streams a task's input through processor, and returns its manifests once that input is bound.
+func (w *Worker) processInput(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32, processor chunkProcessor) ([]*hushpb.Manifest, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	input := &boundInput{processor: processor, bindDigest: func(digest [sha256.Size]byte) error {
+		return w.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, digest)
+	}}
+	if err := w.env.Dataflow.StreamInput(ctx, plan, stage, partition, input); err != nil {
+		return nil, err
+	}
+	return input.manifests, input.finishBinding()
+}
+
+func (b *boundInput) ConsumeManifests(manifests []*hushpb.Manifest) {
+	partSizes := make([]int, len(manifests))
+	for index, manifest := range manifests {
+		partSizes[index] = int(manifest.ElementCount)
+		b.hashers = append(b.hashers, dataflow.NewPartHasher(partSizes[index]))
+	}
+	b.manifests = manifests
+	if b.isAnnounced = !slices.ContainsFunc(manifests, func(manifest *hushpb.Manifest) bool { return len(manifest.Digest) != sha256.Size }); b.isAnnounced {
+		b.earlyBinding.Go(func() error { return b.bindDigest(b.hashAnnouncedInput()) })
+	}
+	b.processor.allocate(partSizes)
+}
+
+func (b *boundInput) ConsumeChunk(chunk dataflow.InputChunk) error {
+	elementSize := b.processor.getElementSize()
+	for _, element := range chunk.Elements {
+		if len(element) != elementSize {
+			return status.Errorf(codes.InvalidArgument, "input element has %d bytes, expected %d", len(element), elementSize)
+		}
+	}
+	b.hashers[chunk.Part].AddChunk(chunk.Index, chunk.Elements)
+	return b.processor.processChunk(chunk)
+}
+
+// finishBinding returns nil only once the digest of the bytes that arrived is bound (invariant I4).
+func (b *boundInput) finishBinding() error {
+	digest := b.hashInput(func(part int) []byte { return b.hashers[part].ComputeDigest() })
+	switch {
+	case !b.isAnnounced:
+		return b.bindDigest(digest)
+	case digest != b.hashAnnouncedInput():
+		return status.Error(codes.InvalidArgument, "the input differs from the digests in its manifests")
+	default:
+		return b.earlyBinding.Wait()
+	}
+}
+
+func (b *boundInput) hashAnnouncedInput() [sha256.Size]byte {
+	return b.hashInput(func(part int) []byte { return b.manifests[part].Digest })
+}
+
+func (b *boundInput) hashInput(getPartDigest func(part int) []byte) [sha256.Size]byte {
+	var partDigests []byte
+	for part := range b.manifests {
+		partDigests = append(partDigests, getPartDigest(part)...)
+	}
+	return sha256.Sum256(partDigests)
+}

@@ -1,0 +1,226 @@
+package mix
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	// sortKeySize is the size of the PRF value that precedes each onion in the exchange.
+	sortKeySize = aes.BlockSize
+	// signedTagSize is the size of the member key, tag and signature that precede each onion at hop 1.
+	signedTagSize = 32 + franking.TagSize + franking.SignatureSize
+)
+
+// peelTask removes one layer from one input partition. After it, the slices are indexed by input order.
+type peelTask struct {
+	// Output is set by routeOutputs.
+	dataflow.Output
+
+	network        *directory.Network
+	position       int
+	round          uint64
+	partitionCount uint32
+	keys           *hopKeys
+	peeler         *onion.Peeler
+	committer      *franking.Committer
+	sortPRF        cipher.Block
+
+	// partSizes has the size of each part of the input.
+	partSizes []int
+	isValid   []bool
+	replyKeys []onion.ReplyKey
+	// outputs[i] is nil if input i goes no further. routeOutputs may compact it.
+	outputs [][]byte
+	// destinations[i] is the output partition of input i, or at the exit its address partition.
+	destinations []uint16
+}
+
+// chunkScratch holds what only one call of processChunk needs.
+type chunkScratch struct {
+	encs                 [dataflow.ChunkSize][onion.EncSize]byte
+	maskSeeds            [dataflow.ChunkSize]franking.MaskSeed
+	tags                 [dataflow.ChunkSize]franking.SignedTag
+	operations, trailers []byte
+}
+
+var chunkScratches = sync.Pool{New: func() any { return new(chunkScratch) }}
+
+func resizeBuffer(buffer *[]byte, size int) []byte {
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	return *buffer
+}
+
+func (w *Worker) runPeel(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	keys, err := w.getKeys(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	task, err := newPeelTask(w.env.Network, int(w.env.Operator), plan, keys)
+	if err != nil {
+		return nil, err
+	}
+	upstream, err := w.processInput(ctx, plan, dataflow.Peel, partition, task)
+	if err != nil {
+		return nil, err
+	}
+	manifest := task.routeOutputs()
+	if w.env.Operator != directory.Entry {
+		manifest.Upstream = upstream[0] // Each Shuffle task's first slice has its counts.
+	}
+	w.onionCount.Add(float64(manifest.InputCount))
+	w.droppedCount.WithLabelValues("invalid").Add(float64(manifest.DroppedCount))
+	return task, nil
+}
+
+func newPeelTask(network *directory.Network, position int, plan *hushpb.RoundPlan, keys *hopKeys) (*peelTask, error) {
+	round := plan.Round
+	peeler, peelerError := onion.NewPeeler(onion.PeelerConfig{
+		Layout: network.OnionLayout, Network: network.ID, Position: position, Round: round,
+		DirectoryDigest: keys.directoryDigest, PrivateKey: keys.onionKey,
+	})
+	committer, committerError := franking.NewCommitter(franking.CommitterConfig{
+		Layout: network.FrankingLayout, Network: network.ID, Position: position, Round: round,
+		PrivateKey: keys.frankingSeed, PaddingKey: keys.deriveRoundKey("padding", round),
+	})
+	sortKey := keys.deriveRoundKey("sort", round)
+	sortPRF, prfError := aes.NewCipher(sortKey[:])
+	task := &peelTask{
+		network: network, position: position, round: round, partitionCount: plan.PartitionCount,
+		keys: keys, peeler: peeler, committer: committer, sortPRF: sortPRF,
+	}
+	return task, errors.Join(peelerError, committerError, prfError)
+}
+
+func (t *peelTask) getElementSize() int {
+	if t.position == 1 {
+		return signedTagSize + t.network.OnionLayout.OnionSize(1)
+	}
+	return t.network.OnionLayout.OnionSize(t.position) + t.network.FrankingLayout.TrailerSizeAfter(t.position-1)
+}
+
+func (t *peelTask) allocate(partSizes []int) {
+	elementCount := 0
+	for _, size := range partSizes {
+		elementCount += size
+	}
+	t.partSizes = partSizes
+	t.isValid, t.replyKeys = make([]bool, elementCount), make([]onion.ReplyKey, elementCount)
+	t.outputs, t.destinations = make([][]byte, elementCount), make([]uint16, elementCount)
+}
+
+// processChunk turns each input into: sort key, inner onion, trailer.
+func (t *peelTask) processChunk(chunk dataflow.InputChunk) error {
+	scratch, inputStride := chunkScratches.Get().(*chunkScratch), t.getElementSize()
+	defer chunkScratches.Put(scratch)
+	first, count, input := chunk.First, len(chunk.Elements), chunk.Flat
+	layers := onion.Layers{Valid: t.isValid[first:][:count], ReplyKeys: t.replyKeys[first:][:count], Encs: scratch.encs[:count], MaskSeeds: scratch.maskSeeds[:count]}
+	if t.position == onion.HopCount {
+		return t.extractOperations(first, layers, input, scratch)
+	}
+	trailerOffset := sortKeySize + t.network.OnionLayout.OnionSize(t.position+1)
+	outputStride := trailerOffset + t.network.FrankingLayout.TrailerSizeAfter(t.position)
+	output := make([]byte, count*outputStride)
+
+	onions := input
+	if t.position == 1 {
+		onions = input[signedTagSize:]
+	}
+	if err := t.peeler.PeelOnions(layers, onions, inputStride, output[sortKeySize:], outputStride); err != nil {
+		return err
+	}
+	trailers, trailerStride, err := t.getTrailers(layers, input, scratch)
+	if err != nil {
+		return err
+	}
+	if err := t.committer.CommitAndMask(layers.MaskSeeds, trailers, trailerStride, output[trailerOffset:], outputStride); err != nil {
+		return err
+	}
+	for index, isValid := range layers.Valid {
+		if isValid {
+			element := output[index*outputStride:][:outputStride]
+			t.computeSortKey(element[:sortKeySize], &layers.Encs[index])
+			t.outputs[first+index], t.destinations[first+index] = element, findOutputPartition(element, t.partitionCount)
+		}
+	}
+	return nil
+}
+
+// getTrailers returns the trailers to which this hop commits. The entry creates them.
+func (t *peelTask) getTrailers(layers onion.Layers, input []byte, scratch *chunkScratch) (trailers []byte, stride int, err error) {
+	inputStride := t.getElementSize()
+	if t.position > 1 {
+		return input[t.network.OnionLayout.OnionSize(t.position):], inputStride, nil
+	}
+	tags := scratch.tags[:len(layers.Valid)]
+	for index := range tags {
+		tag, element := &tags[index], input[index*inputStride:]
+		tag.Round = t.round
+		element = element[copy(tag.MemberKey[:], element):]
+		element = element[copy(tag.Tag[:], element):]
+		copy(tag.Signature[:], element)
+	}
+	trailers = resizeBuffer(&scratch.trailers, len(tags)*franking.InitialTrailerSize)
+	err = franking.BuildInitialTrailers(t.network.ID, t.keys.envelopeKey, tags, layers.MaskSeeds, trailers, franking.InitialTrailerSize)
+	return trailers, franking.InitialTrailerSize, err
+}
+
+// computeSortKey is AES CBC-MAC, which is a PRF on inputs of one fixed length.
+func (t *peelTask) computeSortKey(sortKey []byte, enc *[onion.EncSize]byte) {
+	t.sortPRF.Encrypt(sortKey, enc[:aes.BlockSize])
+	subtle.XORBytes(sortKey, sortKey, enc[aes.BlockSize:])
+	t.sortPRF.Encrypt(sortKey, sortKey)
+}
+
+// findOutputPartition maps an exchange element to a partition by its sort key, which no sender
+// can predict. Copies of one onion have one sort key, and so meet in one partition.
+func findOutputPartition(element []byte, partitionCount uint32) uint16 {
+	partition, _ := bits.Mul64(binary.BigEndian.Uint64(element), uint64(partitionCount))
+	return uint16(partition)
+}
+
+// routeOutputs divides the outputs among their consumers, and returns the manifest of every part.
+func (t *peelTask) routeOutputs() *hushpb.Manifest {
+	manifest := &hushpb.Manifest{InputCount: uint32(len(t.outputs))}
+	for _, isValid := range t.isValid {
+		if isValid {
+			manifest.OutputCount++
+		} else {
+			manifest.DroppedCount++
+		}
+	}
+	if t.position == onion.HopCount {
+		t.Output = operationOutput{manifest, t.outputs, t.destinations}
+		return manifest
+	}
+	if t.partitionCount == 1 {
+		t.outputs = slices.DeleteFunc(t.outputs, func(element []byte) bool { return element == nil })
+		t.Output = dataflow.Parts{{Manifest: manifest, Elements: t.outputs}}
+		return manifest
+	}
+	parts := make(dataflow.Parts, t.partitionCount)
+	for index := range parts {
+		parts[index] = dataflow.Part{Manifest: manifest, Elements: make([][]byte, 0, len(t.outputs)/len(parts))}
+	}
+	for index, element := range t.outputs {
+		if element != nil {
+			part := &parts[t.destinations[index]]
+			part.Elements = append(part.Elements, element)
+		}
+	}
+	t.Output = parts
+	return manifest
+}

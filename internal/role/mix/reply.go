@@ -1,0 +1,114 @@
+package mix
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/onion"
+)
+
+// replyCollector is the chunkProcessor for the replies that the next hop returns.
+type replyCollector struct {
+	replySize int
+	partSizes []int
+	// chunks is indexed by part, and then by chunk.
+	chunks [][][]byte
+}
+
+func (c *replyCollector) getElementSize() int { return c.replySize }
+
+func (c *replyCollector) allocate(partSizes []int) {
+	c.partSizes = partSizes
+	for _, size := range partSizes {
+		c.chunks = append(c.chunks, make([][]byte, dataflow.CountChunks(size)))
+	}
+}
+
+func (c *replyCollector) processChunk(chunk dataflow.InputChunk) error {
+	c.chunks[chunk.Part][chunk.Index] = bytes.Clone(chunk.Flat)
+	return nil
+}
+
+func (c *replyCollector) getReply(index int) []byte {
+	part := 0
+	for ; index >= c.partSizes[part]; part++ {
+		index -= c.partSizes[part]
+	}
+	return c.chunks[part][index/dataflow.ChunkSize][index%dataflow.ChunkSize*c.replySize:][:c.replySize]
+}
+
+func (w *Worker) runUnshuffle(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	forward, err := w.env.Dataflow.Compute(ctx, plan, dataflow.Shuffle, partition)
+	if err != nil {
+		return nil, err
+	}
+	collector := &replyCollector{replySize: w.env.Network.OnionLayout.ReplySize()}
+	if _, err := w.processInput(ctx, plan, dataflow.Unshuffle, partition, collector); err != nil {
+		return nil, err
+	}
+	shuffled := forward.(*shuffleTask)
+	if !slices.Equal(collector.partSizes, shuffled.sliceSizes) {
+		return nil, status.Errorf(codes.InvalidArgument, "the next hop returned %v replies for slices of %v onions", collector.partSizes, shuffled.sliceSizes)
+	}
+	return shuffled.unshuffleReplies(collector.getReply), nil
+}
+
+func (w *Worker) runWrap(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	forward, err := w.env.Dataflow.Compute(ctx, plan, dataflow.Peel, partition)
+	if err != nil {
+		return nil, err
+	}
+	sources := dataflow.ListTasks(w.env.Operator, dataflow.Unshuffle, plan.PartitionCount)
+	parts, err := w.env.Dataflow.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
+	if err != nil {
+		return nil, err
+	}
+	return forward.(*peelTask).wrapReplies(partition, parts), nil
+}
+
+// wrapReplies adds this hop's layer to the replies, which parts holds in the order of the exchange.
+func (t *peelTask) wrapReplies(partition uint32, parts []dataflow.Part) dataflow.Parts {
+	sourceIndexes, nextIndexes := make([]uint32, len(t.isValid)), make([]uint32, len(parts))
+	for index, source := range t.destinations {
+		if t.isValid[index] {
+			sourceIndexes[index] = nextIndexes[source]
+			nextIndexes[source]++
+		}
+	}
+	getReply := func(index int) []byte {
+		if !t.isValid[index] {
+			return nil
+		}
+		return parts[t.destinations[index]].Elements[sourceIndexes[index]]
+	}
+	layout := t.network.OnionLayout
+	hasReply := func(index int) bool { return len(getReply(index)) == layout.ReplySize() }
+	return t.buildReplies(partition, hasReply, func(first, end int, output []byte) error {
+		for index := range end - first {
+			copy(output[index*layout.ReplySize():], getReply(first+index))
+		}
+		return layout.WrapReplies(t.replyKeys[first:end], output)
+	})
+}
+
+// buildReplies returns exactly one reply for each input, in the input's parts. It calls encryptChunk to write
+// the replies of inputs first to end-1, and replaces those of inputs without a reply by filler.
+func (t *peelTask) buildReplies(partition uint32, hasReply func(index int) bool, encryptChunk func(first, end int, output []byte) error) dataflow.Parts {
+	replySize, fillerKey := t.network.OnionLayout.ReplySize(), t.keys.deriveRoundKey("filler", t.round)
+	writeReplies := func(first, end int, output []byte) error {
+		err := encryptChunk(first, end, output)
+		for index := first; index < end; index++ {
+			if !hasReply(index) {
+				onion.FillReply(fillerKey, uint64(partition)<<32|uint64(index), output[(index-first)*replySize:][:replySize])
+			}
+		}
+		return err
+	}
+	return dataflow.GenerateParts(t.partSizes, replySize, writeReplies)
+}

@@ -1,0 +1,120 @@
+package mix
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/onion"
+)
+
+const (
+	publishInterval = 500 * time.Millisecond
+	publishTimeout  = 5 * time.Second
+	// floorStep is the least number of rounds by which the floor rises, to limit log entries.
+	floorStep = 4
+)
+
+// publishKeys keeps the hop's keys in the directories of the current and coming epochs. The same
+// steps restore a hop that lost its keys: it holds none, or none that match, so it publishes again.
+func (c *Control) publishKeys(ctx context.Context) {
+	for err := c.env.Clock.WaitUntilAgreed(ctx); err == nil; err = notify.WaitForTick(ctx, publishInterval) {
+		for ahead := range uint64(directory.PublishedEpochs) {
+			epoch := c.env.Network.EpochOf(c.env.CurrentRound()) + ahead
+			if err := c.publishEpoch(ctx, epoch); err != nil {
+				if ctx.Err() == nil {
+					c.env.Logger.Warn("cannot publish keys", "epoch", epoch, "error", err)
+				}
+				break
+			}
+		}
+	}
+}
+
+func (c *Control) publishEpoch(ctx context.Context, epoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	var frankingKey [32]byte
+	var lacksEnvelopeKey bool
+	keys := &hushpb.HopKeys{Epoch: epoch, FrankingKey: frankingKey[:], MaxBucketBits: directory.ComputeBucketBits(c.env.Topology().ActiveMemberCount)}
+	readKeys := func(secrets *hushpb.EpochSecrets) {
+		frankingKey, keys.OnionKeys = franking.DerivePublicKey([32]byte(secrets.FrankingSeed)), secrets.OnionPublicKeys
+		lacksEnvelopeKey = c.env.Operator == directory.Entry && secrets.EnvelopeKey == nil
+	}
+	if !c.state.ViewSecrets(epoch, readKeys) {
+		command := &hushpb.HopCommand_AddSecrets{AddSecrets: generateSecrets(c.env.Network, epoch)}
+		if _, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: command}); err != nil || !c.state.ViewSecrets(epoch, readKeys) {
+			return err
+		}
+	}
+	newest := c.env.Store.FindNewestDirectory(epoch * c.env.Network.Parameters.EpochRounds)
+	if newest != nil && newest.FrankingKeys[c.env.Operator-directory.Entry] == frankingKey && !lacksEnvelopeKey {
+		return nil
+	}
+	request := &hushpb.PublishKeysRequest{Keys: c.env.Network.Sign(c.env.IdentityKey, keys)}
+	response, err := role.CallControl(ctx, c.env, directory.Moderation,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.PublishKeysResponse, error) {
+			return hushpb.NewModerationDirectoryClient(connection).PublishKeys(ctx, request)
+		})
+	if err == nil && lacksEnvelopeKey {
+		command := &hushpb.HopCommand_SetEnvelopeKey{SetEnvelopeKey: &hushpb.EpochSecrets{Epoch: epoch, EnvelopeKey: response.EnvelopeKey}}
+		_, err = c.proposeCommand(ctx, &hushpb.HopCommand{Command: command})
+	}
+	return err
+}
+
+func generateSecrets(network *directory.Network, epoch uint64) *hushpb.EpochSecrets {
+	frankingSeed, _ := franking.GenerateKey()
+	secrets := &hushpb.EpochSecrets{Epoch: epoch, FrankingSeed: frankingSeed[:]}
+	for range network.OnionKeyCount() {
+		privateKey, publicKey := onion.GenerateKey()
+		secrets.OnionKeys = append(secrets.OnionKeys, privateKey[:])
+		secrets.OnionPublicKeys = append(secrets.OnionPublicKeys, publicKey[:])
+	}
+	return secrets
+}
+
+// raiseFloor moves the floor past the rounds that both this operator's agreed clock and the
+// mailbox tier's decisions have left behind (invariant I9).
+func (c *Control) raiseFloor(ctx context.Context) {
+	network := c.env.Network
+	liveRoundCount := network.CountRounds(2*network.RoundTimeout) + directory.MaxUndecidedRounds
+	var floor uint64
+	c.env.FollowDecisions(ctx, role.DecisionSubscription{
+		BuildRequest: func() *hushpb.WatchDecisionsRequest { return new(hushpb.WatchDecisionsRequest) },
+		Handle: func(decision *hushpb.Decision, _ *hushpb.WatchDecisionsResponse) error {
+			reached := min(decision.Round, c.env.CurrentRound())
+			if !c.env.Clock.IsAgreed() || reached < floor+floorStep+liveRoundCount {
+				return nil
+			}
+			floor = reached - liveRoundCount
+			_, err := c.proposeCommand(ctx, &hushpb.HopCommand{Command: &hushpb.HopCommand_RaiseFloor{RaiseFloor: floor}})
+			return err
+		},
+		IdleTimeout: network.RoundTimeout,
+		RetryDelay:  publishInterval,
+	})
+}
+
+// eraseHistory removes erased keys from this replica's log and snapshots. It also runs once at
+// start, in case a crash interrupted the last erasure.
+func (c *Control) eraseHistory(ctx context.Context) error {
+	for c.group.WaitReady(ctx) == nil {
+		erased := c.state.Erased.Changed()
+		if err := c.group.EraseHistory(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+		select {
+		case <-erased:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+// Package mix implements a hop: its control group, which holds the keys and binds each round to
+// one input, and its stateless workers, which run the hop's stages.
+//
+// Forward, a worker peels, commits and masks an input partition (peel.go). Hops 1 to 4 then exchange
+// the onions by a secret PRF, and sort them by it (shuffle.go); the exit hands the operations to the
+// mailbox shards instead (exit.go). Replies retrace those steps (reply.go). Within a stage, chunks
+// are processed on all cores as they arrive.
+//
+// A stage releases nothing until its input is bound (invariant I4), and its output is a pure
+// function of the hop's keys and that input (invariant I5). Workers write nothing to disk.
+package mix
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+)
+
+// Worker runs one hop's stages on one node.
+type Worker struct {
+	*keyCache
+	env          *role.Environment
+	onionCount   prometheus.Counter
+	droppedCount *prometheus.CounterVec
+	// controlLeader is the leader that the last BindResponse named, or nil.
+	controlLeader atomic.Pointer[string]
+}
+
+// NewWorker registers the hop's stages.
+func NewWorker(env *role.Environment) *Worker {
+	w := &Worker{
+		keyCache: &keyCache{env: env},
+		env:      env,
+		onionCount: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "hush_mix_onions_total", Help: "Onions that this node has peeled.",
+		}),
+		droppedCount: promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "hush_mix_dropped_onions_total", Help: "Onions that this node has dropped.",
+		}, []string{"reason"}),
+	}
+	env.Dataflow.RegisterStage(dataflow.Peel, w.runPeel)
+	if env.Operator == directory.Exit {
+		env.Dataflow.RegisterStage(dataflow.Wrap, w.runExitWrap)
+		return w
+	}
+	env.Dataflow.RegisterStage(dataflow.Shuffle, w.runShuffle)
+	env.Dataflow.RegisterStage(dataflow.Unshuffle, w.runUnshuffle)
+	env.Dataflow.RegisterStage(dataflow.Wrap, w.runWrap)
+	return w
+}
+
+// bindInput returns nil only once the control group has committed this input, and no other.
+func (w *Worker) bindInput(ctx context.Context, plan *hushpb.RoundPlan, isReplyPass bool, partition uint32, inputDigest [sha256.Size]byte) error {
+	planDigest := dataflow.HashPlan(plan)
+	binding := &hushpb.Binding{Round: plan.Round, PlanDigest: planDigest[:], ReplyPass: isReplyPass, Partition: partition, InputDigest: inputDigest[:]}
+	return w.requestBinding(ctx, binding)
+}
+
+// requestBinding fails with a final error once every control replica has started too late to add
+// binding, so that the round aborts before its timeout.
+func (w *Worker) requestBinding(ctx context.Context, binding *hushpb.Binding) error {
+	var mutex sync.Mutex
+	lateReplicas := map[grpc.ClientConnInterface]bool{}
+	replicas := transport.PreferNode(w.env.Topology().Control, *cmp.Or(w.controlLeader.Load(), &w.env.NodeName))
+	response, err := transport.Call(ctx, w.env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.BindResponse, error) {
+		response, err := hushpb.NewHopControlClient(connection).Bind(ctx, binding)
+		if status.Code(err) == codeStartedAfterRound {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if lateReplicas[connection] = true; len(lateReplicas) >= len(replicas) {
+				err = status.Errorf(codes.Aborted, "round %d closed before any control replica of this hop started", binding.Round)
+			}
+		}
+		return response, err
+	})
+	if err == nil {
+		w.controlLeader.Store(&response.Leader)
+	}
+	return err
+}

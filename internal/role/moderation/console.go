@@ -1,0 +1,94 @@
+package moderation
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"hushmarket.example/hush/internal/net/connlimit"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/moderation/state"
+)
+
+const (
+	maxConsoleRequestSize = 256 << 10
+	maxConsoleStreamCount = 64
+	defaultPageSize       = 50
+	maxPageSize           = 1000
+	// maxTextSize bounds a note, a label, a query or an identifier, in bytes.
+	maxTextSize = 1000
+
+	// By default gRPC keeps any number of connections forever, and a replica stops when it has no file descriptor.
+	maxConsoleConnectionCount = 512
+	consoleIdleTimeout        = 10 * time.Second
+)
+
+// administrator is the caller who holds the token derived from the identity key.
+var administrator = &hushpb.Moderator{Name: "admin", Senior: true}
+
+// console implements hushpb.ModerationConsoleServer. Its methods run only after authenticateCall.
+type console struct {
+	hushpb.UnimplementedModerationConsoleServer
+	*Moderation
+}
+
+func (m *Moderation) serveConsole(ctx context.Context) error {
+	server := grpc.NewServer(
+		grpc.Creds(credentials.NewTLS(transport.NewPublicTLSConfig(m.env.Certificate))),
+		grpc.MaxRecvMsgSize(maxConsoleRequestSize),
+		grpc.MaxHeaderListSize(maxConsoleRequestSize),
+		grpc.MaxConcurrentStreams(maxConsoleStreamCount),
+		grpc.ConnectionTimeout(consoleIdleTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: consoleIdleTimeout}),
+		grpc.WaitForHandlers(true),
+		grpc.UnaryInterceptor(m.authenticateCall),
+	)
+	hushpb.RegisterModerationConsoleServer(server, &console{Moderation: m})
+	defer server.Stop()
+	defer context.AfterFunc(ctx, server.Stop)()
+	return server.Serve(connlimit.LimitListener(m.listener, maxConsoleConnectionCount))
+}
+
+// executeCommand commits command in the caller's name, once however often the call is retried.
+func (c *console) executeCommand(ctx context.Context, command *hushpb.ModerationCommand) (*emptypb.Empty, error) {
+	origin := getCaller(ctx)
+	requestID := origin.deriveValue("request-id")
+	command.Moderator, command.RequestId = origin.moderator, requestID[:]
+	return new(emptypb.Empty), c.proposeCommand(ctx, command)
+}
+
+func (c *console) appendAudit(ctx context.Context, entry *hushpb.AuditEntry) error {
+	_, err := c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_Audit{Audit: entry}})
+	return err
+}
+
+// queryPage validates page, fills in its default size, and returns the result of list.
+func queryPage[T any](c *console, page *hushpb.Page, list func(*state.View, *hushpb.Page) *T) (response *T, err error) {
+	if err := checkLimit("page size", int(page.GetSize()), maxPageSize); err != nil {
+		return nil, err
+	}
+	page = &hushpb.Page{Size: cmp.Or(page.GetSize(), defaultPageSize), Token: page.GetToken()}
+	err = c.readState(func(view *state.View) { response = list(view, page) })
+	return response, err
+}
+
+func checkLimit(name string, value, limit int) error {
+	if value > limit {
+		return status.Errorf(codes.InvalidArgument, "%s is %d, and the limit is %d", name, value, limit)
+	}
+	return nil
+}
+
+// normalizeIdentifier removes what typing or pasting adds to an ID or a fingerprint.
+func normalizeIdentifier(text string) string {
+	return strings.ToLower(strings.Join(strings.Fields(text), ""))
+}

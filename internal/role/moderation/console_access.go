@@ -1,0 +1,128 @@
+package moderation
+
+import (
+	"cmp"
+	"context"
+	"regexp"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/invite"
+	"hushmarket.example/hush/internal/role/moderation/keyring"
+	"hushmarket.example/hush/internal/role/moderation/state"
+)
+
+const defaultInviteLifetimeSeconds = 7 * 24 * 60 * 60
+
+var (
+	moderatorNamePattern = regexp.MustCompile(`^[\pL\pN._-]{1,64}$`)
+	fingerprintPattern   = regexp.MustCompile(`^[a-z2-7]{32}$`)
+)
+
+func (c *console) CreateInvite(ctx context.Context, request *hushpb.CreateInviteRequest) (*hushpb.CreateInviteResponse, error) {
+	if err := checkLimit("label size in bytes", len(request.Label), maxTextSize); err != nil {
+		return nil, err
+	}
+	origin, nowUnixMs := getCaller(ctx), c.getNowUnixMs()
+	secret := origin.deriveValue("invite-secret")
+	code := invite.NewCode(c.env.Network, c.env.Store.Topology(directory.Entry), invite.Secret(secret[:]))
+	if len(code.Addresses) == 0 {
+		return nil, status.Error(codes.FailedPrecondition, "the entry's topology lists no public address")
+	}
+	created := &hushpb.Invite{
+		Id:            code.Secret.DeriveID(),
+		Label:         request.Label,
+		Creator:       origin.moderator.Name,
+		UseLimit:      cmp.Or(request.UseLimit, 1),
+		CreatedUnixMs: nowUnixMs,
+		ExpiresUnixMs: nowUnixMs + 1000*uint64(cmp.Or(request.LifetimeSeconds, defaultInviteLifetimeSeconds)),
+	}
+	if _, err := c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_CreateInvite{CreateInvite: created}}); err != nil {
+		return nil, err
+	}
+	response := &hushpb.CreateInviteResponse{Code: code.Encode()}
+	return response, c.readState(func(view *state.View) { response.Invite = view.GetInvite(created.Id) })
+}
+
+func (c *console) RevokeInvite(ctx context.Context, request *hushpb.RevokeInviteRequest) (*emptypb.Empty, error) {
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeInvite{RevokeInvite: normalizeIdentifier(request.Id)}})
+}
+
+func (c *console) ListInvites(_ context.Context, page *hushpb.Page) (*hushpb.ListInvitesResponse, error) {
+	return queryPage(c, page, (*state.View).ListInvites)
+}
+
+// requireAdministrator guards the methods with which a moderator could escape their own restrictions.
+func requireAdministrator(ctx context.Context) error {
+	if getCaller(ctx).moderator != administrator {
+		return status.Error(codes.PermissionDenied, "this operation needs the administrator's credential")
+	}
+	return nil
+}
+
+func (c *console) AddModerator(ctx context.Context, moderator *hushpb.Moderator) (*hushpb.AddModeratorResponse, error) {
+	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	moderator.Name, moderator.Member = strings.ToLower(strings.TrimSpace(moderator.Name)), normalizeIdentifier(moderator.Member)
+	if !moderatorNamePattern.MatchString(moderator.Name) || moderator.Name == administrator.Name {
+		return nil, status.Errorf(codes.InvalidArgument,
+			"name %q must have 1 to 64 letters, digits, dots, underscores or hyphens, and must not be %q", moderator.Name, administrator.Name)
+	}
+	if moderator.Member != "" && !fingerprintPattern.MatchString(moderator.Member) {
+		return nil, status.Errorf(codes.InvalidArgument, "member %q is not a fingerprint: expected 32 characters from a-z and 2-7", moderator.Member)
+	}
+	token := getCaller(ctx).deriveValue("moderator-token")
+	command := &hushpb.ModerationCommand_AddModerator{Moderator: moderator, TokenHash: hashToken(token[:])}
+	if _, err := c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddModerator_{AddModerator: command}}); err != nil {
+		return nil, err
+	}
+	return &hushpb.AddModeratorResponse{Credential: modclient.NewCredential(c.env.Store, token).Encode()}, nil
+}
+
+func (c *console) RevokeModerator(ctx context.Context, request *hushpb.RevokeModeratorRequest) (*emptypb.Empty, error) {
+	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeModerator{RevokeModerator: normalizeIdentifier(request.Name)}})
+}
+
+func (c *console) ListModerators(ctx context.Context, _ *emptypb.Empty) (*hushpb.ListModeratorsResponse, error) {
+	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	response := new(hushpb.ListModeratorsResponse)
+	return response, c.readState(func(view *state.View) { response.Moderators = view.ListModerators() })
+}
+
+func (c *console) ExportKeys(ctx context.Context, _ *emptypb.Empty) (*hushpb.KeyBackup, error) {
+	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.appendAudit(ctx, &hushpb.AuditEntry{Action: "export_keys"}); err != nil {
+		return nil, err
+	}
+	backup := new(hushpb.KeyBackup)
+	return backup, c.readState(func(view *state.View) { backup.Code = keyring.EncodeBackup(view.ListRatchets()...) })
+}
+
+func (c *console) ImportKeys(ctx context.Context, backup *hushpb.KeyBackup) (*emptypb.Empty, error) {
+	if err := requireAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	ratchets, err := keyring.ParseBackup(backup.Code)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: c.selectUsedRatchets(ratchets)}
+	if len(command.Ratchets) == 0 {
+		return nil, status.Error(codes.InvalidArgument, "this key backup matches no retained directory: check that it is from this network")
+	}
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
+}

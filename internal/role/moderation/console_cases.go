@@ -1,0 +1,104 @@
+package moderation
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/moderation/state"
+)
+
+const (
+	defaultChartIntervalMinutes = 60
+	maxChartIntervalMinutes     = 24 * 60
+	defaultChartIntervalCount   = 24
+)
+
+func (c *console) GetSummary(ctx context.Context, _ *emptypb.Empty) (summary *hushpb.ConsoleSummary, err error) {
+	err = c.readState(func(view *state.View) {
+		summary = view.Summarize(getCaller(ctx).moderator, c.getNowUnixMs())
+		summary.Moderator, summary.IntakeUnixMs = getCaller(ctx).moderator, convertRoundToUnixMs(c.env.Network, c.findDrainedRound(view))
+	})
+	return summary, err
+}
+
+func (c *console) ListQueue(ctx context.Context, page *hushpb.Page) (*hushpb.ListQueueResponse, error) {
+	return queryPage(c, page, func(view *state.View, page *hushpb.Page) *hushpb.ListQueueResponse {
+		return view.ListQueue(getCaller(ctx).moderator, page)
+	})
+}
+
+func (c *console) ListCases(ctx context.Context, request *hushpb.ListCasesRequest) (*hushpb.ListCasesResponse, error) {
+	if err := checkLimit("query size in bytes", len(request.Query), maxTextSize); err != nil {
+		return nil, err
+	}
+	request.Query = strings.ToLower(strings.TrimSpace(request.Query))
+	if request.Sender != nil {
+		*request.Sender = normalizeIdentifier(*request.Sender)
+	}
+	return queryPage(c, request.Page, func(view *state.View, page *hushpb.Page) *hushpb.ListCasesResponse {
+		request.Page = page
+		return view.ListCases(getCaller(ctx).moderator, request, c.getNowUnixMs())
+	})
+}
+
+func (c *console) GetCase(ctx context.Context, request *hushpb.GetCaseRequest) (detail *hushpb.CaseDetail, refusal error) {
+	err := c.readState(func(view *state.View) {
+		detail, refusal = view.GetCase(getCaller(ctx).moderator, normalizeIdentifier(request.Id))
+	})
+	return detail, cmp.Or(err, refusal)
+}
+
+func (c *console) TakeAction(ctx context.Context, request *hushpb.TakeActionRequest) (*emptypb.Empty, error) {
+	if err := cmp.Or(checkLimit("case count", len(request.CaseIds), maxPageSize), checkLimit("note size in bytes", len(request.Note), maxTextSize)); err != nil {
+		return nil, err
+	}
+	request.Member = normalizeIdentifier(request.Member)
+	for index, id := range request.CaseIds {
+		request.CaseIds[index] = normalizeIdentifier(id)
+	}
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_TakeAction{TakeAction: request}})
+}
+
+func (c *console) ListAudit(ctx context.Context, page *hushpb.Page) (*hushpb.ListAuditResponse, error) {
+	return queryPage(c, page, func(view *state.View, page *hushpb.Page) *hushpb.ListAuditResponse {
+		return view.ListAudit(getCaller(ctx).moderator, page)
+	})
+}
+
+func (c *console) GetIntakeChart(ctx context.Context, request *hushpb.GetIntakeChartRequest) (chart *hushpb.IntakeChart, err error) {
+	minutes, count := cmp.Or(request.IntervalMinutes, defaultChartIntervalMinutes), cmp.Or(request.IntervalCount, defaultChartIntervalCount)
+	if err := cmp.Or(checkLimit("interval_minutes", int(minutes), maxChartIntervalMinutes), checkLimit("interval_count", int(count), maxPageSize)); err != nil {
+		return nil, err
+	}
+	err = c.readState(func(view *state.View) {
+		chart = view.BuildIntakeChart(getCaller(ctx).moderator, c.getNowUnixMs(), minutes, count)
+	})
+	return chart, err
+}
+
+func (c *console) VerifyReport(ctx context.Context, request *hushpb.VerifyReportRequest) (*hushpb.VerifyReportResponse, error) {
+	verifier, err := c.loadVerifier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found := verifier.decideReport(request.Report, verifier.currentRound)
+	if found.Verdict == franking.VerdictExpired {
+		// All of this operator's clocks may be ahead, so expiry also needs another operator's round.
+		committedRound, err := c.fetchCommittedRound(ctx)
+		if err != nil {
+			return nil, err
+		}
+		found = verifier.decideReport(request.Report, min(committedRound, verifier.currentRound))
+	}
+	response := &hushpb.VerifyReportResponse{Verdict: uint32(found.Verdict)}
+	if !found.opensCase() {
+		return response, nil
+	}
+	response.Message, response.Commitments = found.describeMessage(c.env.Network), found.listCommitments()
+	return response, c.appendAudit(ctx, &hushpb.AuditEntry{Action: "verify_report", Target: found.formatCaseID(), Member: response.Message.Sender})
+}

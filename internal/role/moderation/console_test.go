@@ -1,0 +1,62 @@
+package moderation_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestConsoleClosesIdleConnection(t *testing.T) {
+	t.Parallel()
+	n := startFakeNetwork(t)
+	credential := modclient.NewCredential(n.Store, [modclient.TokenSize]byte{})
+	connection, err := grpc.NewClient("passthrough:///"+credential.Addresses[0], grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))))
+	testutil.RequireNoError(n.t, err)
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	connection.Connect()
+	for state := connection.GetState(); state != connectivity.Ready && connection.WaitForStateChange(ctx, state); {
+		state = connection.GetState()
+	}
+	if connection.WaitForStateChange(ctx, connectivity.Ready); ctx.Err() != nil {
+		t.Errorf("connection state = %v after one minute, expected the server to have closed it", connection.GetState())
+	}
+}
+
+func TestOneSourceCannotExcludeModerators(t *testing.T) {
+	t.Parallel()
+	// The count exceeds the console's limit. The timeout ends before the console closes idle connections.
+	const connectionCount, timeout = 520, 9 * time.Second
+	credential := modclient.NewCredential(startFakeNetwork(t).Store, [modclient.TokenSize]byte{})
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	otherSource := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	for range connectionCount {
+		idle, err := otherSource.DialContext(ctx, "tcp", credential.Addresses[0])
+		if errors.Is(err, syscall.EADDRNOTAVAIL) {
+			t.Skip("127.0.0.2 is not a loopback address on this system")
+		}
+		testutil.RequireNoError(t, err)
+		t.Cleanup(func() { idle.Close() })
+	}
+	moderator := tls.Dialer{Config: transport.NewClientTLSConfig(credential.IdentityKey, "")}
+	connection, err := moderator.DialContext(ctx, "tcp", credential.Addresses[0])
+	if err != nil {
+		t.Fatalf("the handshake failed after another source opened %d connections: %v", connectionCount, err)
+	}
+	connection.Close()
+}

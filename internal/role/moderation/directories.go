@@ -1,0 +1,146 @@
+package moderation
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/moderation/keyring"
+	"hushmarket.example/hush/internal/role/moderation/state"
+)
+
+// loadedKeys is a result of loadKeys, and the totals of the state that it came from. It is immutable.
+type loadedKeys struct {
+	cache  *keyring.Cache
+	totals *hushpb.ModerationTotals
+}
+
+// loadKeys returns the keys of the local state, after adding its directories to the store.
+func (m *Moderation) loadKeys() (*keyring.Cache, error) {
+	held := m.keys.Load()
+	loaded := *held
+	var directories []*hushpb.Signed
+	if err := m.readState(func(view *state.View) {
+		loaded.totals = view.Totals
+		if view.Totals.KeyGeneration != held.totals.GetKeyGeneration() || view.Totals.FloorEpoch != held.totals.GetFloorEpoch() {
+			loaded.cache = keyring.NewCache(view.ListRatchets())
+		}
+		if view.Totals.LastSerial != held.totals.GetLastSerial() {
+			directories = view.ListDirectories()
+		}
+	}); err != nil {
+		return nil, err
+	}
+	if loaded.cache != held.cache || len(directories) > 0 {
+		if err := m.env.Store.Merge(&hushpb.PublicState{Directories: slices.DeleteFunc(directories, m.isInStore)}); err != nil {
+			return nil, err
+		}
+		m.keys.CompareAndSwap(held, &loaded) // If an older result wins, the next call replaces it.
+	}
+	return loaded.cache, nil
+}
+
+func (m *Moderation) isInStore(signed *hushpb.Signed) bool {
+	document, err := hushpb.Unmarshal[hushpb.Directory](signed.Payload)
+	return err == nil && m.env.Store.FindDirectory(document.Serial) != nil
+}
+
+// followState hands each committed directory to gossip, and drops erased keys from memory.
+func (m *Moderation) followState(ctx context.Context) (err error) {
+	_ = m.applied.WaitUntil(ctx, func() bool {
+		_, err = m.loadKeys()
+		return err != nil
+	})
+	return err
+}
+
+type directoryService struct {
+	hushpb.UnimplementedModerationDirectoryServer
+	*Moderation
+}
+
+// PublishKeys implements hushpb.ModerationDirectoryServer.
+func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.PublishKeysRequest) (*hushpb.PublishKeysResponse, error) {
+	hop, _ := transport.GetCaller(ctx)
+	hopKeys, err := s.env.Network.ParseHopKeys(hop, request.Keys)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if err := s.waitUntilCurrent(ctx); err != nil {
+		return nil, err
+	}
+	// The entry must not regain an envelope key that it has erased, nor collect those of the far future.
+	epoch, currentEpoch := hopKeys.Epoch, s.env.Network.EpochOf(s.env.CurrentRound())
+	if epoch < currentEpoch || epoch > currentEpoch+directory.PublishedEpochs {
+		return nil, status.Errorf(codes.OutOfRange, "epoch is %d, expected %d to %d", epoch, currentEpoch, currentEpoch+directory.PublishedEpochs)
+	}
+	cache, err := s.loadKeys()
+	if err != nil {
+		return nil, err
+	}
+	keys, keyIndex := cache.DeriveKeys(epoch), 0
+	if len(keys.Sealing) == 0 {
+		return nil, status.Errorf(codes.OutOfRange, "the opening keys of epoch %d are erased", epoch)
+	}
+	command := &hushpb.ModerationCommand_PublishKeys{Hop: hop, Keys: request.Keys}
+	if newest := findEpochDirectory(s.env.Store, epoch); newest != nil {
+		command.Newest, keyIndex = newest.Signed, max(keys.FindIndex(newest.ModerationKey), 0)
+	}
+	command.Template = &hushpb.Directory{
+		Serial:        slices.Max(append(s.env.Store.Summarize().DirectorySerials, s.getNowUnixMs()-1)) + 1,
+		Epoch:         epoch,
+		ModerationKey: keys.Sealing[keyIndex].Public[:],
+	}
+	if err := s.commitKeys(ctx, command); err != nil {
+		return nil, err
+	}
+	if hop != directory.Entry {
+		return &hushpb.PublishKeysResponse{}, nil
+	}
+	return s.releaseEnvelopeKey(hopKeys)
+}
+
+// releaseEnvelopeKey answers the entry only once a directory records which ratchet the key is from.
+// Otherwise the loss of that ratchet would go unnoticed, and would look like the entry's fault.
+func (s *directoryService) releaseEnvelopeKey(entryKeys *hushpb.HopKeys) (*hushpb.PublishKeysResponse, error) {
+	cache, err := s.loadKeys()
+	if err != nil {
+		return nil, err
+	}
+	issued := findEpochDirectory(s.env.Store, entryKeys.Epoch)
+	if issued == nil || issued.FrankingKeys[0] != [32]byte(entryKeys.FrankingKey) {
+		return nil, status.Errorf(codes.Unavailable, "another hop has not yet published its keys for epoch %d", entryKeys.Epoch)
+	}
+	keys := cache.DeriveKeys(issued.Epoch)
+	keyIndex := keys.FindIndex(issued.ModerationKey)
+	if keyIndex < 0 {
+		return nil, status.Errorf(codes.Unavailable, "the opening keys of epoch %d are lost: import a key backup", issued.Epoch)
+	}
+	return &hushpb.PublishKeysResponse{EnvelopeKey: keys.Envelope[keyIndex][:]}, nil
+}
+
+func (s *directoryService) commitKeys(ctx context.Context, command *hushpb.ModerationCommand_PublishKeys) error {
+	var isPublished bool
+	if err := s.readState(func(view *state.View) { isPublished = view.IsPublished(command) }); err != nil || isPublished {
+		return err
+	}
+	// The request ID stops a late copy of the command from restoring keys that the hop has since replaced.
+	return s.proposeCommand(ctx, &hushpb.ModerationCommand{
+		RequestId: []byte(rand.Text()),
+		Command:   &hushpb.ModerationCommand_PublishKeys_{PublishKeys: command},
+	})
+}
+
+// findEpochDirectory returns the newest directory of epoch, which may be any value, or nil.
+func findEpochDirectory(store *directory.Store, epoch uint64) *directory.Directory {
+	if found := store.FindNewestDirectory(epoch * store.Network.Parameters.EpochRounds); found != nil && found.Epoch == epoch {
+		return found
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+// Package keyring derives moderation's opening keys from forward hash ratchets.
+//
+// A ratchet's state at one epoch determines the keys of that epoch and of every later one, and of
+// no earlier one. So any older disk or backup is enough to recover, and advancing it is erasure.
+package keyring
+
+import (
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/crypto/sealbox"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/textcode"
+)
+
+const (
+	chainKeySize  = 32
+	backupVersion = 1
+
+	labelNext     = "hush/v1/ratchet-next\x00"
+	labelEnvelope = "hush/v1/ratchet-envelope\x00"
+	labelSealing  = "hush/v1/ratchet-sealing\x00"
+)
+
+// GenerateRatchet returns a random ratchet at epoch 0.
+func GenerateRatchet() *hushpb.Ratchet {
+	ratchet := &hushpb.Ratchet{ChainKey: make([]byte, chainKeySize)}
+	rand.Read(ratchet.ChainKey)
+	return ratchet
+}
+
+// Advance returns the state of ratchet at epoch, or at its own epoch if that is later.
+func Advance(ratchet *hushpb.Ratchet, epoch uint64) *hushpb.Ratchet {
+	chainKey := [chainKeySize]byte(ratchet.ChainKey)
+	for current := ratchet.Epoch; current < epoch; current++ {
+		chainKey = symmetric.ComputeMAC(chainKey[:], []byte(labelNext))
+	}
+	return &hushpb.Ratchet{Epoch: max(epoch, ratchet.Epoch), ChainKey: chainKey[:]}
+}
+
+// Derives reports whether later is a state of the same ratchet, at the same or a later epoch.
+func Derives(earlier, later *hushpb.Ratchet) bool {
+	return proto.Equal(Advance(earlier, later.Epoch), later)
+}
+
+// EncodeBackup returns ratchets as a secret text code.
+func EncodeBackup(ratchets ...*hushpb.Ratchet) string {
+	return textcode.Encode(textcode.KeyBackup, backupVersion, hushpb.Marshal(&hushpb.Keyring{Ratchets: ratchets}))
+}
+
+// ParseBackup is the inverse of EncodeBackup.
+func ParseBackup(text string) ([]*hushpb.Ratchet, error) {
+	payload, err := textcode.Decode(textcode.KeyBackup, backupVersion, text)
+	if err != nil {
+		return nil, err
+	}
+	backup, err := hushpb.Unmarshal[hushpb.Keyring](payload)
+	if err != nil || len(backup.Ratchets) == 0 ||
+		slices.ContainsFunc(backup.Ratchets, func(ratchet *hushpb.Ratchet) bool { return len(ratchet.ChainKey) != chainKeySize }) {
+		return nil, errors.New("this key backup is malformed")
+	}
+	return backup.Ratchets, nil
+}
+
+// EpochKeys holds one epoch's keys, with one element in each slice for each ratchet that reaches it.
+type EpochKeys struct {
+	// Envelope holds the keys that are shared with the entry.
+	Envelope [][32]byte
+	// Sealing holds the key pairs whose public halves are directories' moderation keys.
+	Sealing []sealbox.KeyPair
+}
+
+// FindIndex returns the index of the keys that match a directory's moderation key, or -1.
+func (k EpochKeys) FindIndex(moderationKey [32]byte) int {
+	return slices.IndexFunc(k.Sealing, func(pair sealbox.KeyPair) bool { return pair.Public == moderationKey })
+}
+
+// Cache derives and remembers the keys of fixed ratchets. It is safe for concurrent use.
+type Cache struct {
+	mutex sync.Mutex
+	// states holds, for each ratchet, the states computed so far, ascending by epoch.
+	states [][]*hushpb.Ratchet
+	keys   map[uint64]EpochKeys
+}
+
+// NewCache returns a cache for ratchets.
+func NewCache(ratchets []*hushpb.Ratchet) *Cache {
+	cache := &Cache{keys: map[uint64]EpochKeys{}}
+	for _, ratchet := range ratchets {
+		cache.states = append(cache.states, []*hushpb.Ratchet{ratchet})
+	}
+	return cache
+}
+
+// DeriveKeys returns the keys of epoch. Its cost is linear in the distance from the nearest earlier
+// epoch that was derived, so the caller must bound an epoch that comes from outside.
+func (c *Cache) DeriveKeys(epoch uint64) EpochKeys {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	keys, found := c.keys[epoch]
+	if found {
+		return keys
+	}
+	for ratchetIndex, states := range c.states {
+		next := len(states)
+		for next > 0 && states[next-1].Epoch > epoch {
+			next--
+		}
+		if next == 0 {
+			continue
+		}
+		state := Advance(states[next-1], epoch)
+		c.states[ratchetIndex] = slices.Insert(states, next, state)
+		keys.Envelope = append(keys.Envelope, symmetric.ComputeMAC(state.ChainKey, []byte(labelEnvelope)))
+		keys.Sealing = append(keys.Sealing, sealbox.NewKeyPair(symmetric.ComputeMAC(state.ChainKey, []byte(labelSealing))))
+	}
+	c.keys[epoch] = keys
+	return keys
+}

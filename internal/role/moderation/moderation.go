@@ -1,0 +1,174 @@
+// Package moderation is the role that issues directories, certifies members, decides reports and
+// serves the moderator console.
+//
+// Every replica serves every call. The leader alone follows the mailbox shards, writes answers and
+// expires old state; each of those steps is idempotent, so a new leader repeats them safely. A
+// replica that lacks a key or a directory answers unavailable or waits, and never guesses.
+// docs/reports.md describes the behavior.
+package moderation
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/replica/pebblestate"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/moderation/keyring"
+	"hushmarket.example/hush/internal/role/moderation/state"
+)
+
+const (
+	// stepTimeout bounds one step of background work, which is then retried after retryDelay.
+	stepTimeout = 30 * time.Second
+	retryDelay  = 250 * time.Millisecond
+	// chunkSize is the number of joins or reports in one task. It fills the lanes of the curve kernels.
+	chunkSize = 32
+)
+
+// Moderation is one replica of the role.
+type Moderation struct {
+	env      *role.Environment
+	group    *replica.Group
+	database *pebblestate.State
+	listener net.Listener
+	metrics  metrics
+	// applied is broadcast after each change of the state.
+	applied notify.Signal
+	// recovered is closed once the clock is agreed, the store holds the directories that a rollback
+	// may have lost, and the state has a ratchet. Nothing is served before that.
+	recovered chan struct{}
+	// revocationsRecovered is closed once the state includes the revocations that an entry shard holds.
+	revocationsRecovered chan struct{}
+	keys                 atomic.Pointer[loadedKeys]
+}
+
+// New starts the replica and registers its services.
+func New(env *role.Environment) (*Moderation, error) {
+	m := &Moderation{env: env, recovered: make(chan struct{}), revocationsRecovered: make(chan struct{})}
+	m.keys.Store(&loadedKeys{cache: keyring.NewCache(nil)})
+	var err error
+	m.group, err = env.StartGroup(role.ControlGroup, func(stateDirectory string) (_ replica.StateMachine, err error) {
+		m.database, err = pebblestate.Open(stateDirectory, pebblestate.Config{
+			Apply:       state.Machine{Sign: m.signDocument}.Apply,
+			AfterCommit: func(uint64) { m.applied.Broadcast() },
+			AfterLoad:   func(pebble.Reader) error { m.applied.Broadcast(); return nil },
+			Logger:      env.Logger,
+		})
+		return m.database, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if m.listener, err = env.ListenPublic(); err != nil {
+		return nil, err
+	}
+	m.registerMetrics()
+	hushpb.RegisterModerationDirectoryServer(env.Server.AllowCallers(directory.Hops...), &directoryService{Moderation: m})
+	hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), &memberService{Moderation: m})
+	return m, nil
+}
+
+// Run implements role.Role.
+func (m *Moderation) Run(parent context.Context) error {
+	tasks, ctx := errgroup.WithContext(parent)
+	tasks.Go(func() error { return m.serveConsole(ctx) })
+	tasks.Go(func() error { return m.followState(ctx) })
+	tasks.Go(func() error { return m.eraseOldKeys(ctx) })
+	tasks.Go(func() error {
+		if err := m.recoverState(ctx); err != nil {
+			return err
+		}
+		close(m.recovered)
+		tasks.Go(func() error { return m.recoverRevocations(ctx) })
+		m.group.RunAsLeader(ctx, m.runLeaderTasks)
+		return nil
+	})
+	if err := tasks.Wait(); parent.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (m *Moderation) runLeaderTasks(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { m.followShards(ctx) })
+	tasks.Go(func() { m.repeatStep(ctx, "deliver resolutions", deliveryInterval, m.deliverResolutions) })
+	tasks.Go(func() { m.repeatStep(ctx, "expire old state", expiryInterval, m.expireState) })
+	tasks.Wait()
+}
+
+// repeatStep calls step until ctx ends: at once after it made progress, and else after interval.
+func (m *Moderation) repeatStep(ctx context.Context, name string, interval time.Duration, step func(context.Context) (madeProgress bool, err error)) {
+	for ctx.Err() == nil {
+		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		madeProgress, err := step(stepContext)
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			m.env.Logger.Warn("moderation step failed and will be retried", "step", name, "error", err)
+		}
+		if err != nil || !madeProgress {
+			_ = notify.Sleep(ctx, interval)
+		}
+	}
+}
+
+// waitUntilCurrent blocks until the replica has recovered and has applied all that was committed before the call.
+func (m *Moderation) waitUntilCurrent(ctx context.Context) error {
+	select {
+	case <-m.recovered:
+		return m.group.ReadBarrier(ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// readState calls read with a consistent view of the local state.
+func (m *Moderation) readState(read func(*state.View)) error {
+	return m.database.View(func(reader pebble.Reader) error { return state.Read(reader, read) })
+}
+
+// proposeCommand commits command. It returns the state machine's refusal, if any, as a gRPC status.
+func (m *Moderation) proposeCommand(ctx context.Context, command *hushpb.ModerationCommand) error {
+	_, err := m.proposeForOutput(ctx, command)
+	return err
+}
+
+func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.ModerationCommand) (output []byte, err error) {
+	command.Version, command.UnixMs = state.Version, m.getNowUnixMs()
+	result, err := m.group.Propose(ctx, hushpb.Marshal(command))
+	if err != nil {
+		return nil, err
+	}
+	return state.ParseResult(result)
+}
+
+func (m *Moderation) signDocument(document proto.Message) *hushpb.Signed {
+	return m.env.Network.Sign(m.env.IdentityKey, document)
+}
+
+func (m *Moderation) getNowUnixMs() uint64 { return uint64(m.env.Clock.Now().UnixMilli()) }
+
+func convertRoundToUnixMs(network *directory.Network, round uint64) uint64 {
+	return uint64(network.OpenTime(round).UnixMilli())
+}
+
+// mapChunks calls convert on chunks of inputs, on all cores, and concatenates the results in order.
+func mapChunks[Input, Output any](inputs []Input, convert func([]Input) []Output) []Output {
+	chunks := slices.Collect(slices.Chunk(inputs, chunkSize))
+	outputs := make([][]Output, len(chunks))
+	parallel.RunTasks(len(chunks), func(index int) { outputs[index] = convert(chunks[index]) })
+	return slices.Concat(outputs...)
+}

@@ -1,0 +1,171 @@
+package moderation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/moderation/keyring"
+)
+
+const (
+	seedFileName = "opening-key-seed"
+	// revocationTimeout is how long a call waits for revocationsRecovered before it is refused.
+	revocationTimeout = 5 * time.Second
+)
+
+// Bootstrap writes a random ratchet into a new node's data directory, so that even a copy of the
+// disks from before the first start derives every opening key. The group adopts one node's ratchet,
+// and each node deletes its file. Without a file, the first start generates the ratchet.
+func Bootstrap(dataDirectory string) error {
+	if err := durable.MkdirAll(dataDirectory); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dataDirectory, seedFileName), []byte(keyring.EncodeBackup(keyring.GenerateRatchet())))
+}
+
+// recoverState establishes the conditions of Moderation.recovered.
+func (m *Moderation) recoverState(ctx context.Context) error {
+	if err := m.fetchDirectories(ctx); err != nil {
+		return err
+	}
+	if err := m.importSeed(ctx); err != nil {
+		return err
+	}
+	return m.env.Clock.WaitUntilAgreed(ctx)
+}
+
+// fetchDirectories merges the directories of a majority of the hops. A starting replica cannot know
+// whether its whole group was rolled back, but every hop holds every directory under which a round ran.
+func (m *Moderation) fetchDirectories(ctx context.Context) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	merged := make(chan struct{}, len(directory.Hops))
+	for _, hop := range directory.Hops {
+		calls.Go(func() {
+			for m.fetchFromHop(ctx, hop) != nil {
+				if notify.Sleep(ctx, retryDelay) != nil {
+					return
+				}
+			}
+			merged <- struct{}{}
+		})
+	}
+	for range len(directory.Hops)/2 + 1 {
+		select {
+		case <-merged:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (m *Moderation) fetchFromHop(ctx context.Context, hop directory.Operator) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	response, err := role.CallControl(ctx, m.env, hop,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
+			return hushpb.NewGossipClient(connection).Sync(ctx, m.env.Store.Summarize())
+		})
+	if err != nil {
+		return err
+	}
+	return m.env.Store.Merge(response.Missing)
+}
+
+// recoverRevocations closes revocationsRecovered. Only joins and moderators' credentials wait for it, so
+// directories, reports and the administrator do not depend on the entry's shards.
+func (m *Moderation) recoverRevocations(ctx context.Context) error {
+	for m.fetchHeldList(ctx) != nil {
+		if err := notify.Sleep(ctx, retryDelay); err != nil {
+			return err
+		}
+	}
+	close(m.revocationsRecovered)
+	return nil
+}
+
+func (m *Moderation) fetchHeldList(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var replicas []string
+	for _, shard := range m.env.Store.Topology(directory.Entry).Shards {
+		replicas = append(replicas, shard.Replicas...)
+	}
+	response, err := transport.Call(ctx, m.env.Pool, replicas,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
+			return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{})
+		})
+	if err == nil {
+		_, err = m.mergeHeldList(ctx, response.List)
+	}
+	return err
+}
+
+// waitForRevocations must precede the read of an invite or a credential that grants access.
+func (m *Moderation) waitForRevocations(ctx context.Context) error {
+	select {
+	case <-m.revocationsRecovered:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(revocationTimeout):
+		return status.Error(codes.Unavailable, "moderation has restarted, and accepts no invite or moderator credential until an entry shard "+
+			"has returned the list of revocations: try again, or use the administrator's credential")
+	}
+}
+
+// importSeed offers the group this node's seed, or else a random ratchet. The group adopts it if it
+// has no ratchet yet, or if a directory was issued from it.
+func (m *Moderation) importSeed(ctx context.Context) error {
+	path := filepath.Join(m.env.DataDirectory, seedFileName)
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	ratchets := []*hushpb.Ratchet{keyring.GenerateRatchet()}
+	if err == nil {
+		if ratchets, err = keyring.ParseBackup(string(text)); err != nil {
+			return fmt.Errorf("restore or delete %s: %w", path, err)
+		}
+	}
+	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: ratchets, OnlyIfEmpty: len(m.selectUsedRatchets(ratchets)) == 0}
+	if err := m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}}); err != nil {
+		return err
+	}
+	return os.RemoveAll(path)
+}
+
+// selectUsedRatchets returns those of ratchets that derive the moderation key of a retained directory.
+func (m *Moderation) selectUsedRatchets(ratchets []*hushpb.Ratchet) (used []*hushpb.Ratchet) {
+	serials := m.env.Store.Summarize().DirectorySerials
+	for _, ratchet := range ratchets {
+		cache := keyring.NewCache([]*hushpb.Ratchet{ratchet})
+		if slices.ContainsFunc(serials, func(serial uint64) bool {
+			issued := m.env.Store.FindDirectory(serial)
+			return issued != nil && cache.DeriveKeys(issued.Epoch).FindIndex(issued.ModerationKey) >= 0
+		}) {
+			used = append(used, ratchet)
+		}
+	}
+	return used
+}

@@ -1,0 +1,91 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
+)
+
+// resolutions holds the actions that close a case.
+var resolutions = map[hushpb.Action]reportwire.Resolution{
+	hushpb.Action_ACTION_DISMISS: reportwire.ResolutionDismissed,
+	hushpb.Action_ACTION_WARN:    reportwire.ResolutionWarned,
+	hushpb.Action_ACTION_SUSPEND: reportwire.ResolutionSuspended,
+}
+
+var memberActions = []hushpb.Action{hushpb.Action_ACTION_WARN, hushpb.Action_ACTION_SUSPEND, hushpb.Action_ACTION_REINSTATE}
+
+func (t *transaction) takeAction(request *hushpb.TakeActionRequest) error {
+	_, isClosing := resolutions[request.Action]
+	switch hasCases, hasMember := len(request.CaseIds) > 0, request.Member != ""; {
+	case hasCases && !hasMember && (isClosing || request.Action == hushpb.Action_ACTION_ESCALATE):
+		return t.actOnCases(request)
+	case hasMember && !hasCases && slices.Contains(memberActions, request.Action):
+		return t.actOnMember(request)
+	}
+	return status.Error(codes.InvalidArgument,
+		"dismiss and escalate take case IDs, reinstate takes a member, and warn and suspend take one or the other")
+}
+
+func (t *transaction) actOnMember(request *hushpb.TakeActionRequest) error {
+	switch {
+	case isSelf(t.command.Moderator, request.Member):
+		return status.Error(codes.PermissionDenied, "a moderator cannot change their own standing")
+	case t.getMemberKey(request.Member) == nil:
+		return status.Errorf(codes.NotFound, "no member has the fingerprint %q", request.Member)
+	case request.Action == hushpb.Action_ACTION_REINSTATE && !t.getStanding(request.Member).GetSuspended():
+		return status.Errorf(codes.FailedPrecondition, "member %s is not suspended", request.Member)
+	}
+	t.applySanction(request.Action, request.Member)
+	t.auditAction(request, "", request.Member)
+	return nil
+}
+
+func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
+	var cases []*hushpb.Case
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.CaseIds))) {
+		found, err := t.findVisibleCase(t.command.Moderator, id)
+		switch {
+		case err != nil:
+			return err
+		case found.State == stateClosed:
+			return status.Errorf(codes.FailedPrecondition, "case %s is already closed", id)
+		case found.State == stateEscalated && request.Action == hushpb.Action_ACTION_ESCALATE:
+			return status.Errorf(codes.FailedPrecondition, "case %s is already escalated", id)
+		case found.State == stateEscalated && !t.command.Moderator.GetSenior():
+			return status.Errorf(codes.PermissionDenied, "case %s is escalated: only a senior moderator can close it", id)
+		case found.Message.GetSender() == "" && slices.Contains(memberActions, request.Action):
+			return status.Errorf(codes.FailedPrecondition, "case %s is an entry fault and names no sender: dismiss or escalate it", id)
+		}
+		cases = append(cases, found)
+	}
+	isSanctioned := map[string]bool{}
+	for _, previous := range cases {
+		updated, sender := proto.CloneOf(previous), previous.Message.GetSender()
+		updated.AuditSequences = append(updated.AuditSequences, t.auditAction(request, updated.Id, sender))
+		updated.State = stateEscalated
+		if resolution, isClosing := resolutions[request.Action]; isClosing {
+			updated.State, updated.Resolution = stateClosed, uint32(resolution)
+			updated.ClosedUnixMs = max(t.command.UnixMs, updated.ReportedUnixMs)
+			t.putDelivery(&hushpb.ResolutionDelivery{CaseId: updated.Id, Resolution: updated.Resolution, ReleaseUnixMs: t.command.UnixMs})
+		}
+		t.replaceCase(previous, updated)
+		// Once for each sender: the time of a warning must not reveal the number of cases.
+		if !isSanctioned[sender] {
+			isSanctioned[sender] = true
+			t.applySanction(request.Action, sender)
+		}
+	}
+	return nil
+}
+
+func (t *transaction) auditAction(request *hushpb.TakeActionRequest, caseID, member string) (sequence uint64) {
+	name := strings.ToLower(strings.TrimPrefix(request.Action.String(), "ACTION_"))
+	return t.appendAudit(&hushpb.AuditEntry{Action: name, Target: caseID, Member: member, Note: request.Note})
+}

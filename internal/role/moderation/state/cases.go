@@ -1,0 +1,206 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+const (
+	stateEscalated = hushpb.CaseState_CASE_STATE_ESCALATED
+	stateOpen      = hushpb.CaseState_CASE_STATE_OPEN
+	stateClosed    = hushpb.CaseState_CASE_STATE_CLOSED
+
+	// maxDeletedCases bounds the work of one Expire command.
+	maxDeletedCases = 1000
+)
+
+// buildTimePrefix returns where unixMs falls among the cases of a state. Unresolved cases ascend by
+// due time, and closed cases descend by closing time.
+func buildTimePrefix(state hushpb.CaseState, unixMs uint64) []byte {
+	if state == stateClosed {
+		unixMs = ^unixMs
+	}
+	return caseTable.buildKey([]byte{byte(state)}, encodeUint64(unixMs))
+}
+
+func buildCaseKey(c *hushpb.Case) []byte {
+	if c.State == stateClosed {
+		return append(buildTimePrefix(c.State, c.ClosedUnixMs), c.Id...)
+	}
+	return append(buildTimePrefix(c.State, c.DueUnixMs), c.Id...)
+}
+
+func buildSenderPrefix(sender string) []byte {
+	return senderCaseTable.buildKey([]byte(sender), []byte{0})
+}
+
+// buildSenderCaseKey ends with the case's urgency: state, descending category, time and ID.
+func buildSenderCaseKey(c *hushpb.Case) []byte {
+	return slices.Concat(buildSenderPrefix(c.Message.GetSender()), []byte{byte(c.State), ^byte(c.Category)}, buildCaseKey(c)[2:])
+}
+
+// parseUrgency decodes the end of a key in senderCaseTable. dueUnixMs is valid only for an unresolved case.
+func parseUrgency(urgency []byte) (state hushpb.CaseState, dueUnixMs uint64) {
+	return hushpb.CaseState(urgency[0]), binary.BigEndian.Uint64(urgency[2:])
+}
+
+// FindExistingCases reports for each of ids whether its case exists.
+func (v *View) FindExistingCases(ids []string) map[string]bool {
+	keys, exists := make([][]byte, len(ids)), make(map[string]bool, len(ids))
+	for index, id := range ids {
+		keys[index] = caseIDTable.buildKey([]byte(id))
+	}
+	v.prefetchKeys(slices.Clone(keys))
+	for index, id := range ids {
+		exists[id] = v.getBytes(keys[index]) != nil
+	}
+	return exists
+}
+
+func (v *View) findCase(id string) *hushpb.Case {
+	if key := v.getBytes(caseIDTable.buildKey([]byte(id))); key != nil {
+		return get[hushpb.Case](v, key)
+	}
+	return nil
+}
+
+// buildEvidenceKey orders the large evidence rows by time, which spares compactions from rewriting them.
+func buildEvidenceKey(c *hushpb.Case) []byte {
+	return evidenceTable.buildKey(encodeUint64(c.Message.GetRound()), []byte(c.Id))
+}
+
+// fileReports prefetches the rows that a new case reads, which are otherwise half of its serial cost.
+func (t *transaction) fileReports(reports []*hushpb.FiledReport) {
+	var keys [][]byte
+	for _, report := range reports {
+		sender := []byte(report.Case.Message.GetSender())
+		keys = append(keys, caseIDTable.buildKey([]byte(report.Case.Id)), memberTable.buildKey(sender), senderTable.buildKey(sender))
+	}
+	t.prefetchKeys(keys)
+	for _, report := range reports {
+		t.fileReport(report)
+	}
+}
+
+// fileReport opens or joins a case. Joining can only raise the category and advance the due time,
+// and does not change a closed case. A report without evidence is dropped if its case has expired.
+func (t *transaction) fileReport(report *hushpb.FiledReport) {
+	filed := report.Case
+	switch previous := t.findCase(filed.Id); {
+	case previous.GetState() == stateClosed:
+		t.addLateReporter(previous, report)
+	case previous != nil:
+		updated := proto.CloneOf(previous)
+		if t.addReporter(filed.Id, report.Reporter) {
+			updated.ReportCount++
+		}
+		updated.Category = max(updated.Category, filed.Category)
+		updated.ReportedUnixMs = min(updated.ReportedUnixMs, filed.ReportedUnixMs)
+		updated.DueUnixMs = min(updated.DueUnixMs, filed.DueUnixMs)
+		t.replaceCase(previous, updated)
+	case report.Evidence != nil:
+		filed.State, filed.ReportCount = stateOpen, 1
+		t.putMessage(buildEvidenceKey(filed), report.Evidence)
+		t.putMessage(buildReporterKey(filed.Id, report.Reporter.AnswerSecret), report.Reporter)
+		if filed.Message.Sender != "" {
+			t.restoreMember(report.SenderKey)
+		}
+		t.replaceCase(nil, filed)
+	}
+}
+
+// replaceCase is the one writer of caseTable and its indexes. previous is nil for a new case, and
+// updated is nil to delete one.
+func (t *transaction) replaceCase(previous, updated *hushpb.Case) {
+	if previous != nil && updated != nil && slices.Equal(buildSenderCaseKey(previous), buildSenderCaseKey(updated)) {
+		t.putMessage(buildCaseKey(updated), updated)
+		return
+	}
+	if previous != nil {
+		t.deleteKey(buildCaseKey(previous))
+		t.deleteKey(caseIDTable.buildKey([]byte(previous.Id)))
+		t.deleteKey(buildSenderCaseKey(previous))
+		t.Totals.CaseCounts[previous.State]--
+		t.dequeueCase(previous)
+	}
+	if updated != nil {
+		key := buildCaseKey(updated)
+		t.putMessage(key, updated)
+		t.putBytes(caseIDTable.buildKey([]byte(updated.Id)), key)
+		t.putBytes(buildSenderCaseKey(updated), key)
+		t.Totals.CaseCounts[updated.State]++
+		t.enqueueCase(updated)
+	}
+}
+
+// enqueueCase makes an unresolved case its sender's row in the queue if it is their most urgent.
+func (t *transaction) enqueueCase(c *hushpb.Case) {
+	if c.State == stateClosed {
+		return
+	}
+	sender := c.Message.GetSender()
+	entry, queueKey := t.getQueueEntry(sender), buildQueueKey(sender, buildSenderCaseKey(c))
+	if entry.UnresolvedCount++; entry.UnresolvedCount == 1 || bytes.Compare(queueKey, entry.QueueKey) < 0 {
+		if entry.QueueKey != nil {
+			t.deleteKey(entry.QueueKey)
+		}
+		entry.QueueKey = queueKey
+		t.putBytes(queueKey, buildCaseKey(c))
+	}
+	t.putMessage(senderTable.buildKey([]byte(sender)), entry)
+}
+
+// dequeueCase reverses enqueueCase for a case that has left senderCaseTable.
+func (t *transaction) dequeueCase(c *hushpb.Case) {
+	if c.State == stateClosed {
+		return
+	}
+	sender := c.Message.GetSender()
+	entry := t.getQueueEntry(sender)
+	t.deleteKey(entry.QueueKey)
+	if entry.UnresolvedCount--; entry.UnresolvedCount == 0 {
+		t.deleteKey(senderTable.buildKey([]byte(sender)))
+	} else if firstKey, caseKey := findFirst(t.scanPrefix(buildSenderPrefix(sender))); firstKey != nil {
+		entry.QueueKey = buildQueueKey(sender, firstKey)
+		t.putBytes(entry.QueueKey, caseKey)
+		t.putMessage(senderTable.buildKey([]byte(sender)), entry)
+	}
+}
+
+// getQueueEntry returns a zero entry for a sender without unresolved cases.
+func (v *View) getQueueEntry(sender string) *hushpb.SenderQueueEntry {
+	return decode[hushpb.SenderQueueEntry](v, v.getBytes(senderTable.buildKey([]byte(sender))))
+}
+
+func buildQueueKey(sender string, senderCaseKey []byte) []byte {
+	return queueTable.buildKey(senderCaseKey[len(buildSenderPrefix(sender)):])
+}
+
+func (v *View) scanClosedBefore(unixMs uint64) iter.Seq2[[]byte, []byte] {
+	return v.scanRange(computePrefixEnd(buildTimePrefix(stateClosed, unixMs)), computePrefixEnd(caseTable.buildKey()))
+}
+
+// HasCaseClosedBefore reports whether an Expire command with this start time has a case to delete.
+func (v *View) HasCaseClosedBefore(unixMs uint64) bool {
+	key, _ := findFirst(v.scanClosedBefore(unixMs))
+	return key != nil
+}
+
+// deleteClosedCases deletes only cases whose messages' keys are erased, so no replay can reopen them.
+func (t *transaction) deleteClosedCases(beforeUnixMs uint64) {
+	deletedCount := 0
+	for _, value := range t.scanClosedBefore(beforeUnixMs) {
+		closed := decode[hushpb.Case](t.View, value)
+		t.replaceCase(closed, nil)
+		t.deleteKey(buildEvidenceKey(closed))
+		if deletedCount++; deletedCount == maxDeletedCases {
+			return
+		}
+	}
+}

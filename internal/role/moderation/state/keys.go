@@ -1,0 +1,117 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/moderation/keyring"
+)
+
+// maxDirectoriesPerEpoch bounds what a hop that keeps replacing its keys can make every party
+// retain, and the number of key sets under which a forged report is checked.
+const maxDirectoriesPerEpoch = 32
+
+// GetKeyringKey returns the key whose overwritten values are the earlier ratchet states. It is never deleted.
+func GetKeyringKey() []byte { return keyringTable.buildKey() }
+
+// ListRatchets returns the ratchets, none of which is before Totals.FloorEpoch.
+func (v *View) ListRatchets() []*hushpb.Ratchet {
+	return get[hushpb.Keyring](v, keyringTable.buildKey()).GetRatchets()
+}
+
+// ListDirectories returns the retained signed directories.
+func (v *View) ListDirectories() (directories []*hushpb.Signed) {
+	for _, value := range v.scanPrefix(epochTable.buildKey()) {
+		directories = append(directories, decode[hushpb.EpochDirectories](v, value).Directories...)
+	}
+	return directories
+}
+
+func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets) {
+	ratchets := t.ListRatchets()
+	if command.OnlyIfEmpty && len(ratchets) > 0 {
+		return
+	}
+	for _, added := range command.Ratchets {
+		added = keyring.Advance(added, t.Totals.FloorEpoch)
+		if !slices.ContainsFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(held, added) }) {
+			ratchets = append(slices.DeleteFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(added, held) }), added)
+			t.restartIntake()
+		}
+	}
+	t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
+	if t.command.Moderator != nil {
+		t.appendAudit(&hushpb.AuditEntry{Action: "import_keys"})
+	}
+}
+
+// IsPublished reports whether applying command would change nothing.
+func (v *View) IsPublished(command *hushpb.ModerationCommand_PublishKeys) bool {
+	record, issued := v.mergeHopKeys(command)
+	return issued == nil && proto.Equal(record, get[hushpb.EpochDirectories](v, buildEpochKey(command.Template.Epoch)))
+}
+
+func (t *transaction) publishKeys(command *hushpb.ModerationCommand_PublishKeys) error {
+	record, issued := t.mergeHopKeys(command)
+	if issued != nil {
+		if len(record.Directories) >= maxDirectoriesPerEpoch {
+			return status.Errorf(codes.FailedPrecondition, "epoch %d has reached the limit of %d directories", issued.Epoch, maxDirectoriesPerEpoch)
+		}
+		t.Totals.LastSerial = issued.Serial
+		record.Directories = append(record.Directories, t.Sign(issued))
+	}
+	t.putMessage(buildEpochKey(command.Template.Epoch), record)
+	return nil
+}
+
+// mergeHopKeys returns the epoch's record with the documents of command added. It also returns a
+// directory to issue if the record then has five hops' keys that differ from its newest directory's.
+func (v *View) mergeHopKeys(command *hushpb.ModerationCommand_PublishKeys) (record *hushpb.EpochDirectories, issued *hushpb.Directory) {
+	record = decode[hushpb.EpochDirectories](v, v.getBytes(buildEpochKey(command.Template.Epoch)))
+	for len(record.HopKeys) < len(directory.Hops) {
+		record.HopKeys = append(record.HopKeys, new(hushpb.Signed))
+	}
+	newest := new(hushpb.Directory)
+	if count := len(record.Directories); count > 0 {
+		newest = decode[hushpb.Directory](v, record.Directories[count-1].Payload)
+	}
+	if known := decode[hushpb.Directory](v, command.Newest.GetPayload()); known.Serial > newest.Serial {
+		newest, record.HopKeys, record.Directories = known, slices.Clone(known.HopKeys), append(record.Directories, command.Newest)
+	}
+	record.HopKeys[command.Hop-directory.Entry] = command.Keys
+
+	isMissing := func(keys *hushpb.Signed) bool { return len(keys.Signature) == 0 }
+	areEqual := func(a, b *hushpb.Signed) bool { return bytes.Equal(a.Payload, b.Payload) }
+	if slices.ContainsFunc(record.HopKeys, isMissing) || slices.EqualFunc(newest.HopKeys, record.HopKeys, areEqual) {
+		return record, nil
+	}
+	issued = proto.CloneOf(command.Template)
+	issued.Serial, issued.HopKeys = max(issued.Serial, v.Totals.LastSerial+1), record.HopKeys
+	if len(newest.HopKeys) > 0 && areEqual(newest.HopKeys[0], issued.HopKeys[0]) {
+		// The entry keeps one envelope key for each of its key sets, so only a new set can change the ratchet.
+		issued.ModerationKey = newest.ModerationKey
+	}
+	return record, issued
+}
+
+func (t *transaction) expireEpochs(command *hushpb.ModerationCommand_Expire) {
+	if command.Epoch > t.Totals.FloorEpoch {
+		t.Totals.FloorEpoch = command.Epoch
+		ratchets := t.ListRatchets()
+		for index, ratchet := range ratchets {
+			ratchets[index] = keyring.Advance(ratchet, command.Epoch)
+		}
+		t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
+		t.recordError(t.batch.DeleteRange(epochTable.buildKey(), buildEpochKey(command.Epoch), nil))
+		t.recordError(t.batch.DeleteRange(chartTable.buildKey(), buildChartKey(command.StartUnixMs), nil))
+	}
+	t.deleteClosedCases(command.StartUnixMs)
+}
+
+func buildEpochKey(epoch uint64) []byte { return epochTable.buildKey(encodeUint64(epoch)) }

@@ -1,0 +1,153 @@
+package state
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// warningLifetimeMs is how long a warning stays in the suspension list for its member to collect.
+var warningLifetimeMs = uint64(directory.MessageLifetime.Milliseconds())
+
+func formatFingerprint(memberKey []byte) string {
+	return franking.FormatFingerprint([32]byte(memberKey))
+}
+
+// GetInvite returns an invite, or nil.
+func (v *View) GetInvite(id string) *hushpb.Invite {
+	return get[hushpb.Invite](v, inviteTable.buildKey([]byte(id)))
+}
+
+// ListInvites returns a page of invites, ordered by ID.
+func (v *View) ListInvites(page *hushpb.Page) *hushpb.ListInvitesResponse {
+	invites, token := readPage(v, inviteTable.buildKey(), page, func(value []byte) *hushpb.Invite { return decode[hushpb.Invite](v, value) })
+	return &hushpb.ListInvitesResponse{Invites: invites, NextPageToken: token}
+}
+
+func (t *transaction) putInvite(invite *hushpb.Invite) {
+	t.putMessage(inviteTable.buildKey([]byte(invite.Id)), invite)
+}
+
+func (t *transaction) createInvite(invite *hushpb.Invite) {
+	t.putInvite(invite)
+	t.appendAudit(&hushpb.AuditEntry{Action: "create_invite", Target: invite.Id, Note: invite.Label})
+}
+
+func (t *transaction) revokeInvite(id string) error {
+	invite := t.GetInvite(id)
+	if invite == nil {
+		return status.Errorf(codes.NotFound, "no invite has the ID %q", id)
+	}
+	t.markInviteRevoked(invite)
+	t.recordRevocation(inviteTable.buildKey([]byte(id)), invite.ExpiresUnixMs)
+	return nil
+}
+
+func (t *transaction) markInviteRevoked(invite *hushpb.Invite) {
+	invite.Revoked = true
+	t.putInvite(invite)
+	t.appendAudit(&hushpb.AuditEntry{Action: "revoke_invite", Target: invite.Id})
+}
+
+func (v *View) getMemberKey(fingerprint string) []byte {
+	return v.getBytes(memberTable.buildKey([]byte(fingerprint)))
+}
+
+func (t *transaction) insertMember(memberKey []byte) {
+	t.putBytes(memberTable.buildKey([]byte(formatFingerprint(memberKey))), memberKey)
+	t.Totals.MemberCount++
+}
+
+// restoreMember inserts a certified member whom a rollback may have lost.
+func (t *transaction) restoreMember(memberKey []byte) {
+	if t.getMemberKey(formatFingerprint(memberKey)) == nil {
+		t.insertMember(memberKey)
+	}
+}
+
+func (v *View) getStanding(fingerprint string) *hushpb.MemberStanding {
+	return get[hushpb.MemberStanding](v, standingTable.buildKey([]byte(fingerprint)))
+}
+
+// BuildSuspensionList returns the list whose version is Totals.SuspensionVersion.
+func (v *View) BuildSuspensionList() *hushpb.SuspensionList {
+	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion, Revocations: v.listRevocations(v.Totals.SuspensionVersion)}
+	for _, value := range v.scanPrefix(standingTable.buildKey()) {
+		standing := decode[hushpb.MemberStanding](v, value)
+		if standing.ChangedUnixMs != 0 || standing.WarnedUnixMs+warningLifetimeMs > list.Version {
+			list.Standings = append(list.Standings, standing)
+		}
+	}
+	return list
+}
+
+// FindLostStandings returns the part of a list that is newer than this state, or nil. There is such
+// a part only after a rollback of every replica.
+func (v *View) FindLostStandings(list *hushpb.SuspensionList) *hushpb.SuspensionList {
+	lost := &hushpb.SuspensionList{Version: list.Version}
+	for _, standing := range list.Standings {
+		held := v.getStanding(formatFingerprint(standing.MemberKey))
+		if standing.ChangedUnixMs > held.GetChangedUnixMs() || standing.WarnedUnixMs > held.GetWarnedUnixMs() {
+			lost.Standings = append(lost.Standings, standing)
+		}
+	}
+	for _, revocation := range list.Revocations {
+		if !v.hasRevocation(revocation.Digest) {
+			lost.Revocations = append(lost.Revocations, revocation)
+		}
+	}
+	if len(lost.Standings)+len(lost.Revocations) == 0 && list.Version <= v.Totals.SuspensionVersion {
+		return nil
+	}
+	return lost
+}
+
+func (t *transaction) mergeStandings(list *hushpb.SuspensionList) {
+	lost := t.FindLostStandings(list)
+	if lost == nil {
+		return
+	}
+	t.Totals.SuspensionVersion = max(t.Totals.SuspensionVersion, lost.Version) + 1
+	t.restoreRevocations(lost.Revocations)
+	for _, other := range lost.Standings {
+		t.restoreMember(other.MemberKey)
+		t.updateStanding(formatFingerprint(other.MemberKey), func(standing *hushpb.MemberStanding) {
+			if other.ChangedUnixMs > standing.ChangedUnixMs {
+				standing.Suspended, standing.ChangedUnixMs = other.Suspended, other.ChangedUnixMs
+			}
+			standing.WarnedUnixMs = max(standing.WarnedUnixMs, other.WarnedUnixMs)
+		})
+	}
+}
+
+// applySanction applies the part of action that concerns a known member.
+func (t *transaction) applySanction(action hushpb.Action, fingerprint string) {
+	switch action {
+	case hushpb.Action_ACTION_WARN:
+		t.updateStanding(fingerprint, func(standing *hushpb.MemberStanding) {
+			standing.WarnedUnixMs = max(t.command.UnixMs, standing.WarnedUnixMs+1)
+		})
+	case hushpb.Action_ACTION_SUSPEND, hushpb.Action_ACTION_REINSTATE:
+		t.updateStanding(fingerprint, func(standing *hushpb.MemberStanding) {
+			standing.Suspended = action == hushpb.Action_ACTION_SUSPEND
+			standing.ChangedUnixMs = max(t.command.UnixMs, standing.ChangedUnixMs+1)
+		})
+	}
+}
+
+func (t *transaction) updateStanding(fingerprint string, update func(*hushpb.MemberStanding)) {
+	standing := t.getStanding(fingerprint)
+	if standing == nil {
+		standing = &hushpb.MemberStanding{MemberKey: t.getMemberKey(fingerprint)}
+	}
+	update(standing)
+	t.putMessage(standingTable.buildKey([]byte(fingerprint)), standing)
+	t.advanceListVersion()
+}
+
+func (t *transaction) advanceListVersion() {
+	t.Totals.SuspensionVersion = max(t.command.UnixMs, t.Totals.SuspensionVersion+1)
+}

@@ -1,0 +1,75 @@
+package state
+
+import (
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
+)
+
+// maxLateDelayMs keeps a delayed resolution well before its due date.
+var maxLateDelayMs = uint64(reportwire.ReviewPeriod.Milliseconds()) * 2 / 3
+
+// addReporter reports whether the case did not yet owe this reporter a resolution.
+func (t *transaction) addReporter(caseID string, reporter *hushpb.CaseReporter) bool {
+	key := buildReporterKey(caseID, reporter.AnswerSecret)
+	if t.getBytes(key) != nil {
+		return false
+	}
+	t.putMessage(key, reporter)
+	return true
+}
+
+// addLateReporter makes a reporter of a closed case wait as long as the first reporter did. An
+// immediate resolution would tell a sender who reports their own message that a recipient had done so.
+func (t *transaction) addLateReporter(closed *hushpb.Case, report *hushpb.FiledReport) {
+	if t.addReporter(closed.Id, report.Reporter) {
+		t.putDelivery(&hushpb.ResolutionDelivery{
+			CaseId:        closed.Id,
+			Resolution:    closed.Resolution,
+			ReleaseUnixMs: report.Case.ReportedUnixMs + min(closed.ClosedUnixMs-closed.ReportedUnixMs, maxLateDelayMs),
+			AnswerSecret:  report.Reporter.AnswerSecret,
+		})
+	}
+}
+
+// ListDueDeliveries returns the oldest deliveries that are released at nowUnixMs, with at most limit
+// reporters in all. A delivery without reporters counts as one.
+func (v *View) ListDueDeliveries(nowUnixMs uint64, limit int) (deliveries []*hushpb.ResolutionDelivery) {
+	for _, value := range v.scanRange(deliveryTable.buildKey(), deliveryTable.buildKey(encodeUint64(nowUnixMs+1))) {
+		delivery := decode[hushpb.ResolutionDelivery](v, value)
+		for _, value := range v.scanPrefix(buildReporterKey(delivery.CaseId, delivery.AnswerSecret)) {
+			if delivery.Reporters = append(delivery.Reporters, decode[hushpb.CaseReporter](v, value)); len(delivery.Reporters) == limit {
+				break
+			}
+		}
+		deliveries = append(deliveries, delivery)
+		if limit -= max(len(delivery.Reporters), 1); limit == 0 {
+			break
+		}
+	}
+	return deliveries
+}
+
+// confirmDelivery deletes the listed reporters. If others remain, the delivery moves behind those
+// that are waiting, so that one case with many reporters cannot delay the rest.
+func (t *transaction) confirmDelivery(delivery *hushpb.ResolutionDelivery) {
+	for _, reporter := range delivery.Reporters {
+		t.deleteKey(buildReporterKey(delivery.CaseId, reporter.AnswerSecret))
+	}
+	t.deleteKey(buildDeliveryKey(delivery))
+	if key, _ := findFirst(t.scanPrefix(buildReporterKey(delivery.CaseId, delivery.AnswerSecret))); key != nil {
+		delivery.Reporters, delivery.ReleaseUnixMs = nil, t.command.UnixMs
+		t.putDelivery(delivery)
+	}
+}
+
+func (t *transaction) putDelivery(delivery *hushpb.ResolutionDelivery) {
+	t.putMessage(buildDeliveryKey(delivery), delivery)
+}
+
+func buildDeliveryKey(delivery *hushpb.ResolutionDelivery) []byte {
+	return deliveryTable.buildKey(encodeUint64(delivery.ReleaseUnixMs), []byte(delivery.CaseId), delivery.AnswerSecret)
+}
+
+func buildReporterKey(caseID string, answerSecret []byte) []byte {
+	return reporterTable.buildKey([]byte(caseID), answerSecret)
+}

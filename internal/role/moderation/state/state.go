@@ -1,0 +1,121 @@
+// Package state is moderation's replicated state machine: keys, directories, members, invites,
+// moderators, cases and the audit log, as tables in Pebble.
+//
+// It reads no clock and does no I/O beyond the batch or reader that it is given. Every command is
+// idempotent, also when it is applied again after later commands.
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// Version is the version of the commands, and of the tables that they write.
+const Version = 1
+
+// Machine applies commands.
+type Machine struct {
+	// Sign signs a document as moderation. It must be deterministic.
+	Sign func(proto.Message) *hushpb.Signed
+}
+
+// transaction is the execution of one command. A method that returns an error refuses the command,
+// and must do so before its first write. Storage failures are recorded in View.err instead.
+type transaction struct {
+	*View
+	Machine
+	batch   *pebble.Batch
+	command *hushpb.ModerationCommand
+	// output is what an accepted command returns to its proposer.
+	output []byte
+}
+
+// Apply implements pebblestate.Config.Apply. ParseResult decodes the result.
+func (m Machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []byte, err error) {
+	command, err := hushpb.Unmarshal[hushpb.ModerationCommand](encoded)
+	if err != nil {
+		return nil, err
+	}
+	if command.Version != Version || command.Command == nil {
+		return nil, fmt.Errorf("moderation command of version %d is unknown to this program, which has version %d", command.Version, Version)
+	}
+	err = Read(batch, func(view *View) {
+		t := &transaction{View: view, Machine: m, batch: batch, command: command}
+		requestKey := requestTable.buildKey(command.RequestId)
+		if result = t.getBytes(requestKey); result != nil {
+			return
+		}
+		refusal := status.Convert(t.executeCommand())
+		result = slices.Concat([]byte{byte(refusal.Code())}, []byte(refusal.Message()), t.output)
+		if len(command.RequestId) > 0 {
+			t.putBytes(requestKey, result)
+		}
+		t.putMessage(totalsTable.buildKey(), t.Totals)
+	})
+	return result, err
+}
+
+// ParseResult returns a command's output, or the gRPC status with which it was refused.
+func ParseResult(result []byte) (output []byte, err error) {
+	if code := codes.Code(result[0]); code != codes.OK {
+		return nil, status.Error(code, string(result[1:]))
+	}
+	return result[1:], nil
+}
+
+func (t *transaction) executeCommand() error {
+	switch command := t.command.Command.(type) {
+	case *hushpb.ModerationCommand_AddRatchets_:
+		t.addRatchets(command.AddRatchets)
+	case *hushpb.ModerationCommand_PublishKeys_:
+		return t.publishKeys(command.PublishKeys)
+	case *hushpb.ModerationCommand_Expire_:
+		t.expireEpochs(command.Expire)
+	case *hushpb.ModerationCommand_Certify_:
+		t.output = t.certifyMembers(command.Certify.Joins)
+	case *hushpb.ModerationCommand_MergeStandings:
+		t.mergeStandings(command.MergeStandings)
+	case *hushpb.ModerationCommand_FileReports_:
+		t.fileReports(command.FileReports.Reports)
+	case *hushpb.ModerationCommand_AdvanceCursor_:
+		return t.advanceCursor(command.AdvanceCursor)
+	case *hushpb.ModerationCommand_ConfirmDeliveries:
+		for _, delivery := range command.ConfirmDeliveries.Deliveries {
+			t.confirmDelivery(delivery)
+		}
+	case *hushpb.ModerationCommand_TakeAction:
+		return t.takeAction(command.TakeAction)
+	case *hushpb.ModerationCommand_CreateInvite:
+		t.createInvite(command.CreateInvite)
+	case *hushpb.ModerationCommand_RevokeInvite:
+		return t.revokeInvite(command.RevokeInvite)
+	case *hushpb.ModerationCommand_AddModerator_:
+		return t.addModerator(command.AddModerator)
+	case *hushpb.ModerationCommand_RevokeModerator:
+		return t.revokeModerator(command.RevokeModerator)
+	case *hushpb.ModerationCommand_Audit:
+		t.appendAudit(command.Audit)
+	}
+	return nil
+}
+
+func (t *transaction) putMessage(key []byte, value proto.Message) {
+	t.putBytes(key, hushpb.Marshal(value))
+}
+
+func (t *transaction) putBytes(key, value []byte) {
+	delete(t.prefetched, string(key))
+	t.recordError(t.batch.Set(key, value, nil))
+}
+
+func (t *transaction) deleteKey(key []byte) {
+	delete(t.prefetched, string(key))
+	t.recordError(t.batch.Delete(key, nil))
+}

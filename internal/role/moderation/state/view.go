@@ -1,0 +1,169 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// table is the first byte of a key. Integers in keys are big-endian.
+type table byte
+
+const (
+	keyringTable     table = 'A' // () -> Keyring
+	totalsTable      table = 'T' // () -> ModerationTotals
+	epochTable       table = 'E' // epoch -> EpochDirectories
+	requestTable     table = 'R' // request ID -> result
+	inviteTable      table = 'I' // invite ID -> Invite
+	memberTable      table = 'M' // fingerprint -> member key
+	standingTable    table = 'S' // fingerprint -> MemberStanding
+	moderatorTable   table = 'O' // token hash -> Moderator
+	revocationTable  table = 'X' // digest -> Revocation
+	auditTable       table = 'L' // ^sequence -> AuditEntry
+	memberAuditTable table = 'N' // fingerprint, 0, sequence -> ()
+	cursorTable      table = 'U' // shard number -> IntakeCursor
+	chartTable       table = 'H' // start of a minute -> IntakeInterval
+
+	caseTable       table = 'c' // state, time, case ID -> Case
+	caseIDTable     table = 'i' // case ID -> key in caseTable
+	evidenceTable   table = 'v' // message round, case ID -> CaseDetail with commitments and report
+	senderCaseTable table = 's' // sender, 0, urgency -> key in caseTable
+	senderTable     table = 'g' // sender -> SenderQueueEntry
+	queueTable      table = 'q' // urgency of a sender's first unresolved case -> key in caseTable
+	reporterTable   table = 'r' // case ID, answer secret -> CaseReporter
+	deliveryTable   table = 'd' // release time, case ID, answer secret or nothing -> ResolutionDelivery
+)
+
+func (t table) buildKey(parts ...[]byte) []byte {
+	key := append(make([]byte, 0, 80), byte(t))
+	for _, part := range parts {
+		key = append(key, part...)
+	}
+	return key
+}
+
+func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
+
+// computePrefixEnd returns the least key after all keys that start with prefix, which starts with a table.
+func computePrefixEnd(prefix []byte) []byte {
+	end := slices.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+// View reads a consistent state. It is not safe for concurrent use.
+type View struct {
+	Totals *hushpb.ModerationTotals
+
+	reader pebble.Reader
+	// prefetched holds current values, and nil for an absent key. putBytes and deleteKey remove
+	// their key, and no command that prefetches deletes a range.
+	prefetched map[string][]byte
+	// err is the first storage failure. The read that failed behaves as if it found nothing.
+	err error
+}
+
+// Read calls read with a view of reader. If it returns an error, whatever read obtained is invalid.
+func Read(reader pebble.Reader, read func(*View)) error {
+	view := &View{reader: reader}
+	if view.Totals = get[hushpb.ModerationTotals](view, totalsTable.buildKey()); view.Totals == nil {
+		view.Totals = &hushpb.ModerationTotals{CaseCounts: make([]uint64, len(hushpb.CaseState_name))}
+	}
+	read(view)
+	return view.err
+}
+
+func (v *View) recordError(err error) {
+	if v.err == nil {
+		v.err = err
+	}
+}
+
+// getBytes returns a copy of the value of key, or nil.
+func (v *View) getBytes(key []byte) []byte {
+	if value, found := v.prefetched[string(key)]; found {
+		return bytes.Clone(value)
+	}
+	value, closer, err := v.reader.Get(key)
+	if err != nil {
+		if !errors.Is(err, pebble.ErrNotFound) {
+			v.recordError(err)
+		}
+		return nil
+	}
+	// If Get cannot load the value, it returns an empty one, and only Close reports the error.
+	defer func() { v.recordError(closer.Close()) }()
+	return append([]byte{}, value...)
+}
+
+type messagePointer[M any] interface {
+	*M
+	proto.Message
+}
+
+// get returns the decoded value of key, or nil.
+func get[M any, P messagePointer[M]](v *View, key []byte) *M {
+	if value := v.getBytes(key); value != nil {
+		return decode[M, P](v, value)
+	}
+	return nil
+}
+
+func decode[M any, P messagePointer[M]](v *View, value []byte) *M {
+	message := new(M)
+	v.recordError(proto.Unmarshal(value, P(message)))
+	return message
+}
+
+// scanRange yields the rows from start to before end. Each key and value is valid for one iteration.
+func (v *View) scanRange(start, end []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		iterator, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if err != nil {
+			v.recordError(err)
+			return
+		}
+		for isValid := iterator.First(); isValid && yield(iterator.Key(), iterator.Value()); {
+			isValid = iterator.Next()
+		}
+		v.recordError(iterator.Close())
+	}
+}
+
+func (v *View) scanPrefix(prefix []byte) iter.Seq2[[]byte, []byte] {
+	return v.scanRange(prefix, computePrefixEnd(prefix))
+}
+
+// findFirst returns a copy of the first of rows, or nil.
+func findFirst(rows iter.Seq2[[]byte, []byte]) (key, value []byte) {
+	for key, value := range rows {
+		return bytes.Clone(key), bytes.Clone(value)
+	}
+	return nil, nil
+}
+
+// readPage converts up to page.Size rows under prefix, and skips those for which convert returns nil.
+// A page token is the key of the page's first row, without prefix.
+func readPage[T any](v *View, prefix []byte, page *hushpb.Page, convert func(value []byte) *T) (items []*T, nextToken []byte) {
+	for key, value := range v.scanRange(slices.Concat(prefix, page.Token), computePrefixEnd(prefix)) {
+		item := convert(value)
+		if item == nil {
+			continue
+		}
+		if len(items) == int(page.Size) {
+			return items, bytes.Clone(key[len(prefix):])
+		}
+		items = append(items, item)
+	}
+	return items, nil
+}

@@ -1,0 +1,185 @@
+package moderation
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/crypto/sealbox"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role/moderation/keyring"
+)
+
+// caseIDSize is the number of bytes of the message ID that identify a case.
+const caseIDSize = 16
+
+// verifier opens and decides reports without I/O. It is safe for concurrent use.
+type verifier struct {
+	// store holds every retained directory under which a round has run.
+	store        *directory.Store
+	keys         *keyring.Cache
+	currentRound uint64
+}
+
+// finding is a decided report. With a verdict that opens no case, only Verdict is set.
+type finding struct {
+	franking.Outcome
+	messageRound uint64
+	directory    *directory.Directory
+}
+
+// loadVerifier returns a verifier that knows every key and directory committed before the call.
+func (m *Moderation) loadVerifier(ctx context.Context) (verifier, error) {
+	if err := m.waitUntilCurrent(ctx); err != nil {
+		return verifier{}, err
+	}
+	keys, err := m.loadKeys()
+	return verifier{m.env.Store, keys, m.env.CurrentRound()}, err
+}
+
+// findSealingKeys is a sealbox.KeyFinder. It derives no key for an epoch without a directory.
+func (v verifier) findSealingKeys(epoch uint64) []sealbox.KeyPair {
+	if findEpochDirectory(v.store, epoch) == nil {
+		return nil
+	}
+	return v.keys.DeriveKeys(epoch).Sealing
+}
+
+// writtenReport is an encoded report, and the round in which it was written.
+type writtenReport struct {
+	encoded []byte
+	round   uint64
+}
+
+// verification is the progress of one report through the keys of its epoch.
+type verification struct {
+	report      franking.Report
+	directories []*directory.Directory
+	keys        keyring.EpochKeys
+	// best is verified if some directory and envelope key gave that, entry_fault if only the chain was
+	// valid, and else rejected.
+	best finding
+}
+
+func (v verifier) decideReport(encoded []byte, reportRound uint64) finding {
+	return v.decideReports([]writtenReport{{encoded, reportRound}})[0]
+}
+
+func (v verifier) decideReports(written []writtenReport) []finding {
+	verifications := make([]*verification, len(written)) // nil for a report that does not parse
+	for index := range written {
+		if report, err := franking.ParseReport(written[index].encoded); err == nil {
+			verifications[index] = v.startVerification(report)
+		}
+	}
+	for attempt := 0; v.verifyUnderKeys(verifications, attempt); {
+		attempt++
+	}
+	findings := slices.Repeat([]finding{newBareFinding(franking.VerdictRejected)}, len(written))
+	for index, verified := range verifications {
+		if verified != nil {
+			findings[index] = v.concludeVerification(verified, written[index].round)
+		}
+	}
+	return findings
+}
+
+// startVerification derives no key for an epoch without a directory.
+func (v verifier) startVerification(report franking.Report) *verification {
+	started := &verification{report: report, directories: v.store.ListDirectories(report.Round), best: newBareFinding(franking.VerdictRejected)}
+	if len(started.directories) > 0 {
+		started.keys = v.keys.DeriveKeys(v.store.Network.EpochOf(report.Round))
+	}
+	return started
+}
+
+// verifyUnderKeys tries each unverified report under its pair number attempt of a directory and an
+// envelope key, and reports whether any had such a pair. An epoch has one pair unless keys were lost.
+func (v verifier) verifyUnderKeys(verifications []*verification, attempt int) bool {
+	var inputs []franking.ReportInput
+	var tried []*verification
+	for _, pending := range verifications {
+		if pending != nil && pending.best.Verdict != franking.VerdictVerified && attempt < len(pending.directories)*len(pending.keys.Envelope) {
+			tried, inputs = append(tried, pending), append(inputs, franking.ReportInput{
+				Report:      pending.report,
+				HopKeys:     pending.directories[attempt%len(pending.directories)].FrankingKeys,
+				EnvelopeKey: pending.keys.Envelope[attempt/len(pending.directories)],
+			})
+		}
+	}
+	if len(inputs) == 0 {
+		return false
+	}
+	for index, outcome := range franking.VerifyReports(v.store.Network.ID, inputs) {
+		if pending := tried[index]; outcome.Verdict != franking.VerdictRejected {
+			pending.best = finding{outcome, pending.report.Round, pending.directories[attempt%len(pending.directories)]}
+		}
+	}
+	return true
+}
+
+// concludeVerification accounts for the report window, and for missing keys and directories.
+func (v verifier) concludeVerification(verified *verification, reportRound uint64) finding {
+	network, report, found := v.store.Network, verified.report, verified.best
+	isExpired := reportRound > report.Round && reportRound-report.Round > network.CountRounds(directory.ReportWindow)
+	switch {
+	case len(verified.directories) > 0:
+	case isExpired:
+		return newBareFinding(franking.VerdictExpired)
+	case reportRound+network.CountRounds(directory.MessageLifetime) < v.currentRound:
+		return newBareFinding(franking.VerdictUnavailable) // The report has waited so long that the store may have dropped the directory.
+	default:
+		return newBareFinding(franking.VerdictRejected)
+	}
+
+	if len(verified.keys.Envelope) == 0 && slices.ContainsFunc(verified.directories, func(d *directory.Directory) bool {
+		return franking.Verifier{Network: network.ID, HopKeys: d.FrankingKeys}.VerifyChain(report) == nil
+	}) {
+		found = newBareFinding(franking.VerdictEntryFault)
+	}
+	switch {
+	case found.Verdict == franking.VerdictRejected:
+	case isExpired:
+		return newBareFinding(franking.VerdictExpired)
+	case found.Verdict == franking.VerdictEntryFault &&
+		slices.ContainsFunc(verified.directories, func(d *directory.Directory) bool { return verified.keys.FindIndex(d.ModerationKey) < 0 }):
+		// The entry may have used the envelope key of any directory of the epoch, and one is missing.
+		return newBareFinding(franking.VerdictUnavailable)
+	}
+	return found
+}
+
+func newBareFinding(verdict franking.Verdict) finding {
+	return finding{Outcome: franking.Outcome{Verdict: verdict}}
+}
+
+func (f *finding) opensCase() bool {
+	return f.Verdict == franking.VerdictVerified || f.Verdict == franking.VerdictEntryFault
+}
+
+func (f *finding) formatCaseID() string { return hex.EncodeToString(f.MessageID[:caseIDSize]) }
+
+func (f *finding) describeMessage(network *directory.Network) *hushpb.ReportedMessage {
+	message := &hushpb.ReportedMessage{
+		Kind:       uint32(f.Content.Kind),
+		Name:       []byte(f.Content.Name),
+		Text:       []byte(f.Content.Text),
+		Round:      f.messageRound,
+		SentUnixMs: convertRoundToUnixMs(network, f.messageRound),
+	}
+	if f.Verdict == franking.VerdictVerified {
+		message.Sender = franking.FormatFingerprint(f.Sender)
+	}
+	return message
+}
+
+func (f *finding) listCommitments() (commitments []*hushpb.HopCommitment) {
+	for index, commitment := range f.Commitments {
+		commitments = append(commitments, &hushpb.HopCommitment{
+			FrankingKey: f.directory.FrankingKeys[index][:], Root: commitment.Root[:], Signature: commitment.Signature[:],
+		})
+	}
+	return commitments
+}
