@@ -29,8 +29,6 @@ const (
 	connectConcurrency  = 2048
 	maxSliceConcurrency = 256
 	pollInterval        = 20 * time.Millisecond
-	// boostedBacklog is the number of outstanding answers from which a member is boosted for the drain.
-	boostedBacklog = 32
 	// After unboostedDrainTime, which no latency target exceeds, any member with a queue is boosted.
 	unboostedDrainTime = 10 * time.Second
 )
@@ -165,8 +163,7 @@ func (g *Generator) measureTraffic(ctx context.Context, start time.Time) error {
 // Drain waits for the online members' outstanding answers, and then connects the offline members until
 // they have theirs. It returns early when ctx ends.
 func (g *Generator) Drain(ctx context.Context) {
-	g.boostBackloggedMembers(boostedBacklog)
-	defer time.AfterFunc(unboostedDrainTime, func() { g.boostBackloggedMembers(2) }).Stop()
+	defer time.AfterFunc(unboostedDrainTime, g.boostBackloggedMembers).Stop()
 	var online []*participant
 	var offline []*member
 	for _, member := range g.members {
@@ -199,9 +196,9 @@ func (g *Generator) Drain(ctx context.Context) {
 	_ = group.Wait() // No goroutine returns an error.
 }
 
-func (g *Generator) boostBackloggedMembers(minOutstandingCount int64) {
+func (g *Generator) boostBackloggedMembers() {
 	for _, member := range g.members {
-		if member.presence != workload.PresenceOffline && member.outstandingCount.Load() >= minOutstandingCount {
+		if member.presence != workload.PresenceOffline && member.outstandingCount.Load() > 1 {
 			member.boostClient(time.Duration(g.Plan.Workload.DrainTimeout))
 		}
 	}

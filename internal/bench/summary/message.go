@@ -6,7 +6,6 @@ import (
 
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
-	"hushmarket.example/hush/internal/protocol/reportwire"
 )
 
 const (
@@ -17,8 +16,7 @@ const (
 )
 
 type message struct {
-	sender, size int
-	isPost       bool
+	sender int
 	// readAt parallels recipients.
 	recipients                       []int
 	readAt                           []time.Duration
@@ -34,8 +32,6 @@ func (s *sliceState) addSend(event history.Event) {
 	}
 	s.messages[event.Message] = &message{
 		sender:        event.Member,
-		size:          int(event.Size),
-		isPost:        event.Group != 0,
 		recipients:    event.Recipients,
 		readAt:        slices.Repeat([]time.Duration{never}, len(event.Recipients)),
 		fragmentCount: 1,
@@ -65,7 +61,7 @@ func (s *sliceState) addMessageEvent(event history.Event) {
 	}
 }
 
-// sampleStages divides the latency of a read. The samples cover the members over their slot rate too.
+// sampleStages divides the latency of a read.
 func (s *sliceState) sampleStages(message *message, read history.Event) {
 	if message.fragmentCount > 1 || read.IndexAge == 0 || read.Latency == 0 || s.getMember(read.Member).presence == workload.PresenceOffline {
 		return
@@ -80,33 +76,6 @@ func (s *sliceState) sampleStages(message *message, read history.Event) {
 	addStage(CloseToIndex, closedAt, indexAt)
 }
 
-// classifyMembers marks the online members whose writes and reads outnumber their slots. An author reads
-// its own posts. A report needs its fragments, which hold the text and the trailer, and one probe.
-func (s *sliceState) classifyMembers() {
-	for _, message := range s.messages {
-		s.getMember(message.sender).offeredSlotCount += message.fragmentCount
-		for _, recipient := range message.recipients {
-			s.getMember(recipient).offeredSlotCount += message.fragmentCount
-		}
-		if message.isPost {
-			s.getMember(message.sender).offeredSlotCount += message.fragmentCount
-		}
-	}
-	layout := s.network.OnionLayout
-	for _, report := range s.reports {
-		if message := s.messages[report.message]; message != nil {
-			s.getMember(report.reporter).offeredSlotCount += reportwire.ComputeFragmentCount(layout.RecordBodySize, message.size+layout.TrailerSize) + 1
-		}
-	}
-	slotCount := int(s.network.Parameters.ForegroundSlots) * int(s.network.CountRounds(time.Duration(s.workload.Warmup)+s.duration))
-	for _, member := range s.members {
-		if member.presence == workload.PresenceForeground && member.offeredSlotCount > slotCount {
-			member.isOverSlotRate = true
-			s.Members["over_slot_rate"]++
-		}
-	}
-}
-
 // isIsolated reports whether the member's message at sentAt is its only one within isolationPeriod, and so waits for no other.
 func (m *member) isIsolated(sentAt time.Duration) bool {
 	first, _ := slices.BinarySearch(m.sendTimes, sentAt-isolationPeriod)
@@ -116,18 +85,14 @@ func (m *member) isIsolated(sentAt time.Duration) bool {
 
 func (s *sliceState) sampleMessage(message *message) {
 	sender := s.getMember(message.sender)
-	if !sender.isOverSlotRate {
-		s.addSample(SendToAttempt, message.sentAt, message.attemptedAt)
-		s.addSample(SendToDelivered, message.sentAt, message.deliveredAt)
-	}
+	s.addSample(SendToAttempt, message.sentAt, message.attemptedAt)
+	s.addSample(SendToDelivered, message.sentAt, message.deliveredAt)
 	for index, readAt := range message.readAt {
 		switch recipient := s.getMember(message.recipients[index]); {
 		case recipient.presence == workload.PresenceOffline && readAt == never:
 			s.addSample(ConnectToRead, s.duration, never)
 		case recipient.presence == workload.PresenceOffline:
 			s.addSample(ConnectToRead, recipient.connectedAt, readAt)
-		case sender.isOverSlotRate || recipient.isOverSlotRate:
-			s.addSample(SendToReadOverSlotRate, message.sentAt, readAt)
 		default:
 			s.addSample(SendToRead, message.sentAt, readAt)
 			if message.fragmentCount == 1 {

@@ -8,8 +8,6 @@ import (
 )
 
 type report struct {
-	reporter            int
-	message             uint64
 	kind                string
 	filedAt, answeredAt time.Duration
 }
@@ -26,8 +24,6 @@ func (s *sliceState) sampleReport(report *report) {
 	name := Verdict
 	if report.kind != history.ReportSampled {
 		name = FloodVerdict
-	} else if s.getMember(report.reporter).isOverSlotRate {
-		name = VerdictOverSlotRate
 	}
 	s.addSample(name, report.filedAt, report.answeredAt)
 }

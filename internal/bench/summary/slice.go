@@ -29,9 +29,7 @@ type member struct {
 	presence    workload.Presence
 	fingerprint string
 	// connectedAt is the time of the first status after the start.
-	connectedAt      time.Duration
-	offeredSlotCount int
-	isOverSlotRate   bool
+	connectedAt time.Duration
 	// sendTimes has the time of each message from or to the member. FinishFile sorts it.
 	sendTimes []time.Duration
 }
@@ -79,7 +77,7 @@ func (s *sliceState) AddEvent(event history.Event) {
 	case history.TypeAttempt, history.TypeState, history.TypeRead:
 		s.addMessageEvent(event)
 	case history.TypeReport:
-		s.reports[event.Report] = &report{reporter: event.Member, message: event.Message, kind: event.Kind, filedAt: event.Time, answeredAt: never}
+		s.reports[event.Report] = &report{kind: event.Kind, filedAt: event.Time, answeredAt: never}
 	case history.TypeVerdict:
 		s.addVerdict(event)
 	case history.TypeReceipt:
@@ -127,7 +125,6 @@ func (s *sliceState) addUsage(event history.Event) {
 
 // FinishFile implements history.Visitor.
 func (s *sliceState) FinishFile() {
-	s.classifyMembers()
 	for _, member := range s.members {
 		slices.Sort(member.sendTimes)
 	}

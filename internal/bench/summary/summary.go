@@ -14,17 +14,15 @@ const Version = 1
 
 // The keys of Summary.Latencies. docs/benchmarking.md defines them.
 const (
-	SendToRead             = "send_to_read"
-	SendToReadOneFragment  = "send_to_read_one_fragment"
-	SendToReadIsolated     = "send_to_read_isolated"
-	SendToReadOverSlotRate = "send_to_read_over_slot_rate"
-	ConnectToRead          = "connect_to_read"
-	SendToAttempt          = "send_to_attempt"
-	SendToDelivered        = "send_to_delivered"
-	Receipt                = "receipt"
-	Verdict                = "verdict"
-	VerdictOverSlotRate    = "verdict_over_slot_rate"
-	FloodVerdict           = "flood_verdict"
+	SendToRead            = "send_to_read"
+	SendToReadOneFragment = "send_to_read_one_fragment"
+	SendToReadIsolated    = "send_to_read_isolated"
+	ConnectToRead         = "connect_to_read"
+	SendToAttempt         = "send_to_attempt"
+	SendToDelivered       = "send_to_delivered"
+	Receipt               = "receipt"
+	Verdict               = "verdict"
+	FloodVerdict          = "flood_verdict"
 
 	// These four add up to SendToReadOneFragment.
 	StageSlotWait      = "stage_1_slot_wait"
@@ -37,7 +35,7 @@ const (
 )
 
 var latencyNames = []string{
-	SendToRead, SendToReadOneFragment, SendToReadIsolated, SendToReadOverSlotRate, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, VerdictOverSlotRate, FloodVerdict,
+	SendToRead, SendToReadOneFragment, SendToReadIsolated, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, FloodVerdict,
 	StageSlotWait, StageWriteToIndex, StageIndexToRead, StageReadToDisplay, WriteToClose, CloseToIndex,
 }
 
@@ -54,7 +52,7 @@ type Summary struct {
 	// StartSkewSeconds is the time between the starts of the first and the last slice, by their wall clocks.
 	StartSkewSeconds float64 `json:"start_skew_seconds"`
 
-	// Members is keyed by presence, and by "over_slot_rate".
+	// Members is keyed by presence.
 	Members map[string]int `json:"members"`
 	// Messages is keyed by "sent", "delivered", "failed" and "read".
 	Messages map[string]int `json:"messages"`

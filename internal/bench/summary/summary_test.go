@@ -68,16 +68,15 @@ func TestFiguresOfMergedSlices(t *testing.T) {
 			{Time: time.Second, Type: history.TypeUsage, Kind: history.GeneratorRole, CPU: time.Second},
 			{Time: time.Second, Type: history.TypeReference, CPU: 50 * time.Microsecond},
 		})...)
-	var overSlotRate []history.Event
-	for number := range uint64(21) { // 10 s have 20 slots
-		overSlotRate = append(overSlotRate, buildDelivery(number+10, 2, 0, 7*time.Second)...)
+	var backlog []history.Event
+	for number := range uint64(21) { // These count although they outnumber the 20 slots of 10 s.
+		backlog = append(backlog, buildDelivery(number+10, 2, 0, 7*time.Second)...)
 	}
-	summary, err := SummarizeFiles([]string{first, writeHistory(t, 1, 2, overSlotRate...)})
+	summary, err := SummarizeFiles([]string{first, writeHistory(t, 1, 2, backlog...)})
 	testutil.RequireNoError(t, err)
 	for name, expected := range map[string]string{
-		SendToRead:             `{"count":3,"p50_ms":2000.0,"p99_ms":"inf","max_ms":"inf"}`,
-		SendToReadOverSlotRate: `{"count":21,"p50_ms":7000.0,"p99_ms":7000.0,"max_ms":7000.0}`,
-		ConnectToRead:          `{"count":1,"p50_ms":4000.0,"p99_ms":4000.0,"max_ms":4000.0}`,
+		SendToRead:    `{"count":24,"p50_ms":7000.0,"p99_ms":"inf","max_ms":"inf"}`,
+		ConnectToRead: `{"count":1,"p50_ms":4000.0,"p99_ms":4000.0,"max_ms":4000.0}`,
 	} {
 		if encoded, _ := json.Marshal(summary.Latencies[name]); string(encoded) != expected {
 			t.Errorf("%s is %s, expected %s", name, encoded, expected)
@@ -99,20 +98,6 @@ func TestRatesOfConsecutiveSlicesDoNotAddUp(t *testing.T) {
 	summary, err := SummarizeFiles([]string{writeHistory(t, 0, 2, receipt), writeHistoryFrom(t, testStart.Add(10*time.Second), 1, 2, receipt)})
 	if testutil.RequireNoError(t, err); summary.OnionsPerSecond != 1000 {
 		t.Errorf("%v onions/s, expected 1000", summary.OnionsPerSecond)
-	}
-}
-
-func TestOwnPostsAndReportsAreOfferedLoad(t *testing.T) {
-	// Member 1 has 20 slots. A post takes 2 of them, and the report 3.
-	for postCount, expected := range map[uint64]int{8: 0, 9: 1} {
-		events := []history.Event{{Type: history.TypeSend, Member: 2, Message: 1, Size: 120}}
-		for number := range postCount {
-			events = append(events, history.Event{Type: history.TypeSend, Member: 1, Message: number + 2, Group: 1, Recipients: []int{2}})
-		}
-		events = append(events, history.Event{Type: history.TypeReport, Member: 1, Report: 1, Message: 1, Kind: history.ReportSampled})
-		if count := testutil.RequireValue(SummarizeFiles([]string{writeHistory(t, 0, 1, events...)})).Members["over_slot_rate"]; count != expected {
-			t.Errorf("with %d posts, %d members are over their slot rate, expected %d", postCount, count, expected)
-		}
 	}
 }
 

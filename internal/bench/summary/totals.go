@@ -38,7 +38,7 @@ func newTotals() *totals {
 	return &totals{
 		Summary: Summary{
 			Version:              Version,
-			Members:              map[string]int{"over_slot_rate": 0},
+			Members:              map[string]int{},
 			Messages:             map[string]int{"sent": 0, "delivered": 0, "failed": 0, "read": 0},
 			Verdicts:             map[string]int{},
 			Rounds:               map[string]int{"committed": 0, "aborted": 0, "skipped": 0},

@@ -79,6 +79,7 @@ type planner struct {
 	senders, onlineMembers, offlineMembers, sizes Distribution[int]
 	// senderShare is this slice's share of all direct messages.
 	senderShare   float64
+	senderWeights []float64
 	contactLimits []int
 	// recipients holds each sender's online and offline contacts.
 	recipients [][2][]int
@@ -92,7 +93,7 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 	}
 	p := &planner{Plan: &Plan{Workload: w, Slice: slice}, random: w.NewRandom("plan", slice.Index), isContact: map[[2]int]bool{}}
 	p.addMembers()
-	foregroundCount, groupCount := len(p.senders.values), slice.CountShare(w.Groups.Count)
+	foregroundCount, groupCount := len(p.senderWeights), slice.CountShare(w.Groups.Count)
 	if foregroundCount < 2 || (groupCount > 0 && foregroundCount < w.Groups.Size) {
 		return nil, fmt.Errorf("slice %d has %d foreground members, expected at least 2 and at least groups.size", slice.Index, foregroundCount)
 	}
@@ -108,11 +109,13 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 	start, end := -time.Duration(w.Warmup), time.Duration(0)
 	for _, phase := range w.Phases {
 		end += time.Duration(phase.Duration)
-		for at := range DrawArrivals(p.random, phase.Rate*(1-w.Groups.DeliveryShare)*p.senderShare, start, end) {
+		directRate, postRate := phase.Rate*(1-w.Groups.DeliveryShare)*p.senderShare, phase.Rate*w.Groups.DeliveryShare/float64(w.Groups.Count*(w.Groups.Size-1))
+		p.assignSenders(directRate, postRate)
+		for at := range DrawArrivals(p.random, directRate, start, end) {
 			p.addDirectMessage(at)
 		}
 		for group := range p.Groups {
-			for at := range DrawArrivals(p.random, phase.Rate*w.Groups.DeliveryShare/float64(w.Groups.Count*(w.Groups.Size-1)), start, end) {
+			for at := range DrawArrivals(p.random, postRate, start, end) {
 				p.addPost(at, group)
 			}
 		}
@@ -134,10 +137,9 @@ func (p *planner) addMembers() {
 		switch global := p.Slice.ComputeNumber(member) - 1; {
 		case global < foregroundCount:
 			p.Members = append(p.Members, PresenceForeground)
-			p.senders.AddValue(member, senderWeights[global])
+			p.senderWeights = append(p.senderWeights, senderWeights[global])
+			p.senderShare += senderWeights[global] / totalSenderWeight
 			p.onlineMembers.AddValue(member, onlineWeights[global])
-			relativeRate := senderWeights[global] / totalSenderWeight * float64(foregroundCount)
-			p.contactLimits = append(p.contactLimits, int(math.Round(float64(members.Contacts)*max(relativeRate, 1))))
 		case global < onlineCount:
 			p.Members = append(p.Members, PresenceBackground)
 		default:
@@ -145,7 +147,7 @@ func (p *planner) addMembers() {
 			p.offlineMembers.AddValue(member, offlineWeights[global-onlineCount])
 		}
 	}
-	p.senderShare, p.recipients = p.senders.totalWeight/totalSenderWeight, make([][2][]int, len(p.contactLimits))
+	p.contactLimits, p.recipients = make([]int, len(p.senderWeights)), make([][2][]int, len(p.senderWeights))
 }
 
 func (p *planner) addDirectMessage(at time.Duration) {

@@ -96,17 +96,13 @@ func listReaders(plan *Plan, send Send) []int {
 	return plan.Groups[send.Group]
 }
 
-// simulateSlots returns the sorted latencies between members within their slot rate. A write can be read in the next round.
+// simulateSlots returns the sorted latencies of all deliveries. A write can be read in the next round.
 func (s slotSchedule) simulateSlots(plan *Plan) (latencies []time.Duration) {
-	offeredCounts, remainingCount := make([]int, len(plan.Members)), 0
+	remainingCount := 0
 	for _, send := range plan.Sends {
-		for _, member := range append([]int{send.Sender}, listReaders(plan, send)...) {
-			offeredCounts[member]++
-			remainingCount++
-		}
+		remainingCount += 1 + len(listReaders(plan, send))
 	}
 	start := -time.Duration(plan.Workload.Warmup)
-	capacity := s.slotCount * int((plan.Workload.SumDurations()-start)/s.interval)
 	type flow struct {
 		member, peer, group int
 		isWrite             bool
@@ -132,7 +128,7 @@ func (s slotSchedule) simulateSlots(plan *Plan) (latencies []time.Duration) {
 				next := s.takeOperation(&queues[member])
 				if *next.servedAt, remainingCount = now, remainingCount-1; next.isWrite {
 					written = append(written, next.Send)
-				} else if next.At >= 0 && next.Sender != member && max(offeredCounts[next.Sender], offeredCounts[member]) <= capacity {
+				} else if next.At >= 0 && next.Sender != member {
 					latencies = append(latencies, now-next.At)
 				}
 			}

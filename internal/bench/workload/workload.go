@@ -84,6 +84,8 @@ type Members struct {
 	SenderSkew            float64 `toml:"sender_skew"`
 	RecipientSkew         float64 `toml:"recipient_skew"`
 	OfflineRecipientShare float64 `toml:"offline_recipient_share"`
+	// MaxSendRate bounds each member's mean rate of messages and posts per second. Nothing bounds what it receives.
+	MaxSendRate float64 `toml:"max_send_rate"`
 }
 
 // Groups describes the groups, whose members are all in the foreground.
@@ -165,7 +167,7 @@ func Parse(text string, overrides ...string) (*Workload, error) {
 	workload := &Workload{
 		Warmup:       Duration(5 * time.Second),
 		DrainTimeout: Duration(2 * time.Minute),
-		Members:      Members{OnlineShare: 1, Contacts: 2},
+		Members:      Members{OnlineShare: 1, Contacts: 2, MaxSendRate: 1},
 		RandomFaults: RandomFaults{Nodes: "*", MaxDuration: Duration(5 * time.Second)},
 	}
 	for _, document := range append([]string{text}, overrides...) {
@@ -217,6 +219,7 @@ func (w *Workload) validate() error {
 	requireRange("members.sender_skew", w.Members.SenderSkew, 0, 2)
 	requireRange("members.recipient_skew", w.Members.RecipientSkew, 0, 2)
 	requireRange("members.offline_recipient_share", w.Members.OfflineRecipientShare, 0, 1)
+	requireRange("members.max_send_rate", w.Members.MaxSendRate, 0.001, maxCount)
 	requireRange("groups.count", float64(w.Groups.Count), 0, maxCount)
 	requireRange("groups.delivery_share", w.Groups.DeliveryShare, 0, 1)
 	require(w.Groups.Count == 0 || w.Groups.Size >= 2, "groups.size is %d, expected at least 2", w.Groups.Size)

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -37,7 +38,7 @@ func buildTestPlan(t *testing.T, slice Slice, overrides ...string) *Plan {
 func TestSlicesAddUpToTheWorkload(t *testing.T) {
 	var memberCount, deliveryCount, offlineCount, busiestSenderCount float64
 	for index := range 3 {
-		plan := buildTestPlan(t, Slice{index, 3})
+		plan := buildTestPlan(t, Slice{index, 3}, "members.max_send_rate = 1000")
 		sendCounts := make([]float64, len(plan.Members))
 		for _, send := range plan.Sends {
 			recipients := plan.ListRecipients(send)
@@ -66,6 +67,27 @@ func TestSlicesAddUpToTheWorkload(t *testing.T) {
 	}
 	if memberCount != 1000 {
 		t.Errorf("member count is %v, expected 1000", memberCount)
+	}
+}
+
+func TestNoMemberExceedsTheSendRate(t *testing.T) {
+	// 800 members can send 800 messages a second. With more, each sends an equal share.
+	for rate, expected := range map[int]float64{400: 1, 2000: 2.05} {
+		plan := buildTestPlan(t, Slice{0, 1}, fmt.Sprintf(`phase = [{ duration = "500s", rate = %d }]`, rate), "members.recipient_skew = 1", "groups.count = 40")
+		sendRates, receiveRates, deliveryRate := make([]float64, len(plan.Members)), make([]float64, len(plan.Members)), 0.0
+		for _, send := range plan.Sends {
+			sendRates[send.Sender] += 1.0 / 500
+			for _, recipient := range plan.ListRecipients(send) {
+				receiveRates[recipient] += 1.0 / 500
+				deliveryRate += 1.0 / 500
+			}
+		}
+		if highest := slices.Max(sendRates); highest < expected || highest > 1.2*expected {
+			t.Errorf("at %d deliveries/s, the highest send rate is %.2f, expected about %v", rate, highest, expected)
+		}
+		if math.Abs(deliveryRate/float64(rate)-1) > 0.02 || slices.Max(receiveRates) < 10 {
+			t.Errorf("%.0f deliveries/s, at most %.1f to one member, expected %d and over 10", deliveryRate, slices.Max(receiveRates), rate)
+		}
 	}
 }
 
