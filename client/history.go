@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
-	"golang.org/x/text/unicode/norm"
+	"hushmarket.example/hush/internal/base/textfold"
 
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
@@ -84,7 +83,7 @@ func (c *Client) GetQuotedMessage(reply Message) (Message, error) {
 // SearchMessages returns the texts that contain query, newest first, ignoring letter case and accents.
 // It searches every conversation if conversationID is empty. A positive limit bounds the result.
 func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Message, error) {
-	if query = foldText(strings.TrimSpace(query)); query == "" {
+	if query = textfold.Fold(strings.TrimSpace(query)); query == "" {
 		return nil, fmt.Errorf("%w: the search query is empty", ErrInvalidArgument)
 	}
 	prefix := tableHistory.buildKey()
@@ -102,7 +101,7 @@ func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Mess
 		scannedCount = 0
 		if err := c.runTransaction(func() error {
 			for stored := range scanValues[messageRecord](c, span) {
-				if strings.Contains(foldText(stored.Content.Text), query) {
+				if strings.Contains(textfold.Fold(stored.Content.Text), query) {
 					matches = append(matches, c.presentMessage(stored))
 				}
 				if scannedCount++; scannedCount == batchSize {
@@ -118,16 +117,6 @@ func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Mess
 	slices.Reverse(matches)
 	slices.SortStableFunc(matches, func(a, b Message) int { return b.Time.Compare(a.Time) })
 	return matches[:min(cmp.Or(max(limit, 0), len(matches)), len(matches))], nil
-}
-
-// foldText removes letter case and accents.
-func foldText(text string) string {
-	return strings.Map(func(r rune) rune {
-		if r > unicode.MaxASCII && unicode.Is(unicode.Mn, r) {
-			return -1
-		}
-		return unicode.ToLower(r)
-	}, norm.NFD.String(text))
 }
 
 // FindFirstUnread returns the oldest unread message of a conversation.

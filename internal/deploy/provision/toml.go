@@ -4,21 +4,22 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"hushmarket.example/hush/internal/base/textfile"
 )
 
 // fileFormat is the value of the "format" key of node.toml and topology.toml.
 const fileFormat = 1
 
 // newTextReader returns data as UTF-8 without a byte order mark.
-func newTextReader(data []byte) *transform.Reader {
-	return transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
+func newTextReader(data []byte) io.Reader {
+	return textfile.NewReader(bytes.NewReader(data))
 }
 
 // DecodeTOML refuses unknown keys, and gives the line of each error.
