@@ -77,6 +77,9 @@ type profileRecord struct {
 	// BlockedMembers holds fingerprints.
 	BlockedMembers []string
 	WarnedUnixMs   uint64
+	// FirstProofRound is the round from which peers must prove their member keys. It is 0 until a
+	// profile from before such proofs is first opened.
+	FirstProofRound uint64
 	// RestoredRound is when the profile was last restored from a backup, or 0.
 	RestoredRound uint64
 }
@@ -120,7 +123,7 @@ func (c *Client) createProfile(name string) error {
 	if !c.loadValue(c.profile.getKey(), &c.profile) {
 		var bucketValue [4]byte
 		rand.Read(bucketValue[:])
-		c.profile = profileRecord{Version: profileVersion, Identity: ratchet.GenerateKeyPair(), BucketValue: binary.BigEndian.Uint32(bucketValue[:])}
+		c.profile = profileRecord{Version: profileVersion, FirstProofRound: 1, Identity: ratchet.GenerateKeyPair(), BucketValue: binary.BigEndian.Uint32(bucketValue[:])}
 		c.profile.MemberSeed, c.profile.MemberKey = franking.GenerateKey()
 	} else if c.profile.Membership != nil {
 		return errProfileExists
@@ -204,6 +207,10 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 	c.storedProgress = c.progress
 	if err := c.createSession(shared); err != nil {
 		return err
+	}
+	if c.profile.FirstProofRound == 0 {
+		c.profile.FirstProofRound = c.network.RoundAt(c.getLocalTime())
+		c.saveRecord(&c.profile)
 	}
 	for _, conversation := range listValues[conversationRecord](c, tableConversations.buildKey()) {
 		c.conversations[conversation.ID] = conversation

@@ -39,6 +39,9 @@ type contactRecord struct {
 	OwnTimerSeconds, PeerTimerSeconds uint32
 	NextResetRound                    uint64
 	IsVerified                        bool
+	// AwaitsProof is set while only a link claims that IdentityKey belongs to MemberKey. OwesProof is
+	// set while the contact may be in that state. Either adds a pairwise MAC to each payload.
+	AwaitsProof, OwesProof bool
 }
 
 // AddContact sends a request to the owner of a contact link, with this member's display name and an
@@ -68,6 +71,7 @@ func (c *Client) AddContact(link, localName, note string) (Conversation, error) 
 			FirstRound: channel.FindPeriod(c.network, c.getCurrentRound(), true).FirstRound,
 		}}
 		contact := conversation.Contact
+		contact.AwaitsProof = true
 		if contact.Sessions, err = contact.Sessions.Initiate(c.getParties(contact), body.PreKey); err != nil {
 			return Conversation{}, err
 		}
@@ -116,7 +120,7 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 	payload, _ := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
 	request := payload.GetContactRequest()
 	message := c.verifyRequest(envelope, payload, request.GetMemberKey())
-	if message == nil {
+	if message == nil || !c.verifyContactMAC(envelope, decryption.Plaintext, message.Author, parties.Peer) {
 		return false
 	}
 	conversation, err := c.newContactConversation(message.Author, parties.Peer, request.BucketValue)
@@ -133,6 +137,7 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 		decryption.Sessions = decryption.Sessions.MarkReceiveOnly() // The lost profile may have answered in it.
 	}
 	conversation.Contact.Sessions = conversation.Contact.Sessions.Prepend(decryption.Sessions[0])
+	conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = false, true
 	c.insertName(conversation, message, message.Content.Name)
 	c.saveConversation(conversation)
 	if conversation.State == ConversationRequested {
@@ -154,6 +159,9 @@ func (c *Client) acceptContact(conversation *conversationRecord, firstRound uint
 
 // encryptForContact starts a session if there is none to send in. Its prekey is the contact's identity key.
 func (c *Client) encryptForContact(contact *contactRecord, plaintext []byte) (ciphertext []byte) {
+	if contact.AwaitsProof || contact.OwesProof {
+		plaintext = c.appendContactMAC(contact, plaintext)
+	}
 	var err error
 	if !contact.Sessions.CanSend() {
 		contact.Sessions, err = contact.Sessions.Initiate(c.getParties(contact), contact.IdentityKey)
@@ -183,12 +191,16 @@ func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *
 		}
 		return false
 	}
+	if contact.AwaitsProof && !c.verifyContactMAC(envelope, decryption.Plaintext, contact.MemberKey, contact.IdentityKey) {
+		return false
+	}
 	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
 	if err != nil || !c.applyContactPayload(conversation, envelope, payload) {
 		return false
 	}
-	contact.Sessions = decryption.Sessions
+	contact.Sessions, contact.AwaitsProof = decryption.Sessions, false
 	if payload.Sequence > contact.PeerSequence {
+		contact.OwesProof = !ratchet.IsAnswered(envelope.data)
 		contact.Sessions, contact.PeerSequence = contact.Sessions.Promote(decryption.SessionIndex), payload.Sequence
 	}
 	c.saveRecord(conversation)

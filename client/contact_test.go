@@ -99,7 +99,8 @@ func TestDeletedContactCanBeAddedAgain(t *testing.T) {
 
 func TestReadsEqualWrites(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
-	var texts []string
+	texts := []string{bob.sendText(id, "ends the handshake").Text}
+	s.runUntilIdle()
 	for _, test := range []struct{ size, expectedRecordCount int }{{1, 1}, {416, 1}, {425, 2}, {MaxTextSize, 17}} {
 		clear(alice.operationCount)
 		clear(bob.operationCount)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -56,7 +57,7 @@ func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 		payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: &hushpb.GroupRequest{
 			MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue, AuthorKey: authorKey[:], WelcomeKey: joining.WelcomeKey[:],
 		}}
-		envelope, err := header.sealRequest(c.encodePayload(conversation, payload))
+		envelope, err := header.sealRequest(c.appendRequestMACs(c.encodePayload(conversation, payload), deniable.KeyPair{Seed: authorSeed, Public: authorKey}, header, groupID))
 		if err != nil {
 			return Conversation{}, err
 		}
@@ -78,7 +79,7 @@ func (c *Client) receiveGroupRequest(link *linkRecord, envelope *receivedEnvelop
 		return false
 	}
 	message := c.verifyRequest(envelope, payload, request.MemberKey)
-	if message == nil {
+	if message == nil || !c.verifyRequestMACs(envelope, plaintext, link, message.Author, [32]byte(request.AuthorKey)) {
 		return false
 	}
 	conversation := c.conversations[link.GroupID]
@@ -122,14 +123,14 @@ func (c *Client) sendWelcomes(conversation *conversationRecord, round uint64) {
 		}
 		payload := cmp.Or(newOwnGroupNamePayload(conversation), c.newNamePayload())
 		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: welcome}
-		c.enqueueEnvelope(conversation, added.WelcomeRoute, hushpb.Marshal(payload), payload)
+		c.enqueueEnvelope(conversation, added.WelcomeRoute, c.appendWelcomeMAC(hushpb.Marshal(payload), added.Member.MemberKey, added.WelcomeRoute.Key), payload)
 	}
 }
 
 func (c *Client) receiveWelcome(conversation *conversationRecord, envelope *receivedEnvelope) bool {
 	payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope.data)
 	joining, welcome := conversation.Group.Joining, payload.GetGroupWelcome()
-	if len(welcome.GetSnapshotKey()) != len(joining.SnapshotKey) {
+	if len(welcome.GetSnapshotKey()) != len(joining.SnapshotKey) || !c.verifyWelcomeMAC(envelope, joining) {
 		return false
 	}
 	name := c.verifyContent(envelope, payload, joining.AdminKey)

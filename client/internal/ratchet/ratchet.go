@@ -138,6 +138,9 @@ func (s Sessions) Encrypt(plaintext []byte) (updated Sessions, ciphertext []byte
 	return updated, append([]byte{typeNormal}, message.Serialize()...), nil
 }
 
+// IsAnswered reports whether the sender of ciphertext had accepted a message in its session.
+func IsAnswered(ciphertext []byte) bool { return len(ciphertext) > 0 && ciphertext[0] == typeNormal }
+
 // Decryption is the result of Sessions.Decrypt.
 type Decryption struct {
 	Plaintext []byte
@@ -148,7 +151,7 @@ type Decryption struct {
 
 // Decrypt decrypts ciphertext. If it initiates a session with one of preKeys, that becomes the sending session.
 func (s Sessions) Decrypt(parties Parties, preKeys []KeyPair, ciphertext []byte) (Decryption, error) {
-	if len(ciphertext) > 0 && ciphertext[0] == typeNormal {
+	if IsAnswered(ciphertext) {
 		for index := range s {
 			if decryption, err := s.decryptInSession(index, ciphertext[1:]); err == nil {
 				return decryption, nil

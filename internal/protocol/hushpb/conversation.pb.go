@@ -32,6 +32,10 @@ type Payload struct {
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The ID of the quoted message.
 	ReplyTo []byte `protobuf:"bytes,4,opt,name=reply_to,json=replyTo,proto3" json:"reply_to,omitempty"`
+	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
+	AuthorProof []byte `protobuf:"bytes,14,opt,name=author_proof,json=authorProof,proto3" json:"author_proof,omitempty"`
+	// Each is last in the encoding when it is added, and authenticates the preceding bytes to one recipient.
+	PairwiseMacs [][]byte `protobuf:"bytes,15,rep,name=pairwise_macs,json=pairwiseMacs,proto3" json:"pairwise_macs,omitempty"`
 	// Types that are valid to be assigned to Control:
 	//
 	//	*Payload_ContactRequest
@@ -41,6 +45,7 @@ type Payload struct {
 	//	*Payload_GroupChange
 	//	*Payload_GroupLeave
 	//	*Payload_IsRepeatedName
+	//	*Payload_GroupRefusal
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -100,6 +105,20 @@ func (x *Payload) GetSequence() uint64 {
 func (x *Payload) GetReplyTo() []byte {
 	if x != nil {
 		return x.ReplyTo
+	}
+	return nil
+}
+
+func (x *Payload) GetAuthorProof() []byte {
+	if x != nil {
+		return x.AuthorProof
+	}
+	return nil
+}
+
+func (x *Payload) GetPairwiseMacs() [][]byte {
+	if x != nil {
+		return x.PairwiseMacs
 	}
 	return nil
 }
@@ -174,6 +193,15 @@ func (x *Payload) GetIsRepeatedName() bool {
 	return false
 }
 
+func (x *Payload) GetGroupRefusal() bool {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_GroupRefusal); ok {
+			return x.GroupRefusal
+		}
+	}
+	return false
+}
+
 type isPayload_Control interface {
 	isPayload_Control()
 }
@@ -209,6 +237,11 @@ type Payload_IsRepeatedName struct {
 	IsRepeatedName bool `protobuf:"varint,11,opt,name=is_repeated_name,json=isRepeatedName,proto3,oneof"`
 }
 
+type Payload_GroupRefusal struct {
+	// The admin tells a requester that it will never be added through this request.
+	GroupRefusal bool `protobuf:"varint,20,opt,name=group_refusal,json=groupRefusal,proto3,oneof"`
+}
+
 func (*Payload_ContactRequest) isPayload_Control() {}
 
 func (*Payload_TimerSeconds) isPayload_Control() {}
@@ -222,6 +255,8 @@ func (*Payload_GroupChange) isPayload_Control() {}
 func (*Payload_GroupLeave) isPayload_Control() {}
 
 func (*Payload_IsRepeatedName) isPayload_Control() {}
+
+func (*Payload_GroupRefusal) isPayload_Control() {}
 
 // ContactRequest is written to a contact link's channel.
 type ContactRequest struct {
@@ -572,12 +607,14 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xea\x03\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xd9\x04\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x19\n" +
-	"\breply_to\x18\x04 \x01(\fR\areplyTo\x12B\n" +
+	"\breply_to\x18\x04 \x01(\fR\areplyTo\x12!\n" +
+	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
+	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
 	"\rtimer_seconds\x18\x06 \x01(\rH\x00R\ftimerSeconds\x12<\n" +
 	"\rgroup_request\x18\a \x01(\v2\x15.hush.v1.GroupRequestH\x00R\fgroupRequest\x12<\n" +
@@ -586,7 +623,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\vgroup_leave\x18\n" +
 	" \x01(\bH\x00R\n" +
 	"groupLeave\x12*\n" +
-	"\x10is_repeated_name\x18\v \x01(\bH\x00R\x0eisRepeatedNameB\t\n" +
+	"\x10is_repeated_name\x18\v \x01(\bH\x00R\x0eisRepeatedName\x12%\n" +
+	"\rgroup_refusal\x18\x14 \x01(\bH\x00R\fgroupRefusalB\t\n" +
 	"\acontrol\"s\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
@@ -664,6 +702,7 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_GroupChange)(nil),
 		(*Payload_GroupLeave)(nil),
 		(*Payload_IsRepeatedName)(nil),
+		(*Payload_GroupRefusal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

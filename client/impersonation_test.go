@@ -1,0 +1,90 @@
+package client
+
+import (
+	"crypto/subtle"
+	"testing"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// claimMemberKey makes impostor claim the member key of victim. Hop 3 changes the sender binding of each of its trailers to match.
+func (s *simulation) claimMemberKey(impostor, victim *member) {
+	accountKey := impostor.profile.MemberKey
+	impostor.profile.MemberKey = victim.profile.MemberKey
+	impostor.buildTrailer = func(slot session.Slot) []byte {
+		masks := slot.Seed.DeriveMaskSeeds(s.round)
+		tag := s.chain.SignTag(impostor.getPrivateKey(), s.round, slot.Seed.ComputeTag(s.round, slot.Content))
+		return s.chain.RunHops(tag, masks, func(position int, trailer []byte) {
+			if position != 3 {
+				return
+			}
+			binding := trailer[len(trailer)-franking.SenderBindingSize:]
+			for _, memberKey := range [][32]byte{accountKey, victim.profile.MemberKey} {
+				mac := symmetric.ComputeMAC(masks[0][:], []byte("hush/v1/sender-binding\x00"), memberKey[:])
+				subtle.XORBytes(binding, binding, mac[:len(binding)])
+			}
+		})
+	}
+}
+
+func (m *member) countRequests() int { return len(testutil.RequireValue(m.ListRequests())) }
+
+func TestHopAndAccountCannotForgeARequest(t *testing.T) {
+	// The control is a profile that accepts unauthenticated records, as it does those from before its upgrade.
+	for firstProofRound, expectedCount := range map[uint64]int{1: 0, 1000: 2} {
+		s := newSimulation(t)
+		admin, victim, impostor := s.addMember("Admin"), s.addMember("Victim"), s.addMember("Victim")
+		groupID := s.createGroup(admin, victim)
+		admin.profile.FirstProofRound = firstProofRound
+		s.claimMemberKey(impostor, victim)
+		testutil.RequireValue(impostor.AddContact(testutil.RequireValue(admin.CreateLink(LinkOptions{})).Code, "", "threat"))
+		testutil.RequireValue(impostor.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: groupID})).Code, "", "new laptop"))
+		s.runUntilIdle()
+		expectEqual(t, "request count", admin.countRequests(), expectedCount)
+	}
+}
+
+func TestHopAndAccountCannotAnswerFromAForgedLink(t *testing.T) {
+	s := newSimulation(t)
+	reader, victim, impostor := s.addMember("Reader"), s.addMember("Victim"), s.addMember("Victim")
+	s.claimMemberKey(impostor, victim)
+	impostor.profile.FirstProofRound = 1000 // The impostor cannot verify the requests, and accepts them anyway.
+	groupID := testutil.RequireValue(impostor.CreateGroup("threat")).ID
+	contact := testutil.RequireValue(reader.AddContact(testutil.RequireValue(impostor.CreateLink(LinkOptions{})).Code, "", ""))
+	testutil.RequireValue(reader.JoinGroup(testutil.RequireValue(impostor.CreateLink(LinkOptions{GroupID: groupID})).Code, "", ""))
+	s.runUntilIdle()
+	expectEqual(t, "request count", impostor.countRequests(), 2)
+	s.acceptRequests(impostor)
+	text := impostor.sendText(contact.ID, "threat")
+	s.runUntilIdle()
+	expectEqual(t, "state of the forged text", impostor.getState(text), MessageDelivered)
+	for _, id := range []string{contact.ID, groupID} {
+		s.expectTexts(reader, id)
+		expectEqual(t, "display name", reader.findConversation(id).DisplayName, "")
+		expectEqual(t, "state", reader.findConversation(id).State, ConversationPending)
+	}
+}
+
+func TestContactsStopSendingMACsOnceAuthenticated(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	bob.sendText(id, "answer")
+	s.runUntilIdle()
+	for _, m := range []*member{alice, bob} {
+		contact := m.conversations[parseIdentifier(id)].Contact
+		expectEqual(t, "AwaitsProof or OwesProof", contact.AwaitsProof || contact.OwesProof, false)
+	}
+}
+
+func TestOpeningAnEarlierProfileRequiresProofsFromThenOn(t *testing.T) {
+	s := newSimulation(t)
+	m := s.addMember("Member")
+	testutil.PanicOnError(m.runTransaction(func() error { m.profile.FirstProofRound = 0; m.saveRecord(&m.profile); return nil }))
+	s.restartMember(m)
+	upgradeRound := s.round
+	s.runRounds(10)
+	s.restartMember(m)
+	expectEqual(t, "FirstProofRound", m.profile.FirstProofRound, upgradeRound+1)
+}
