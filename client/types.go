@@ -80,6 +80,8 @@ type Conversation struct {
 	// Messages disappear only while OwnTimerSeconds and PeerTimerSeconds are equal and not 0.
 	OwnTimerSeconds  uint32 `json:"own_timer_seconds,omitempty"`
 	PeerTimerSeconds uint32 `json:"peer_timer_seconds,omitempty"`
+	// TimerChange is set while the two timers differ: Outgoing if this member changed theirs last, and Incoming if the contact did.
+	TimerChange Direction `json:"timer_change,omitempty"`
 
 	MemberCount        int  `json:"member_count,omitempty"`
 	IsAdmin            bool `json:"is_admin,omitempty"`

@@ -45,6 +45,7 @@ type Payload struct {
 	//	*Payload_GroupChange
 	//	*Payload_GroupLeave
 	//	*Payload_IsRepeatedName
+	//	*Payload_ContactState
 	//	*Payload_GroupRefusal
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
@@ -193,6 +194,15 @@ func (x *Payload) GetIsRepeatedName() bool {
 	return false
 }
 
+func (x *Payload) GetContactState() *ContactState {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_ContactState); ok {
+			return x.ContactState
+		}
+	}
+	return nil
+}
+
 func (x *Payload) GetGroupRefusal() bool {
 	if x != nil {
 		if x, ok := x.Control.(*Payload_GroupRefusal); ok {
@@ -211,7 +221,7 @@ type Payload_ContactRequest struct {
 }
 
 type Payload_TimerSeconds struct {
-	// The disappearing-message timer that the author agrees to. 0 is none.
+	// Without content, the disappearing-message timer that the author agrees to. With a text, that text's timer. 0 is none.
 	TimerSeconds uint32 `protobuf:"varint,6,opt,name=timer_seconds,json=timerSeconds,proto3,oneof"`
 }
 
@@ -237,6 +247,10 @@ type Payload_IsRepeatedName struct {
 	IsRepeatedName bool `protobuf:"varint,11,opt,name=is_repeated_name,json=isRepeatedName,proto3,oneof"`
 }
 
+type Payload_ContactState struct {
+	ContactState *ContactState `protobuf:"bytes,30,opt,name=contact_state,json=contactState,proto3,oneof"`
+}
+
 type Payload_GroupRefusal struct {
 	// The admin tells a requester that it will never be added through this request.
 	GroupRefusal bool `protobuf:"varint,20,opt,name=group_refusal,json=groupRefusal,proto3,oneof"`
@@ -256,6 +270,8 @@ func (*Payload_GroupLeave) isPayload_Control() {}
 
 func (*Payload_IsRepeatedName) isPayload_Control() {}
 
+func (*Payload_ContactState) isPayload_Control() {}
+
 func (*Payload_GroupRefusal) isPayload_Control() {}
 
 // ContactRequest is written to a contact link's channel.
@@ -264,7 +280,9 @@ type ContactRequest struct {
 	MemberKey   []byte                 `protobuf:"bytes,1,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
 	BucketValue uint32                 `protobuf:"fixed32,2,opt,name=bucket_value,json=bucketValue,proto3" json:"bucket_value,omitempty"`
 	// The author wrote nothing in the conversation before this round.
-	FirstRound    uint64 `protobuf:"varint,3,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	FirstRound uint64 `protobuf:"varint,3,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	// The timer that the author agrees to, if the two were contacts before.
+	TimerSeconds  uint32 `protobuf:"varint,4,opt,name=timer_seconds,json=timerSeconds,proto3" json:"timer_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +338,85 @@ func (x *ContactRequest) GetFirstRound() uint64 {
 	return 0
 }
 
+func (x *ContactRequest) GetTimerSeconds() uint32 {
+	if x != nil {
+		return x.TimerSeconds
+	}
+	return 0
+}
+
+// ContactState repeats what a contact may have missed. Its content is the author's display name, if the author has accepted the contact.
+type ContactState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The timer that the author has agreed to since timer_round.
+	TimerSeconds uint32 `protobuf:"varint,1,opt,name=timer_seconds,json=timerSeconds,proto3" json:"timer_seconds,omitempty"`
+	TimerRound   uint64 `protobuf:"varint,2,opt,name=timer_round,json=timerRound,proto3" json:"timer_round,omitempty"`
+	// The first_round of the author's ContactRequest, or 0.
+	FirstRound uint64 `protobuf:"varint,3,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	// The author asks for the contact's ContactState.
+	IsReplyRequested bool `protobuf:"varint,4,opt,name=is_reply_requested,json=isReplyRequested,proto3" json:"is_reply_requested,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ContactState) Reset() {
+	*x = ContactState{}
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContactState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContactState) ProtoMessage() {}
+
+func (x *ContactState) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContactState.ProtoReflect.Descriptor instead.
+func (*ContactState) Descriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ContactState) GetTimerSeconds() uint32 {
+	if x != nil {
+		return x.TimerSeconds
+	}
+	return 0
+}
+
+func (x *ContactState) GetTimerRound() uint64 {
+	if x != nil {
+		return x.TimerRound
+	}
+	return 0
+}
+
+func (x *ContactState) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *ContactState) GetIsReplyRequested() bool {
+	if x != nil {
+		return x.IsReplyRequested
+	}
+	return false
+}
+
 // GroupRequest is written to a group link's channel.
 type GroupRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -334,7 +431,7 @@ type GroupRequest struct {
 
 func (x *GroupRequest) Reset() {
 	*x = GroupRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +443,7 @@ func (x *GroupRequest) String() string {
 func (*GroupRequest) ProtoMessage() {}
 
 func (x *GroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +456,7 @@ func (x *GroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
 func (*GroupRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupRequest) GetMemberKey() []byte {
@@ -404,7 +501,7 @@ type GroupWelcome struct {
 
 func (x *GroupWelcome) Reset() {
 	*x = GroupWelcome{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +513,7 @@ func (x *GroupWelcome) String() string {
 func (*GroupWelcome) ProtoMessage() {}
 
 func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +526,7 @@ func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupWelcome.ProtoReflect.Descriptor instead.
 func (*GroupWelcome) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupWelcome) GetSnapshotKey() []byte {
@@ -460,7 +557,7 @@ type GroupSnapshot struct {
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +569,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +582,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupSnapshot) GetVersion() uint64 {
@@ -533,7 +630,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +642,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +655,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupChange) GetBaseVersion() uint64 {
@@ -607,7 +704,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xd9\x04\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x97\x05\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -623,15 +720,24 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\vgroup_leave\x18\n" +
 	" \x01(\bH\x00R\n" +
 	"groupLeave\x12*\n" +
-	"\x10is_repeated_name\x18\v \x01(\bH\x00R\x0eisRepeatedName\x12%\n" +
+	"\x10is_repeated_name\x18\v \x01(\bH\x00R\x0eisRepeatedName\x12<\n" +
+	"\rcontact_state\x18\x1e \x01(\v2\x15.hush.v1.ContactStateH\x00R\fcontactState\x12%\n" +
 	"\rgroup_refusal\x18\x14 \x01(\bH\x00R\fgroupRefusalB\t\n" +
-	"\acontrol\"s\n" +
+	"\acontrol\"\x98\x01\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
 	"\fbucket_value\x18\x02 \x01(\aR\vbucketValue\x12\x1f\n" +
 	"\vfirst_round\x18\x03 \x01(\x04R\n" +
-	"firstRound\"\x90\x01\n" +
+	"firstRound\x12#\n" +
+	"\rtimer_seconds\x18\x04 \x01(\rR\ftimerSeconds\"\xa3\x01\n" +
+	"\fContactState\x12#\n" +
+	"\rtimer_seconds\x18\x01 \x01(\rR\ftimerSeconds\x12\x1f\n" +
+	"\vtimer_round\x18\x02 \x01(\x04R\n" +
+	"timerRound\x12\x1f\n" +
+	"\vfirst_round\x18\x03 \x01(\x04R\n" +
+	"firstRound\x12,\n" +
+	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\"\x90\x01\n" +
 	"\fGroupRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
@@ -668,25 +774,27 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 	return file_hush_v1_conversation_proto_rawDescData
 }
 
-var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_hush_v1_conversation_proto_goTypes = []any{
 	(*Payload)(nil),        // 0: hush.v1.Payload
 	(*ContactRequest)(nil), // 1: hush.v1.ContactRequest
-	(*GroupRequest)(nil),   // 2: hush.v1.GroupRequest
-	(*GroupWelcome)(nil),   // 3: hush.v1.GroupWelcome
-	(*GroupSnapshot)(nil),  // 4: hush.v1.GroupSnapshot
-	(*GroupChange)(nil),    // 5: hush.v1.GroupChange
+	(*ContactState)(nil),   // 2: hush.v1.ContactState
+	(*GroupRequest)(nil),   // 3: hush.v1.GroupRequest
+	(*GroupWelcome)(nil),   // 4: hush.v1.GroupWelcome
+	(*GroupSnapshot)(nil),  // 5: hush.v1.GroupSnapshot
+	(*GroupChange)(nil),    // 6: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
 	1, // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
-	2, // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
-	3, // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	5, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
+	4, // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
+	6, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	2, // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_conversation_proto_init() }
@@ -702,6 +810,7 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_GroupChange)(nil),
 		(*Payload_GroupLeave)(nil),
 		(*Payload_IsRepeatedName)(nil),
+		(*Payload_ContactState)(nil),
 		(*Payload_GroupRefusal)(nil),
 	}
 	type x struct{}
@@ -710,7 +819,7 @@ func file_hush_v1_conversation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
