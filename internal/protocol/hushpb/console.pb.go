@@ -684,7 +684,8 @@ type ListCasesRequest struct {
 	Sender  *string   `protobuf:"bytes,2,opt,name=sender,proto3,oneof" json:"sender,omitempty"`
 	State   CaseState `protobuf:"varint,3,opt,name=state,proto3,enum=hush.v1.CaseState" json:"state,omitempty"`
 	Overdue bool      `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// Part of the text or name, or a prefix of the case ID or fingerprint, in any letter case.
+	// Part of the text or name, or a prefix of the case ID or fingerprint, ignoring letter case and
+	// accents. A whole case ID, or a member's whole fingerprint, is not looked for in text.
 	Query         string `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -859,8 +860,12 @@ type CaseDetail struct {
 	// The encoded report.
 	Report   []byte          `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	Standing *MemberStanding `protobuf:"bytes,4,opt,name=standing,proto3" json:"standing,omitempty"`
-	// Oldest first.
-	History       []*AuditEntry `protobuf:"bytes,5,rep,name=history,proto3" json:"history,omitempty"`
+	// The actions on this case, and the sender's newest 100 other sanctions and reinstatements. Oldest first.
+	History []*AuditEntry `protobuf:"bytes,5,rep,name=history,proto3" json:"history,omitempty"`
+	// The invite that admitted the sender. The record is deleted one report window after the invite expires.
+	Invite *Invite `protobuf:"bytes,6,opt,name=invite,proto3" json:"invite,omitempty"`
+	// Only a senior moderator can act on the sender without an open case.
+	SeniorRuling  bool `protobuf:"varint,7,opt,name=senior_ruling,json=seniorRuling,proto3" json:"senior_ruling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -930,6 +935,204 @@ func (x *CaseDetail) GetHistory() []*AuditEntry {
 	return nil
 }
 
+func (x *CaseDetail) GetInvite() *Invite {
+	if x != nil {
+		return x.Invite
+	}
+	return nil
+}
+
+func (x *CaseDetail) GetSeniorRuling() bool {
+	if x != nil {
+		return x.SeniorRuling
+	}
+	return false
+}
+
+type ListSuspendedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// The start of a fingerprint.
+	MemberPrefix  string `protobuf:"bytes,2,opt,name=member_prefix,json=memberPrefix,proto3" json:"member_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSuspendedRequest) Reset() {
+	*x = ListSuspendedRequest{}
+	mi := &file_hush_v1_console_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSuspendedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSuspendedRequest) ProtoMessage() {}
+
+func (x *ListSuspendedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSuspendedRequest.ProtoReflect.Descriptor instead.
+func (*ListSuspendedRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListSuspendedRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListSuspendedRequest) GetMemberPrefix() string {
+	if x != nil {
+		return x.MemberPrefix
+	}
+	return ""
+}
+
+type SuspendedMember struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A fingerprint.
+	Member   string          `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Standing *MemberStanding `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"`
+	// The newest suspension. Absent if a rollback has lost it.
+	Suspension *AuditEntry `protobuf:"bytes,3,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// As in CaseDetail.
+	Invite        *Invite `protobuf:"bytes,4,opt,name=invite,proto3" json:"invite,omitempty"`
+	SeniorRuling  bool    `protobuf:"varint,5,opt,name=senior_ruling,json=seniorRuling,proto3" json:"senior_ruling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspendedMember) Reset() {
+	*x = SuspendedMember{}
+	mi := &file_hush_v1_console_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendedMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendedMember) ProtoMessage() {}
+
+func (x *SuspendedMember) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendedMember.ProtoReflect.Descriptor instead.
+func (*SuspendedMember) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SuspendedMember) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *SuspendedMember) GetStanding() *MemberStanding {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *SuspendedMember) GetSuspension() *AuditEntry {
+	if x != nil {
+		return x.Suspension
+	}
+	return nil
+}
+
+func (x *SuspendedMember) GetInvite() *Invite {
+	if x != nil {
+		return x.Invite
+	}
+	return nil
+}
+
+func (x *SuspendedMember) GetSeniorRuling() bool {
+	if x != nil {
+		return x.SeniorRuling
+	}
+	return false
+}
+
+type ListSuspendedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []*SuspendedMember     `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	NextPageToken []byte                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSuspendedResponse) Reset() {
+	*x = ListSuspendedResponse{}
+	mi := &file_hush_v1_console_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSuspendedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSuspendedResponse) ProtoMessage() {}
+
+func (x *ListSuspendedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSuspendedResponse.ProtoReflect.Descriptor instead.
+func (*ListSuspendedResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListSuspendedResponse) GetMembers() []*SuspendedMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ListSuspendedResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
 // TakeActionRequest sets case_ids (dismiss, warn, suspend, escalate) or member (warn, suspend, reinstate).
 type TakeActionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -946,7 +1149,7 @@ type TakeActionRequest struct {
 
 func (x *TakeActionRequest) Reset() {
 	*x = TakeActionRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[11]
+	mi := &file_hush_v1_console_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1161,7 @@ func (x *TakeActionRequest) String() string {
 func (*TakeActionRequest) ProtoMessage() {}
 
 func (x *TakeActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[11]
+	mi := &file_hush_v1_console_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1174,7 @@ func (x *TakeActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeActionRequest.ProtoReflect.Descriptor instead.
 func (*TakeActionRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TakeActionRequest) GetAction() Action {
@@ -1013,15 +1216,17 @@ type AuditEntry struct {
 	// A case ID, an invite ID or a moderator's name.
 	Target string `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
 	// The fingerprint of the member concerned.
-	Member        string `protobuf:"bytes,6,opt,name=member,proto3" json:"member,omitempty"`
-	Note          string `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
+	Member string `protobuf:"bytes,6,opt,name=member,proto3" json:"member,omitempty"`
+	Note   string `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
+	// Whether the moderator was senior. Entries of version 1 do not record it.
+	Senior        bool `protobuf:"varint,8,opt,name=senior,proto3" json:"senior,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_hush_v1_console_proto_msgTypes[12]
+	mi := &file_hush_v1_console_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1238,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[12]
+	mi := &file_hush_v1_console_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1251,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditEntry) GetSequence() uint64 {
@@ -1098,6 +1303,13 @@ func (x *AuditEntry) GetNote() string {
 	return ""
 }
 
+func (x *AuditEntry) GetSenior() bool {
+	if x != nil {
+		return x.Senior
+	}
+	return false
+}
+
 type ListAuditResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*AuditEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -1108,7 +1320,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[13]
+	mi := &file_hush_v1_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1332,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[13]
+	mi := &file_hush_v1_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1345,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListAuditResponse) GetEntries() []*AuditEntry {
@@ -1162,7 +1374,7 @@ type GetIntakeChartRequest struct {
 
 func (x *GetIntakeChartRequest) Reset() {
 	*x = GetIntakeChartRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[14]
+	mi := &file_hush_v1_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1386,7 @@ func (x *GetIntakeChartRequest) String() string {
 func (*GetIntakeChartRequest) ProtoMessage() {}
 
 func (x *GetIntakeChartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[14]
+	mi := &file_hush_v1_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1399,7 @@ func (x *GetIntakeChartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIntakeChartRequest.ProtoReflect.Descriptor instead.
 func (*GetIntakeChartRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetIntakeChartRequest) GetIntervalMinutes() uint32 {
@@ -1213,7 +1425,7 @@ type IntakeChart struct {
 
 func (x *IntakeChart) Reset() {
 	*x = IntakeChart{}
-	mi := &file_hush_v1_console_proto_msgTypes[15]
+	mi := &file_hush_v1_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1437,7 @@ func (x *IntakeChart) String() string {
 func (*IntakeChart) ProtoMessage() {}
 
 func (x *IntakeChart) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[15]
+	mi := &file_hush_v1_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1450,7 @@ func (x *IntakeChart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeChart.ProtoReflect.Descriptor instead.
 func (*IntakeChart) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{15}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IntakeChart) GetIntervals() []*IntakeInterval {
@@ -1259,7 +1471,7 @@ type IntakeInterval struct {
 
 func (x *IntakeInterval) Reset() {
 	*x = IntakeInterval{}
-	mi := &file_hush_v1_console_proto_msgTypes[16]
+	mi := &file_hush_v1_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1483,7 @@ func (x *IntakeInterval) String() string {
 func (*IntakeInterval) ProtoMessage() {}
 
 func (x *IntakeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[16]
+	mi := &file_hush_v1_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1496,7 @@ func (x *IntakeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeInterval.ProtoReflect.Descriptor instead.
 func (*IntakeInterval) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{16}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IntakeInterval) GetStartUnixMs() uint64 {
@@ -1310,7 +1522,7 @@ type VerifyReportRequest struct {
 
 func (x *VerifyReportRequest) Reset() {
 	*x = VerifyReportRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[17]
+	mi := &file_hush_v1_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1534,7 @@ func (x *VerifyReportRequest) String() string {
 func (*VerifyReportRequest) ProtoMessage() {}
 
 func (x *VerifyReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[17]
+	mi := &file_hush_v1_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1547,7 @@ func (x *VerifyReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReportRequest.ProtoReflect.Descriptor instead.
 func (*VerifyReportRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{17}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyReportRequest) GetReport() []byte {
@@ -1357,7 +1569,7 @@ type VerifyReportResponse struct {
 
 func (x *VerifyReportResponse) Reset() {
 	*x = VerifyReportResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[18]
+	mi := &file_hush_v1_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1581,7 @@ func (x *VerifyReportResponse) String() string {
 func (*VerifyReportResponse) ProtoMessage() {}
 
 func (x *VerifyReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[18]
+	mi := &file_hush_v1_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1594,7 @@ func (x *VerifyReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReportResponse.ProtoReflect.Descriptor instead.
 func (*VerifyReportResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{18}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyReportResponse) GetVerdict() uint32 {
@@ -1422,7 +1634,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_hush_v1_console_proto_msgTypes[19]
+	mi := &file_hush_v1_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1646,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[19]
+	mi := &file_hush_v1_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1659,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{19}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Invite) GetId() string {
@@ -1520,7 +1732,7 @@ type CreateInviteRequest struct {
 
 func (x *CreateInviteRequest) Reset() {
 	*x = CreateInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[20]
+	mi := &file_hush_v1_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1744,7 @@ func (x *CreateInviteRequest) String() string {
 func (*CreateInviteRequest) ProtoMessage() {}
 
 func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[20]
+	mi := &file_hush_v1_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1757,7 @@ func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteRequest.ProtoReflect.Descriptor instead.
 func (*CreateInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{20}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateInviteRequest) GetLabel() string {
@@ -1580,7 +1792,7 @@ type CreateInviteResponse struct {
 
 func (x *CreateInviteResponse) Reset() {
 	*x = CreateInviteResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[21]
+	mi := &file_hush_v1_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1804,7 @@ func (x *CreateInviteResponse) String() string {
 func (*CreateInviteResponse) ProtoMessage() {}
 
 func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[21]
+	mi := &file_hush_v1_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1817,7 @@ func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteResponse.ProtoReflect.Descriptor instead.
 func (*CreateInviteResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{21}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateInviteResponse) GetInvite() *Invite {
@@ -1631,7 +1843,7 @@ type RevokeInviteRequest struct {
 
 func (x *RevokeInviteRequest) Reset() {
 	*x = RevokeInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[22]
+	mi := &file_hush_v1_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1855,7 @@ func (x *RevokeInviteRequest) String() string {
 func (*RevokeInviteRequest) ProtoMessage() {}
 
 func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[22]
+	mi := &file_hush_v1_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1868,7 @@ func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeInviteRequest.ProtoReflect.Descriptor instead.
 func (*RevokeInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{22}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokeInviteRequest) GetId() string {
@@ -1664,6 +1876,77 @@ func (x *RevokeInviteRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+type ListInvitesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Page.
+	Size  uint32 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Token []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Part of the label or creator, or a prefix of the ID, ignoring letter case and accents.
+	Query string `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	// Omits the invites that are revoked, expired or used up.
+	Active        bool `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListInvitesRequest) Reset() {
+	*x = ListInvitesRequest{}
+	mi := &file_hush_v1_console_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListInvitesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListInvitesRequest) ProtoMessage() {}
+
+func (x *ListInvitesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListInvitesRequest.ProtoReflect.Descriptor instead.
+func (*ListInvitesRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListInvitesRequest) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ListInvitesRequest) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *ListInvitesRequest) GetQuery() string {
+	if x != nil {
+		return x.Query
+	}
+	return ""
+}
+
+func (x *ListInvitesRequest) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
 }
 
 type ListInvitesResponse struct {
@@ -1676,7 +1959,7 @@ type ListInvitesResponse struct {
 
 func (x *ListInvitesResponse) Reset() {
 	*x = ListInvitesResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[23]
+	mi := &file_hush_v1_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1971,7 @@ func (x *ListInvitesResponse) String() string {
 func (*ListInvitesResponse) ProtoMessage() {}
 
 func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[23]
+	mi := &file_hush_v1_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1984,7 @@ func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvitesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvitesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{23}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListInvitesResponse) GetInvites() []*Invite {
@@ -1731,7 +2014,7 @@ type Moderator struct {
 
 func (x *Moderator) Reset() {
 	*x = Moderator{}
-	mi := &file_hush_v1_console_proto_msgTypes[24]
+	mi := &file_hush_v1_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +2026,7 @@ func (x *Moderator) String() string {
 func (*Moderator) ProtoMessage() {}
 
 func (x *Moderator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[24]
+	mi := &file_hush_v1_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +2039,7 @@ func (x *Moderator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moderator.ProtoReflect.Descriptor instead.
 func (*Moderator) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{24}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Moderator) GetName() string {
@@ -1790,7 +2073,7 @@ type AddModeratorResponse struct {
 
 func (x *AddModeratorResponse) Reset() {
 	*x = AddModeratorResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[25]
+	mi := &file_hush_v1_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +2085,7 @@ func (x *AddModeratorResponse) String() string {
 func (*AddModeratorResponse) ProtoMessage() {}
 
 func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[25]
+	mi := &file_hush_v1_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +2098,7 @@ func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddModeratorResponse.ProtoReflect.Descriptor instead.
 func (*AddModeratorResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{25}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddModeratorResponse) GetCredential() string {
@@ -1834,7 +2117,7 @@ type RevokeModeratorRequest struct {
 
 func (x *RevokeModeratorRequest) Reset() {
 	*x = RevokeModeratorRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[26]
+	mi := &file_hush_v1_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2129,7 @@ func (x *RevokeModeratorRequest) String() string {
 func (*RevokeModeratorRequest) ProtoMessage() {}
 
 func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[26]
+	mi := &file_hush_v1_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2142,7 @@ func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeModeratorRequest.ProtoReflect.Descriptor instead.
 func (*RevokeModeratorRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{26}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeModeratorRequest) GetName() string {
@@ -1878,7 +2161,7 @@ type ListModeratorsResponse struct {
 
 func (x *ListModeratorsResponse) Reset() {
 	*x = ListModeratorsResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[27]
+	mi := &file_hush_v1_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2173,7 @@ func (x *ListModeratorsResponse) String() string {
 func (*ListModeratorsResponse) ProtoMessage() {}
 
 func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[27]
+	mi := &file_hush_v1_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2186,7 @@ func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModeratorsResponse.ProtoReflect.Descriptor instead.
 func (*ListModeratorsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{27}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListModeratorsResponse) GetModerators() []*Moderator {
@@ -1922,7 +2205,7 @@ type KeyBackup struct {
 
 func (x *KeyBackup) Reset() {
 	*x = KeyBackup{}
-	mi := &file_hush_v1_console_proto_msgTypes[28]
+	mi := &file_hush_v1_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2217,7 @@ func (x *KeyBackup) String() string {
 func (*KeyBackup) ProtoMessage() {}
 
 func (x *KeyBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[28]
+	mi := &file_hush_v1_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2230,7 @@ func (x *KeyBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBackup.ProtoReflect.Descriptor instead.
 func (*KeyBackup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{28}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyBackup) GetCode() string {
@@ -2020,19 +2303,35 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x05cases\x18\x01 \x03(\v2\r.hush.v1.CaseR\x05cases\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\" \n" +
 	"\x0eGetCaseRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xe5\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xb3\x02\n" +
 	"\n" +
 	"CaseDetail\x12!\n" +
 	"\x04case\x18\x01 \x01(\v2\r.hush.v1.CaseR\x04case\x128\n" +
 	"\vcommitments\x18\x02 \x03(\v2\x16.hush.v1.HopCommitmentR\vcommitments\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x123\n" +
 	"\bstanding\x18\x04 \x01(\v2\x17.hush.v1.MemberStandingR\bstanding\x12-\n" +
-	"\ahistory\x18\x05 \x03(\v2\x13.hush.v1.AuditEntryR\ahistory\"\x83\x01\n" +
+	"\ahistory\x18\x05 \x03(\v2\x13.hush.v1.AuditEntryR\ahistory\x12'\n" +
+	"\x06invite\x18\x06 \x01(\v2\x0f.hush.v1.InviteR\x06invite\x12#\n" +
+	"\rsenior_ruling\x18\a \x01(\bR\fseniorRuling\"^\n" +
+	"\x14ListSuspendedRequest\x12!\n" +
+	"\x04page\x18\x01 \x01(\v2\r.hush.v1.PageR\x04page\x12#\n" +
+	"\rmember_prefix\x18\x02 \x01(\tR\fmemberPrefix\"\xe1\x01\n" +
+	"\x0fSuspendedMember\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x123\n" +
+	"\bstanding\x18\x02 \x01(\v2\x17.hush.v1.MemberStandingR\bstanding\x123\n" +
+	"\n" +
+	"suspension\x18\x03 \x01(\v2\x13.hush.v1.AuditEntryR\n" +
+	"suspension\x12'\n" +
+	"\x06invite\x18\x04 \x01(\v2\x0f.hush.v1.InviteR\x06invite\x12#\n" +
+	"\rsenior_ruling\x18\x05 \x01(\bR\fseniorRuling\"s\n" +
+	"\x15ListSuspendedResponse\x122\n" +
+	"\amembers\x18\x01 \x03(\v2\x18.hush.v1.SuspendedMemberR\amembers\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x83\x01\n" +
 	"\x11TakeActionRequest\x12'\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x0f.hush.v1.ActionR\x06action\x12\x19\n" +
 	"\bcase_ids\x18\x02 \x03(\tR\acaseIds\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\tR\x06member\x12\x12\n" +
-	"\x04note\x18\x04 \x01(\tR\x04note\"\xbb\x01\n" +
+	"\x04note\x18\x04 \x01(\tR\x04note\"\xd3\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -2041,7 +2340,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x06action\x18\x04 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x05 \x01(\tR\x06target\x12\x16\n" +
 	"\x06member\x18\x06 \x01(\tR\x06member\x12\x12\n" +
-	"\x04note\x18\a \x01(\tR\x04note\"j\n" +
+	"\x04note\x18\a \x01(\tR\x04note\x12\x16\n" +
+	"\x06senior\x18\b \x01(\bR\x06senior\"j\n" +
 	"\x11ListAuditResponse\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.hush.v1.AuditEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"i\n" +
@@ -2076,7 +2376,12 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x06invite\x18\x01 \x01(\v2\x0f.hush.v1.InviteR\x06invite\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\"%\n" +
 	"\x13RevokeInviteRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"h\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"l\n" +
+	"\x12ListInvitesRequest\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\x12\x14\n" +
+	"\x05query\x18\x03 \x01(\tR\x05query\x12\x16\n" +
+	"\x06active\x18\x04 \x01(\bR\x06active\"h\n" +
 	"\x13ListInvitesResponse\x12)\n" +
 	"\ainvites\x18\x01 \x03(\v2\x0f.hush.v1.InviteR\ainvites\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"O\n" +
@@ -2107,7 +2412,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\vACTION_WARN\x10\x02\x12\x12\n" +
 	"\x0eACTION_SUSPEND\x10\x03\x12\x14\n" +
 	"\x10ACTION_REINSTATE\x10\x04\x12\x13\n" +
-	"\x0fACTION_ESCALATE\x10\x052\xb3\b\n" +
+	"\x0fACTION_ESCALATE\x10\x052\x91\t\n" +
 	"\x11ModerationConsole\x12=\n" +
 	"\n" +
 	"GetSummary\x12\x16.google.protobuf.Empty\x1a\x17.hush.v1.ConsoleSummary\x126\n" +
@@ -2115,13 +2420,14 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\tListCases\x12\x19.hush.v1.ListCasesRequest\x1a\x1a.hush.v1.ListCasesResponse\x127\n" +
 	"\aGetCase\x12\x17.hush.v1.GetCaseRequest\x1a\x13.hush.v1.CaseDetail\x12@\n" +
 	"\n" +
-	"TakeAction\x12\x1a.hush.v1.TakeActionRequest\x1a\x16.google.protobuf.Empty\x126\n" +
+	"TakeAction\x12\x1a.hush.v1.TakeActionRequest\x1a\x16.google.protobuf.Empty\x12N\n" +
+	"\rListSuspended\x12\x1d.hush.v1.ListSuspendedRequest\x1a\x1e.hush.v1.ListSuspendedResponse\x126\n" +
 	"\tListAudit\x12\r.hush.v1.Page\x1a\x1a.hush.v1.ListAuditResponse\x12F\n" +
 	"\x0eGetIntakeChart\x12\x1e.hush.v1.GetIntakeChartRequest\x1a\x14.hush.v1.IntakeChart\x12K\n" +
 	"\fVerifyReport\x12\x1c.hush.v1.VerifyReportRequest\x1a\x1d.hush.v1.VerifyReportResponse\x12K\n" +
 	"\fCreateInvite\x12\x1c.hush.v1.CreateInviteRequest\x1a\x1d.hush.v1.CreateInviteResponse\x12D\n" +
-	"\fRevokeInvite\x12\x1c.hush.v1.RevokeInviteRequest\x1a\x16.google.protobuf.Empty\x12:\n" +
-	"\vListInvites\x12\r.hush.v1.Page\x1a\x1c.hush.v1.ListInvitesResponse\x12A\n" +
+	"\fRevokeInvite\x12\x1c.hush.v1.RevokeInviteRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
+	"\vListInvites\x12\x1b.hush.v1.ListInvitesRequest\x1a\x1c.hush.v1.ListInvitesResponse\x12A\n" +
 	"\fAddModerator\x12\x12.hush.v1.Moderator\x1a\x1d.hush.v1.AddModeratorResponse\x12J\n" +
 	"\x0fRevokeModerator\x12\x1f.hush.v1.RevokeModeratorRequest\x1a\x16.google.protobuf.Empty\x12I\n" +
 	"\x0eListModerators\x12\x16.google.protobuf.Empty\x1a\x1f.hush.v1.ListModeratorsResponse\x128\n" +
@@ -2143,7 +2449,7 @@ func file_hush_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_hush_v1_console_proto_goTypes = []any{
 	(CaseState)(0),                 // 0: hush.v1.CaseState
 	(Action)(0),                    // 1: hush.v1.Action
@@ -2158,86 +2464,98 @@ var file_hush_v1_console_proto_goTypes = []any{
 	(*ListCasesResponse)(nil),      // 10: hush.v1.ListCasesResponse
 	(*GetCaseRequest)(nil),         // 11: hush.v1.GetCaseRequest
 	(*CaseDetail)(nil),             // 12: hush.v1.CaseDetail
-	(*TakeActionRequest)(nil),      // 13: hush.v1.TakeActionRequest
-	(*AuditEntry)(nil),             // 14: hush.v1.AuditEntry
-	(*ListAuditResponse)(nil),      // 15: hush.v1.ListAuditResponse
-	(*GetIntakeChartRequest)(nil),  // 16: hush.v1.GetIntakeChartRequest
-	(*IntakeChart)(nil),            // 17: hush.v1.IntakeChart
-	(*IntakeInterval)(nil),         // 18: hush.v1.IntakeInterval
-	(*VerifyReportRequest)(nil),    // 19: hush.v1.VerifyReportRequest
-	(*VerifyReportResponse)(nil),   // 20: hush.v1.VerifyReportResponse
-	(*Invite)(nil),                 // 21: hush.v1.Invite
-	(*CreateInviteRequest)(nil),    // 22: hush.v1.CreateInviteRequest
-	(*CreateInviteResponse)(nil),   // 23: hush.v1.CreateInviteResponse
-	(*RevokeInviteRequest)(nil),    // 24: hush.v1.RevokeInviteRequest
-	(*ListInvitesResponse)(nil),    // 25: hush.v1.ListInvitesResponse
-	(*Moderator)(nil),              // 26: hush.v1.Moderator
-	(*AddModeratorResponse)(nil),   // 27: hush.v1.AddModeratorResponse
-	(*RevokeModeratorRequest)(nil), // 28: hush.v1.RevokeModeratorRequest
-	(*ListModeratorsResponse)(nil), // 29: hush.v1.ListModeratorsResponse
-	(*KeyBackup)(nil),              // 30: hush.v1.KeyBackup
-	(*MemberStanding)(nil),         // 31: hush.v1.MemberStanding
-	(*emptypb.Empty)(nil),          // 32: google.protobuf.Empty
+	(*ListSuspendedRequest)(nil),   // 13: hush.v1.ListSuspendedRequest
+	(*SuspendedMember)(nil),        // 14: hush.v1.SuspendedMember
+	(*ListSuspendedResponse)(nil),  // 15: hush.v1.ListSuspendedResponse
+	(*TakeActionRequest)(nil),      // 16: hush.v1.TakeActionRequest
+	(*AuditEntry)(nil),             // 17: hush.v1.AuditEntry
+	(*ListAuditResponse)(nil),      // 18: hush.v1.ListAuditResponse
+	(*GetIntakeChartRequest)(nil),  // 19: hush.v1.GetIntakeChartRequest
+	(*IntakeChart)(nil),            // 20: hush.v1.IntakeChart
+	(*IntakeInterval)(nil),         // 21: hush.v1.IntakeInterval
+	(*VerifyReportRequest)(nil),    // 22: hush.v1.VerifyReportRequest
+	(*VerifyReportResponse)(nil),   // 23: hush.v1.VerifyReportResponse
+	(*Invite)(nil),                 // 24: hush.v1.Invite
+	(*CreateInviteRequest)(nil),    // 25: hush.v1.CreateInviteRequest
+	(*CreateInviteResponse)(nil),   // 26: hush.v1.CreateInviteResponse
+	(*RevokeInviteRequest)(nil),    // 27: hush.v1.RevokeInviteRequest
+	(*ListInvitesRequest)(nil),     // 28: hush.v1.ListInvitesRequest
+	(*ListInvitesResponse)(nil),    // 29: hush.v1.ListInvitesResponse
+	(*Moderator)(nil),              // 30: hush.v1.Moderator
+	(*AddModeratorResponse)(nil),   // 31: hush.v1.AddModeratorResponse
+	(*RevokeModeratorRequest)(nil), // 32: hush.v1.RevokeModeratorRequest
+	(*ListModeratorsResponse)(nil), // 33: hush.v1.ListModeratorsResponse
+	(*KeyBackup)(nil),              // 34: hush.v1.KeyBackup
+	(*MemberStanding)(nil),         // 35: hush.v1.MemberStanding
+	(*emptypb.Empty)(nil),          // 36: google.protobuf.Empty
 }
 var file_hush_v1_console_proto_depIdxs = []int32{
-	26, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
+	30, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
 	4,  // 1: hush.v1.Case.message:type_name -> hush.v1.ReportedMessage
 	0,  // 2: hush.v1.Case.state:type_name -> hush.v1.CaseState
 	5,  // 3: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
-	31, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
+	35, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
 	7,  // 5: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
 	2,  // 6: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
 	0,  // 7: hush.v1.ListCasesRequest.state:type_name -> hush.v1.CaseState
 	5,  // 8: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
 	5,  // 9: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
 	6,  // 10: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
-	31, // 11: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
-	14, // 12: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
-	1,  // 13: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
-	14, // 14: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
-	18, // 15: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
-	4,  // 16: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
-	6,  // 17: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
-	21, // 18: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
-	21, // 19: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
-	26, // 20: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	32, // 21: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	2,  // 22: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
-	9,  // 23: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	11, // 24: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	13, // 25: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	2,  // 26: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	16, // 27: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	19, // 28: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	22, // 29: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	24, // 30: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	2,  // 31: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.Page
-	26, // 32: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	28, // 33: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	32, // 34: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	32, // 35: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	30, // 36: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 37: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	8,  // 38: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	10, // 39: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	12, // 40: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	32, // 41: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	15, // 42: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	17, // 43: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	20, // 44: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	23, // 45: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	32, // 46: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	25, // 47: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	27, // 48: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	32, // 49: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	29, // 50: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	30, // 51: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	32, // 52: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	37, // [37:53] is the sub-list for method output_type
-	21, // [21:37] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	35, // 11: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
+	17, // 12: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
+	24, // 13: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
+	2,  // 14: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
+	35, // 15: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
+	17, // 16: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
+	24, // 17: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
+	14, // 18: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
+	1,  // 19: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
+	17, // 20: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
+	21, // 21: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
+	4,  // 22: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
+	6,  // 23: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
+	24, // 24: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
+	24, // 25: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
+	30, // 26: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
+	36, // 27: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	2,  // 28: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
+	9,  // 29: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
+	11, // 30: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
+	16, // 31: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
+	13, // 32: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 33: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
+	19, // 34: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	22, // 35: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	25, // 36: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	27, // 37: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	28, // 38: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	30, // 39: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	32, // 40: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	36, // 41: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	36, // 42: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	34, // 43: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 44: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	8,  // 45: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	10, // 46: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	12, // 47: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	36, // 48: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	15, // 49: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	18, // 50: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	20, // 51: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	23, // 52: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	26, // 53: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	36, // 54: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	29, // 55: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	31, // 56: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	36, // 57: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	33, // 58: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	34, // 59: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	36, // 60: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	44, // [44:61] is the sub-list for method output_type
+	27, // [27:44] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_console_proto_init() }
@@ -2253,7 +2571,7 @@ func file_hush_v1_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_console_proto_rawDesc), len(file_hush_v1_console_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

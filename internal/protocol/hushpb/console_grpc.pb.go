@@ -25,6 +25,7 @@ const (
 	ModerationConsole_ListCases_FullMethodName       = "/hush.v1.ModerationConsole/ListCases"
 	ModerationConsole_GetCase_FullMethodName         = "/hush.v1.ModerationConsole/GetCase"
 	ModerationConsole_TakeAction_FullMethodName      = "/hush.v1.ModerationConsole/TakeAction"
+	ModerationConsole_ListSuspended_FullMethodName   = "/hush.v1.ModerationConsole/ListSuspended"
 	ModerationConsole_ListAudit_FullMethodName       = "/hush.v1.ModerationConsole/ListAudit"
 	ModerationConsole_GetIntakeChart_FullMethodName  = "/hush.v1.ModerationConsole/GetIntakeChart"
 	ModerationConsole_VerifyReport_FullMethodName    = "/hush.v1.ModerationConsole/VerifyReport"
@@ -53,6 +54,8 @@ type ModerationConsoleClient interface {
 	GetCase(ctx context.Context, in *GetCaseRequest, opts ...grpc.CallOption) (*CaseDetail, error)
 	// Applies to all of the request's cases, or to none.
 	TakeAction(ctx context.Context, in *TakeActionRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// Lists the suspended members, ordered by fingerprint.
+	ListSuspended(ctx context.Context, in *ListSuspendedRequest, opts ...grpc.CallOption) (*ListSuspendedResponse, error)
 	// Lists the audit log, newest first.
 	ListAudit(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListAuditResponse, error)
 	GetIntakeChart(ctx context.Context, in *GetIntakeChartRequest, opts ...grpc.CallOption) (*IntakeChart, error)
@@ -60,7 +63,8 @@ type ModerationConsoleClient interface {
 	VerifyReport(ctx context.Context, in *VerifyReportRequest, opts ...grpc.CallOption) (*VerifyReportResponse, error)
 	CreateInvite(ctx context.Context, in *CreateInviteRequest, opts ...grpc.CallOption) (*CreateInviteResponse, error)
 	RevokeInvite(ctx context.Context, in *RevokeInviteRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	ListInvites(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListInvitesResponse, error)
+	// Lists invites, newest first.
+	ListInvites(ctx context.Context, in *ListInvitesRequest, opts ...grpc.CallOption) (*ListInvitesResponse, error)
 	// The remaining methods need the administrator's credential.
 	AddModerator(ctx context.Context, in *Moderator, opts ...grpc.CallOption) (*AddModeratorResponse, error)
 	RevokeModerator(ctx context.Context, in *RevokeModeratorRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -129,6 +133,16 @@ func (c *moderationConsoleClient) TakeAction(ctx context.Context, in *TakeAction
 	return out, nil
 }
 
+func (c *moderationConsoleClient) ListSuspended(ctx context.Context, in *ListSuspendedRequest, opts ...grpc.CallOption) (*ListSuspendedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSuspendedResponse)
+	err := c.cc.Invoke(ctx, ModerationConsole_ListSuspended_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *moderationConsoleClient) ListAudit(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListAuditResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListAuditResponse)
@@ -179,7 +193,7 @@ func (c *moderationConsoleClient) RevokeInvite(ctx context.Context, in *RevokeIn
 	return out, nil
 }
 
-func (c *moderationConsoleClient) ListInvites(ctx context.Context, in *Page, opts ...grpc.CallOption) (*ListInvitesResponse, error) {
+func (c *moderationConsoleClient) ListInvites(ctx context.Context, in *ListInvitesRequest, opts ...grpc.CallOption) (*ListInvitesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListInvitesResponse)
 	err := c.cc.Invoke(ctx, ModerationConsole_ListInvites_FullMethodName, in, out, cOpts...)
@@ -254,6 +268,8 @@ type ModerationConsoleServer interface {
 	GetCase(context.Context, *GetCaseRequest) (*CaseDetail, error)
 	// Applies to all of the request's cases, or to none.
 	TakeAction(context.Context, *TakeActionRequest) (*emptypb.Empty, error)
+	// Lists the suspended members, ordered by fingerprint.
+	ListSuspended(context.Context, *ListSuspendedRequest) (*ListSuspendedResponse, error)
 	// Lists the audit log, newest first.
 	ListAudit(context.Context, *Page) (*ListAuditResponse, error)
 	GetIntakeChart(context.Context, *GetIntakeChartRequest) (*IntakeChart, error)
@@ -261,7 +277,8 @@ type ModerationConsoleServer interface {
 	VerifyReport(context.Context, *VerifyReportRequest) (*VerifyReportResponse, error)
 	CreateInvite(context.Context, *CreateInviteRequest) (*CreateInviteResponse, error)
 	RevokeInvite(context.Context, *RevokeInviteRequest) (*emptypb.Empty, error)
-	ListInvites(context.Context, *Page) (*ListInvitesResponse, error)
+	// Lists invites, newest first.
+	ListInvites(context.Context, *ListInvitesRequest) (*ListInvitesResponse, error)
 	// The remaining methods need the administrator's credential.
 	AddModerator(context.Context, *Moderator) (*AddModeratorResponse, error)
 	RevokeModerator(context.Context, *RevokeModeratorRequest) (*emptypb.Empty, error)
@@ -295,6 +312,9 @@ func (UnimplementedModerationConsoleServer) GetCase(context.Context, *GetCaseReq
 func (UnimplementedModerationConsoleServer) TakeAction(context.Context, *TakeActionRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method TakeAction not implemented")
 }
+func (UnimplementedModerationConsoleServer) ListSuspended(context.Context, *ListSuspendedRequest) (*ListSuspendedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSuspended not implemented")
+}
 func (UnimplementedModerationConsoleServer) ListAudit(context.Context, *Page) (*ListAuditResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAudit not implemented")
 }
@@ -310,7 +330,7 @@ func (UnimplementedModerationConsoleServer) CreateInvite(context.Context, *Creat
 func (UnimplementedModerationConsoleServer) RevokeInvite(context.Context, *RevokeInviteRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeInvite not implemented")
 }
-func (UnimplementedModerationConsoleServer) ListInvites(context.Context, *Page) (*ListInvitesResponse, error) {
+func (UnimplementedModerationConsoleServer) ListInvites(context.Context, *ListInvitesRequest) (*ListInvitesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListInvites not implemented")
 }
 func (UnimplementedModerationConsoleServer) AddModerator(context.Context, *Moderator) (*AddModeratorResponse, error) {
@@ -439,6 +459,24 @@ func _ModerationConsole_TakeAction_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ModerationConsole_ListSuspended_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSuspendedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModerationConsoleServer).ListSuspended(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModerationConsole_ListSuspended_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModerationConsoleServer).ListSuspended(ctx, req.(*ListSuspendedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ModerationConsole_ListAudit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Page)
 	if err := dec(in); err != nil {
@@ -530,7 +568,7 @@ func _ModerationConsole_RevokeInvite_Handler(srv interface{}, ctx context.Contex
 }
 
 func _ModerationConsole_ListInvites_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Page)
+	in := new(ListInvitesRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -542,7 +580,7 @@ func _ModerationConsole_ListInvites_Handler(srv interface{}, ctx context.Context
 		FullMethod: ModerationConsole_ListInvites_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ModerationConsoleServer).ListInvites(ctx, req.(*Page))
+		return srv.(ModerationConsoleServer).ListInvites(ctx, req.(*ListInvitesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -663,6 +701,10 @@ var ModerationConsole_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TakeAction",
 			Handler:    _ModerationConsole_TakeAction_Handler,
+		},
+		{
+			MethodName: "ListSuspended",
+			Handler:    _ModerationConsole_ListSuspended_Handler,
 		},
 		{
 			MethodName: "ListAudit",

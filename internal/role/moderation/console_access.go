@@ -54,8 +54,13 @@ func (c *console) RevokeInvite(ctx context.Context, request *hushpb.RevokeInvite
 	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeInvite{RevokeInvite: normalizeIdentifier(request.Id)}})
 }
 
-func (c *console) ListInvites(_ context.Context, page *hushpb.Page) (*hushpb.ListInvitesResponse, error) {
-	return queryPage(c, page, (*state.View).ListInvites)
+func (c *console) ListInvites(_ context.Context, request *hushpb.ListInvitesRequest) (*hushpb.ListInvitesResponse, error) {
+	if err := checkLimit("query size in bytes", len(request.Query), maxTextSize); err != nil {
+		return nil, err
+	}
+	return queryPage(c, &hushpb.Page{Size: request.Size, Token: request.Token}, func(view *state.View, page *hushpb.Page) *hushpb.ListInvitesResponse {
+		return view.ListInvites(request, page, c.getNowUnixMs())
+	})
 }
 
 // requireAdministrator guards the methods with which a moderator could escape their own restrictions.

@@ -3,7 +3,6 @@ package moderation
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -36,7 +35,6 @@ func (c *console) ListCases(ctx context.Context, request *hushpb.ListCasesReques
 	if err := checkLimit("query size in bytes", len(request.Query), maxTextSize); err != nil {
 		return nil, err
 	}
-	request.Query = strings.ToLower(strings.TrimSpace(request.Query))
 	if request.Sender != nil {
 		*request.Sender = normalizeIdentifier(*request.Sender)
 	}
@@ -62,6 +60,15 @@ func (c *console) TakeAction(ctx context.Context, request *hushpb.TakeActionRequ
 		request.CaseIds[index] = normalizeIdentifier(id)
 	}
 	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_TakeAction{TakeAction: request}})
+}
+
+func (c *console) ListSuspended(ctx context.Context, request *hushpb.ListSuspendedRequest) (*hushpb.ListSuspendedResponse, error) {
+	if err := checkLimit("member_prefix size in bytes", len(request.MemberPrefix), maxTextSize); err != nil {
+		return nil, err
+	}
+	return queryPage(c, request.Page, func(view *state.View, page *hushpb.Page) *hushpb.ListSuspendedResponse {
+		return view.ListSuspended(getCaller(ctx).moderator, &hushpb.ListSuspendedRequest{Page: page, MemberPrefix: normalizeIdentifier(request.MemberPrefix)})
+	})
 }
 
 func (c *console) ListAudit(ctx context.Context, page *hushpb.Page) (*hushpb.ListAuditResponse, error) {

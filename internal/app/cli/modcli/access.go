@@ -60,7 +60,7 @@ func newInviteCommand() *cobra.Command {
 
 func listInvites(i invocation) error {
 	invites, err := collectPages(i, presentInvite, func(page *hushpb.Page) ([]*hushpb.Invite, []byte, error) {
-		response, err := i.ListInvites(i.ctx, page)
+		response, err := i.ListInvites(i.ctx, &hushpb.ListInvitesRequest{Size: page.Size, Token: page.Token})
 		return response.GetInvites(), response.GetNextPageToken(), err
 	})
 	if err != nil {

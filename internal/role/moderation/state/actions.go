@@ -41,6 +41,8 @@ func (t *transaction) actOnMember(request *hushpb.TakeActionRequest) error {
 		return status.Errorf(codes.NotFound, "no member has the fingerprint %q", request.Member)
 	case request.Action == hushpb.Action_ACTION_REINSTATE && !t.getStanding(request.Member).GetSuspended():
 		return status.Errorf(codes.FailedPrecondition, "member %s is not suspended", request.Member)
+	case t.command.Version >= 2 && !t.command.Moderator.GetSenior() && t.hasSeniorRuling(t.getStanding(request.Member), t.listRulings(request.Member)):
+		return status.Errorf(codes.PermissionDenied, "a senior moderator has ruled on member %s: only a senior moderator can change that ruling", request.Member)
 	}
 	t.applySanction(request.Action, request.Member)
 	t.auditAction(request, "", request.Member)
@@ -86,6 +88,10 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 }
 
 func (t *transaction) auditAction(request *hushpb.TakeActionRequest, caseID, member string) (sequence uint64) {
-	name := strings.ToLower(strings.TrimPrefix(request.Action.String(), "ACTION_"))
-	return t.appendAudit(&hushpb.AuditEntry{Action: name, Target: caseID, Member: member, Note: request.Note})
+	return t.appendAudit(&hushpb.AuditEntry{Action: formatAction(request.Action), Target: caseID, Member: member, Note: request.Note})
+}
+
+// formatAction returns the name of action in the audit log.
+func formatAction(action hushpb.Action) string {
+	return strings.ToLower(strings.TrimPrefix(action.String(), "ACTION_"))
 }

@@ -51,7 +51,6 @@ func (v *View) DecideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uin
 	return outcomes, used
 }
 
-// certifyMembers does not record which invite admitted a member: that would be a union's membership list.
 func (t *transaction) certifyMembers(joins []*hushpb.ModerationCommand_Join) []JoinOutcome {
 	outcomes, used := t.DecideJoins(joins, t.command.UnixMs)
 	for _, invite := range used {
@@ -60,6 +59,7 @@ func (t *transaction) certifyMembers(joins []*hushpb.ModerationCommand_Join) []J
 	for index, join := range joins {
 		if outcomes[index] == JoinAdmitted {
 			t.insertMember(join.MemberKey)
+			t.recordAdmission(used[join.InviteId], formatFingerprint(join.MemberKey))
 		}
 	}
 	return outcomes

@@ -21,10 +21,24 @@ func (v *View) GetInvite(id string) *hushpb.Invite {
 	return get[hushpb.Invite](v, inviteTable.buildKey([]byte(id)))
 }
 
-// ListInvites returns a page of invites, ordered by ID.
-func (v *View) ListInvites(page *hushpb.Page) *hushpb.ListInvitesResponse {
-	invites, token := readPage(v, inviteTable.buildKey(), page, func(value []byte) *hushpb.Invite { return decode[hushpb.Invite](v, value) })
+// ListInvites returns a page of the matching invites, newest first.
+func (v *View) ListInvites(request *hushpb.ListInvitesRequest, page *hushpb.Page, nowUnixMs uint64) *hushpb.ListInvitesResponse {
+	query := parseQuery(request.Query)
+	invites, token := readPage(v, inviteTimeTable.buildKey(), page, func(id []byte) *hushpb.Invite {
+		invite := decode[hushpb.Invite](v, v.getBytes(inviteTable.buildKey(id)))
+		isActive := !invite.Revoked && nowUnixMs < invite.ExpiresUnixMs && invite.UseCount < invite.UseLimit
+		if request.Active && !isActive || !query.matchInvite(invite) {
+			return nil
+		}
+		return invite
+	})
 	return &hushpb.ListInvitesResponse{Invites: invites, NextPageToken: token}
+}
+
+func (t *transaction) indexInvite(invite *hushpb.Invite) {
+	if t.command.Version >= 2 {
+		t.putBytes(inviteTimeTable.buildKey(encodeUint64(^invite.CreatedUnixMs), []byte(invite.Id)), []byte(invite.Id))
+	}
 }
 
 func (t *transaction) putInvite(invite *hushpb.Invite) {
@@ -33,6 +47,7 @@ func (t *transaction) putInvite(invite *hushpb.Invite) {
 
 func (t *transaction) createInvite(invite *hushpb.Invite) {
 	t.putInvite(invite)
+	t.indexInvite(invite)
 	t.appendAudit(&hushpb.AuditEntry{Action: "create_invite", Target: invite.Id, Note: invite.Label})
 }
 

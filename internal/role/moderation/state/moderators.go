@@ -85,6 +85,7 @@ func (v *View) ListAudit(viewer *hushpb.Moderator, page *hushpb.Page) *hushpb.Li
 func (t *transaction) appendAudit(entry *hushpb.AuditEntry) (sequence uint64) {
 	t.Totals.LastAuditSequence++
 	entry.Sequence, entry.UnixMs, entry.Moderator = t.Totals.LastAuditSequence, t.command.UnixMs, t.command.Moderator.GetName()
+	entry.Senior = t.command.Version >= 2 && t.command.Moderator.GetSenior()
 	t.putMessage(buildAuditKey(entry.Sequence), entry)
 	if entry.Member != "" {
 		t.putBytes(append(buildMemberAuditPrefix(entry.Member), encodeUint64(entry.Sequence)...), nil)

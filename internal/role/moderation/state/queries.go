@@ -1,9 +1,7 @@
 package state
 
 import (
-	"bytes"
 	"slices"
-	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -52,33 +50,34 @@ func (v *View) ListQueue(viewer *hushpb.Moderator, page *hushpb.Page) *hushpb.Li
 	return &hushpb.ListQueueResponse{Groups: groups, NextPageToken: token}
 }
 
-// ListCases returns a page of matching cases as viewer sees them. request.Query must be in lower case.
+// ListCases returns a page of matching cases as viewer sees them.
 func (v *View) ListCases(viewer *hushpb.Moderator, request *hushpb.ListCasesRequest, nowUnixMs uint64) *hushpb.ListCasesResponse {
+	query, sender := parseQuery(request.Query), request.Sender
+	isCaseID := caseIDPattern.MatchString(query.identifier)
+	if sender == nil && v.getMemberKey(query.identifier) != nil {
+		sender = &query.identifier // Not the cases of others who quote this fingerprint.
+	} else if found := v.findCase(query.identifier); sender == nil && found != nil && !isSelf(viewer, found.Message.GetSender()) {
+		sender = new(found.Message.GetSender()) // It spares a scan of all cases.
+	}
 	prefix := caseTable.buildKey()
-	if request.Sender != nil {
-		prefix = buildSenderPrefix(*request.Sender)
+	if sender != nil {
+		prefix = buildSenderPrefix(*sender)
 	}
 	if request.State != hushpb.CaseState_CASE_STATE_UNSPECIFIED {
 		prefix = append(prefix, byte(request.State))
 	}
 	cases, token := readPage(v, prefix, request.Page, func(value []byte) *hushpb.Case {
-		if request.Sender != nil {
+		if sender != nil {
 			value = v.getBytes(value)
 		}
 		candidate := decode[hushpb.Case](v, value)
 		isOverdue := candidate.State != stateClosed && candidate.DueUnixMs < nowUnixMs
-		if isSelf(viewer, candidate.Message.GetSender()) || request.Overdue && !isOverdue || !matchQuery(candidate, request.Query) {
+		if isSelf(viewer, candidate.Message.GetSender()) || request.Overdue && !isOverdue || !query.matchCase(candidate, isCaseID) {
 			return nil
 		}
 		return removeAuditSequences(candidate)
 	})
 	return &hushpb.ListCasesResponse{Cases: cases, NextPageToken: token}
-}
-
-func matchQuery(c *hushpb.Case, query string) bool {
-	return strings.HasPrefix(c.Id, query) || strings.HasPrefix(c.Message.GetSender(), query) ||
-		bytes.Contains(bytes.ToLower(c.Message.GetText()), []byte(query)) ||
-		bytes.Contains(bytes.ToLower(c.Message.GetName()), []byte(query))
 }
 
 // GetCase returns a case with its evidence and history.
@@ -88,13 +87,13 @@ func (v *View) GetCase(viewer *hushpb.Moderator, id string) (*hushpb.CaseDetail,
 		return nil, err
 	}
 	detail := decode[hushpb.CaseDetail](v, v.getBytes(buildEvidenceKey(found)))
-	hidden := v.listHiddenSequences(viewer)
-	for _, sequence := range found.AuditSequences {
-		entry := decode[hushpb.AuditEntry](v, v.getBytes(buildAuditKey(sequence)))
-		entry.Sequence = hidden.convertToVisible(sequence)
-		detail.History = append(detail.History, entry)
+	sender, hidden := found.Message.GetSender(), v.listHiddenSequences(viewer)
+	rulings := v.listRulings(sender)
+	detail.Standing, detail.Invite, detail.History = v.getStanding(sender), v.findAdmittingInvite(sender), v.buildHistory(found, rulings)
+	for _, entry := range detail.History {
+		entry.Sequence = hidden.convertToVisible(entry.Sequence)
 	}
-	detail.Case, detail.Standing = removeAuditSequences(found), v.getStanding(found.Message.GetSender())
+	detail.Case, detail.SeniorRuling = removeAuditSequences(found), v.hasSeniorRuling(detail.Standing, rulings)
 	return detail, nil
 }
 

@@ -17,8 +17,9 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// Version is the version of the commands, and of the tables that they write.
-const Version = 1
+// Version is the version of the commands, and of the tables that they write. A command of an
+// earlier version is applied under that version's rules, so that a log replays to the same state.
+const Version = 2
 
 // Machine applies commands.
 type Machine struct {
@@ -43,11 +44,12 @@ func (m Machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []
 	if err != nil {
 		return nil, err
 	}
-	if command.Version != Version || command.Command == nil {
+	if command.Version == 0 || command.Version > Version || command.Command == nil {
 		return nil, fmt.Errorf("moderation command of version %d is unknown to this program, which has version %d", command.Version, Version)
 	}
 	err = Read(batch, func(view *View) {
 		t := &transaction{View: view, Machine: m, batch: batch, command: command}
+		t.migrateTables()
 		requestKey := requestTable.buildKey(command.RequestId)
 		if result = t.getBytes(requestKey); result != nil {
 			return

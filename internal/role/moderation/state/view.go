@@ -18,10 +18,13 @@ type table byte
 
 const (
 	keyringTable     table = 'A' // () -> Keyring
+	versionTable     table = 'Z' // () -> version of the tables, absent in version 1
 	totalsTable      table = 'T' // () -> ModerationTotals
 	epochTable       table = 'E' // epoch -> EpochDirectories
 	requestTable     table = 'R' // request ID -> result
 	inviteTable      table = 'I' // invite ID -> Invite
+	inviteTimeTable  table = 'J' // ^creation time, invite ID -> invite ID
+	admissionTable   table = 'K' // day of the invite's expiry, fingerprint -> invite ID
 	memberTable      table = 'M' // fingerprint -> member key
 	standingTable    table = 'S' // fingerprint -> MemberStanding
 	moderatorTable   table = 'O' // token hash -> Moderator

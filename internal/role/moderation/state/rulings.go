@@ -1,0 +1,112 @@
+package state
+
+// A member's rulings are read from the audit log, which outlives their cases.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// AdministratorName is the name under which the administrator acts.
+const AdministratorName = "admin"
+
+// maxHistorySanctionCount bounds the entries of a case's history that are not about that case.
+const maxHistorySanctionCount = 100
+
+var (
+	auditDismiss   = formatAction(hushpb.Action_ACTION_DISMISS)
+	auditWarn      = formatAction(hushpb.Action_ACTION_WARN)
+	auditSuspend   = formatAction(hushpb.Action_ACTION_SUSPEND)
+	auditReinstate = formatAction(hushpb.Action_ACTION_REINSTATE)
+)
+
+// listRulings returns the dismissals, warnings, suspensions and reinstatements of member, oldest first.
+func (v *View) listRulings(member string) (rulings []*hushpb.AuditEntry) {
+	prefix := buildMemberAuditPrefix(member)
+	for key := range v.scanPrefix(prefix) {
+		entry := v.getAuditEntry(binary.BigEndian.Uint64(key[len(prefix):]))
+		if slices.Contains([]string{auditDismiss, auditWarn, auditSuspend, auditReinstate}, entry.Action) {
+			rulings = append(rulings, entry)
+		}
+	}
+	return rulings
+}
+
+func (v *View) getAuditEntry(sequence uint64) *hushpb.AuditEntry {
+	return decode[hushpb.AuditEntry](v, v.getBytes(buildAuditKey(sequence)))
+}
+
+// selectCurrentSuspensions returns the suspensions that follow the last reinstatement.
+func selectCurrentSuspensions(rulings []*hushpb.AuditEntry) (suspensions []*hushpb.AuditEntry) {
+	for _, ruling := range rulings {
+		switch ruling.Action {
+		case auditSuspend:
+			suspensions = append(suspensions, ruling)
+		case auditReinstate:
+			suspensions = nil
+		}
+	}
+	return suspensions
+}
+
+// hasSeniorRuling reports whether an action on a member, without an open case, could override a
+// senior moderator. A suspension whose audit entry a rollback has lost may be a senior's.
+func (v *View) hasSeniorRuling(standing *hushpb.MemberStanding, rulings []*hushpb.AuditEntry) bool {
+	if standing.GetSuspended() {
+		if rulings = selectCurrentSuspensions(rulings); len(rulings) == 0 {
+			return true
+		}
+	}
+	// Entries of version 1 do not record the role.
+	isSenior := map[string]bool{AdministratorName: true}
+	for _, moderator := range v.ListModerators() {
+		isSenior[moderator.Name] = moderator.Senior
+	}
+	return slices.ContainsFunc(rulings, func(ruling *hushpb.AuditEntry) bool { return ruling.Senior || isSenior[ruling.Moderator] })
+}
+
+// buildHistory merges a case's own entries with the newest sanctions of its sender. An action on
+// several cases appears once.
+func (v *View) buildHistory(c *hushpb.Case, rulings []*hushpb.AuditEntry) (history []*hushpb.AuditEntry) {
+	type actionKey struct {
+		unixMs            uint64
+		moderator, action string
+	}
+	isListed := map[actionKey]bool{}
+	for _, sequence := range c.AuditSequences {
+		entry := v.getAuditEntry(sequence)
+		history, isListed[actionKey{entry.UnixMs, entry.Moderator, entry.Action}] = append(history, entry), true
+	}
+	for _, ruling := range slices.Backward(rulings) {
+		key := actionKey{ruling.UnixMs, ruling.Moderator, ruling.Action}
+		isRepeated := ruling.Target != "" && isListed[key]
+		if ruling.Action != auditDismiss && !isRepeated && len(history) < len(c.AuditSequences)+maxHistorySanctionCount {
+			history, isListed[key] = append(history, ruling), isListed[key] || ruling.Target != ""
+		}
+	}
+	slices.SortFunc(history, func(a, b *hushpb.AuditEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return history
+}
+
+// ListSuspended returns a page of the suspended members as viewer sees them, ordered by fingerprint.
+func (v *View) ListSuspended(viewer *hushpb.Moderator, request *hushpb.ListSuspendedRequest) *hushpb.ListSuspendedResponse {
+	hidden := v.listHiddenSequences(viewer)
+	members, token := readPage(v, standingTable.buildKey([]byte(request.MemberPrefix)), request.Page, func(value []byte) *hushpb.SuspendedMember {
+		standing := decode[hushpb.MemberStanding](v, value)
+		if !standing.Suspended || isSelf(viewer, formatFingerprint(standing.MemberKey)) {
+			return nil
+		}
+		listed := &hushpb.SuspendedMember{Member: formatFingerprint(standing.MemberKey), Standing: standing}
+		rulings := v.listRulings(listed.Member)
+		listed.Invite, listed.SeniorRuling = v.findAdmittingInvite(listed.Member), v.hasSeniorRuling(standing, rulings)
+		if suspensions := selectCurrentSuspensions(rulings); len(suspensions) > 0 {
+			listed.Suspension = suspensions[len(suspensions)-1]
+			listed.Suspension.Sequence = hidden.convertToVisible(listed.Suspension.Sequence)
+		}
+		return listed
+	})
+	return &hushpb.ListSuspendedResponse{Members: members, NextPageToken: token}
+}
