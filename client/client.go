@@ -77,6 +77,8 @@ type profileRecord struct {
 	// BlockedMembers holds fingerprints.
 	BlockedMembers []string
 	WarnedUnixMs   uint64
+	// IsSuspended holds from the entry's refusal until the session is online again.
+	IsSuspended bool `cbor:",omitzero"`
 	// FirstProofRound is the round from which peers must prove their member keys. It is 0 until a
 	// profile from before such proofs is first opened.
 	FirstProofRound uint64
@@ -222,7 +224,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 	for _, link := range listValues[linkRecord](c, tableLinks.buildKey()) {
 		c.watchLink(link)
 	}
-	c.outbox = listValues[outboxEntry](c, tableOutbox.buildKey())
+	c.loadOutbox()
 	c.openReports = listValues[reportRecord](c, tableOpenReports.buildKey())
 	c.requestCount = len(c.listKeys(tableRequests.buildKey()))
 	return nil

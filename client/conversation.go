@@ -23,6 +23,10 @@ type conversationRecord struct {
 	UnreadCount            int
 	UpdatedMs              int64
 	IsPinned               bool
+	// FailedIDs holds the failed texts of the history, or the last MaxOutboxSize of them.
+	FailedIDs []identifier `cbor:",omitempty"`
+	// OpenedRound is the round of the request or snapshot that made this member read the conversation, or 0.
+	OpenedRound uint64 `cbor:",omitzero"`
 	// Exactly one of Contact and Group is set.
 	Contact *contactRecord
 	Group   *groupRecord
@@ -188,6 +192,7 @@ func (c *Client) presentConversation(stored *conversationRecord) Conversation {
 		ID: stored.ID.String(), IsGroup: stored.Group != nil, State: stored.State, Name: stored.Name,
 		DisplayName: stored.DisplayName, DisplayNameID: stored.DisplayNameID.String(), UnreadCount: stored.UnreadCount,
 		UpdatedAt: time.UnixMilli(stored.UpdatedMs), IsPinned: stored.IsPinned, CanSend: c.checkCanSend(stored) == nil,
+		FailedCount: len(stored.FailedIDs),
 	}
 	if contact := stored.Contact; contact != nil {
 		conversation.Member, conversation.IsVerified = franking.FormatFingerprint(contact.MemberKey), contact.IsVerified

@@ -160,7 +160,7 @@ func (c *Client) closeGroup(conversation *conversationRecord, state Conversation
 	c.updateReaders(conversation)
 	c.dropAdminState(conversation)
 	for _, entry := range c.listEntries(conversation) {
-		c.abandonEntry(entry)
+		c.abandonEntry(entry, MessageFailed)
 	}
 }
 

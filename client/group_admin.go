@@ -270,7 +270,7 @@ func (c *Client) applyChange(conversation *conversationRecord, author group.Memb
 	g.ProposalID = identifier{}
 	for _, entry := range c.listEntries(conversation, routePost) {
 		if !entry.MessageID.isZero() && conversation.State == ConversationActive && c.checkCanSend(conversation) != nil {
-			c.abandonEntry(entry)
+			c.abandonEntry(entry, MessageFailed)
 		}
 	}
 	if len(next.Roster)+len(change.RemovedMemberKeys) > len(previous.Roster) {

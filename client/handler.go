@@ -35,6 +35,13 @@ func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
 	})
 }
 
+func (h sessionHandler) HandleOverdue(round uint64) error {
+	return h.runTransaction(func() error {
+		h.scheduler.markOverdue(round)
+		return nil
+	})
+}
+
 func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
 	return h.runTransaction(func() error {
 		if h.trace.Outcome != nil {
@@ -83,6 +90,12 @@ func (h sessionHandler) HandleStatus(status session.Status) error {
 			h.readCount = 0
 		}
 		h.sessionStatus = status
+		if status.State != session.StateOnline {
+			for _, plan := range h.scheduler.plans {
+				h.scheduler.markOverdue(plan.round)
+			}
+		}
+		h.applySuspension(status.State)
 		if status.WarnedUnixMs > h.profile.WarnedUnixMs {
 			h.profile.WarnedUnixMs = status.WarnedUnixMs
 			h.saveRecord(&h.profile)

@@ -169,7 +169,7 @@ func (c *Client) DeleteMessage(messageID string) error {
 			return err
 		}
 		if !message.State.IsFinal() || message.Content.Kind != franking.KindText {
-			return fmt.Errorf("%w: only a delivered or failed text can be deleted", ErrNotAllowed)
+			return fmt.Errorf("%w: only a delivered, failed or cancelled text can be deleted", ErrNotAllowed)
 		}
 		c.deleteMessage(message)
 		return nil

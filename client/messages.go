@@ -28,6 +28,7 @@ type messageRecord struct {
 	Round              uint64
 	Tag                []byte
 	IsUnread           bool   `cbor:",omitzero"`
+	IsCancelling       bool   `cbor:",omitzero"`
 	TimerSeconds       uint32 `cbor:",omitzero"`
 	ExpiryMs           int64  `cbor:",omitzero"`
 
@@ -185,6 +186,7 @@ func (c *Client) clearUnread(message *messageRecord) {
 
 func (c *Client) deleteMessage(message *messageRecord) {
 	c.clearUnread(message)
+	c.removeFailure(message)
 	c.store.Delete(message.buildKey())
 	c.store.Delete(message.buildExpiryKey())
 	c.store.Delete(tableMessageKeys.buildKey(message.ID[:]))
@@ -201,7 +203,7 @@ func (c *Client) presentMessage(stored *messageRecord) Message {
 		ID: stored.ID.String(), ConversationID: stored.ConversationID.String(), Kind: stored.Content.Kind.String(),
 		Direction: Outgoing, State: stored.State, Sender: franking.FormatFingerprint(stored.Author), SenderName: c.profile.Name,
 		Text: stored.Content.Text, ReplyTo: stored.ReplyTo.String(), Time: time.UnixMilli(stored.TimeMs),
-		IsUnread: stored.IsUnread, Round: stored.Round, Tag: stored.Tag, TimerSeconds: stored.TimerSeconds,
+		IsUnread: stored.IsUnread, Round: stored.Round, Tag: stored.Tag, TimerSeconds: stored.TimerSeconds, IsCancelling: stored.IsCancelling,
 	}
 	if stored.Author != c.profile.MemberKey {
 		message.Direction, message.SenderName = Incoming, c.findSenderName(stored)

@@ -12,9 +12,8 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// maxAttemptCount is the number of receipts for one fragment of a text after which the client stops
-// writing it, and queries instead. An attempt without a receipt does not count.
-const maxAttemptCount = 8
+// maxBackoffRounds bounds the random delay of a retry.
+const maxBackoffRounds = 8
 
 // routeKind values are part of the disk format.
 type routeKind uint8
@@ -40,7 +39,7 @@ type route struct {
 type outboxEntry struct {
 	Number         uint64
 	ConversationID identifier
-	// MessageID is set for a text, which can fail. Any other envelope is retried without limit.
+	// MessageID is set for a text, which can fail. Any other envelope is sent again after an invalid trailer.
 	MessageID identifier
 	Route     route
 	// Seed and Content frank the head fragment. They are empty for a control message.
@@ -49,10 +48,12 @@ type outboxEntry struct {
 	Fragments []*outboxFragment
 	// StoredRound is the round that stored the head fragment.
 	StoredRound uint64
+	// AbandonedState, if set, ends all writes. The text gets that state if a query finds a fragment absent.
+	AbandonedState MessageState `cbor:",omitzero"`
 
 	readyRound uint64
 	isRemoved  bool
-	// message is nil, or equals the stored record of MessageID. Only setMessageState changes that
+	// message is nil, or equals the stored record of MessageID. Only updateMessage changes that
 	// record while the entry exists.
 	message *messageRecord
 }
@@ -145,7 +146,7 @@ func (c *Client) startNextFragment(plan *roundPlan, conversation *conversationRe
 				continue
 			}
 			mailbox, canWrite := c.findMailbox(conversation, entry.Route, plan.round)
-			if fragment.AttemptRound != 0 && (entry.isExhausted(fragment) || canWrite && mailbox != fragment.Mailbox) {
+			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && mailbox != fragment.Mailbox) {
 				return c.startOperation(plan, entry, fragment, onion.OperationQuery)
 			}
 			if canWrite {
@@ -155,10 +156,6 @@ func (c *Client) startNextFragment(plan *roundPlan, conversation *conversationRe
 		}
 	}
 	return nil
-}
-
-func (e *outboxEntry) isExhausted(fragment *outboxFragment) bool {
-	return !e.MessageID.isZero() && fragment.ReceiptCount >= maxAttemptCount
 }
 
 // findMailbox returns the mailbox to which destination leads in round, and false if the write must wait.
@@ -190,6 +187,7 @@ func (c *Client) startWrite(plan *roundPlan, entry *outboxEntry, index int) *tas
 
 	started := c.startOperation(plan, entry, fragment, onion.OperationWrite)
 	started.handleReceipt = func() { c.countReceipt(entry, fragment) }
+	started.handleOverdue = func() { c.markRetrying(entry, fragment) }
 	if index == 0 {
 		started.slot.Seed, started.slot.Content = entry.Seed, entry.Content
 	}
@@ -210,18 +208,6 @@ func (c *Client) startWrite(plan *roundPlan, entry *outboxEntry, index int) *tas
 	return started
 }
 
-func (c *Client) countReceipt(entry *outboxEntry, fragment *outboxFragment) {
-	if entry.isRemoved {
-		return
-	}
-	fragment.ReceiptCount++
-	c.saveRecord(entry)
-	lacksReceipt := func(other *outboxFragment) bool { return other.ReceiptCount == 0 && !other.IsStored }
-	if fragment.ReceiptCount == 1 && !slices.ContainsFunc(entry.Fragments, lacksReceipt) {
-		c.setMessageState(entry, MessageSaved)
-	}
-}
-
 // finishOperation acts only on the mailbox's answer. A refusal, an abort and a timeout all lead to a retry.
 func (c *Client) finishOperation(entry *outboxEntry, fragment *outboxFragment, kind onion.OperationKind, round uint64, result *onion.Result) {
 	fragment.isInFlight = false
@@ -232,11 +218,12 @@ func (c *Client) finishOperation(entry *outboxEntry, fragment *outboxFragment, k
 	case result.Kind == onion.ResultAbsent && kind == onion.OperationQuery:
 		fragment.AttemptRound = 0
 		c.saveRecord(entry)
-		if entry.isExhausted(fragment) {
-			c.finishEntry(entry, MessageFailed)
+		if entry.AbandonedState != "" {
+			c.finishEntry(entry, entry.AbandonedState)
 		}
 	default:
-		fragment.retryRound = round + 1 + rand.N(uint64(max(min(fragment.ReceiptCount, maxAttemptCount), 1)))
+		fragment.retryRound = round + 1 + rand.N(uint64(max(min(fragment.ReceiptCount, maxBackoffRounds), 1)))
+		c.markRetrying(entry, fragment)
 	}
 }
 
@@ -265,42 +252,4 @@ func (c *Client) acknowledgeFragment(entry *outboxEntry, fragment *outboxFragmen
 	default:
 		c.finishEntry(entry, MessageDelivered)
 	}
-}
-
-// abandonEntry stops further writes of entry. A text that may be stored is settled by queries.
-func (c *Client) abandonEntry(entry *outboxEntry) {
-	isAbsent := func(fragment *outboxFragment) bool { return !fragment.IsStored && fragment.AttemptRound == 0 }
-	if entry.MessageID.isZero() || slices.ContainsFunc(entry.Fragments, isAbsent) {
-		c.finishEntry(entry, MessageFailed)
-		return
-	}
-	for _, fragment := range entry.Fragments {
-		fragment.ReceiptCount = maxAttemptCount
-	}
-	c.saveRecord(entry)
-}
-
-func (c *Client) finishEntry(entry *outboxEntry, state MessageState) {
-	c.removeEntries(entry)
-	c.setMessageState(entry, state)
-	if conversation := c.conversations[entry.ConversationID]; conversation.Group != nil {
-		c.reconcileGroup(conversation)
-	}
-}
-
-func (c *Client) setMessageState(entry *outboxEntry, state MessageState) {
-	if entry.message == nil {
-		entry.message = c.findMessage(entry.MessageID)
-	}
-	message := entry.message
-	if message == nil {
-		return
-	}
-	if message.State = state; state == MessageDelivered {
-		tag := entry.Seed.ComputeTag(entry.StoredRound, entry.Content)
-		message.Round, message.Tag = entry.StoredRound, tag[:]
-		c.startTimer(message)
-	}
-	c.putMessage(message)
-	c.emitMessage(EventMessageState, message)
 }

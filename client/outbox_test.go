@@ -30,8 +30,8 @@ func TestOnlyEvidenceFailsAMessage(t *testing.T) {
 		expectedDuring, expectedAfter MessageState
 	}{
 		{faultRefused, MessageQueued, MessageDelivered},
-		{faultAborted, MessageSaved, MessageFailed},
-		{faultRepliesLost, MessageSaved, MessageDelivered},
+		{faultAborted, MessageRetrying, MessageDelivered},
+		{faultRepliesLost, MessageRetrying, MessageDelivered},
 		{faultTrailersCorrupted, MessageFailed, MessageFailed},
 	} {
 		s, alice, bob, id := newContactPair(t)

@@ -22,8 +22,8 @@ const maxStarvedRounds = 3
 // task is the use of one slot.
 type task struct {
 	slot session.Slot
-	// handleReceipt may be nil.
-	handleReceipt func()
+	// handleReceipt and handleOverdue may be nil.
+	handleReceipt, handleOverdue func()
 	// handleResult is called once, unless the process ends. The kind is onion.ResultNone without an authentic reply.
 	handleResult func(*onion.Result)
 }
@@ -134,6 +134,14 @@ func (c *Client) finishRound(round uint64, results []onion.Result) {
 		started.handleResult(result)
 	}
 	c.scheduler.plans = slices.DeleteFunc(c.scheduler.plans, func(plan *roundPlan) bool { return plan.round == round })
+}
+
+func (s *scheduler) markOverdue(round uint64) {
+	for _, started := range s.listTasks(round) {
+		if started.handleOverdue != nil {
+			started.handleOverdue()
+		}
+	}
 }
 
 func (s *scheduler) listTasks(round uint64) []*task {

@@ -32,14 +32,14 @@ func (c *Client) SendReply(conversationID, text, replyToID string) (Message, err
 	})
 }
 
-// RetryMessage replaces a failed message with a new one that has the same text, and a new ID.
+// RetryMessage replaces a failed or cancelled message with a new one that has the same text, and a new ID.
 func (c *Client) RetryMessage(messageID string) (Message, error) {
 	return evaluateTransaction(c, func() (Message, error) {
 		failed, err := c.getMessage(messageID)
 		if err != nil {
 			return Message{}, err
 		}
-		if failed.State != MessageFailed {
+		if failed.State != MessageFailed && failed.State != MessageCancelled {
 			return Message{}, fmt.Errorf("%w: the message is %s, not failed", ErrNotAllowed, failed.State)
 		}
 		message, err := c.sendText(c.conversations[failed.ConversationID], failed.Content.Text, failed.ReplyTo)
@@ -50,7 +50,7 @@ func (c *Client) RetryMessage(messageID string) (Message, error) {
 	})
 }
 
-// WaitMessage blocks until a message is delivered or has failed.
+// WaitMessage blocks until the state of a message is final.
 func (c *Client) WaitMessage(ctx context.Context, messageID string) (Message, error) {
 	if err := c.waitUntil(ctx, func() bool {
 		message := c.findMessage(parseIdentifier(messageID))
@@ -96,6 +96,8 @@ func checkTextSize(text string) error {
 
 func (c *Client) checkCanSend(conversation *conversationRecord) error {
 	switch g := conversation.Group; {
+	case c.profile.IsSuspended:
+		return ErrSuspended
 	case g == nil && c.isBlocked(conversation.Contact.MemberKey):
 		return fmt.Errorf("%w: the contact is blocked", ErrNotAllowed)
 	case conversation.State == ConversationRequested:

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"hushmarket.example/hush/client/internal/group"
@@ -34,6 +35,8 @@ var (
 	// ErrNotAllowed means that the member's role, or the state of the object, forbids the operation.
 	ErrNotAllowed    = errors.New("not allowed")
 	ErrLimitExceeded = errors.New("limit exceeded")
+	// ErrSuspended is the ErrNotAllowed of a member who writes while [Status.IsSuspended].
+	ErrSuspended = fmt.Errorf("%w: a moderator has suspended this account", ErrNotAllowed)
 )
 
 // Profile describes this member.
@@ -71,6 +74,8 @@ type Conversation struct {
 	UpdatedAt     time.Time `json:"updated_at"`
 	IsPinned      bool      `json:"is_pinned"`
 	CanSend       bool      `json:"can_send"`
+	// FailedCount is the number of failed messages that have been neither retried nor deleted.
+	FailedCount int `json:"failed_count,omitempty"`
 
 	// Member is the contact's fingerprint.
 	Member    string `json:"member,omitempty"`
@@ -122,14 +127,21 @@ const (
 	MessageQueued MessageState = "queued"
 	// MessageSaved means that the entry has signed a receipt for every fragment.
 	MessageSaved MessageState = "saved"
+	// MessageRetrying means that the mailbox did not acknowledge a fragment within three rounds of its
+	// receipt. The client continues until it does, however long an outage lasts.
+	MessageRetrying MessageState = "retrying"
 	// MessageDelivered means that the recipient's mailbox holds the message, with a valid trailer.
 	MessageDelivered MessageState = "delivered"
 	// MessageFailed means that the recipient will never see the message. See [Client.RetryMessage].
 	MessageFailed MessageState = "failed"
+	// MessageCancelled is MessageFailed after [Client.CancelMessage], or after blocking the recipient.
+	MessageCancelled MessageState = "cancelled"
 )
 
-// IsFinal reports whether s is MessageDelivered or MessageFailed.
-func (s MessageState) IsFinal() bool { return s == MessageDelivered || s == MessageFailed }
+// IsFinal reports whether s is MessageDelivered, MessageFailed or MessageCancelled.
+func (s MessageState) IsFinal() bool {
+	return s == MessageDelivered || s == MessageFailed || s == MessageCancelled
+}
 
 // Message is one reportable item. Its ID is the same for the sender and every recipient.
 type Message struct {
@@ -140,6 +152,8 @@ type Message struct {
 	Kind      string       `json:"kind"`
 	Direction Direction    `json:"direction"`
 	State     MessageState `json:"state"`
+	// IsCancelling means that the client is asking the mailbox whether a cancellation was in time.
+	IsCancelling bool `json:"is_cancelling,omitempty"`
 	// Sender is the author's fingerprint.
 	Sender string `json:"sender"`
 	// SenderName is the author's local or display name, if known. For a request, it is the name in it.
@@ -322,6 +336,10 @@ type Status struct {
 	IsBoosted          bool   `json:"is_boosted"`
 	// IsOverloaded means that the entry has reduced every member's slot rate.
 	IsOverloaded bool `json:"is_overloaded"`
+	// IsStalled means that the client is online and the network is not delivering: no round has committed for 5 s.
+	IsStalled bool `json:"is_stalled"`
+	// IsSuspended holds from the state "suspended" until the next state "online", also across restarts.
+	IsSuspended bool `json:"is_suspended"`
 }
 
 // Traffic counts bytes on the wire, TLS included.

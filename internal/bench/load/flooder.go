@@ -130,6 +130,8 @@ func (f *flooder) HandleReceipt(receipt session.Receipt) error {
 	return nil
 }
 
+func (f *flooder) HandleOverdue(uint64) error { return nil }
+
 func (f *flooder) HandleDecision(decision *hushpb.Decision) error {
 	f.generator.recordDecision(decision.Round, decision.PreviousRound, decision.Committed)
 	return nil

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"time"
@@ -269,6 +270,7 @@ func (s *Session) finishDraft(d *draft, sealed *submission) {
 	}
 	defer s.dispatcher.flushCalls()
 	s.expireSubmissions()
+	s.checkDeadlines(d.round)
 	if sealed == nil {
 		s.discardDraft()
 		s.scheduleRound(nil)
@@ -276,6 +278,7 @@ func (s *Session) finishDraft(d *draft, sealed *submission) {
 		return
 	}
 	sealed.sentAt, s.pending = readMonotonic(), append(s.pending, sealed)
+	s.firstUncommittedRound = cmp.Or(s.firstUncommittedRound, sealed.round)
 	if s.scheduleRound(d.slots); s.draft != nil {
 		untilNextSend := s.draft.sendAt - sealed.sentAt
 		if len(s.draft.slots) == 0 {

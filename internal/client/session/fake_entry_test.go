@@ -205,11 +205,13 @@ type recordingHandler struct {
 	Outcomes chan Outcome
 	Indexes  chan Index
 	Statuses chan Status
+
+	OverdueRounds chan uint64
 }
 
 func newRecordingHandler(fill func(round uint64) []Slot) *recordingHandler {
 	const capacity = 4096
-	return &recordingHandler{fill, make(chan Receipt, capacity), make(chan Outcome, capacity), make(chan Index, capacity), make(chan Status, capacity)}
+	return &recordingHandler{fill, make(chan Receipt, capacity), make(chan Outcome, capacity), make(chan Index, capacity), make(chan Status, capacity), make(chan uint64, capacity)}
 }
 
 // runRecordedSession runs a session until the test ends.
@@ -236,7 +238,10 @@ func recordValue[T any](values chan<- T, value T) error {
 func (h *recordingHandler) FillSlots(round uint64, _ *directory.Directory, _ int) ([]Slot, error) {
 	return h.Fill(round), nil
 }
-func (h *recordingHandler) HandleReceipt(value Receipt) error     { return recordValue(h.Receipts, value) }
+func (h *recordingHandler) HandleReceipt(value Receipt) error { return recordValue(h.Receipts, value) }
+func (h *recordingHandler) HandleOverdue(round uint64) error {
+	return recordValue(h.OverdueRounds, round)
+}
 func (h *recordingHandler) HandleOutcome(value Outcome) error     { return recordValue(h.Outcomes, value) }
 func (h *recordingHandler) HandleIndex(value Index) error         { return recordValue(h.Indexes, value) }
 func (h *recordingHandler) HandleStatus(value Status) error       { return recordValue(h.Statuses, value) }

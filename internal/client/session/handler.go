@@ -22,6 +22,9 @@ type Handler interface {
 	FillSlots(round uint64, keys *directory.Directory, slotCount int) ([]Slot, error)
 	// HandleReceipt reports a verified receipt, also for a round that held only cover.
 	HandleReceipt(receipt Receipt) error
+	// HandleOverdue reports that a round with slots and a receipt has no outcome when the session sends
+	// the round that is DeadlineRounds later. It may be omitted once the session is no longer online.
+	HandleOverdue(round uint64) error
 	// HandleOutcome ends a round for which FillSlots returned slots. Outcomes may be out of round order.
 	HandleOutcome(outcome Outcome) error
 	// HandleDecision reports a verified decision. Rounds strictly increase but may be omitted. Every
@@ -129,6 +132,8 @@ type Status struct {
 	IsBoosted bool
 	// IsOverloaded is true while the entry reduces every member's slot rate.
 	IsOverloaded bool
+	// IsStalled is true while the session is online and submits, and no round commits.
+	IsStalled bool
 	// SyncRound is the newest decided round at the time when the session came online. The member has
 	// all hints written before then once an Index of its bucket has reached this round.
 	SyncRound uint64

@@ -61,6 +61,9 @@ func (s *Session) handleIndex(signed *hushpb.Signed) error {
 	for len(index.Rounds) > 0 && index.Rounds[0].Round < index.FirstRound {
 		index.Rounds = index.Rounds[1:]
 	}
+	if len(index.Rounds) > 0 {
+		s.recordCommit(index.Rounds[len(index.Rounds)-1].Round)
+	}
 	*nextRound = index.LastRound + 1
 	s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleIndex(index) })
 	return nil

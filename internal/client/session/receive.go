@@ -189,6 +189,9 @@ func (s *Session) handleDecision(signed *hushpb.Signed) error {
 		s.lastDecidedRound = decision.Round
 		s.dispatcher.deferCall(func() error { return s.config.Handler.HandleDecision(decision) })
 	}
+	if decision.Committed {
+		s.recordCommit(decision.Round)
+	}
 	s.finishSubmissions(OutcomeAborted, func(round uint64) bool {
 		wasSkipped := decision.PreviousRound < round && round < decision.Round
 		return wasSkipped || (round == decision.Round && !decision.Committed)

@@ -87,6 +87,8 @@ type Session struct {
 	// one round would repeat its tag, and so show the entry that the slot is real.
 	lastFilledRound  uint64
 	lastDecidedRound uint64
+	// firstUncommittedRound is 0, or the oldest round submitted since the last call of recordCommit.
+	firstUncommittedRound uint64
 	// nextIndexRound and nextBroadcastRound are the first rounds not yet given to the Handler.
 	nextIndexRound, nextBroadcastRound uint64
 	// publicState is the Membership.PublicState that the Handler holds.
@@ -189,7 +191,10 @@ func (s *Session) Traffic() Traffic {
 func (s *Session) setState(state State, cause string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateStatus(func(status *Status) { status.State, status.Cause, status.IsCatchingUp = state, cause, false })
+	s.firstUncommittedRound = 0
+	s.updateStatus(func(status *Status) {
+		status.State, status.Cause, status.IsCatchingUp, status.IsStalled = state, cause, false, false
+	})
 }
 
 // updateStatus applies change and tells the Handler if it had an effect. The caller holds mutex.

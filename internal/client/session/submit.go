@@ -14,9 +14,9 @@ import (
 type submission struct {
 	round uint64
 	// sendAt is the planned instant, and sentAt the actual one.
-	sendAt, sentAt      instant
-	hasReceipt          bool
-	isDelayedByFailover bool
+	sendAt, sentAt        instant
+	hasReceipt, isOverdue bool
+	isDelayedByFailover   bool
 	// shardNumber is 0 until the first attempt.
 	shardNumber uint32
 	// The Handler's filledCount slots precede the cover.
