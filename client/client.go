@@ -76,6 +76,7 @@ type profileRecord struct {
 	Membership *session.Membership
 	// BlockedMembers holds fingerprints.
 	BlockedMembers []string
+	BlockHistory   blockHistory `cbor:",omitempty"`
 	WarnedUnixMs   uint64
 	// IsSuspended holds from the entry's refusal until the session is online again.
 	IsSuspended bool `cbor:",omitzero"`

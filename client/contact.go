@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha512"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -42,49 +43,93 @@ type contactRecord struct {
 	// AwaitsProof is set while only a link claims that IdentityKey belongs to MemberKey. OwesProof is
 	// set while the contact may be in that state. Either adds a pairwise MAC to each payload.
 	AwaitsProof, OwesProof bool
+	// FirstRound is the round before which this member wrote nothing while pending, and PeerFirstRound the same for the contact.
+	FirstRound, PeerFirstRound uint64 `cbor:",omitzero"`
+	// IsFormerContact is set once this member has deleted the contact. The channel is then read in every state.
+	IsFormerContact bool `cbor:",omitzero"`
+	timerHistory
+
+	// stateEntry carries the newest ContactState that this process has queued.
+	stateEntry *outboxEntry
 }
 
 // AddContact sends a request to the owner of a contact link, with this member's display name and an
 // optional note. localName is optional too. Messages can be sent at once: the contact sees them on accepting.
+//
+// If a conversation with that member exists, AddContact asks again in it, which repairs a request through
+// a used or revoked link, a declined request, and a contact who has lost the conversation.
 func (c *Client) AddContact(link, localName, note string) (Conversation, error) {
 	return evaluateTransaction(c, func() (Conversation, error) {
-		var body contactLinkBody
-		header, err := c.parseLink(textcode.ContactLink, link, &body)
+		conversation, err := c.requestContact(link, localName, note)
 		if err != nil {
 			return Conversation{}, err
 		}
-		conversation, err := c.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue)
-		if err != nil {
-			return Conversation{}, ErrMalformedLink
-		}
-		if existing := c.conversations[conversation.ID]; existing != nil {
-			return Conversation{}, fmt.Errorf("a conversation with this member %w (ID %s, state %s)", ErrExists, existing.ID, existing.State)
-		}
-		conversation.State = ConversationPending
-		payload, payloadErr := c.newRequestPayload(note)
-		conversation.Name, err = c.normalizeLocalName(localName, conversation.ID)
-		if err := cmp.Or(err, payloadErr, c.checkCanSend(conversation)); err != nil {
-			return Conversation{}, err
-		}
-		payload.Control = &hushpb.Payload_ContactRequest{ContactRequest: &hushpb.ContactRequest{
-			MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue,
-			FirstRound: channel.FindPeriod(c.network, c.getCurrentRound(), true).FirstRound,
-		}}
-		contact := conversation.Contact
-		contact.AwaitsProof = true
-		if contact.Sessions, err = contact.Sessions.Initiate(c.getParties(contact), body.PreKey); err != nil {
-			return Conversation{}, err
-		}
-		// sealPayload would store the conversation, which must wait until nothing can fail.
-		ciphertext := c.encryptForContact(contact, c.encodePayload(conversation, payload))
-		envelope, err := header.sealRequest(slices.Concat(c.profile.Identity.Public[:], ciphertext))
-		if err != nil {
-			return Conversation{}, err
-		}
-		c.addConversation(conversation)
-		c.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
 		return c.presentConversation(conversation), nil
 	})
+}
+
+func (c *Client) requestContact(link, localName, note string) (*conversationRecord, error) {
+	var body contactLinkBody
+	header, err := c.parseLink(textcode.ContactLink, link, &body)
+	if err != nil {
+		return nil, err
+	}
+	conversation, err := c.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue)
+	if err != nil {
+		return nil, ErrMalformedLink
+	}
+	conversation.State, conversation.Contact.AwaitsProof = conversationDismissed, true
+	if conversation = cmp.Or(c.conversations[conversation.ID], conversation); conversation.Contact == nil {
+		return nil, ErrMalformedLink
+	}
+	payload, payloadErr := c.newRequestPayload(note)
+	localName, nameErr := c.normalizeLocalName(localName, conversation.ID)
+	sendErr := c.checkCanSend(&conversationRecord{State: ConversationPending, Contact: conversation.Contact})
+	if err := cmp.Or(nameErr, payloadErr, sendErr); err != nil {
+		return nil, err
+	}
+
+	// The copy keeps an existing conversation unchanged until nothing can fail.
+	contact := *conversation.Contact
+	if contact.AwaitsProof {
+		contact.BucketValue = header.BucketValue
+	}
+	if conversation.State != ConversationPending {
+		contact.FirstRound = c.getCurrentRound()
+	}
+	payload.Control = &hushpb.Payload_ContactRequest{ContactRequest: &hushpb.ContactRequest{
+		MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue, FirstRound: contact.FirstRound, TimerSeconds: contact.OwnTimerSeconds,
+	}}
+	// The link may be revoked, so a session that has worked stays the one to send in.
+	keepsSession := contact.Sessions.CanSend() && !contact.Sessions[0].IsUnanswered
+	if contact.Sessions, err = contact.Sessions.Initiate(c.getParties(&contact), body.PreKey); err != nil {
+		return nil, err
+	}
+	contact.OwesProof = true
+	ciphertext := c.encryptForContact(&contact, c.encodePayload(conversation, payload))
+	envelope, err := header.sealRequest(slices.Concat(c.profile.Identity.Public[:], ciphertext))
+	if err != nil {
+		return nil, err
+	}
+	if keepsSession {
+		contact.Sessions = contact.Sessions.Promote(1)
+	}
+
+	*conversation.Contact, conversation.Name = contact, cmp.Or(localName, conversation.Name)
+	var request requestRecord
+	if requestKey := tableRequests.buildKey(conversation.ID[:], contact.MemberKey[:]); c.loadValue(requestKey, &request) {
+		c.deleteRequests(requestKey)
+		c.acceptContact(conversation, request.FirstRound)
+	} else {
+		// Until an answer, this member writes to the daily mailboxes, which the contact probes on accepting.
+		wasActive := conversation.State == ConversationActive
+		if conversation.State = ConversationPending; wasActive || contact.IsFormerContact {
+			c.sendContactState(conversation, true) // A contact who still has the conversation answers without the link.
+		}
+	}
+	c.addConversation(conversation)
+	c.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
+	return conversation, nil
 }
 
 // newContactConversation derives a conversation, and does not add it. It fails for an identityKey of small order.
@@ -138,23 +183,32 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 	}
 	conversation.Contact.Sessions = conversation.Contact.Sessions.Prepend(decryption.Sessions[0])
 	conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = false, true
-	c.insertName(conversation, message, message.Content.Name)
-	c.saveConversation(conversation)
-	if conversation.State == ConversationRequested {
-		c.putRequest(message, requestRecord{FirstRound: request.FirstRound})
-	} else {
-		c.acceptContact(conversation, request.FirstRound) // We have already added or accepted this member.
-	}
+	c.applyContactRequest(conversation, message, request, envelope.completionRound)
 	return true
+}
+
+func (c *Client) applyContactRequest(conversation *conversationRecord, message *messageRecord, request *hushpb.ContactRequest, round uint64) {
+	contact := conversation.Contact
+	contact.BucketValue = request.BucketValue
+	if contact.PeerSequence == 0 && conversation.OpenedRound == 0 { // The contact's channel has yielded nothing yet.
+		conversation.OpenedRound, contact.PeerFirstRound = round, request.FirstRound
+	}
+	c.insertName(conversation, message, message.Content.Name)
+	c.applyPeerTimer(conversation, request.TimerSeconds, message.Round, message.Sequence)
+	c.saveConversation(conversation)
+	if conversation.isListed() { // We have already added or accepted this member.
+		c.activateContact(conversation, request.FirstRound)
+		c.answerContact(conversation)
+		return
+	}
+	conversation.State = ConversationRequested
+	c.putRequest(message, requestRecord{FirstRound: request.FirstRound})
 }
 
 // acceptContact answers a request, and reads what the requester has sent since firstRound.
 func (c *Client) acceptContact(conversation *conversationRecord, firstRound uint64) {
-	conversation.State = ConversationActive
-	c.saveConversation(conversation)
-	c.updateReaders(conversation)
-	c.probeChannel(c.findReader(conversation.ID, conversation.Contact.ReceivingKey), firstRound, c.progress.IndexRound)
-	c.sendPayload(conversation, c.newNamePayload())
+	c.activateContact(conversation, firstRound)
+	c.sendContactState(conversation, conversation.Contact.IsPeerTimerStale)
 }
 
 // encryptForContact starts a session if there is none to send in. Its prekey is the contact's identity key.
@@ -183,6 +237,9 @@ func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *
 		preKeys = append(preKeys, link.PreKey)
 	}
 	decryption, err := contact.Sessions.Decrypt(c.getParties(contact), preKeys, envelope.data)
+	if err != nil && envelope.head.Round < contact.PeerFirstRound {
+		return false // The contact has since deleted the conversation in which it wrote this.
+	}
 	if err != nil {
 		// Only the contact can write on this channel, so one side has lost its ratchet state.
 		c.addNotice(NoticeUndecryptable, conversation.ID, c.network.CloseTime(envelope.head.Round))
@@ -195,8 +252,14 @@ func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *
 		return false
 	}
 	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
-	if err != nil || !c.applyContactPayload(conversation, envelope, payload) {
+	if err != nil {
 		return false
+	}
+	var message *messageRecord
+	if len(payload.Content) > 0 {
+		if message = c.verifyContent(envelope, payload, contact.MemberKey); message == nil {
+			return false
+		}
 	}
 	contact.Sessions, contact.AwaitsProof = decryption.Sessions, false
 	if payload.Sequence > contact.PeerSequence {
@@ -204,31 +267,38 @@ func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *
 		contact.Sessions, contact.PeerSequence = contact.Sessions.Promote(decryption.SessionIndex), payload.Sequence
 	}
 	c.saveRecord(conversation)
+	c.applyContactPayload(conversation, payload, message) // It can send, so the sessions are stored first.
 	return true
 }
 
-func (c *Client) applyContactPayload(conversation *conversationRecord, envelope *receivedEnvelope, payload *hushpb.Payload) bool {
-	contact := conversation.Contact
-	if len(payload.Content) == 0 {
-		if timer, ok := payload.Control.(*hushpb.Payload_TimerSeconds); ok && payload.Sequence > contact.TimerSequence {
-			contact.PeerTimerSeconds, contact.TimerSequence = timer.TimerSeconds, payload.Sequence
-			c.saveConversation(conversation)
-		}
-		return true
-	}
-	switch message := c.verifyContent(envelope, payload, contact.MemberKey); {
+// applyContactPayload takes the verified content of payload in message, which is nil for a control message.
+func (c *Client) applyContactPayload(conversation *conversationRecord, payload *hushpb.Payload, message *messageRecord) {
+	timer, hasTimer := payload.Control.(*hushpb.Payload_TimerSeconds)
+	state := payload.GetContactState()
+	switch {
+	case message == nil && hasTimer:
+		c.applyPeerTimer(conversation, timer.TimerSeconds, getSequenceRound(payload.Sequence), payload.Sequence)
 	case message == nil:
-		return false
 	case message.Content.Kind == franking.KindText:
+		if hasTimer {
+			message.senderTimerSeconds = &timer.TimerSeconds
+		}
 		c.insertText(conversation, message)
-	case message.Content.Kind == franking.KindDisplayName:
+		if !conversation.isListed() {
+			c.requestByText(conversation, message)
+		}
+	case message.Content.Kind == franking.KindDisplayName && conversation.State != conversationDismissed:
 		c.insertName(conversation, message, message.Content.Text)
 	}
-	if conversation.State == ConversationPending {
-		conversation.State = ConversationActive
-		c.saveConversation(conversation)
+	if message != nil && conversation.State == ConversationPending {
+		if state.GetFirstRound() != 0 {
+			conversation.OpenedRound = cmp.Or(conversation.OpenedRound, message.Round)
+		}
+		c.activateContact(conversation, cmp.Or(state.GetFirstRound(), math.MaxUint64))
 	}
-	return true
+	if state != nil {
+		c.applyContactState(conversation, state, payload.Sequence)
+	}
 }
 
 // resetSessions stops sending in the existing sessions, and moves the contact to a new one.

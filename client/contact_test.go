@@ -37,7 +37,7 @@ func TestRequestDeliversEarlyMessagesOnAccept(t *testing.T) {
 	expectEqual(t, "state", conversation.State, ConversationActive)
 	expectEqual(t, "display name", conversation.DisplayName, "Alice")
 	s.expectReportable(bob, conversation.ID)
-	expectError(t, getError(bob.AddContact(code, "", "")), ErrExists)
+	expectEqual(t, "ID after adding again", testutil.RequireValue(bob.AddContact(code, "", "")).ID, conversation.ID)
 	expectError(t, getError(alice.AddContact(code, "", "")), ErrInvalidArgument)
 	expectError(t, getError(newSimulation(t).addMember("Stranger").AddContact(code, "", "")), ErrInvalidArgument)
 }

@@ -42,7 +42,7 @@ func (c *Client) ListConversations() ([]Conversation, error) {
 	return evaluateTransaction(c, func() ([]Conversation, error) {
 		conversations := []Conversation{}
 		for _, stored := range c.conversations {
-			if stored.State != ConversationRequested {
+			if stored.isListed() {
 				conversations = append(conversations, c.presentConversation(stored))
 			}
 		}
@@ -63,12 +63,12 @@ func (c *Client) ListConversations() ([]Conversation, error) {
 // with that display name. It ignores letter case and surrounding spaces.
 func (c *Client) FindConversation(nameOrID string) (Conversation, error) {
 	return evaluateTransaction(c, func() (Conversation, error) {
-		if stored := cmp.Or(c.conversations[parseIdentifier(nameOrID)], c.findByLocalName(nameOrID)); stored != nil {
+		if stored := cmp.Or(c.conversations[parseIdentifier(nameOrID)], c.findByLocalName(nameOrID)); stored != nil && stored.State != conversationDismissed {
 			return c.presentConversation(stored), nil
 		}
 		var match *conversationRecord
 		for _, stored := range c.conversations {
-			if stored.State == ConversationRequested || !isSameName(stored.DisplayName, nameOrID) {
+			if !stored.isListed() || !isSameName(stored.DisplayName, nameOrID) {
 				continue
 			}
 			if match != nil {
@@ -104,19 +104,29 @@ func (c *Client) SetPinned(conversationID string, isPinned bool) error {
 	})
 }
 
-// DeleteConversation erases a conversation's keys, messages, evidence and unsent messages. Nobody is
-// told. A group must be left first. Reports that were already made continue.
+// DeleteConversation erases a conversation's names, messages, evidence and unsent messages. Nobody is
+// told. A group must be left first. Reports that were already made continue. A contact's keys stay, so
+// that the contact's next message arrives as a request. Block the contact to prevent that.
 func (c *Client) DeleteConversation(conversationID string) error {
 	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
 		if conversation.Group != nil && conversation.Group.state != nil {
 			return fmt.Errorf("%w: leave the group first, and stay online until that is sent", ErrNotAllowed)
 		}
-		c.deleteConversation(conversation)
+		c.eraseConversation(conversation)
 		return nil
 	})
 }
 
-func (c *Client) deleteConversation(conversation *conversationRecord) {
+func (c *Client) eraseConversation(conversation *conversationRecord) {
+	if conversation.Contact != nil && c.isKnownToContact(conversation) {
+		c.eraseContact(conversation)
+	} else {
+		c.deleteConversation(conversation)
+	}
+}
+
+// deleteContent deletes the conversation's messages, names and requests.
+func (c *Client) deleteContent(conversation *conversationRecord) {
 	id := conversation.ID
 	for _, list := range []table{tableHistory, tableNames} {
 		for _, message := range listValues[messageRecord](c, list.buildKey(id[:])) {
@@ -125,6 +135,11 @@ func (c *Client) deleteConversation(conversation *conversationRecord) {
 	}
 	c.deleteRequests(tableRequests.buildKey(id[:]))
 	c.deletePrefix(tableAuthors.buildKey(id[:]))
+}
+
+func (c *Client) deleteConversation(conversation *conversationRecord) {
+	id := conversation.ID
+	c.deleteContent(conversation)
 	c.removeEntries(c.listEntries(conversation)...)
 	c.setWatches(id)
 	c.deleteRecord(conversation)
@@ -146,7 +161,7 @@ func (c *Client) saveConversation(conversation *conversationRecord) {
 }
 
 func (c *Client) getConversation(conversationID string) (*conversationRecord, error) {
-	if conversation := c.conversations[parseIdentifier(conversationID)]; conversation != nil {
+	if conversation := c.conversations[parseIdentifier(conversationID)]; conversation != nil && conversation.State != conversationDismissed {
 		return conversation, nil
 	}
 	return nil, fmt.Errorf("conversation %.40q %w", conversationID, ErrNotFound)
@@ -197,7 +212,8 @@ func (c *Client) presentConversation(stored *conversationRecord) Conversation {
 	if contact := stored.Contact; contact != nil {
 		conversation.Member, conversation.IsVerified = franking.FormatFingerprint(contact.MemberKey), contact.IsVerified
 		conversation.IsBlocked = c.isBlocked(contact.MemberKey)
-		conversation.OwnTimerSeconds, conversation.PeerTimerSeconds = contact.OwnTimerSeconds, contact.PeerTimerSeconds
+		conversation.OwnTimerSeconds, conversation.PeerTimerSeconds = contact.OwnTimerSeconds, contact.getPeerTimer()
+		conversation.TimerChange = contact.findTimerChange()
 	} else if g := stored.Group; stored.State == ConversationActive {
 		conversation.MemberCount, conversation.IsAdmin = len(g.state.Roster)-len(g.Departed), c.isAdmin(stored)
 		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.state.IsAnnouncementOnly, g.MayBeStale

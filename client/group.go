@@ -233,7 +233,7 @@ func (c *Client) receivePost(conversation *conversationRecord, key channel.Key, 
 		c.saveConversation(conversation)
 		c.reconcileGroup(conversation)
 	case payload.GetIsRepeatedName() && conversation.DisplayName != "":
-	case conversation.State == ConversationActive && !c.isBlocked(author.MemberKey):
+	case conversation.State == ConversationActive && !c.wasBlocked(author.MemberKey, envelope.head.Round):
 		return c.applyGroupContent(conversation, author, c.verifyContent(envelope, payload, author.MemberKey))
 	}
 	return true

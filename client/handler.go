@@ -16,6 +16,9 @@ func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotC
 		if h.trace.Fill != nil {
 			h.trace.Fill(round)
 		}
+		if round > h.progress.FilledRound+1 {
+			h.clampBlockHistory(round)
+		}
 		return h.fillSlots(round, keys, slotCount), nil
 	})
 }

@@ -150,15 +150,19 @@ func (c *Client) MarkRead(conversationID, lastMessageID string) error {
 		err = c.runTransaction(func() error {
 			messages := c.listReferencedMessages(span, batchSize)
 			for _, message := range messages {
-				c.clearUnread(message)
-				c.startTimer(message)
-				c.putMessage(message)
+				c.markMessageRead(message)
 			}
 			markedCount = len(messages)
 			return nil
 		})
 	}
 	return err
+}
+
+func (c *Client) markMessageRead(message *messageRecord) {
+	c.clearUnread(message)
+	c.startTimer(message)
+	c.putMessage(message)
 }
 
 // DeleteMessage erases a text and its evidence from this profile only.

@@ -53,7 +53,7 @@ func (c *Client) matchHints(index session.Index, previousRound uint64) {
 			continue
 		}
 		readers.matcher.Match(hints.Round, hints.Hints, func(keyIndex int, isDaily bool) {
-			if r := readers.list[keyIndex]; isDaily || r.kind == channelContact {
+			if r := readers.list[keyIndex]; (isDaily || r.kind == channelContact) && c.findReaderBlockEnd(r, hints.Round) == 0 {
 				c.updateCursor(r, channel.FindPeriod(c.network, hints.Round, isDaily), func(cursor *channel.Cursor) { cursor.AddHint(hints.Round) })
 			}
 		})

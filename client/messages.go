@@ -34,6 +34,8 @@ type messageRecord struct {
 
 	// evidence is set on a new incoming message.
 	evidence []byte
+	// senderTimerSeconds is set on a new incoming text that carries a timer.
+	senderTimerSeconds *uint32
 }
 
 func (m *messageRecord) buildKey() []byte {
@@ -70,7 +72,7 @@ func (c *Client) insertText(conversation *conversationRecord, message *messageRe
 		c.putAuthor(conversation.ID, message.Author, author)
 	}
 	if conversation.Contact != nil {
-		message.TimerSeconds = conversation.Contact.getAgreedTimer()
+		message.TimerSeconds = conversation.Contact.selectTimer(message)
 	}
 	kind := EventMessageState
 	if message.Author != c.profile.MemberKey {

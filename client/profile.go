@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"encoding/base32"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,41 +57,8 @@ func normalizeName(name string) (string, error) {
 	return name, nil
 }
 
-// SetBlocked blocks or unblocks the member with the given fingerprint, who is not told. The client
-// ignores a blocked member's messages, requests and group posts. Earlier messages stay reportable.
-func (c *Client) SetBlocked(member string, isBlocked bool) error {
-	member = normalizeFingerprint(member)
-	return c.runTransaction(func() error {
-		ownFingerprint := franking.FormatFingerprint(c.profile.MemberKey)
-		if _, err := base32.StdEncoding.DecodeString(strings.ToUpper(member)); err != nil || len(member) != len(ownFingerprint) || member == ownFingerprint {
-			return fmt.Errorf("%w: %.40q is not the fingerprint of another member", ErrInvalidArgument, member)
-		}
-		c.profile.BlockedMembers = slices.DeleteFunc(c.profile.BlockedMembers, func(other string) bool { return other == member })
-		if isBlocked {
-			c.profile.BlockedMembers = append(c.profile.BlockedMembers, member)
-		}
-		c.saveRecord(&c.profile)
-		for _, conversation := range c.conversations {
-			if conversation.Contact == nil || franking.FormatFingerprint(conversation.Contact.MemberKey) == member {
-				c.updateReaders(conversation)
-				c.saveConversation(conversation)
-			}
-		}
-		return nil
-	})
-}
-
-// ListBlocked returns the fingerprints of the blocked members.
-func (c *Client) ListBlocked() ([]string, error) {
-	return evaluateTransaction(c, func() ([]string, error) { return append([]string{}, c.profile.BlockedMembers...), nil })
-}
-
 func normalizeFingerprint(member string) string {
 	return strings.ToLower(strings.Join(strings.Fields(member), ""))
-}
-
-func (c *Client) isBlocked(memberKey [32]byte) bool {
-	return len(c.profile.BlockedMembers) > 0 && slices.Contains(c.profile.BlockedMembers, franking.FormatFingerprint(memberKey))
 }
 
 // ListNotices returns the notices that have not been dismissed, oldest first.

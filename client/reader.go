@@ -68,7 +68,7 @@ func (c *Client) updateReaders(conversation *conversationRecord) {
 	var watches []watch
 	if conversation.Group != nil {
 		watches = conversation.Group.listWatches()
-	} else if conversation.State != ConversationRequested && !c.isBlocked(conversation.Contact.MemberKey) {
+	} else if conversation.isListed() || conversation.Contact.IsFormerContact {
 		watches = []watch{{channelContact, conversation.Contact.ReceivingKey}}
 	}
 	c.setWatches(conversation.ID, watches...)
@@ -124,7 +124,7 @@ func (r *reader) hasPendingRecord(round uint64) bool {
 }
 
 func (c *Client) isPaused(r *reader) bool {
-	return r.kind == channelLink && c.requestCount >= MaxRequestCount
+	return r.kind == channelLink && c.requestCount >= MaxRequestCount || c.isReaderBlocked(r)
 }
 
 // appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
@@ -173,11 +173,15 @@ func (c *Client) startRead(r *reader, round uint64) *task {
 // consumeRecords processes the records that are next in order. A record's effects and the advance
 // of its cursor are in one transaction, so a crash neither loses nor repeats it.
 func (c *Client) consumeRecords(r *reader) {
-	for len(r.cursors) > 0 && r.cursors[0].PeekRecord() != nil {
+	for len(r.cursors) > 0 && r.cursors[0].PeekRecord() != nil && !c.isReaderBlocked(r) {
 		period, next := r.cursors[0].Period, r.cursors[0].PeekRecord()
 		if next.Round < period.FirstRound || next.Round > period.LastRound {
 			c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
 			continue // No honest client writes outside the period, and such a record has no agreed order.
+		}
+		if endRound := c.findReaderBlockEnd(r, next.Round); endRound != 0 {
+			c.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.SkipRecords(endRound) })
+			continue
 		}
 		// An epoch can have several directories. Only its round's index shows that the client holds the right one.
 		if next.Round > c.progress.IndexRound {

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/store"
@@ -10,9 +11,14 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// requestRecord is an unanswered request. A member's newer request for the same conversation replaces it.
+// maxEarlierRequestCount bounds requestRecord.EarlierIDs. ListDismissedRequests returns the older ones.
+const maxEarlierRequestCount = 20
+
+// requestRecord is one member's unanswered request for one conversation. The newest message determines the answer.
 type requestRecord struct {
 	MessageID identifier
+	// EarlierIDs holds the member's previous unanswered requests, oldest first.
+	EarlierIDs []identifier `cbor:",omitempty"`
 	// FirstRound is that of a contact request.
 	FirstRound uint64
 	// AuthorKey and WelcomeRoute are those of a group request.
@@ -30,13 +36,26 @@ func (c *Client) ListRequests() ([]Request, error) {
 		requests := []Request{}
 		for _, request := range listValues[requestRecord](c, tableRequests.buildKey()) {
 			if stored := c.findMessage(request.MessageID); stored != nil && !c.isBlocked(stored.Author) {
-				message, isGroup := c.presentMessage(stored), c.conversations[stored.ConversationID].Group != nil
-				requests = append(requests, Request{message.ID, message.ConversationID, isGroup, message.Sender, message.SenderName, message.Text, message.Time})
+				requests = append(requests, c.presentRequest(stored, request))
 			}
 		}
 		slices.SortStableFunc(requests, func(a, b Request) int { return a.Time.Compare(b.Time) })
 		return requests, nil
 	})
+}
+
+func (c *Client) presentRequest(stored *messageRecord, record *requestRecord) Request {
+	message := c.presentMessage(stored)
+	request := Request{
+		ID: message.ID, ConversationID: message.ConversationID, IsGroup: c.conversations[stored.ConversationID].Group != nil,
+		Member: message.Sender, Name: message.SenderName, Note: message.Text, Time: message.Time,
+	}
+	for _, id := range record.EarlierIDs {
+		if earlier := c.findMessage(id); earlier != nil {
+			request.Earlier = append(request.Earlier, c.presentMessage(earlier))
+		}
+	}
+	return request
 }
 
 // AcceptRequest makes the requester a contact with the optional localName, or adds the requester to the group.
@@ -66,7 +85,7 @@ func (c *Client) AcceptRequest(requestID, localName string) (Conversation, error
 	})
 }
 
-// DeclineRequest discards a request. The requester is not told. Report or block first, if at all.
+// DeclineRequest moves a request to [Client.ListDismissedRequests], where it stays reportable. The requester is not told.
 func (c *Client) DeclineRequest(requestID string) error {
 	return c.runTransaction(func() error {
 		message, _, err := c.getRequest(requestID)
@@ -75,7 +94,10 @@ func (c *Client) DeclineRequest(requestID string) error {
 		}
 		c.deleteRequests(buildRequestKey(message))
 		if conversation := c.conversations[message.ConversationID]; conversation.Contact != nil {
-			c.deleteConversation(conversation)
+			for _, text := range c.listReferencedMessages(store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(conversation.ID[:]))), math.MaxInt) {
+				c.markMessageRead(text)
+			}
+			c.dismissContact(conversation)
 		} else {
 			c.saveConversation(conversation)
 		}
@@ -86,13 +108,19 @@ func (c *Client) DeclineRequest(requestID string) error {
 func (c *Client) getRequest(requestID string) (*messageRecord, requestRecord, error) {
 	var request requestRecord
 	message := c.findMessage(parseIdentifier(requestID))
-	if message == nil || !c.loadValue(buildRequestKey(message), &request) || request.MessageID != message.ID {
+	// A group request has keys of its own, so only the newest can be answered.
+	if message == nil || !c.loadValue(buildRequestKey(message), &request) ||
+		request.MessageID != message.ID && (c.conversations[message.ConversationID].Group != nil || !slices.Contains(request.EarlierIDs, message.ID)) {
 		return nil, request, fmt.Errorf("request %.40q %w", requestID, ErrNotFound)
 	}
 	return message, request, nil
 }
 
 func (c *Client) putRequest(message *messageRecord, request requestRecord) {
+	if previous := new(requestRecord); c.loadValue(buildRequestKey(message), previous) {
+		request.FirstRound = min(request.FirstRound, previous.FirstRound)
+		request.EarlierIDs = append(previous.EarlierIDs[max(len(previous.EarlierIDs)+1-maxEarlierRequestCount, 0):], previous.MessageID)
+	}
 	c.deleteRequests(buildRequestKey(message))
 	request.MessageID = message.ID
 	c.store.Put(buildRequestKey(message), store.Encode(request))
@@ -114,7 +142,7 @@ func (c *Client) newRequestPayload(note string) (*hushpb.Payload, error) {
 
 // verifyRequest is verifyContent for a request that claims to be from memberKey.
 func (c *Client) verifyRequest(envelope *receivedEnvelope, payload *hushpb.Payload, memberKey []byte) *messageRecord {
-	if len(memberKey) != 32 || [32]byte(memberKey) == c.profile.MemberKey || c.isBlocked([32]byte(memberKey)) {
+	if len(memberKey) != 32 || [32]byte(memberKey) == c.profile.MemberKey || c.wasBlocked([32]byte(memberKey), envelope.head.Round) {
 		return nil
 	}
 	message := c.verifyContent(envelope, payload, [32]byte(memberKey))

@@ -70,6 +70,7 @@ func (c *Client) sendText(conversation *conversationRecord, text string, replyTo
 	}
 	content := franking.Content{Kind: franking.KindText, Text: text}
 	payload := newContentPayload(content)
+	stampTimer(conversation, payload)
 	if !replyTo.isZero() {
 		payload.ReplyTo = replyTo[:]
 	}
@@ -100,7 +101,7 @@ func (c *Client) checkCanSend(conversation *conversationRecord) error {
 		return ErrSuspended
 	case g == nil && c.isBlocked(conversation.Contact.MemberKey):
 		return fmt.Errorf("%w: the contact is blocked", ErrNotAllowed)
-	case conversation.State == ConversationRequested:
+	case !conversation.isListed():
 		return fmt.Errorf("%w: accept the contact's request first", ErrNotAllowed)
 	case g != nil && conversation.State != ConversationActive:
 		return fmt.Errorf("%w: you are not a member of the group (state %s)", ErrNotAllowed, conversation.State)

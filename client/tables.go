@@ -182,6 +182,7 @@ func (c *Client) sweepTransients() {
 	for _, key := range expiredKeys {
 		c.store.Delete(key)
 	}
+	c.sweepDismissed()
 	c.progress.SweepRound = round
 	c.saveRecord(&c.progress)
 }

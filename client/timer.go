@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -16,6 +18,35 @@ const (
 	MinTimer = 30 * time.Second
 	MaxTimer = 365 * 24 * time.Hour
 )
+
+// timerHistory lets two contacts reach the same answer for each text, whoever is offline or changes the timer meanwhile:
+// a text disappears if it carries a timer to which its recipient agreed in the round that stored it.
+type timerHistory struct {
+	// OwnTimerRound and PeerTimerRound are the rounds of the newest changes.
+	OwnTimerRound, PeerTimerRound uint64 `cbor:",omitzero"`
+	// EndedTimers holds this member's earlier timers, while texts that carry them can arrive.
+	EndedTimers []endedTimer `cbor:",omitempty"`
+	// IsPeerTimerStale is set while this client may have missed a change. It then promises no timer.
+	IsPeerTimerStale bool `cbor:",omitzero"`
+}
+
+type endedTimer struct {
+	Seconds  uint32
+	EndRound uint64
+}
+
+func (h *timerHistory) recordOwnChange(previousSeconds uint32, round, firstLiveRound uint64) {
+	h.OwnTimerRound = max(round, h.PeerTimerRound+1) // A change that follows the contact's is the newer one.
+	h.EndedTimers = slices.DeleteFunc(h.EndedTimers, func(ended endedTimer) bool {
+		return ended.Seconds == previousSeconds || ended.EndRound < firstLiveRound
+	})
+	if previousSeconds != 0 {
+		h.EndedTimers = append(h.EndedTimers, endedTimer{previousSeconds, round})
+	}
+}
+
+// getSequenceRound returns the round in which a payload with sequence was made, by its author's clock.
+func getSequenceRound(sequence uint64) uint64 { return sequence / directory.MaxSlotsPerRound }
 
 // SetTimer proposes a disappearing-message timer to a contact, or agrees to the contact's proposal.
 // New messages disappear only while both sides have set the same timer, and 0 withdraws agreement.
@@ -28,8 +59,13 @@ func (c *Client) SetTimer(conversationID string, timer time.Duration) error {
 		if err := cmp.Or(c.checkCanSend(conversation), c.checkOutboxSpace()); err != nil {
 			return err
 		}
-		conversation.Contact.OwnTimerSeconds = uint32(timer / time.Second)
+		contact := conversation.Contact
+		previousSeconds := contact.OwnTimerSeconds
+		contact.OwnTimerSeconds = uint32(timer / time.Second)
 		c.sendTimer(conversation)
+		if contact.OwnTimerSeconds != previousSeconds {
+			contact.recordOwnChange(previousSeconds, getSequenceRound(conversation.Sequence), c.getFirstLiveRound(c.progress.IndexRound))
+		}
 		c.saveConversation(conversation)
 		return nil
 	})
@@ -39,11 +75,88 @@ func (c *Client) sendTimer(conversation *conversationRecord) {
 	c.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_TimerSeconds{TimerSeconds: conversation.Contact.OwnTimerSeconds}})
 }
 
+// applyPeerTimer takes the timer that the contact has agreed to since round, from the payload with sequence.
+func (c *Client) applyPeerTimer(conversation *conversationRecord, seconds uint32, round, sequence uint64) {
+	contact := conversation.Contact
+	if sequence <= contact.TimerSequence {
+		return
+	}
+	contact.TimerSequence, contact.IsPeerTimerStale = sequence, false
+	c.saveConversation(conversation)
+	if seconds != contact.PeerTimerSeconds {
+		contact.PeerTimerSeconds, contact.PeerTimerRound = seconds, min(round, c.getCurrentRound()+1)
+		c.cancelTimers(conversation, round)
+	}
+}
+
+// cancelTimers removes the timer from this member's texts that the contact keeps, because it changed its timer in round.
+func (c *Client) cancelTimers(conversation *conversationRecord, round uint64) {
+	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
+	span.IsDescending = true
+	var kept []*messageRecord
+	scannedCount := 0
+	for message := range scanValues[messageRecord](c, span) {
+		isOwn := message.Author == c.profile.MemberKey
+		if scannedCount++; scannedCount > MaxOutboxSize || isOwn && message.State == MessageDelivered && message.Round < round {
+			break
+		}
+		if isOwn && message.TimerSeconds != 0 {
+			kept = append(kept, message)
+		}
+	}
+	for _, message := range kept {
+		c.store.Delete(message.buildExpiryKey())
+		message.TimerSeconds, message.ExpiryMs = 0, 0
+		c.putMessage(message)
+	}
+	for _, entry := range c.listEntries(conversation) {
+		entry.message = nil
+	}
+}
+
+func (r *contactRecord) getPeerTimer() uint32 {
+	if r.IsPeerTimerStale {
+		return 0
+	}
+	return r.PeerTimerSeconds
+}
+
 func (r *contactRecord) getAgreedTimer() uint32 {
-	if r.OwnTimerSeconds != r.PeerTimerSeconds {
+	if r.OwnTimerSeconds != r.getPeerTimer() {
 		return 0
 	}
 	return r.OwnTimerSeconds
+}
+
+// findTimerChange returns Conversation.TimerChange.
+func (r *contactRecord) findTimerChange() Direction {
+	switch {
+	case r.OwnTimerSeconds == r.getPeerTimer():
+		return ""
+	case r.IsPeerTimerStale || r.OwnTimerRound > r.PeerTimerRound || r.PeerTimerRound == 0 && r.PeerTimerSeconds == 0:
+		return Outgoing
+	}
+	return Incoming
+}
+
+// stampTimer makes the payload of a text carry its timer. It adds nothing while this member has set none.
+func stampTimer(conversation *conversationRecord, payload *hushpb.Payload) {
+	if contact := conversation.Contact; contact != nil && contact.OwnTimerSeconds != 0 {
+		payload.Control = &hushpb.Payload_TimerSeconds{TimerSeconds: contact.getAgreedTimer()}
+	}
+}
+
+// selectTimer returns the timer of a new text.
+func (r *contactRecord) selectTimer(message *messageRecord) uint32 {
+	if message.senderTimerSeconds == nil {
+		return r.getAgreedTimer()
+	}
+	seconds := *message.senderTimerSeconds
+	wasAgreed := func(ended endedTimer) bool { return ended.Seconds == seconds && message.Round < ended.EndRound }
+	if seconds == r.OwnTimerSeconds || slices.ContainsFunc(r.EndedTimers, wasAgreed) {
+		return seconds
+	}
+	return 0
 }
 
 func (m *messageRecord) buildExpiryKey() []byte {

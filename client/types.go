@@ -206,13 +206,16 @@ type Link struct {
 
 // Request asks to become a contact, or to join a group. Report it as message ID.
 type Request struct {
-	ID             string    `json:"id"`
-	ConversationID string    `json:"conversation_id"`
-	IsGroup        bool      `json:"is_group"`
-	Member         string    `json:"member"`
-	Name           string    `json:"name"`
-	Note           string    `json:"note"`
-	Time           time.Time `json:"time"`
+	ID             string `json:"id"`
+	ConversationID string `json:"conversation_id"`
+	IsGroup        bool   `json:"is_group"`
+	Member         string `json:"member"`
+	Name           string `json:"name"`
+	// Note is the request's note, or the text of a contact whose conversation was deleted.
+	Note string    `json:"note"`
+	Time time.Time `json:"time"`
+	// Earlier holds the member's previous unanswered requests, oldest first. Each is reportable.
+	Earlier []Message `json:"earlier,omitempty"`
 }
 
 // Category is the reporter's classification of a message.

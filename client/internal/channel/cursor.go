@@ -30,6 +30,7 @@ type Cursor struct {
 	// inFlight holds the start indexes of unfinished reads, and buffered the records that await their turn.
 	inFlight []uint64
 	buffered []*onion.Record
+	skip     skipSearch
 }
 
 // CountPending returns the number of records that are expected and not consumed.
@@ -64,6 +65,13 @@ func (c *Cursor) expectRecord(firstRound, lastRound uint64) {
 
 // StartRead returns the start index of a read to send, if one is needed. FinishRead must follow.
 func (c *Cursor) StartRead(recordsPerReply int) (startIndex uint64, ok bool) {
+	if c.isSkipping() {
+		if len(c.inFlight) > 0 {
+			return 0, false
+		}
+		c.inFlight = append(c.inFlight, c.selectSkipIndex())
+		return c.inFlight[0], true
+	}
 	for index, end := c.NextIndex, c.NextIndex+min(c.CountPending(), readWindow); index < end; index++ {
 		if slices.Contains(c.inFlight, index) {
 			index += uint64(recordsPerReply) - 1
@@ -93,6 +101,7 @@ func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
 	if firstRetained > startIndex {
 		c.raiseNextIndex(firstRetained)
 	}
+	c.narrowSkipSearch(result.Records)
 	for _, record := range result.Records {
 		// The comparison with RecordCount also keeps ConsumeRecord from overflowing NextIndex.
 		isInWindow := record.Index >= c.NextIndex && record.Index < result.RecordCount && record.Index-c.NextIndex < readWindow+uint64(len(result.Records))

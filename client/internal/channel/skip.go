@@ -1,0 +1,46 @@
+package channel
+
+import "hushmarket.example/hush/onion"
+
+// skipSearch finds the first record of endRound or later. A mailbox is ordered by round, so the search
+// takes a logarithmic number of reads. It starts at the mailbox's end, where that record usually is.
+type skipSearch struct {
+	// endRound is 0 when no search runs.
+	endRound uint64
+	// The record at upperIndex is of endRound or later, or did not exist when the search started.
+	upperIndex uint64
+}
+
+// SkipRecords consumes the record that PeekRecord returned, and skips the known records before endRound without
+// reading most of them. The search is not durable: after a restart, PeekRecord can return such a record again.
+func (c *Cursor) SkipRecords(endRound uint64) {
+	c.ConsumeRecord()
+	for next := c.PeekRecord(); next != nil; next = c.PeekRecord() {
+		if next.Round >= endRound {
+			return
+		}
+		c.ConsumeRecord()
+	}
+	c.skip = skipSearch{endRound, c.RecordCount}
+}
+
+func (c *Cursor) isSkipping() bool { return c.NextIndex < c.skip.upperIndex }
+
+// selectSkipIndex doubles the distance from the mailbox's end, and then bisects.
+func (c *Cursor) selectSkipIndex() uint64 {
+	upperIndex := c.skip.upperIndex
+	distance := max(c.RecordCount, upperIndex) - upperIndex + 1
+	return upperIndex - min(distance, (upperIndex-c.NextIndex+1)/2)
+}
+
+func (c *Cursor) narrowSkipSearch(records []onion.Record) {
+	for _, record := range records {
+		switch {
+		case record.Index >= c.skip.upperIndex:
+		case record.Round < c.skip.endRound:
+			c.raiseNextIndex(record.Index + 1)
+		default:
+			c.skip.upperIndex = record.Index
+		}
+	}
+}
