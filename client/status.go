@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -33,6 +34,7 @@ func (c *Client) SetBackground(isBackground bool) {
 func (c *Client) Boost(duration time.Duration) { c.session.Boost(duration) }
 
 // Sync blocks until everything that was delivered to this member before the call has been read. It needs Run.
+// It returns ErrSuspended while the entry refuses the member.
 func (c *Client) Sync(ctx context.Context) error {
 	c.mutex.Lock()
 	c.syncCount++
@@ -47,12 +49,18 @@ func (c *Client) Sync(ctx context.Context) error {
 	// A receipt for a round that was filled after the call proves that this round was still open.
 	// So whatever had been committed is in an earlier round, whichever clocks are wrong.
 	var lastRound uint64
-	return c.waitUntil(ctx, func() bool {
+	var suspensionErr error
+	err := c.waitUntil(ctx, func() bool {
+		if c.sessionStatus.State == session.StateSuspended {
+			suspensionErr = ErrSuspended
+			return true
+		}
 		if lastRound == 0 && c.scheduler.receiptRound > previousRound {
 			lastRound = c.scheduler.receiptRound - 1
 		}
 		return lastRound != 0 && c.hasReadThrough(lastRound)
 	})
+	return cmp.Or(err, suspensionErr)
 }
 
 // Flush blocks until the outbox is empty, this member's group changes have taken effect, and its

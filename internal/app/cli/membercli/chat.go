@@ -90,8 +90,15 @@ func listConversations(i *invocation) error {
 		if conversation.IsGroup {
 			participants = fmt.Sprintf("group of %d", conversation.MemberCount)
 		}
-		return []any{formatConversationName(conversation), conversation.UnreadCount, conversation.State, formatTimer(conversation), participants}
+		return []any{formatConversationName(conversation), conversation.UnreadCount, formatState(conversation), formatTimer(conversation), participants}
 	})
+}
+
+func formatState(conversation client.Conversation) string {
+	if conversation.FailedCount > 0 {
+		return fmt.Sprintf("%s, %d failed", conversation.State, conversation.FailedCount)
+	}
+	return string(conversation.State)
 }
 
 func formatTimer(conversation client.Conversation) string {

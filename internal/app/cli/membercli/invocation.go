@@ -57,12 +57,19 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 	case errors.Is(err, context.DeadlineExceeded):
 		status := i.GetStatus()
 		return fmt.Errorf("timed out after %v; the connection is %s\n%s",
-			getTimeout(i.command), strings.TrimSuffix(status.State+": "+status.Cause, ": "), queueHint)
+			getTimeout(i.command), strings.TrimSuffix(formatConnection(status)+": "+status.Cause, ": "), queueHint)
 	case errors.Is(err, context.Canceled) && ctx.Err() != nil:
 		return fmt.Errorf("%w\n%s", context.Cause(ctx), queueHint)
 	default:
 		return err
 	}
+}
+
+func formatConnection(status client.Status) string {
+	if status.IsStalled {
+		return status.State + ", but the network is not delivering"
+	}
+	return status.State
 }
 
 // connectClient makes sure that the client runs, and returns the context in which to wait for it.
@@ -78,7 +85,12 @@ func (i *invocation) syncUnlessOffline() error {
 	if i.getBool("offline") {
 		return nil
 	}
-	return i.Sync(i.connectClient())
+	err := i.Sync(i.connectClient())
+	if errors.Is(err, client.ErrSuspended) {
+		i.command.PrintErrln("A moderator has suspended this account, so nothing new arrives.")
+		return nil
+	}
+	return err
 }
 
 // sendQueued calls waitSent if the command was given --wait. Otherwise a running client sends in

@@ -3,8 +3,10 @@ package membercli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -41,29 +43,68 @@ func newSendCommand() *cobra.Command {
 				if err := i.Sync(i.connectClient()); err != nil {
 					return err
 				}
+			} else if err := i.checkReinstatement(); err != nil {
+				return err
 			}
 			return i.deliverMessage(i.SendReply(conversation.ID, i.caller.Input, i.getString("reply-to")))
 		}),
 	}.buildCommand()
 }
 
+// checkReinstatement asks the entry whether a suspension that the profile has recorded still holds.
+func (i *invocation) checkReinstatement() error {
+	if !i.GetStatus().IsSuspended {
+		return nil
+	}
+	return i.Sync(i.connectClient())
+}
+
+// waitForMessage is WaitMessage, and tells the member at once if the message is late.
+func (i *invocation) waitForMessage(ctx context.Context, messageID string) error {
+	events, unsubscribe := i.Subscribe(client.MaxOutboxSize)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for event := range events {
+			if event.Kind == client.EventMessageState && event.Message.ID == messageID && event.Message.State == client.MessageRetrying {
+				i.command.PrintErrln("The message is late, and its state is retrying.")
+				return
+			}
+		}
+	})
+	defer watching.Wait()
+	defer unsubscribe()
+	_, err := i.WaitMessage(ctx, messageID)
+	return err
+}
+
+func cancelMessage(i *invocation) error {
+	message, err := i.CancelMessage(i.arguments[0])
+	if err == nil && !message.State.IsFinal() {
+		message, err = i.WaitMessage(i.connectClient(), message.ID)
+	}
+	if err == nil && message.State == client.MessageDelivered {
+		return errors.New("the message was delivered before the cancellation")
+	}
+	return i.confirmChange(err, "Cancelled. Nobody will see the message.")
+}
+
 func (i *invocation) deliverMessage(message client.Message, err error) error {
 	if err != nil {
 		return err
 	}
-	if err := i.sendQueued(func(ctx context.Context) error {
-		_, err := i.WaitMessage(ctx, message.ID)
-		return err
-	}); err != nil {
+	if err := i.sendQueued(func(ctx context.Context) error { return i.waitForMessage(ctx, message.ID) }); err != nil {
 		return err
 	}
 	if message, err = i.GetMessage(message.ID); err != nil {
 		return err
 	}
-	if err := i.printLine(message, "%s %s", message.State, message.ID); err != nil || message.State != client.MessageFailed {
+	if err := i.printLine(message, "%s %s", message.State, message.ID); err != nil || !message.State.IsFinal() || message.State == client.MessageDelivered {
 		return err
 	}
-	return fmt.Errorf("the message failed, and the recipient will not see it: run 'hush message retry %s'", message.ID)
+	if i.GetStatus().IsSuspended {
+		return client.ErrSuspended
+	}
+	return fmt.Errorf("the message's state is %s, and the recipient will not see it: run 'hush message retry %s'", message.State, message.ID)
 }
 
 func newReadCommand() *cobra.Command {
@@ -104,16 +145,22 @@ func countUnread(messages []client.Message) (count int) {
 }
 
 func newMessageCommand() *cobra.Command {
-	return newParentCommand("message", "Search, retry and delete messages",
+	return newParentCommand("message", "Search, retry, cancel and delete messages",
 		action{
 			use: "search QUERY [NAME]", short: "Search your stored messages, newest first", example: "message search rent\nmessage search rent steward",
 			addFlags: func(flags *pflag.FlagSet) { flags.Int("limit", 100, "the most messages to print; 0 means all") },
 			run:      searchMessages,
 		},
 		action{
-			use: "retry ID", short: "Send a failed message again", example: "message retry \"$MESSAGE_ID\" --wait", addFlags: addWaitFlag,
-			run: func(i *invocation) error { return i.deliverMessage(i.RetryMessage(i.arguments[0])) },
+			use: "retry ID", short: "Send a failed or cancelled message again", example: "message retry \"$MESSAGE_ID\" --wait", addFlags: addWaitFlag,
+			run: func(i *invocation) error {
+				if err := i.checkReinstatement(); err != nil {
+					return err
+				}
+				return i.deliverMessage(i.RetryMessage(i.arguments[0]))
+			},
 		},
+		action{use: "cancel ID", short: "Stop sending a message that is not yet delivered", example: "message cancel \"$MESSAGE_ID\"", run: cancelMessage},
 		action{
 			use: "delete ID", short: "Erase a message and its evidence from this profile", example: "message delete \"$MESSAGE_ID\"",
 			run: func(i *invocation) error { return i.confirmChange(i.DeleteMessage(i.arguments[0]), "Deleted.") },

@@ -25,6 +25,7 @@ const backupPassphraseVariable = "HUSH_BACKUP_PASSPHRASE"
 var noticeTexts = map[client.NoticeKind]string{
 	client.NoticeMissedMessages: "You were offline for longer than messages are kept. Unread messages from before this time are lost.",
 	client.NoticeUndecryptable:  "A contact's message could not be decrypted after a restore. Ask them to send it again.",
+	client.NoticeRollback:       "the servers were restored from a backup of this time; later messages are sent again when their authors are online, unless they deleted them",
 	client.NoticeWarning:        "A moderator warned you.",
 }
 
@@ -147,7 +148,7 @@ func showProfile(i *invocation) error {
 		Notices []client.Notice `json:"notices,omitempty"`
 	}{i.GetProfile(), i.GetStatus(), notices}
 	return cli.Print(i.command, view, func(output io.Writer) {
-		fmt.Fprintf(output, "Name\t%s\nMember\t%s\nConnection\t%s\nUnsent\t%d\n", safetext.Escape(view.Name), view.Member, view.Status.State, view.Status.OutboxSize)
+		fmt.Fprintf(output, "Name\t%s\nMember\t%s\nConnection\t%s\nUnsent\t%d\n", safetext.Escape(view.Name), view.Member, formatConnection(view.Status), view.Status.OutboxSize)
 		writeNotices(output, notices)
 	})
 }

@@ -61,6 +61,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"findDeletedMessages": findDeletedMessages,
 	"sendMessage":         func(c call) (any, error) { return c.SendReply(c.ConversationID, c.Text, c.ReplyTo) },
 	"retryMessage":        func(c call) (any, error) { return c.RetryMessage(c.ID) },
+	"cancelMessage":       func(c call) (any, error) { return c.CancelMessage(c.ID) },
 	"deleteMessage":       func(c call) (any, error) { return nil, c.DeleteMessage(c.ID) },
 	"markRead":            func(c call) (any, error) { return nil, c.MarkRead(c.ConversationID, c.ID) },
 

@@ -10,24 +10,26 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   state: 'connecting' | 'online' | 'offline' | 'suspended', is_catching_up: boolean, pending_index_rounds: number,
  *   completed_read_count: number, pending_read_count: number, is_background: boolean, is_boosted: boolean, is_overloaded: boolean,
+ *   is_stalled: boolean, is_suspended: boolean,
  * }} Status
  */
 /**
  * @typedef {{
- *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'delivered' | 'failed',
+ *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'retrying' | 'delivered' | 'failed' | 'cancelled',
  *   sender: string, sender_name: string, text: string, time: string, reply_to?: string, quoted?: Message, is_unread?: boolean, timer_seconds?: number,
+ *   is_cancelling?: boolean,
  * }} Message
  */
 /**
  * @typedef {{
  *   id: string, is_group: boolean, state: 'pending' | 'requested' | 'active' | 'left' | 'removed', name: string, display_name: string,
- *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string,
+ *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number,
  *   member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number,
  *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean,
  * }} Conversation
  */
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string}} Request */
-/** @typedef {{id: string, kind: 'missed_messages' | 'undecryptable' | 'warning', conversation_id?: string, time: string}} Notice */
+/** @typedef {{id: string, kind: 'missed_messages' | 'rollback' | 'undecryptable' | 'warning', conversation_id?: string, time: string}} Notice */
 /** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
 /** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number}} Link */
 /** @typedef {{sender: string, kind: MessageKind, name?: string, text: string, time: string, reportable_until: string}} ReportPreview */
@@ -76,6 +78,7 @@ import { postJSON } from '../shared/rpc.js';
  *   findDeletedMessages: [{message_ids: string[]}, string[]],
  *   sendMessage: [InConversation & {text: string, reply_to?: string}, Message],
  *   retryMessage: [ById, Message],
+ *   cancelMessage: [ById, Message],
  *   deleteMessage: [ById, null],
  *   markRead: [InConversation & ById, null],
  *   getDetails: [InConversation, Details],

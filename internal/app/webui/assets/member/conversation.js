@@ -70,7 +70,7 @@ function renderConversationBanner({ id, state: conversationState, can_send, may_
 function renderReadOnlyFooter({ state: conversationState, is_blocked, member }) {
   return html.div({ class: 'composer read-only' }, is_blocked && member
     ? [html.p({}, strings.contactBlocked), renderBlockButton(member, 'button small')]
-    : html.p({}, strings.readOnlyCauses[conversationState]));
+    : html.p({}, state.status?.is_suspended ? strings.suspendedBanner : strings.readOnlyCauses[conversationState]));
 }
 
 /** @param {string} conversationId */

@@ -16,7 +16,7 @@ import { strings } from './strings/index.js';
 /** @import { Chat } from './state.js' */
 
 const loadMarginPixels = 800;
-const stateIcons = /** @type {const} */ ({ queued: 'clock', saved: 'check', delivered: 'doubleCheck', failed: 'alert' });
+const stateIcons = /** @type {const} */ ({ queued: 'clock', saved: 'check', retrying: 'clock', cancelled: 'close', delivered: 'doubleCheck', failed: 'alert' });
 
 /**
  * @param {Chat} chat
@@ -96,21 +96,28 @@ function renderMessage(chat, conversation, message, { startsRun, isActive }) {
     renderMetadata(message)),
   html.div({ class: 'message-actions' },
     direction === 'in' && !isReported(id) && renderIconButton('flag', strings.report, () => openReportDialog(id), { class: 'icon-button report', tabindex }),
-    conversation.can_send && message.state !== 'failed' && renderIconButton('reply', strings.reply, startReply, { tabindex }),
-    (message.state === 'delivered' || message.state === 'failed') && renderIconButton('trash', strings.deleteMessage, deleteMessage, { tabindex })));
+    conversation.can_send && !isUnsent(message.state) && renderIconButton('reply', strings.reply, startReply, { tabindex }),
+    ['queued', 'saved', 'retrying'].includes(message.state) && !message.is_cancelling
+      && renderIconButton('close', strings.cancelMessage, () => applyChange('cancelMessage', { id }), { tabindex }),
+    (message.state === 'delivered' || isUnsent(message.state)) && renderIconButton('trash', strings.deleteMessage, deleteMessage, { tabindex })));
+}
+
+/** @param {Message['state']} state */
+function isUnsent(state) {
+  return state === 'failed' || state === 'cancelled';
 }
 
 /** @param {Message} message */
-function renderMetadata({ id, direction, state, time, timer_seconds }) {
+function renderMetadata({ id, direction, state, is_cancelling, time, timer_seconds }) {
   return html.p({ class: 'metadata' },
     direction === 'in' && isReported(id) && html.span({ class: 'reported' }, renderIcon('flag'), strings.reported),
     timer_seconds ? html.span({}, renderIcon('clock', strings.disappearingMessages), formatDuration(timer_seconds)) : null,
     html.time({ datetime: time }, formatTime(time, 'time')),
-    direction === 'out' && html.span({ title: strings.messageStateHints[state] }, renderIcon(stateIcons[state]), strings.messageStates[state]),
-    state === 'failed' && renderButton(strings.retry, () => applyChange('retryMessage', { id }), { class: 'link-button' }));
+    direction === 'out' && html.span({ title: strings.messageStateHints[state] }, renderIcon(stateIcons[state]), is_cancelling ? strings.cancelling : strings.messageStates[state]),
+    isUnsent(state) && renderButton(strings.retry, () => applyChange('retryMessage', { id }), { class: 'link-button' }));
 }
 
 /** @param {Message} message */
 export function renderQuote(message) {
-  return [html.strong({ class: 'truncate' }, renderText(getSenderName(message))), html.span({ class: 'truncate' }, renderText(message.text))];
+  return [html.strong({ class: 'truncate' }, renderText(getSenderName(message))), html.span({ class: 'truncate' }, message.text ? renderText(message.text) : strings.quoteWithheld)];
 }

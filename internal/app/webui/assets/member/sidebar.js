@@ -25,7 +25,7 @@ phoneWidthQuery.addEventListener('change', renderPage);
 
 export function renderSidebar() {
   const { conversations, request_count } = state.overview;
-  const connection = state.isDisconnected ? 'offline' : state.status?.state ?? 'connecting';
+  const connection = state.isDisconnected ? 'offline' : state.status?.is_stalled ? 'stalled' : state.status?.state ?? 'connecting';
   const isSavingData = connection === 'online' && state.status?.is_background;
   return html.div({ class: 'sidebar', role: phoneWidthQuery.matches ? 'main' : 'navigation', 'aria-label': strings.chats },
     html.div({ class: 'sidebar-header row' },
@@ -76,6 +76,7 @@ function renderRow(conversation, match) {
         message && html.small({}, formatTime(message.time, isSameDay(message.time, Date.now()) ? 'time' : 'shortDate'))),
       html.span({ class: 'row' },
         html.small({ class: 'grow truncate' }, excerpt),
+        !match && conversation.failed_count ? html.small({ class: 'row failure' }, renderIcon('alert'), strings.failedCount(conversation.failed_count)) : null,
         !match && unread_count > 0 && html.span({ class: 'count' }, String(unread_count), html.span({ class: 'visually-hidden' }, ` ${strings.unread}`)))),
   ], () => openConversation(id, match?.id), { class: 'list-row', 'data-target': id, 'aria-current': !match && state.chat?.id === id }));
 }
