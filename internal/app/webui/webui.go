@@ -17,12 +17,18 @@ import (
 	"path"
 	"strings"
 	"time"
+
+	"hushmarket.example/hush/internal/net/connlimit"
 )
 
 const (
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 	readHeaderTimeout = 10 * time.Second
+	// A browser sends the cookies of every other server on loopback.
+	maxHeaderSize = 64 << 10
+	// maxUnauthenticatedCount bounds the connections that have not presented the token.
+	maxUnauthenticatedCount = 256
 )
 
 //go:embed assets
@@ -67,9 +73,13 @@ func (s *Server) URL() string {
 
 // Serve answers requests until ctx ends.
 func (s *Server) Serve(ctx context.Context) error {
-	server := &http.Server{Handler: s, ReadHeaderTimeout: readHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
+	server := &http.Server{
+		Handler: s, ReadHeaderTimeout: readHeaderTimeout, MaxHeaderBytes: maxHeaderSize,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+	listener := connlimit.LimitListener(s.listener, connlimit.Limits{MaxCount: maxUnauthenticatedCount})
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -91,6 +101,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1:
 		http.Error(writer, "missing or wrong token: open the URL that hush printed", http.StatusUnauthorized)
 	default:
+		localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+		connlimit.MarkAuthenticated(localAddress)
 		s.api.ServeHTTP(writer, request)
 	}
 }

@@ -1,7 +1,9 @@
-// Package connlimit bounds the connections of a public listener so that one source cannot exclude others.
+// Package connlimit bounds the connections of a listener, and what they hold before they authenticate, so
+// that one source cannot exclude others.
 package connlimit
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -9,7 +11,7 @@ import (
 
 // FindSource returns the IPv4 address or the IPv6 /64 of a peer. Peers without an IP address share one value.
 func FindSource(peer net.Addr) netip.Prefix {
-	endpoint, _ := netip.ParseAddrPort(peer.String())
+	endpoint, _ := netip.ParseAddrPort(fmt.Sprint(peer)) // The peer of a Unix socket can be nil.
 	address := endpoint.Addr().Unmap()
 	return netip.PrefixFrom(address, min(address.BitLen(), 64)).Masked()
 }
@@ -17,7 +19,10 @@ func FindSource(peer net.Addr) netip.Prefix {
 // Table holds a bounded number of connections. One source may fill it, as
 // a NAT does after a failover, but then loses connections to the other sources.
 type Table struct {
-	limit   int
+	limit int
+	// replacesEqualSource also lets a connection replace one whose source has as many, such as its own source.
+	replacesEqualSource bool
+
 	mutex   sync.Mutex
 	sources map[net.Conn]netip.Prefix // at most limit
 	counts  map[netip.Prefix]int      // each positive
@@ -31,6 +36,14 @@ func NewTable(limit int) *Table {
 // AddConnection reports whether raw was added. In a full table, raw replaces a random connection,
 // and closes it, if the source of that one has more connections than its own.
 func (t *Table) AddConnection(raw net.Conn) bool {
+	replaced, isAdded := t.insertConnection(raw)
+	if replaced != nil {
+		replaced.Close() // It may call RemoveConnection.
+	}
+	return isAdded
+}
+
+func (t *Table) insertConnection(raw net.Conn) (replaced net.Conn, isAdded bool) {
 	source := FindSource(raw.RemoteAddr())
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -38,15 +51,15 @@ func (t *Table) AddConnection(raw net.Conn) bool {
 		if len(t.sources) < t.limit {
 			break
 		}
-		if t.counts[otherSource] <= t.counts[source] {
-			return false
+		if surplus := t.counts[otherSource] - t.counts[source]; surplus < 0 || surplus == 0 && !t.replacesEqualSource {
+			return nil, false
 		}
-		other.Close()
+		replaced = other
 		t.removeLocked(other)
 	}
 	t.sources[raw] = source
 	t.counts[source]++
-	return true
+	return replaced, true
 }
 
 // RemoveConnection is idempotent.
@@ -63,37 +76,4 @@ func (t *Table) removeLocked(raw net.Conn) {
 			delete(t.counts, source)
 		}
 	}
-}
-
-// LimitListener returns a listener that keeps each connection in a Table of size limit until it is closed.
-func LimitListener(inner net.Listener, limit int) net.Listener {
-	return limitedListener{inner, NewTable(limit)}
-}
-
-type limitedListener struct {
-	net.Listener
-	table *Table
-}
-
-func (l limitedListener) Accept() (net.Conn, error) {
-	for {
-		raw, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if l.table.AddConnection(raw) {
-			return limitedConn{raw, l.table}, nil
-		}
-		raw.Close()
-	}
-}
-
-type limitedConn struct {
-	net.Conn
-	table *Table
-}
-
-func (c limitedConn) Close() error {
-	c.table.RemoveConnection(c.Conn)
-	return c.Conn.Close()
 }

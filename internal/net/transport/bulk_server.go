@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"io"
 	"net"
 	"time"
 
@@ -40,14 +41,14 @@ func (c dispatchingCredentials) ServerHandshake(socket net.Conn) (net.Conn, cred
 func (s *Server) serveBulk(ctx context.Context, conn net.Conn, authInfo credentials.AuthInfo) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	ctx = peer.NewContext(ctx, &peer.Peer{AuthInfo: authInfo})
+	ctx = peer.NewContext(ctx, &peer.Peer{LocalAddr: conn.LocalAddr(), AuthInfo: authInfo})
 	bulk := &BulkConn{conn: conn}
 	for err := conn.SetDeadline(time.Time{}); err == nil; err = bulk.Flush() {
-		request, err := bulk.ReadFrame(func(size int) []byte { return make([]byte, size) })
+		request, refusal, err := s.readBulkRequest(ctx, bulk)
 		if err != nil {
 			return
 		}
-		if err = s.authorizeCall(ctx, bulkProtocol); err == nil {
+		if err = refusal; err == nil {
 			err = s.bulkHandler(ctx, request, bulk)
 		}
 		if err != nil {
@@ -55,4 +56,20 @@ func (s *Server) serveBulk(ctx context.Context, conn net.Conn, authInfo credenti
 			bulk.appendFrame(failure.Code(), []byte(failure.Message()), nil)
 		}
 	}
+}
+
+// readBulkRequest allocates no memory for the request of a caller that it refuses.
+func (s *Server) readBulkRequest(ctx context.Context, bulk *BulkConn) (request []byte, refusal, err error) {
+	var skippedSize int64
+	request, err = bulk.ReadFrame(func(size int) []byte {
+		if refusal = s.authorizeCall(ctx, bulkProtocol); refusal != nil {
+			skippedSize = int64(size)
+			return nil
+		}
+		return make([]byte, size)
+	})
+	if err == nil && refusal != nil {
+		_, err = io.CopyN(io.Discard, bulk.conn, skippedSize)
+	}
+	return request, refusal, err
 }

@@ -15,7 +15,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
+	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -35,8 +37,9 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 	bulkContext, stopBulk := context.WithCancel(context.Background())
 	s := &Server{store: store, health: health.NewServer(), stopBulk: stopBulk, callers: map[string][]directory.Operator{}}
 	serveBulk := func(conn net.Conn, authInfo credentials.AuthInfo) { s.serveBulk(bulkContext, conn, authInfo) }
+	gated := gatedCredentials{newCredentials(newMutualTLSConfig(store.Network, certificate)), connlimit.NewGate(unauthenticatedLimits), s}
 	s.server = grpc.NewServer(
-		grpc.Creds(dispatchingCredentials{newCredentials(newMutualTLSConfig(store.Network, certificate)), serveBulk}),
+		grpc.Creds(dispatchingCredentials{gated, serveBulk}),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxConcurrentStreams(maxStreamCount),
 		grpc.StaticStreamWindowSize(streamWindowSize),
@@ -46,16 +49,11 @@ func NewServer(store *directory.Store, certificate tls.Certificate) *Server {
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if err := s.authorizeCall(ctx, info.FullMethod); err != nil {
-				return nil, err
-			}
-			return handler(ctx, request)
+		// Unlike an interceptor, this runs before a request is received.
+		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+			return ctx, s.authorizeCall(ctx, info.FullMethodName)
 		}),
-		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if err := s.authorizeCall(stream.Context(), info.FullMethod); err != nil {
-				return err
-			}
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 			operator, nodeName := GetCaller(stream.Context())
 			return handler(service, revocableStream{stream, s, operator, nodeName})
 		}),
@@ -104,7 +102,12 @@ func (s *Server) authorizeCall(ctx context.Context, method string) error {
 	if !slices.Contains(s.callers[parseServiceName(method)], operator) {
 		return status.Errorf(codes.PermissionDenied, "node %s may not call %s", nodeName, method)
 	}
-	return s.checkMembership(operator, nodeName)
+	if err := s.checkMembership(operator, nodeName); err != nil {
+		return err
+	}
+	caller, _ := peer.FromContext(ctx)
+	connlimit.MarkAuthenticated(caller.LocalAddr) // The node may have joined the topology since its handshake.
+	return nil
 }
 
 func (s *Server) checkMembership(operator directory.Operator, nodeName string) error {
@@ -141,7 +144,11 @@ func (r revocableStream) SendMsg(message any) error {
 // GetCaller returns the authenticated caller of the handler that received ctx.
 func GetCaller(ctx context.Context) (operator directory.Operator, nodeName string) {
 	caller, _ := peer.FromContext(ctx)
-	nodeName = caller.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0].Subject.CommonName
+	return parseCaller(caller.AuthInfo)
+}
+
+func parseCaller(authInfo credentials.AuthInfo) (operator directory.Operator, nodeName string) {
+	nodeName = authInfo.(credentials.TLSInfo).State.PeerCertificates[0].Subject.CommonName
 	operator, _ = directory.ParseNodeOperator(nodeName) // The handshake validated the name.
 	return operator, nodeName
 }

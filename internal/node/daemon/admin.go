@@ -19,7 +19,11 @@ import (
 const (
 	adminReadTimeout = 30 * time.Second
 	adminCallTimeout = 2 * time.Second
-	maxAdminBodySize = 8 << 20
+	// No caller is authenticated, so these limits together bound what any number of callers can hold.
+	maxAdminConnectionCount = 64
+	maxAdminHeaderSize      = 8 << 10
+	maxAdminRequestSize     = 1 << 20 // about 10,000 nodes
+	maxAdminBodySize        = 8 << 20 // of a response
 )
 
 // newAdminHandler returns the admin endpoint. It needs no authentication: it reveals nothing about
@@ -43,7 +47,7 @@ func (d *daemon) newAdminHandler() http.Handler {
 		_ = json.NewEncoder(writer).Encode(d.getStatus()) // It fails only if the client has disconnected.
 	})
 	mux.HandleFunc("POST /topologies", func(writer http.ResponseWriter, request *http.Request) {
-		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxAdminBodySize))
+		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxAdminRequestSize))
 		if err == nil {
 			err = mergeTopologies(d.store, body)
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/node"
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -64,10 +65,10 @@ func Run(ctx context.Context, config *provision.NodeConfig, options Options) err
 	if err != nil {
 		return fmt.Errorf("admin_address: %w", err)
 	}
-	admin := &http.Server{Handler: d.newAdminHandler(), ReadTimeout: adminReadTimeout}
+	admin := &http.Server{Handler: d.newAdminHandler(), ReadTimeout: adminReadTimeout, MaxHeaderBytes: maxAdminHeaderSize}
 	defer admin.Close()
 	go func() {
-		if err := admin.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := admin.Serve(connlimit.LimitListener(listener, connlimit.Limits{MaxCount: maxAdminConnectionCount})); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("admin endpoint failed", "error", err)
 		}
 	}()

@@ -4,32 +4,20 @@ import (
 	"cmp"
 	"context"
 	"strings"
-	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"hushmarket.example/hush/internal/net/connlimit"
-	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
 
 const (
-	maxConsoleRequestSize = 256 << 10
-	maxConsoleStreamCount = 64
-	defaultPageSize       = 50
-	maxPageSize           = 1000
+	defaultPageSize = 50
+	maxPageSize     = 1000
 	// maxTextSize bounds a note, a label, a query or an identifier, in bytes.
 	maxTextSize = 1000
-
-	// By default gRPC keeps any number of connections forever, and a replica stops when it has no file descriptor.
-	maxConsoleConnectionCount = 512
-	consoleIdleTimeout        = 10 * time.Second
 )
 
 // administrator is the caller who holds the token derived from the identity key.
@@ -39,23 +27,6 @@ var administrator = &hushpb.Moderator{Name: "admin", Senior: true}
 type console struct {
 	hushpb.UnimplementedModerationConsoleServer
 	*Moderation
-}
-
-func (m *Moderation) serveConsole(ctx context.Context) error {
-	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(transport.NewPublicTLSConfig(m.env.Certificate))),
-		grpc.MaxRecvMsgSize(maxConsoleRequestSize),
-		grpc.MaxHeaderListSize(maxConsoleRequestSize),
-		grpc.MaxConcurrentStreams(maxConsoleStreamCount),
-		grpc.ConnectionTimeout(consoleIdleTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: consoleIdleTimeout}),
-		grpc.WaitForHandlers(true),
-		grpc.UnaryInterceptor(m.authenticateCall),
-	)
-	hushpb.RegisterModerationConsoleServer(server, &console{Moderation: m})
-	defer server.Stop()
-	defer context.AfterFunc(ctx, server.Stop)()
-	return server.Serve(connlimit.LimitListener(m.listener, maxConsoleConnectionCount))
 }
 
 // executeCommand commits command in the caller's name, once however often the call is retried.

@@ -37,31 +37,41 @@ func (c caller) deriveValue(purpose string) [32]byte {
 	return symmetric.ComputeMAC(c.token, []byte("hush/v1/console/"+purpose+"\x00"), c.nonce, c.requestDigest[:])
 }
 
-// authenticateCall follows a read barrier, so that a revocation takes effect at once on every replica.
+// authenticateCall passes handler a context for getCaller.
 func (m *Moderation) authenticateCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	origin, err := m.identifyCaller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	origin.requestDigest = sha256.Sum256(append([]byte(info.FullMethod+"\x00"), hushpb.Marshal(request.(proto.Message))...))
+	return handler(context.WithValue(ctx, callerKey{}, origin), request)
+}
+
+// identifyCaller needs only the call's headers. It follows a read barrier, so that a revocation takes effect at once
+// on every replica.
+func (m *Moderation) identifyCaller(ctx context.Context) (caller, error) {
 	readHeader := func(name string) []byte {
 		return []byte(strings.Join(metadata.ValueFromIncomingContext(ctx, name), ""))
 	}
-	requestDigest := sha256.Sum256(append([]byte(info.FullMethod+"\x00"), hushpb.Marshal(request.(proto.Message))...))
-	origin := caller{administrator, readHeader(modclient.TokenHeader), readHeader(modclient.NonceHeader), requestDigest}
+	origin := caller{moderator: administrator, token: readHeader(modclient.TokenHeader), nonce: readHeader(modclient.NonceHeader)}
 	if len(origin.token) != modclient.TokenSize || len(origin.nonce) != modclient.NonceSize {
-		return nil, status.Error(codes.PermissionDenied, "the call has no moderator credential")
+		return caller{}, status.Error(codes.PermissionDenied, "the call has no moderator credential")
 	}
 	if err := m.waitUntilCurrent(ctx); err != nil {
-		return nil, err
+		return caller{}, err
 	}
 	if adminToken := modclient.DeriveAdminToken(m.env.IdentityKey); !hmac.Equal(origin.token, adminToken[:]) {
 		if err := m.waitForRevocations(ctx); err != nil {
-			return nil, err
+			return caller{}, err
 		}
 		if err := m.readState(func(view *state.View) { origin.moderator = view.FindModerator(hashToken(origin.token)) }); err != nil {
-			return nil, err
+			return caller{}, err
 		}
 	}
 	if origin.moderator == nil {
-		return nil, status.Error(codes.PermissionDenied, "this moderator credential is unknown or revoked: ask the administrator for a new one")
+		return caller{}, status.Error(codes.PermissionDenied, "this moderator credential is unknown or revoked: ask the administrator for a new one")
 	}
-	return handler(context.WithValue(ctx, callerKey{}, origin), request)
+	return origin, nil
 }
 
 func hashToken(token []byte) []byte {

@@ -3,30 +3,23 @@ package membercli
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
+	"crypto/tls"
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/net/connlimit"
 )
 
-const (
-	// socketName carries the version of the agent protocol.
-	socketName = "v1.sock"
-	// maxSocketPathLength is below every platform's limit on the path of a Unix socket.
-	maxSocketPathLength   = 100
-	maxConcurrentCommands = 64
-)
+const maxConcurrentCommands = 64
 
 type agentRequest struct {
 	Arguments []string
@@ -47,14 +40,14 @@ type forwardedCall struct {
 }
 
 // RunAgent keeps member online, and runs the commands that the user's other processes forward for
-// the profile at home, until ctx ends. Its socket is in a directory that only this user can enter.
+// the profile at home, until ctx ends. It serves only callers that can read its key file.
 func RunAgent(ctx context.Context, home string, member *client.Client) error {
 	listener, err := listenOnSocket(home)
 	if err != nil {
 		return err
 	}
 	var handlers errgroup.Group
-	handlers.SetLimit(1 + maxConcurrentCommands)
+	commandSlots := semaphore.NewWeighted(maxConcurrentCommands)
 	ctx, cancel := context.WithCancel(ctx)
 	handlers.Go(func() error {
 		for {
@@ -66,7 +59,7 @@ func RunAgent(ctx context.Context, home string, member *client.Client) error {
 				return err
 			}
 			handlers.Go(func() error {
-				answerCommand(ctx, connection, member)
+				answerCommand(ctx, connection, member, commandSlots)
 				return nil
 			})
 		}
@@ -78,26 +71,18 @@ func RunAgent(ctx context.Context, home string, member *client.Client) error {
 	return errors.Join(err, listener.Close(), handlers.Wait())
 }
 
-func listenOnSocket(home string) (net.Listener, error) {
-	path, err := getSocketPath(home)
-	if err != nil {
-		return nil, err
-	}
-	// The directory's mode is the only access control, and a copied profile may have a wider one.
-	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.Chmod(filepath.Dir(path), 0o700)); err != nil {
-		return nil, err
-	}
-	// The caller holds the profile's lock, so an existing socket is stale.
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	return net.Listen("unix", path)
-}
-
-func answerCommand(ctx context.Context, connection net.Conn, member *client.Client) {
+func answerCommand(ctx context.Context, connection net.Conn, member *client.Client, commandSlots *semaphore.Weighted) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { connection.Close() })
+	if connection.(*tls.Conn).Handshake() != nil {
+		return
+	}
+	connlimit.MarkAuthenticated(connection.LocalAddr())
+	if commandSlots.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer commandSlots.Release(1)
 	var request agentRequest
 	if gob.NewDecoder(connection).Decode(&request) != nil {
 		return
@@ -122,11 +107,7 @@ func answerCommand(ctx context.Context, connection net.Conn, member *client.Clie
 
 // forwardCommand runs call in the profile's running client. It returns false if there is none.
 func forwardCommand(home string, call *invocation) (isAnswered bool, err error) {
-	path, err := getSocketPath(home)
-	if err != nil {
-		return false, nil // No agent can listen either.
-	}
-	connection, err := net.Dial("unix", path)
+	connection, err := dialAgent(call.command.Context(), home)
 	if err != nil {
 		return false, nil
 	}
@@ -147,13 +128,4 @@ func forwardCommand(home string, call *invocation) (isAnswered bool, err error) 
 		return true, err
 	}
 	return true, errors.New(response.Error)
-}
-
-func getSocketPath(home string) (string, error) {
-	if path := filepath.Join(home, "agent", socketName); len(path) <= maxSocketPathLength {
-		return path, nil
-	}
-	cacheDirectory, err := os.UserCacheDir()
-	digest := sha256.Sum256([]byte(home))
-	return filepath.Join(cacheDirectory, "hush", fmt.Sprintf("%x-%s", digest[:8], socketName)), err
 }
