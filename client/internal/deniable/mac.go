@@ -26,6 +26,21 @@ var macHeader = protowire.AppendVarint(protowire.AppendTag(nil, macFieldNumber, 
 // KeyPair is an Ed25519 key pair.
 type KeyPair struct{ Seed, Public [32]byte }
 
+// DeriveExchangeKey returns the X25519 private key of an Ed25519 seed.
+func DeriveExchangeKey(seed [32]byte) [32]byte {
+	digest := sha512.Sum512(seed[:])
+	return [32]byte(digest[:])
+}
+
+// ConvertPublicKey returns the X25519 form of an Ed25519 key, or zeros if it is not a curve point.
+func ConvertPublicKey(publicKey [32]byte) [32]byte {
+	point, err := new(edwards25519.Point).SetBytes(publicKey[:])
+	if err != nil {
+		return [32]byte{}
+	}
+	return [32]byte(point.BytesMontgomery())
+}
+
 // AppendMAC returns the encoded Payload with one more field, which authenticates it and context to recipient.
 // If recipient is not a valid key, nobody could verify the field, and it is omitted.
 func AppendMAC(encoded []byte, sender KeyPair, recipient [32]byte, context [32]byte) []byte {
@@ -47,13 +62,9 @@ func VerifyMAC(authenticated []byte, sender [32]byte, recipient KeyPair, context
 }
 
 func computeMAC(ownSeed, peerKey [32]byte, parts ...[]byte) ([]byte, bool) {
-	point, err := new(edwards25519.Point).SetBytes(peerKey[:])
-	if err != nil {
-		return nil, false
-	}
-	scalar := sha512.Sum512(ownSeed[:])
-	secret, err := curve25519.X25519(scalar[:32], point.BytesMontgomery())
-	if err != nil { // peerKey has small order.
+	privateKey, publicKey := DeriveExchangeKey(ownSeed), ConvertPublicKey(peerKey)
+	secret, err := curve25519.X25519(privateKey[:], publicKey[:])
+	if err != nil { // peerKey is invalid, or has small order.
 		return nil, false
 	}
 	mac := symmetric.ComputeMAC(secret, append([][]byte{[]byte(labelMAC)}, parts...)...)
