@@ -134,7 +134,9 @@ func (c *Client) deleteContent(conversation *conversationRecord) {
 		}
 	}
 	c.deleteRequests(tableRequests.buildKey(id[:]))
-	c.deletePrefix(tableAuthors.buildKey(id[:]))
+	for _, t := range []table{tableAuthors, tableHistoryEvents, tableGroupOutcomes} {
+		c.deletePrefix(t.buildKey(id[:]))
+	}
 }
 
 func (c *Client) deleteConversation(conversation *conversationRecord) {

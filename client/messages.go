@@ -21,16 +21,18 @@ type messageRecord struct {
 	// author's Sequence. A late message takes the Position of the first message that overtook it.
 	Position, Sequence uint64
 	Author             [32]byte
-	Content            franking.Content
-	State              MessageState
-	ReplyTo            identifier `cbor:",omitzero"`
-	TimeMs             int64
-	Round              uint64
-	Tag                []byte
-	IsUnread           bool   `cbor:",omitzero"`
-	IsCancelling       bool   `cbor:",omitzero"`
-	TimerSeconds       uint32 `cbor:",omitzero"`
-	ExpiryMs           int64  `cbor:",omitzero"`
+	// AuthorName is the author's display name when a text arrived, if one was known.
+	AuthorName   string `cbor:",omitzero"`
+	Content      franking.Content
+	State        MessageState
+	ReplyTo      identifier `cbor:",omitzero"`
+	TimeMs       int64
+	Round        uint64
+	Tag          []byte
+	IsUnread     bool   `cbor:",omitzero"`
+	IsCancelling bool   `cbor:",omitzero"`
+	TimerSeconds uint32 `cbor:",omitzero"`
+	ExpiryMs     int64  `cbor:",omitzero"`
 
 	// evidence is set on a new incoming message.
 	evidence []byte
@@ -52,7 +54,19 @@ type authorRecord struct {
 	TextSequence, NameSequence uint64
 	Name                       string
 	NameID                     identifier
+	// FirstName is set once the author has changed its name.
+	FirstName string `cbor:",omitzero"`
+	// In a group, NeedsProof limits the author keys whose posts are shown to ProvenKeys. It is unset for
+	// a roster that did not come from the network. WithheldKey is the newest with a HistoryWithheld event.
+	NeedsProof  bool       `cbor:",omitzero"`
+	ProvenKeys  [][32]byte `cbor:",omitempty"`
+	WithheldKey [32]byte   `cbor:",omitzero"`
+	// WasRemoved is set from the author's removal by an admin until it is added again.
+	WasRemoved bool `cbor:",omitzero"`
 }
+
+// getFirstName returns the name under which to show what arrived before any name.
+func (a authorRecord) getFirstName() string { return cmp.Or(a.FirstName, a.Name) }
 
 func (c *Client) loadAuthor(conversationID identifier, memberKey [32]byte) (author authorRecord) {
 	c.loadValue(tableAuthors.buildKey(conversationID[:], memberKey[:]), &author)
@@ -65,7 +79,8 @@ func (c *Client) putAuthor(conversationID identifier, memberKey [32]byte, author
 
 // insertText adds a text to the history in its author's order. It never waits for an earlier message.
 func (c *Client) insertText(conversation *conversationRecord, message *messageRecord) {
-	if author := c.loadAuthor(conversation.ID, message.Author); message.Sequence < author.TextSequence {
+	author := c.loadAuthor(conversation.ID, message.Author)
+	if message.AuthorName = author.Name; message.Sequence < author.TextSequence {
 		message.Position = c.findOvertakingPosition(conversation, message)
 	} else {
 		author.TextSequence = message.Sequence
@@ -109,6 +124,12 @@ func (c *Client) insertName(conversation *conversationRecord, message *messageRe
 	}
 	if previous := c.findMessage(author.NameID); previous != nil && previous.Content == message.Content {
 		c.deleteMessage(previous)
+	}
+	if author.Name != "" && author.Name != name {
+		author.FirstName = author.getFirstName()
+		if g := conversation.Group; g == nil || g.hasMember(message.Author) {
+			c.insertEvent(conversation, message.Round, historyEventRecord{Kind: HistoryRenamed, Actor: c.describeMember(conversation, message.Author), Text: name})
+		}
 	}
 	author.Name, author.NameID, author.NameSequence = name, message.ID, message.Sequence
 	c.putAuthor(conversation.ID, message.Author, author)
@@ -221,8 +242,14 @@ func (c *Client) findSenderName(message *messageRecord) string {
 	if message.Content.Kind == franking.KindContactRequest {
 		return message.Content.Name
 	}
-	if conversation := c.conversations[message.ConversationID]; conversation.Contact != nil {
-		return cmp.Or(conversation.Name, conversation.DisplayName)
+	if conversation := c.conversations[message.ConversationID]; conversation.Contact != nil && conversation.Name != "" {
+		return conversation.Name
+	}
+	switch {
+	case message.AuthorName != "":
+		return message.AuthorName
+	case message.Content.Kind == franking.KindText:
+		return c.loadAuthor(message.ConversationID, message.Author).getFirstName()
 	}
 	return c.loadAuthor(message.ConversationID, message.Author).Name
 }

@@ -39,6 +39,9 @@ const (
 	tableEvidence      table = 17 // message -> encoded franking.Report
 	tableExpiries      table = 18 // Unix milliseconds, message -> message
 	tableDocuments     table = 19 // "genesis" or "public-state" -> that field of session.Membership
+	tableHistoryEvents table = 30 // conversation, position -> historyEventRecord
+	tableGroupOutcomes table = 31 // conversation, intent kind, member key -> outcomeRecord
+	tableGroupVersions table = 32 // conversation, ID of a superseded key -> round of the change
 
 	// The values of the remaining tables are transientValues.
 	tableIdleCursors table = 20 // owner, channel key, period -> channel.Cursor
