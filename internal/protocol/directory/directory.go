@@ -26,6 +26,8 @@ type Directory struct {
 	FrankingKeys [Exit][32]byte
 	// ModerationKey is the X25519 key to which reports and join requests are sealed.
 	ModerationKey [32]byte
+	// PriorityKey is the issuer key of priority credentials, or empty.
+	PriorityKey []byte
 	// BucketBits is the least max_bucket_bits that a hop signed.
 	BucketBits uint32
 
@@ -48,6 +50,7 @@ func (n *Network) ParseDirectory(signed *hushpb.Signed) (*Directory, error) {
 		Serial:        document.Serial,
 		Epoch:         document.Epoch,
 		ModerationKey: [32]byte(document.ModerationKey),
+		PriorityKey:   document.PriorityKey,
 		BucketBits:    MaxBucketBits,
 		network:       n,
 		onionKeys:     make([][Exit][32]byte, n.OnionKeyCount()),

@@ -386,18 +386,28 @@ type Case struct {
 	Id      string           `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Message *ReportedMessage `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	State   CaseState        `protobuf:"varint,3,opt,name=state,proto3,enum=hush.v1.CaseState" json:"state,omitempty"`
-	// The highest reportwire.Category that a reporter chose before the case was closed.
+	// The highest reportwire.Category that a reporter chose.
 	Category uint32 `protobuf:"varint,4,opt,name=category,proto3" json:"category,omitempty"`
 	// A reportwire.Resolution.
 	Resolution uint32 `protobuf:"varint,5,opt,name=resolution,proto3" json:"resolution,omitempty"`
-	// Reports received before the case was closed. One reporter can send many.
+	// Reports that joined a review. One reporter can send many.
 	ReportCount    uint64   `protobuf:"varint,6,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
 	ReportedUnixMs uint64   `protobuf:"varint,7,opt,name=reported_unix_ms,json=reportedUnixMs,proto3" json:"reported_unix_ms,omitempty"`
 	DueUnixMs      uint64   `protobuf:"varint,8,opt,name=due_unix_ms,json=dueUnixMs,proto3" json:"due_unix_ms,omitempty"`
 	ClosedUnixMs   uint64   `protobuf:"varint,9,opt,name=closed_unix_ms,json=closedUnixMs,proto3" json:"closed_unix_ms,omitempty"`
 	AuditSequences []uint64 `protobuf:"varint,10,rep,packed,name=audit_sequences,json=auditSequences,proto3" json:"audit_sequences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest priority of a token that was spent on this review, or 0. It outranks any category.
+	Priority uint32 `protobuf:"varint,20,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The number of times that the case was reopened, and how it was closed before the last of them.
+	ReopenCount          uint32 `protobuf:"varint,21,opt,name=reopen_count,json=reopenCount,proto3" json:"reopen_count,omitempty"`
+	PreviousResolution   uint32 `protobuf:"varint,22,opt,name=previous_resolution,json=previousResolution,proto3" json:"previous_resolution,omitempty"`
+	PreviousClosedUnixMs uint64 `protobuf:"varint,23,opt,name=previous_closed_unix_ms,json=previousClosedUnixMs,proto3" json:"previous_closed_unix_ms,omitempty"`
+	// The case was dismissed, and then reported with neither a token nor a higher category. It is last in the queue.
+	IsRepeat bool `protobuf:"varint,24,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	// The number of reviews that started as such a repeat.
+	RepeatCount   uint32 `protobuf:"varint,25,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
@@ -500,6 +510,48 @@ func (x *Case) GetAuditSequences() []uint64 {
 	return nil
 }
 
+func (x *Case) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Case) GetReopenCount() uint32 {
+	if x != nil {
+		return x.ReopenCount
+	}
+	return 0
+}
+
+func (x *Case) GetPreviousResolution() uint32 {
+	if x != nil {
+		return x.PreviousResolution
+	}
+	return 0
+}
+
+func (x *Case) GetPreviousClosedUnixMs() uint64 {
+	if x != nil {
+		return x.PreviousClosedUnixMs
+	}
+	return 0
+}
+
+func (x *Case) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
+func (x *Case) GetRepeatCount() uint32 {
+	if x != nil {
+		return x.RepeatCount
+	}
+	return 0
+}
+
 // HopCommitment is one hop's verified signature over a Merkle root that covers the message.
 type HopCommitment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -563,7 +615,7 @@ func (x *HopCommitment) GetSignature() []byte {
 
 type SenderGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's most urgent case: escalated first, then by category, then oldest first.
+	// The sender's most urgent case: escalated first, then by priority and category, then oldest first.
 	FirstCase       *Case  `protobuf:"bytes,1,opt,name=first_case,json=firstCase,proto3" json:"first_case,omitempty"`
 	UnresolvedCount uint64 `protobuf:"varint,2,opt,name=unresolved_count,json=unresolvedCount,proto3" json:"unresolved_count,omitempty"`
 	// Absent if the sender was never warned or suspended.
@@ -676,7 +728,7 @@ func (x *ListQueueResponse) GetNextPageToken() []byte {
 }
 
 // ListCasesRequest selects the cases that match all fields that are set. They are ordered by state,
-// then by category if sender is set, then oldest first; closed cases are newest first.
+// then by priority and category if sender is set, then oldest first; closed cases are newest first.
 type ListCasesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
@@ -2265,7 +2317,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\fR\x04text\x12\x14\n" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\x12 \n" +
 	"\fsent_unix_ms\x18\x06 \x01(\x04R\n" +
-	"sentUnixMs\"\xec\x02\n" +
+	"sentUnixMs\"\xd3\x04\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.hush.v1.ReportedMessageR\amessage\x12(\n" +
@@ -2279,7 +2331,13 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\vdue_unix_ms\x18\b \x01(\x04R\tdueUnixMs\x12$\n" +
 	"\x0eclosed_unix_ms\x18\t \x01(\x04R\fclosedUnixMs\x12'\n" +
 	"\x0faudit_sequences\x18\n" +
-	" \x03(\x04R\x0eauditSequences\"d\n" +
+	" \x03(\x04R\x0eauditSequences\x12\x1a\n" +
+	"\bpriority\x18\x14 \x01(\rR\bpriority\x12!\n" +
+	"\freopen_count\x18\x15 \x01(\rR\vreopenCount\x12/\n" +
+	"\x13previous_resolution\x18\x16 \x01(\rR\x12previousResolution\x125\n" +
+	"\x17previous_closed_unix_ms\x18\x17 \x01(\x04R\x14previousClosedUnixMs\x12\x1b\n" +
+	"\tis_repeat\x18\x18 \x01(\bR\bisRepeat\x12!\n" +
+	"\frepeat_count\x18\x19 \x01(\rR\vrepeatCount\"d\n" +
 	"\rHopCommitment\x12!\n" +
 	"\ffranking_key\x18\x01 \x01(\fR\vfrankingKey\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +

@@ -652,6 +652,8 @@ type Directory struct {
 	HopKeys []*Signed `protobuf:"bytes,3,rep,name=hop_keys,json=hopKeys,proto3" json:"hop_keys,omitempty"`
 	// X25519 key to which reports and join requests are sealed.
 	ModerationKey []byte `protobuf:"bytes,4,opt,name=moderation_key,json=moderationKey,proto3" json:"moderation_key,omitempty"`
+	// The issuer key of priority credentials. Without it, reports of the epoch carry no token.
+	PriorityKey   []byte `protobuf:"bytes,5,opt,name=priority_key,json=priorityKey,proto3" json:"priority_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +712,13 @@ func (x *Directory) GetHopKeys() []*Signed {
 func (x *Directory) GetModerationKey() []byte {
 	if x != nil {
 		return x.ModerationKey
+	}
+	return nil
+}
+
+func (x *Directory) GetPriorityKey() []byte {
+	if x != nil {
+		return x.PriorityKey
 	}
 	return nil
 }
@@ -925,12 +934,13 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\ffranking_key\x18\x02 \x01(\fR\vfrankingKey\x12\x1d\n" +
 	"\n" +
 	"onion_keys\x18\x03 \x03(\fR\tonionKeys\x12&\n" +
-	"\x0fmax_bucket_bits\x18\x04 \x01(\rR\rmaxBucketBits\"\x8c\x01\n" +
+	"\x0fmax_bucket_bits\x18\x04 \x01(\rR\rmaxBucketBits\"\xaf\x01\n" +
 	"\tDirectory\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\bhop_keys\x18\x03 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x12%\n" +
-	"\x0emoderation_key\x18\x04 \x01(\fR\rmoderationKey\"q\n" +
+	"\x0emoderation_key\x18\x04 \x01(\fR\rmoderationKey\x12!\n" +
+	"\fpriority_key\x18\x05 \x01(\fR\vpriorityKey\"q\n" +
 	"\vPublicState\x12/\n" +
 	"\n" +
 	"topologies\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\n" +

@@ -245,8 +245,10 @@ type ServerFrame struct {
 	// With a receipt: how long ago the entry queued the submission. That part of the time to a receipt
 	// may follow the round's close.
 	SubmissionAgeMs uint32 `protobuf:"varint,12,opt,name=submission_age_ms,json=submissionAgeMs,proto3" json:"submission_age_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One for each of certificates. It is empty unless the request offered its member's priority key.
+	PriorityCredentials [][]byte `protobuf:"bytes,20,rep,name=priority_credentials,json=priorityCredentials,proto3" json:"priority_credentials,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
@@ -361,6 +363,13 @@ func (x *ServerFrame) GetSubmissionAgeMs() uint32 {
 		return x.SubmissionAgeMs
 	}
 	return 0
+}
+
+func (x *ServerFrame) GetPriorityCredentials() [][]byte {
+	if x != nil {
+		return x.PriorityCredentials
+	}
+	return nil
 }
 
 // JoinRequest without sealed_requests asks for Welcome (with the genesis) and the public state.
@@ -1046,7 +1055,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04pingB\a\n" +
-	"\x05frame\"\xa1\x04\n" +
+	"\x05frame\"\xd4\x04\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1060,7 +1069,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x0eslot_allowance\x18\n" +
 	" \x01(\rR\rslotAllowance\x12$\n" +
 	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\x12*\n" +
-	"\x11submission_age_ms\x18\f \x01(\rR\x0fsubmissionAgeMs\"6\n" +
+	"\x11submission_age_ms\x18\f \x01(\rR\x0fsubmissionAgeMs\x121\n" +
+	"\x14priority_credentials\x18\x14 \x03(\fR\x13priorityCredentials\"6\n" +
 	"\vJoinRequest\x12'\n" +
 	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xca\x01\n" +
 	"\x05Hello\x121\n" +

@@ -74,9 +74,11 @@ type SuspensionList struct {
 	Version   uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Standings []*MemberStanding `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
 	// The entry only stores these, so that a rollback of moderation revives nothing.
-	Revocations   []*Revocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revocations []*Revocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// When a member was last admitted. It shows moderation that a rollback has lost a use of an invite.
+	LastAdmissionUnixMs uint64 `protobuf:"varint,20,opt,name=last_admission_unix_ms,json=lastAdmissionUnixMs,proto3" json:"last_admission_unix_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SuspensionList) Reset() {
@@ -128,6 +130,13 @@ func (x *SuspensionList) GetRevocations() []*Revocation {
 		return x.Revocations
 	}
 	return nil
+}
+
+func (x *SuspensionList) GetLastAdmissionUnixMs() uint64 {
+	if x != nil {
+		return x.LastAdmissionUnixMs
+	}
+	return 0
 }
 
 // Revocation stands for a revoked invite or moderator credential.
@@ -523,9 +532,11 @@ type JoinResult struct {
 	Certificate *Signed `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Refusal     string  `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The request consumed one use of its invite. A repeated request does not.
-	IsNewMember   bool `protobuf:"varint,3,opt,name=is_new_member,json=isNewMember,proto3" json:"is_new_member,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsNewMember bool `protobuf:"varint,3,opt,name=is_new_member,json=isNewMember,proto3" json:"is_new_member,omitempty"`
+	// Set if the request offered its member's priority key.
+	PriorityCredential []byte `protobuf:"bytes,4,opt,name=priority_credential,json=priorityCredential,proto3" json:"priority_credential,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JoinResult) Reset() {
@@ -577,6 +588,13 @@ func (x *JoinResult) GetIsNewMember() bool {
 		return x.IsNewMember
 	}
 	return false
+}
+
+func (x *JoinResult) GetPriorityCredential() []byte {
+	if x != nil {
+		return x.PriorityCredential
+	}
+	return nil
 }
 
 type WatchSuspensionsRequest struct {
@@ -676,11 +694,12 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x18hush/v1/moderation.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"2\n" +
 	"\x11MemberCertificate\x12\x1d\n" +
 	"\n" +
-	"member_key\x18\x01 \x01(\fR\tmemberKey\"\x98\x01\n" +
+	"member_key\x18\x01 \x01(\fR\tmemberKey\"\xcd\x01\n" +
 	"\x0eSuspensionList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\tstandings\x18\x02 \x03(\v2\x17.hush.v1.MemberStandingR\tstandings\x125\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x13.hush.v1.RevocationR\vrevocations\"L\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x13.hush.v1.RevocationR\vrevocations\x123\n" +
+	"\x16last_admission_unix_ms\x18\x14 \x01(\x04R\x13lastAdmissionUnixMs\"L\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
@@ -701,12 +720,13 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x0eCertifyRequest\x12'\n" +
 	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"@\n" +
 	"\x0fCertifyResponse\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.hush.v1.JoinResultR\aresults\"}\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.hush.v1.JoinResultR\aresults\"\xae\x01\n" +
 	"\n" +
 	"JoinResult\x121\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\vcertificate\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\"\n" +
-	"\ris_new_member\x18\x03 \x01(\bR\visNewMember\"G\n" +
+	"\ris_new_member\x18\x03 \x01(\bR\visNewMember\x12/\n" +
+	"\x13priority_credential\x18\x04 \x01(\fR\x12priorityCredential\"G\n" +
 	"\x17WatchSuspensionsRequest\x12,\n" +
 	"\theld_list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bheldList\"?\n" +
 	"\x18WatchSuspensionsResponse\x12#\n" +

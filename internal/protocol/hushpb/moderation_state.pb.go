@@ -46,6 +46,7 @@ type ModerationCommand struct {
 	//	*ModerationCommand_AddModerator_
 	//	*ModerationCommand_RevokeModerator
 	//	*ModerationCommand_Audit
+	//	*ModerationCommand_RunTimers_
 	Command       isModerationCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -242,6 +243,15 @@ func (x *ModerationCommand) GetAudit() *AuditEntry {
 	return nil
 }
 
+func (x *ModerationCommand) GetRunTimers() *ModerationCommand_RunTimers {
+	if x != nil {
+		if x, ok := x.Command.(*ModerationCommand_RunTimers_); ok {
+			return x.RunTimers
+		}
+	}
+	return nil
+}
+
 type isModerationCommand_Command interface {
 	isModerationCommand_Command()
 }
@@ -304,6 +314,10 @@ type ModerationCommand_Audit struct {
 	Audit *AuditEntry `protobuf:"bytes,23,opt,name=audit,proto3,oneof"`
 }
 
+type ModerationCommand_RunTimers_ struct {
+	RunTimers *ModerationCommand_RunTimers `protobuf:"bytes,40,opt,name=run_timers,json=runTimers,proto3,oneof"`
+}
+
 func (*ModerationCommand_AddRatchets_) isModerationCommand_Command() {}
 
 func (*ModerationCommand_PublishKeys_) isModerationCommand_Command() {}
@@ -331,6 +345,8 @@ func (*ModerationCommand_AddModerator_) isModerationCommand_Command() {}
 func (*ModerationCommand_RevokeModerator) isModerationCommand_Command() {}
 
 func (*ModerationCommand_Audit) isModerationCommand_Command() {}
+
+func (*ModerationCommand_RunTimers_) isModerationCommand_Command() {}
 
 // Ratchet is the state of a hash ratchet at one epoch.
 type Ratchet struct {
@@ -442,9 +458,12 @@ type ModerationTotals struct {
 	LastAuditSequence uint64 `protobuf:"varint,5,opt,name=last_audit_sequence,json=lastAuditSequence,proto3" json:"last_audit_sequence,omitempty"`
 	MemberCount       uint64 `protobuf:"varint,6,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Indexed by CaseState.
-	CaseCounts    []uint64 `protobuf:"varint,7,rep,packed,name=case_counts,json=caseCounts,proto3" json:"case_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CaseCounts []uint64 `protobuf:"varint,7,rep,packed,name=case_counts,json=caseCounts,proto3" json:"case_counts,omitempty"`
+	// When a member was last admitted, and that time as the suspension list has it.
+	LastAdmissionUnixMs   uint64 `protobuf:"varint,20,opt,name=last_admission_unix_ms,json=lastAdmissionUnixMs,proto3" json:"last_admission_unix_ms,omitempty"`
+	ListedAdmissionUnixMs uint64 `protobuf:"varint,21,opt,name=listed_admission_unix_ms,json=listedAdmissionUnixMs,proto3" json:"listed_admission_unix_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ModerationTotals) Reset() {
@@ -524,6 +543,20 @@ func (x *ModerationTotals) GetCaseCounts() []uint64 {
 		return x.CaseCounts
 	}
 	return nil
+}
+
+func (x *ModerationTotals) GetLastAdmissionUnixMs() uint64 {
+	if x != nil {
+		return x.LastAdmissionUnixMs
+	}
+	return 0
+}
+
+func (x *ModerationTotals) GetListedAdmissionUnixMs() uint64 {
+	if x != nil {
+		return x.ListedAdmissionUnixMs
+	}
+	return 0
 }
 
 type EpochDirectories struct {
@@ -640,10 +673,15 @@ type FiledReport struct {
 	Case     *Case         `protobuf:"bytes,1,opt,name=case,proto3" json:"case,omitempty"`
 	Reporter *CaseReporter `protobuf:"bytes,2,opt,name=reporter,proto3" json:"reporter,omitempty"`
 	// evidence, sender_key and case.message are left out if the proposer already holds the case.
-	Evidence      *CaseDetail `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	SenderKey     []byte      `protobuf:"bytes,4,opt,name=sender_key,json=senderKey,proto3" json:"sender_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Evidence  *CaseDetail `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	SenderKey []byte      `protobuf:"bytes,4,opt,name=sender_key,json=senderKey,proto3" json:"sender_key,omitempty"`
+	// When the report's round closed.
+	WrittenUnixMs uint64 `protobuf:"varint,5,opt,name=written_unix_ms,json=writtenUnixMs,proto3" json:"written_unix_ms,omitempty"`
+	// Set with case.priority.
+	TokenTag           []byte `protobuf:"bytes,6,opt,name=token_tag,json=tokenTag,proto3" json:"token_tag,omitempty"`
+	TokenExpiresUnixMs uint64 `protobuf:"varint,7,opt,name=token_expires_unix_ms,json=tokenExpiresUnixMs,proto3" json:"token_expires_unix_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FiledReport) Reset() {
@@ -704,6 +742,27 @@ func (x *FiledReport) GetSenderKey() []byte {
 	return nil
 }
 
+func (x *FiledReport) GetWrittenUnixMs() uint64 {
+	if x != nil {
+		return x.WrittenUnixMs
+	}
+	return 0
+}
+
+func (x *FiledReport) GetTokenTag() []byte {
+	if x != nil {
+		return x.TokenTag
+	}
+	return nil
+}
+
+func (x *FiledReport) GetTokenExpiresUnixMs() uint64 {
+	if x != nil {
+		return x.TokenExpiresUnixMs
+	}
+	return 0
+}
+
 // CaseReporter is an anonymous reporter who awaits a resolution.
 type CaseReporter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -759,10 +818,11 @@ func (x *CaseReporter) GetAnswer() *ReportAnswer {
 
 // ResolutionDelivery is a resolution that is owed to reporters of a case.
 type ResolutionDelivery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CaseId        string                 `protobuf:"bytes,1,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
-	Resolution    uint32                 `protobuf:"varint,2,opt,name=resolution,proto3" json:"resolution,omitempty"`
-	ReleaseUnixMs uint64                 `protobuf:"varint,3,opt,name=release_unix_ms,json=releaseUnixMs,proto3" json:"release_unix_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The case ID, with a prefix for each review but the first.
+	CaseId        string `protobuf:"bytes,1,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	Resolution    uint32 `protobuf:"varint,2,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	ReleaseUnixMs uint64 `protobuf:"varint,3,opt,name=release_unix_ms,json=releaseUnixMs,proto3" json:"release_unix_ms,omitempty"`
 	// Selects one reporter. Empty selects all.
 	AnswerSecret []byte `protobuf:"bytes,4,opt,name=answer_secret,json=answerSecret,proto3" json:"answer_secret,omitempty"`
 	// Some of the selected reporters. Not stored.
@@ -889,6 +949,43 @@ func (x *SenderQueueEntry) GetQueueKey() []byte {
 	return nil
 }
 
+// RunTimers makes the changes that are due at the command's time.
+type ModerationCommand_RunTimers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModerationCommand_RunTimers) Reset() {
+	*x = ModerationCommand_RunTimers{}
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModerationCommand_RunTimers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModerationCommand_RunTimers) ProtoMessage() {}
+
+func (x *ModerationCommand_RunTimers) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModerationCommand_RunTimers.ProtoReflect.Descriptor instead.
+func (*ModerationCommand_RunTimers) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 0}
+}
+
 type ModerationCommand_AddRatchets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ratchets      []*Ratchet             `protobuf:"bytes,1,rep,name=ratchets,proto3" json:"ratchets,omitempty"`
@@ -899,7 +996,7 @@ type ModerationCommand_AddRatchets struct {
 
 func (x *ModerationCommand_AddRatchets) Reset() {
 	*x = ModerationCommand_AddRatchets{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1008,7 @@ func (x *ModerationCommand_AddRatchets) String() string {
 func (*ModerationCommand_AddRatchets) ProtoMessage() {}
 
 func (x *ModerationCommand_AddRatchets) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1021,7 @@ func (x *ModerationCommand_AddRatchets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AddRatchets.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AddRatchets) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 0}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *ModerationCommand_AddRatchets) GetRatchets() []*Ratchet {
@@ -955,7 +1052,7 @@ type ModerationCommand_PublishKeys struct {
 
 func (x *ModerationCommand_PublishKeys) Reset() {
 	*x = ModerationCommand_PublishKeys{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1064,7 @@ func (x *ModerationCommand_PublishKeys) String() string {
 func (*ModerationCommand_PublishKeys) ProtoMessage() {}
 
 func (x *ModerationCommand_PublishKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1077,7 @@ func (x *ModerationCommand_PublishKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_PublishKeys.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_PublishKeys) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 1}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *ModerationCommand_PublishKeys) GetHop() Operator {
@@ -1022,7 +1119,7 @@ type ModerationCommand_Expire struct {
 
 func (x *ModerationCommand_Expire) Reset() {
 	*x = ModerationCommand_Expire{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1131,7 @@ func (x *ModerationCommand_Expire) String() string {
 func (*ModerationCommand_Expire) ProtoMessage() {}
 
 func (x *ModerationCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1144,7 @@ func (x *ModerationCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Expire.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 2}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *ModerationCommand_Expire) GetEpoch() uint64 {
@@ -1073,7 +1170,7 @@ type ModerationCommand_Certify struct {
 
 func (x *ModerationCommand_Certify) Reset() {
 	*x = ModerationCommand_Certify{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1182,7 @@ func (x *ModerationCommand_Certify) String() string {
 func (*ModerationCommand_Certify) ProtoMessage() {}
 
 func (x *ModerationCommand_Certify) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[13]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1195,7 @@ func (x *ModerationCommand_Certify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Certify.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Certify) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 3}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *ModerationCommand_Certify) GetJoins() []*ModerationCommand_Join {
@@ -1112,13 +1209,14 @@ type ModerationCommand_Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	InviteId      string                 `protobuf:"bytes,1,opt,name=invite_id,json=inviteId,proto3" json:"invite_id,omitempty"`
 	MemberKey     []byte                 `protobuf:"bytes,2,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
+	PriorityKey   []byte                 `protobuf:"bytes,3,opt,name=priority_key,json=priorityKey,proto3" json:"priority_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ModerationCommand_Join) Reset() {
 	*x = ModerationCommand_Join{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1228,7 @@ func (x *ModerationCommand_Join) String() string {
 func (*ModerationCommand_Join) ProtoMessage() {}
 
 func (x *ModerationCommand_Join) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[14]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1241,7 @@ func (x *ModerationCommand_Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Join.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Join) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 4}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 5}
 }
 
 func (x *ModerationCommand_Join) GetInviteId() string {
@@ -1160,6 +1258,13 @@ func (x *ModerationCommand_Join) GetMemberKey() []byte {
 	return nil
 }
 
+func (x *ModerationCommand_Join) GetPriorityKey() []byte {
+	if x != nil {
+		return x.PriorityKey
+	}
+	return nil
+}
+
 type ModerationCommand_FileReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*FiledReport         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
@@ -1169,7 +1274,7 @@ type ModerationCommand_FileReports struct {
 
 func (x *ModerationCommand_FileReports) Reset() {
 	*x = ModerationCommand_FileReports{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1286,7 @@ func (x *ModerationCommand_FileReports) String() string {
 func (*ModerationCommand_FileReports) ProtoMessage() {}
 
 func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[15]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1299,7 @@ func (x *ModerationCommand_FileReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_FileReports.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_FileReports) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 5}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 6}
 }
 
 func (x *ModerationCommand_FileReports) GetReports() []*FiledReport {
@@ -1217,7 +1322,7 @@ type ModerationCommand_AdvanceCursor struct {
 
 func (x *ModerationCommand_AdvanceCursor) Reset() {
 	*x = ModerationCommand_AdvanceCursor{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1334,7 @@ func (x *ModerationCommand_AdvanceCursor) String() string {
 func (*ModerationCommand_AdvanceCursor) ProtoMessage() {}
 
 func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[16]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1347,7 @@ func (x *ModerationCommand_AdvanceCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AdvanceCursor.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AdvanceCursor) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 6}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 7}
 }
 
 func (x *ModerationCommand_AdvanceCursor) GetShard() uint32 {
@@ -1282,7 +1387,7 @@ type ModerationCommand_Deliveries struct {
 
 func (x *ModerationCommand_Deliveries) Reset() {
 	*x = ModerationCommand_Deliveries{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1399,7 @@ func (x *ModerationCommand_Deliveries) String() string {
 func (*ModerationCommand_Deliveries) ProtoMessage() {}
 
 func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[17]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1412,7 @@ func (x *ModerationCommand_Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_Deliveries.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_Deliveries) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 7}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 8}
 }
 
 func (x *ModerationCommand_Deliveries) GetDeliveries() []*ResolutionDelivery {
@@ -1327,7 +1432,7 @@ type ModerationCommand_AddModerator struct {
 
 func (x *ModerationCommand_AddModerator) Reset() {
 	*x = ModerationCommand_AddModerator{}
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1444,7 @@ func (x *ModerationCommand_AddModerator) String() string {
 func (*ModerationCommand_AddModerator) ProtoMessage() {}
 
 func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_state_proto_msgTypes[18]
+	mi := &file_hush_v1_moderation_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1457,7 @@ func (x *ModerationCommand_AddModerator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModerationCommand_AddModerator.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_AddModerator) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 8}
+	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 9}
 }
 
 func (x *ModerationCommand_AddModerator) GetModerator() *Moderator {
@@ -1373,7 +1478,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xa8\x0f\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\x9f\x10\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1395,7 +1500,10 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\rrevoke_invite\x18\x14 \x01(\tH\x00R\frevokeInvite\x12N\n" +
 	"\radd_moderator\x18\x15 \x01(\v2'.hush.v1.ModerationCommand.AddModeratorH\x00R\faddModerator\x12+\n" +
 	"\x10revoke_moderator\x18\x16 \x01(\tH\x00R\x0frevokeModerator\x12+\n" +
-	"\x05audit\x18\x17 \x01(\v2\x13.hush.v1.AuditEntryH\x00R\x05audit\x1a_\n" +
+	"\x05audit\x18\x17 \x01(\v2\x13.hush.v1.AuditEntryH\x00R\x05audit\x12E\n" +
+	"\n" +
+	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x1a\v\n" +
+	"\tRunTimers\x1a_\n" +
 	"\vAddRatchets\x12,\n" +
 	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x12\"\n" +
 	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\x1a\xb0\x01\n" +
@@ -1408,11 +1516,12 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\"\n" +
 	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\x1a@\n" +
 	"\aCertify\x125\n" +
-	"\x05joins\x18\x01 \x03(\v2\x1f.hush.v1.ModerationCommand.JoinR\x05joins\x1aB\n" +
+	"\x05joins\x18\x01 \x03(\v2\x1f.hush.v1.ModerationCommand.JoinR\x05joins\x1ae\n" +
 	"\x04Join\x12\x1b\n" +
 	"\tinvite_id\x18\x01 \x01(\tR\binviteId\x12\x1d\n" +
 	"\n" +
-	"member_key\x18\x02 \x01(\fR\tmemberKey\x1a=\n" +
+	"member_key\x18\x02 \x01(\fR\tmemberKey\x12!\n" +
+	"\fpriority_key\x18\x03 \x01(\fR\vpriorityKey\x1a=\n" +
 	"\vFileReports\x12.\n" +
 	"\areports\x18\x01 \x03(\v2\x14.hush.v1.FiledReportR\areports\x1a\x9f\x01\n" +
 	"\rAdvanceCursor\x12\x14\n" +
@@ -1434,7 +1543,7 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"7\n" +
 	"\aKeyring\x12,\n" +
-	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\"\x9e\x02\n" +
+	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\"\x8c\x03\n" +
 	"\x10ModerationTotals\x12\x1f\n" +
 	"\vfloor_epoch\x18\x01 \x01(\x04R\n" +
 	"floorEpoch\x12%\n" +
@@ -1445,19 +1554,24 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x13last_audit_sequence\x18\x05 \x01(\x04R\x11lastAuditSequence\x12!\n" +
 	"\fmember_count\x18\x06 \x01(\x04R\vmemberCount\x12\x1f\n" +
 	"\vcase_counts\x18\a \x03(\x04R\n" +
-	"caseCounts\"q\n" +
+	"caseCounts\x123\n" +
+	"\x16last_admission_unix_ms\x18\x14 \x01(\x04R\x13lastAdmissionUnixMs\x127\n" +
+	"\x18listed_admission_unix_ms\x18\x15 \x01(\x04R\x15listedAdmissionUnixMs\"q\n" +
 	"\x10EpochDirectories\x12*\n" +
 	"\bhop_keys\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x121\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"K\n" +
 	"\fIntakeCursor\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
-	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\"\xb3\x01\n" +
+	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\"\xab\x02\n" +
 	"\vFiledReport\x12!\n" +
 	"\x04case\x18\x01 \x01(\v2\r.hush.v1.CaseR\x04case\x121\n" +
 	"\breporter\x18\x02 \x01(\v2\x15.hush.v1.CaseReporterR\breporter\x12/\n" +
 	"\bevidence\x18\x03 \x01(\v2\x13.hush.v1.CaseDetailR\bevidence\x12\x1d\n" +
 	"\n" +
-	"sender_key\x18\x04 \x01(\fR\tsenderKey\"b\n" +
+	"sender_key\x18\x04 \x01(\fR\tsenderKey\x12&\n" +
+	"\x0fwritten_unix_ms\x18\x05 \x01(\x04R\rwrittenUnixMs\x12\x1b\n" +
+	"\ttoken_tag\x18\x06 \x01(\fR\btokenTag\x121\n" +
+	"\x15token_expires_unix_ms\x18\a \x01(\x04R\x12tokenExpiresUnixMs\"b\n" +
 	"\fCaseReporter\x12#\n" +
 	"\ranswer_secret\x18\x01 \x01(\fR\fanswerSecret\x12-\n" +
 	"\x06answer\x18\x02 \x01(\v2\x15.hush.v1.ReportAnswerR\x06answer\"\xcf\x01\n" +
@@ -1485,7 +1599,7 @@ func file_hush_v1_moderation_state_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_state_proto_rawDescData
 }
 
-var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_hush_v1_moderation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*ModerationCommand)(nil),               // 0: hush.v1.ModerationCommand
 	(*Ratchet)(nil),                         // 1: hush.v1.Ratchet
@@ -1497,66 +1611,68 @@ var file_hush_v1_moderation_state_proto_goTypes = []any{
 	(*CaseReporter)(nil),                    // 7: hush.v1.CaseReporter
 	(*ResolutionDelivery)(nil),              // 8: hush.v1.ResolutionDelivery
 	(*SenderQueueEntry)(nil),                // 9: hush.v1.SenderQueueEntry
-	(*ModerationCommand_AddRatchets)(nil),   // 10: hush.v1.ModerationCommand.AddRatchets
-	(*ModerationCommand_PublishKeys)(nil),   // 11: hush.v1.ModerationCommand.PublishKeys
-	(*ModerationCommand_Expire)(nil),        // 12: hush.v1.ModerationCommand.Expire
-	(*ModerationCommand_Certify)(nil),       // 13: hush.v1.ModerationCommand.Certify
-	(*ModerationCommand_Join)(nil),          // 14: hush.v1.ModerationCommand.Join
-	(*ModerationCommand_FileReports)(nil),   // 15: hush.v1.ModerationCommand.FileReports
-	(*ModerationCommand_AdvanceCursor)(nil), // 16: hush.v1.ModerationCommand.AdvanceCursor
-	(*ModerationCommand_Deliveries)(nil),    // 17: hush.v1.ModerationCommand.Deliveries
-	(*ModerationCommand_AddModerator)(nil),  // 18: hush.v1.ModerationCommand.AddModerator
-	(*Moderator)(nil),                       // 19: hush.v1.Moderator
-	(*SuspensionList)(nil),                  // 20: hush.v1.SuspensionList
-	(*TakeActionRequest)(nil),               // 21: hush.v1.TakeActionRequest
-	(*Invite)(nil),                          // 22: hush.v1.Invite
-	(*AuditEntry)(nil),                      // 23: hush.v1.AuditEntry
-	(*Signed)(nil),                          // 24: hush.v1.Signed
-	(*Case)(nil),                            // 25: hush.v1.Case
-	(*CaseDetail)(nil),                      // 26: hush.v1.CaseDetail
-	(*ReportAnswer)(nil),                    // 27: hush.v1.ReportAnswer
-	(Operator)(0),                           // 28: hush.v1.Operator
-	(*Directory)(nil),                       // 29: hush.v1.Directory
-	(*IntakeInterval)(nil),                  // 30: hush.v1.IntakeInterval
+	(*ModerationCommand_RunTimers)(nil),     // 10: hush.v1.ModerationCommand.RunTimers
+	(*ModerationCommand_AddRatchets)(nil),   // 11: hush.v1.ModerationCommand.AddRatchets
+	(*ModerationCommand_PublishKeys)(nil),   // 12: hush.v1.ModerationCommand.PublishKeys
+	(*ModerationCommand_Expire)(nil),        // 13: hush.v1.ModerationCommand.Expire
+	(*ModerationCommand_Certify)(nil),       // 14: hush.v1.ModerationCommand.Certify
+	(*ModerationCommand_Join)(nil),          // 15: hush.v1.ModerationCommand.Join
+	(*ModerationCommand_FileReports)(nil),   // 16: hush.v1.ModerationCommand.FileReports
+	(*ModerationCommand_AdvanceCursor)(nil), // 17: hush.v1.ModerationCommand.AdvanceCursor
+	(*ModerationCommand_Deliveries)(nil),    // 18: hush.v1.ModerationCommand.Deliveries
+	(*ModerationCommand_AddModerator)(nil),  // 19: hush.v1.ModerationCommand.AddModerator
+	(*Moderator)(nil),                       // 20: hush.v1.Moderator
+	(*SuspensionList)(nil),                  // 21: hush.v1.SuspensionList
+	(*TakeActionRequest)(nil),               // 22: hush.v1.TakeActionRequest
+	(*Invite)(nil),                          // 23: hush.v1.Invite
+	(*AuditEntry)(nil),                      // 24: hush.v1.AuditEntry
+	(*Signed)(nil),                          // 25: hush.v1.Signed
+	(*Case)(nil),                            // 26: hush.v1.Case
+	(*CaseDetail)(nil),                      // 27: hush.v1.CaseDetail
+	(*ReportAnswer)(nil),                    // 28: hush.v1.ReportAnswer
+	(Operator)(0),                           // 29: hush.v1.Operator
+	(*Directory)(nil),                       // 30: hush.v1.Directory
+	(*IntakeInterval)(nil),                  // 31: hush.v1.IntakeInterval
 }
 var file_hush_v1_moderation_state_proto_depIdxs = []int32{
-	19, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
-	10, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
-	11, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
-	12, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
-	13, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
-	20, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
-	15, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
-	16, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
-	17, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
-	21, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
-	22, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
-	18, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
-	23, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
-	1,  // 13: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
-	24, // 14: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
-	24, // 15: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
-	25, // 16: hush.v1.FiledReport.case:type_name -> hush.v1.Case
-	7,  // 17: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
-	26, // 18: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
-	27, // 19: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
-	7,  // 20: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
-	1,  // 21: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
-	28, // 22: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
-	24, // 23: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
-	29, // 24: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
-	24, // 25: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
-	14, // 26: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
-	6,  // 27: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
-	5,  // 28: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
-	30, // 29: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
-	8,  // 30: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
-	19, // 31: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 0: hush.v1.ModerationCommand.moderator:type_name -> hush.v1.Moderator
+	11, // 1: hush.v1.ModerationCommand.add_ratchets:type_name -> hush.v1.ModerationCommand.AddRatchets
+	12, // 2: hush.v1.ModerationCommand.publish_keys:type_name -> hush.v1.ModerationCommand.PublishKeys
+	13, // 3: hush.v1.ModerationCommand.expire:type_name -> hush.v1.ModerationCommand.Expire
+	14, // 4: hush.v1.ModerationCommand.certify:type_name -> hush.v1.ModerationCommand.Certify
+	21, // 5: hush.v1.ModerationCommand.merge_standings:type_name -> hush.v1.SuspensionList
+	16, // 6: hush.v1.ModerationCommand.file_reports:type_name -> hush.v1.ModerationCommand.FileReports
+	17, // 7: hush.v1.ModerationCommand.advance_cursor:type_name -> hush.v1.ModerationCommand.AdvanceCursor
+	18, // 8: hush.v1.ModerationCommand.confirm_deliveries:type_name -> hush.v1.ModerationCommand.Deliveries
+	22, // 9: hush.v1.ModerationCommand.take_action:type_name -> hush.v1.TakeActionRequest
+	23, // 10: hush.v1.ModerationCommand.create_invite:type_name -> hush.v1.Invite
+	19, // 11: hush.v1.ModerationCommand.add_moderator:type_name -> hush.v1.ModerationCommand.AddModerator
+	24, // 12: hush.v1.ModerationCommand.audit:type_name -> hush.v1.AuditEntry
+	10, // 13: hush.v1.ModerationCommand.run_timers:type_name -> hush.v1.ModerationCommand.RunTimers
+	1,  // 14: hush.v1.Keyring.ratchets:type_name -> hush.v1.Ratchet
+	25, // 15: hush.v1.EpochDirectories.hop_keys:type_name -> hush.v1.Signed
+	25, // 16: hush.v1.EpochDirectories.directories:type_name -> hush.v1.Signed
+	26, // 17: hush.v1.FiledReport.case:type_name -> hush.v1.Case
+	7,  // 18: hush.v1.FiledReport.reporter:type_name -> hush.v1.CaseReporter
+	27, // 19: hush.v1.FiledReport.evidence:type_name -> hush.v1.CaseDetail
+	28, // 20: hush.v1.CaseReporter.answer:type_name -> hush.v1.ReportAnswer
+	7,  // 21: hush.v1.ResolutionDelivery.reporters:type_name -> hush.v1.CaseReporter
+	1,  // 22: hush.v1.ModerationCommand.AddRatchets.ratchets:type_name -> hush.v1.Ratchet
+	29, // 23: hush.v1.ModerationCommand.PublishKeys.hop:type_name -> hush.v1.Operator
+	25, // 24: hush.v1.ModerationCommand.PublishKeys.keys:type_name -> hush.v1.Signed
+	30, // 25: hush.v1.ModerationCommand.PublishKeys.template:type_name -> hush.v1.Directory
+	25, // 26: hush.v1.ModerationCommand.PublishKeys.newest:type_name -> hush.v1.Signed
+	15, // 27: hush.v1.ModerationCommand.Certify.joins:type_name -> hush.v1.ModerationCommand.Join
+	6,  // 28: hush.v1.ModerationCommand.FileReports.reports:type_name -> hush.v1.FiledReport
+	5,  // 29: hush.v1.ModerationCommand.AdvanceCursor.previous:type_name -> hush.v1.IntakeCursor
+	31, // 30: hush.v1.ModerationCommand.AdvanceCursor.counts:type_name -> hush.v1.IntakeInterval
+	8,  // 31: hush.v1.ModerationCommand.Deliveries.deliveries:type_name -> hush.v1.ResolutionDelivery
+	20, // 32: hush.v1.ModerationCommand.AddModerator.moderator:type_name -> hush.v1.Moderator
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_state_proto_init() }
@@ -1583,6 +1699,7 @@ func file_hush_v1_moderation_state_proto_init() {
 		(*ModerationCommand_AddModerator_)(nil),
 		(*ModerationCommand_RevokeModerator)(nil),
 		(*ModerationCommand_Audit)(nil),
+		(*ModerationCommand_RunTimers_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1590,7 +1707,7 @@ func file_hush_v1_moderation_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_state_proto_rawDesc), len(file_hush_v1_moderation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,132 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ReportAttachments is sealed with a report. Every field is optional.
+type ReportAttachments struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// reportwire.ComputeKeysID of the keys under which the reporter found the chain valid.
+	KeysId uint64 `protobuf:"fixed64,1,opt,name=keys_id,json=keysId,proto3" json:"keys_id,omitempty"`
+	// The signed Directory with those keys, after moderation has answered unavailable.
+	Directory     *Signed        `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Token         *PriorityToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportAttachments) Reset() {
+	*x = ReportAttachments{}
+	mi := &file_hush_v1_report_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportAttachments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportAttachments) ProtoMessage() {}
+
+func (x *ReportAttachments) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_report_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportAttachments.ProtoReflect.Descriptor instead.
+func (*ReportAttachments) Descriptor() ([]byte, []int) {
+	return file_hush_v1_report_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReportAttachments) GetKeysId() uint64 {
+	if x != nil {
+		return x.KeysId
+	}
+	return 0
+}
+
+func (x *ReportAttachments) GetDirectory() *Signed {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *ReportAttachments) GetToken() *PriorityToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+// PriorityToken spends part of an anonymous member's budget for the report's category.
+type PriorityToken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in reportwire.TokenScope.
+	Day  uint32 `protobuf:"varint,1,opt,name=day,proto3" json:"day,omitempty"`
+	Rank uint32 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
+	// A token of package ratelimit, bound to the encoded report.
+	Proof         []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PriorityToken) Reset() {
+	*x = PriorityToken{}
+	mi := &file_hush_v1_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PriorityToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PriorityToken) ProtoMessage() {}
+
+func (x *PriorityToken) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PriorityToken.ProtoReflect.Descriptor instead.
+func (*PriorityToken) Descriptor() ([]byte, []int) {
+	return file_hush_v1_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PriorityToken) GetDay() uint32 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+func (x *PriorityToken) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *PriorityToken) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 // ReportAnswer is a verdict on a report, or the resolution of its case. Moderation signs it.
 // It names neither the sender nor the reporter.
 type ReportAnswer struct {
@@ -41,7 +167,7 @@ type ReportAnswer struct {
 
 func (x *ReportAnswer) Reset() {
 	*x = ReportAnswer{}
-	mi := &file_hush_v1_report_proto_msgTypes[0]
+	mi := &file_hush_v1_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -53,7 +179,7 @@ func (x *ReportAnswer) String() string {
 func (*ReportAnswer) ProtoMessage() {}
 
 func (x *ReportAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_report_proto_msgTypes[0]
+	mi := &file_hush_v1_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -66,7 +192,7 @@ func (x *ReportAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAnswer.ProtoReflect.Descriptor instead.
 func (*ReportAnswer) Descriptor() ([]byte, []int) {
-	return file_hush_v1_report_proto_rawDescGZIP(), []int{0}
+	return file_hush_v1_report_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReportAnswer) GetReportHash() []byte {
@@ -108,7 +234,15 @@ var File_hush_v1_report_proto protoreflect.FileDescriptor
 
 const file_hush_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/report.proto\x12\ahush.v1\"\xa9\x01\n" +
+	"\x14hush/v1/report.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\x89\x01\n" +
+	"\x11ReportAttachments\x12\x17\n" +
+	"\akeys_id\x18\x01 \x01(\x06R\x06keysId\x12-\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\tdirectory\x12,\n" +
+	"\x05token\x18\x03 \x01(\v2\x16.hush.v1.PriorityTokenR\x05token\"K\n" +
+	"\rPriorityToken\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\rR\x03day\x12\x12\n" +
+	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xa9\x01\n" +
 	"\fReportAnswer\x12\x1f\n" +
 	"\vreport_hash\x18\x01 \x01(\fR\n" +
 	"reportHash\x12!\n" +
@@ -131,16 +265,21 @@ func file_hush_v1_report_proto_rawDescGZIP() []byte {
 	return file_hush_v1_report_proto_rawDescData
 }
 
-var file_hush_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_hush_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_hush_v1_report_proto_goTypes = []any{
-	(*ReportAnswer)(nil), // 0: hush.v1.ReportAnswer
+	(*ReportAttachments)(nil), // 0: hush.v1.ReportAttachments
+	(*PriorityToken)(nil),     // 1: hush.v1.PriorityToken
+	(*ReportAnswer)(nil),      // 2: hush.v1.ReportAnswer
+	(*Signed)(nil),            // 3: hush.v1.Signed
 }
 var file_hush_v1_report_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: hush.v1.ReportAttachments.directory:type_name -> hush.v1.Signed
+	1, // 1: hush.v1.ReportAttachments.token:type_name -> hush.v1.PriorityToken
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_report_proto_init() }
@@ -148,13 +287,14 @@ func file_hush_v1_report_proto_init() {
 	if File_hush_v1_report_proto != nil {
 		return
 	}
+	file_hush_v1_directory_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_report_proto_rawDesc), len(file_hush_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,7 +80,7 @@ func TestOpenRequests(t *testing.T) {
 		"a small-order key":    slices.Concat(identityPoint[:], identityPoint[:], make([]byte, 32)),
 	} {
 		forged, _ := sealbox.Seal(recipient, [32]byte{1}, encodeContext(network), slices.Concat(secret[:], fields))
-		expected := []*Request{nil, nil, {secret, memberKey}, nil}
+		expected := []*Request{nil, nil, {Secret: secret, MemberKey: memberKey}, nil}
 		if opened := OpenRequests(network, findKeys, [][]byte{nil, forged, sealed, sealed[1:]}); !reflect.DeepEqual(opened, expected) || len(forged) != SealedRequestSize {
 			t.Errorf("a batch with a request of %d bytes with %s gave %v, expected %v", len(forged), name, opened, expected)
 		}

@@ -29,9 +29,11 @@ const (
 	formatVersion = 1
 	// A fragment is version || index || count || a chunk of the sealed box.
 	fragmentHeaderSize = 3
-	// The plaintext is answer secret || category || report size (2 bytes) || report || zeros.
+	// The plaintext is answer secret || category || report size (2 bytes) || report || attachments || zeros.
 	categoryOffset      = 32
 	plaintextHeaderSize = categoryOffset + 1 + 2
+	// maxPayloadSize takes at most 64 fragments of the least record_body_size.
+	maxPayloadSize = franking.MaxReportSize + attachmentsHeaderSize + MaxAttachmentsSize
 
 	labelReport       = "hush/v1/report\x00"
 	labelAddress      = "hush/v1/report-address\x00"
@@ -62,6 +64,8 @@ type Filing struct {
 	Category Category
 	// Report is the output of franking.Report.Encode.
 	Report []byte
+	// Attachments is an encoded hushpb.ReportAttachments, or empty.
+	Attachments []byte
 }
 
 // Seal returns the writes that carry the report to one fresh address.
@@ -71,14 +75,17 @@ func (f Filing) Seal(network *directory.Network, recipient *directory.Directory)
 		return nil, fmt.Errorf("report has category %d and %d bytes, expected a valid category and at most %d bytes",
 			f.Category, len(f.Report), franking.MaxReportSize)
 	}
-	bodySize := network.OnionLayout.RecordBodySize
-	chunkSize, count := bodySize-fragmentHeaderSize, ComputeFragmentCount(bodySize, len(f.Report))
+	if len(f.Attachments) > MaxAttachmentsSize {
+		return nil, fmt.Errorf("attachments have %d bytes, expected at most %d", len(f.Attachments), MaxAttachmentsSize)
+	}
+	bodySize, payload := network.OnionLayout.RecordBodySize, slices.Concat(f.Report, frameAttachments(f.Attachments))
+	chunkSize, count := bodySize-fragmentHeaderSize, ComputeFragmentCount(bodySize, len(payload))
 	answerSecret := f.Secret.DeriveAnswerSecret()
 	plaintext := make([]byte, count*chunkSize-sealbox.Overhead)
 	copy(plaintext, answerSecret[:])
 	plaintext[categoryOffset] = byte(f.Category)
 	binary.BigEndian.PutUint16(plaintext[categoryOffset+1:], uint16(len(f.Report)))
-	copy(plaintext[plaintextHeaderSize:], f.Report)
+	copy(plaintext[plaintextHeaderSize:], payload)
 
 	// Every input affects the address, so two different boxes never share one.
 	inputs := slices.Concat(binary.BigEndian.AppendUint32(nil, f.Attempt), recipient.ModerationKey[:], plaintext)
@@ -114,7 +121,7 @@ func VerifyAcknowledgement(network *directory.Network, write onion.Operation, ro
 // is not a fragment.
 func CountFragments(body []byte) int {
 	if len(body) <= fragmentHeaderSize || body[0] != formatVersion || body[1] >= body[2] ||
-		int(body[2]) > ComputeFragmentCount(len(body), franking.MaxReportSize) {
+		int(body[2]) > ComputeFragmentCount(len(body), maxPayloadSize) {
 		return 0
 	}
 	return int(body[2])
@@ -137,6 +144,8 @@ type Opened struct {
 	AnswerSecret AnswerSecret
 	Category     Category
 	Report       []byte
+	// Attachments may be nil.
+	Attachments *hushpb.ReportAttachments
 }
 
 // OpenRecords reassembles and decrypts records. The result is nil for a malformed one, which cannot be answered.
@@ -160,10 +169,11 @@ func parsePlaintext(plaintext []byte) *Opened {
 	if !category.IsValid() || reportSize > len(plaintext)-plaintextHeaderSize {
 		return nil
 	}
-	return &Opened{AnswerSecret(plaintext), category, plaintext[plaintextHeaderSize:][:reportSize:reportSize]}
+	payload := plaintext[plaintextHeaderSize:]
+	return &Opened{AnswerSecret(plaintext), category, payload[:reportSize:reportSize], parseAttachments(payload[reportSize:])}
 }
 
-// ComputeFragmentCount returns the number of writes that carry a report of reportSize bytes.
+// ComputeFragmentCount returns the number of writes that carry a report of reportSize bytes, attachments included.
 func ComputeFragmentCount(bodySize, reportSize int) int {
 	chunkSize := bodySize - fragmentHeaderSize
 	return (sealbox.Overhead + plaintextHeaderSize + reportSize + chunkSize - 1) / chunkSize

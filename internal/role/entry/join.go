@@ -39,6 +39,7 @@ func (s *Shard) answerJoin(ctx context.Context, conn *connection, source net.Add
 			err = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, result.Refusal)
 			continue
 		}
+		answer.PriorityCredentials = append(answer.PriorityCredentials, result.PriorityCredential)
 		if answer.Certificates = append(answer.Certificates, result.Certificate); result.IsNewMember {
 			allowance += 2
 		}
@@ -78,7 +79,7 @@ func newJoinForwarder(env *role.Environment) *joinForwarder {
 // forwardJoins returns a result for each of at most invite.MaxRequestsPerFrame requests, or a *refusal.
 func (f *joinForwarder) forwardJoins(ctx context.Context, source net.Addr, sealedRequests [][]byte) ([]*hushpb.JoinResult, error) {
 	// Oversized requests would fail a call that other members share.
-	if slices.ContainsFunc(sealedRequests, func(sealed []byte) bool { return len(sealed) != invite.SealedRequestSize }) {
+	if slices.ContainsFunc(sealedRequests, func(sealed []byte) bool { return !invite.HasValidSize(sealed) }) {
 		return nil, errJoinSize
 	}
 	limiter := f.limiters[maphash.Comparable(f.seed, connlimit.FindSource(source))%joinSourceCount]

@@ -96,6 +96,7 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 		Serial:        slices.Max(append(s.env.Store.Summarize().DirectorySerials, s.getNowUnixMs()-1)) + 1,
 		Epoch:         epoch,
 		ModerationKey: keys.Sealing[keyIndex].Public[:],
+		PriorityKey:   s.issuer.EncodeKey(),
 	}
 	if err := s.commitKeys(ctx, command); err != nil {
 		return nil, err

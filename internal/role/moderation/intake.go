@@ -91,6 +91,10 @@ func (f *shardFollower) openStream(ctx context.Context, connection grpc.ClientCo
 	if err := f.readState(func(view *state.View) { f.cursor = view.GetCursor(f.shard) }); err != nil {
 		return nil, err
 	}
+	// A shard that holds reports from before a rollback of the other operators also holds their directories.
+	if err := f.fetchFromNode(ctx, connection); err != nil {
+		return nil, err
+	}
 	f.counts = map[uint64]*hushpb.IntakeInterval{}
 	return hushpb.NewMailboxIntakeClient(connection).WatchReports(ctx, &hushpb.WatchReportsRequest{Shard: f.shard, AfterRound: f.cursor.Round})
 }
@@ -153,6 +157,7 @@ func (m *Moderation) answerBatch(ctx context.Context, reports []*decidedReport) 
 type decidedReport struct {
 	finding
 	opened       *reportwire.Opened
+	token        verifiedToken
 	answer       *hushpb.ReportAnswer
 	sealedAnswer *hushpb.AnswerRecord
 }
@@ -164,7 +169,9 @@ func (m *Moderation) decideRecords(verifier verifier, records []*hushpb.ReportRe
 	var written []writtenReport
 	for index, opened := range reportwire.OpenRecords(network, verifier.findSealingKeys, records) {
 		if reports[index] = (&decidedReport{opened: opened}); opened != nil {
-			answerable, written = append(answerable, reports[index]), append(written, writtenReport{opened.Report, records[index].Round})
+			m.mergeSuppliedDirectory(opened)
+			answerable = append(answerable, reports[index])
+			written = append(written, writtenReport{opened.Report, records[index].Round, opened.Attachments.GetKeysId()})
 		}
 	}
 	answers := make([]*hushpb.ReportAnswer, len(written))
@@ -176,6 +183,9 @@ func (m *Moderation) decideRecords(verifier verifier, records []*hushpb.ReportRe
 			DueRound:    reportwire.ComputeDueRound(network, found.Verdict, written[index].round),
 		}
 		answerable[index].finding, answerable[index].answer = found, answers[index]
+		if found.opensCase() {
+			answerable[index].token = m.verifyToken(answerable[index].opened, written[index].round)
+		}
 	}
 	for index, signed := range directory.SignBatch(network, m.env.IdentityKey, answers) {
 		report := answerable[index]
@@ -209,10 +219,14 @@ func (r *decidedReport) buildFiledReport(network *directory.Network, withEvidenc
 		Case: &hushpb.Case{
 			Id:             r.formatCaseID(),
 			Category:       uint32(r.opened.Category),
+			Priority:       r.token.priority,
 			ReportedUnixMs: convertRoundToUnixMs(network, r.answer.ReportRound),
 			DueUnixMs:      convertRoundToUnixMs(network, r.answer.DueRound),
 		},
-		Reporter: &hushpb.CaseReporter{AnswerSecret: r.opened.AnswerSecret[:], Answer: r.answer},
+		Reporter:           &hushpb.CaseReporter{AnswerSecret: r.opened.AnswerSecret[:], Answer: r.answer},
+		WrittenUnixMs:      uint64(network.CloseTime(r.answer.ReportRound).UnixMilli()),
+		TokenTag:           r.token.tag,
+		TokenExpiresUnixMs: r.token.expiresUnixMs,
 	}
 	if withEvidence {
 		filed.Case.Message, filed.SenderKey = r.describeMessage(network), r.Sender[:]

@@ -2,7 +2,6 @@ package moderation
 
 import (
 	"context"
-	"slices"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -40,7 +39,7 @@ func (s *memberService) Certify(ctx context.Context, request *hushpb.CertifyRequ
 	}) {
 		result := &hushpb.JoinResult{Refusal: invalidJoinRefusal}
 		if response.Results = append(response.Results, result); opened != nil {
-			joins = append(joins, &hushpb.ModerationCommand_Join{InviteId: opened.Secret.DeriveID(), MemberKey: opened.MemberKey[:]})
+			joins = append(joins, &hushpb.ModerationCommand_Join{InviteId: opened.Secret.DeriveID(), MemberKey: opened.MemberKey[:], PriorityKey: opened.PriorityKey})
 			joinResults = append(joinResults, result)
 		}
 	}
@@ -53,7 +52,7 @@ func (s *memberService) Certify(ctx context.Context, request *hushpb.CertifyRequ
 	var acceptedResults []*hushpb.JoinResult
 	for index, outcome := range outcomes {
 		joinResults[index].Refusal, joinResults[index].IsNewMember = joinRefusals[outcome], outcome == state.JoinAdmitted
-		if outcome == state.JoinAdmitted || outcome == state.JoinRepeated {
+		if state.IsAccepted(outcome) {
 			certificates = append(certificates, &hushpb.MemberCertificate{MemberKey: joins[index].MemberKey})
 			acceptedResults = append(acceptedResults, joinResults[index])
 		}
@@ -63,13 +62,19 @@ func (s *memberService) Certify(ctx context.Context, request *hushpb.CertifyRequ
 	}) {
 		acceptedResults[index].Certificate = signed
 	}
-	return response, nil
+	return response, s.issueCredentials(joins, joinResults)
 }
 
-// commitJoins replicates nothing if every join is refused or repeated. Call it after a read barrier.
+// commitJoins replicates nothing if every join is refused or changes nothing. Call it after a read barrier.
 func (m *Moderation) commitJoins(ctx context.Context, joins []*hushpb.ModerationCommand_Join) (outcomes []state.JoinOutcome, err error) {
-	err = m.readState(func(view *state.View) { outcomes, _ = view.DecideJoins(joins, m.getNowUnixMs()) })
-	if err != nil || !slices.Contains(outcomes, state.JoinAdmitted) {
+	var hasChange bool
+	err = m.readState(func(view *state.View) {
+		outcomes, _ = view.DecideJoins(joins, m.getNowUnixMs())
+		for index, outcome := range outcomes {
+			hasChange = hasChange || outcome == state.JoinAdmitted || outcome == state.JoinRepeated && view.NeedsRegistration(joins[index])
+		}
+	})
+	if err != nil || !hasChange {
 		return outcomes, err
 	}
 	command := &hushpb.ModerationCommand_Certify{Joins: joins}

@@ -21,6 +21,7 @@ import (
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/crypto/ratelimit"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica"
@@ -45,6 +46,8 @@ type Moderation struct {
 	database *pebblestate.State
 	listener net.Listener
 	metrics  metrics
+	// issuer derives from the identity key, so priority credentials outlive the loss of every disk.
+	issuer *ratelimit.Issuer
 	// applied is broadcast after each change of the state.
 	applied notify.Signal
 	// recovered is closed once the clock is agreed, the store holds the directories that a rollback
@@ -57,7 +60,7 @@ type Moderation struct {
 
 // New starts the replica and registers its services.
 func New(env *role.Environment) (*Moderation, error) {
-	m := &Moderation{env: env, recovered: make(chan struct{}), revocationsRecovered: make(chan struct{})}
+	m := &Moderation{env: env, issuer: ratelimit.NewIssuer(env.IdentityKey.Seed()), recovered: make(chan struct{}), revocationsRecovered: make(chan struct{})}
 	m.keys.Store(&loadedKeys{cache: keyring.NewCache(nil)})
 	var err error
 	m.group, err = env.StartGroup(role.ControlGroup, func(stateDirectory string) (_ replica.StateMachine, err error) {
@@ -106,6 +109,7 @@ func (m *Moderation) runLeaderTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.followShards(ctx) })
 	tasks.Go(func() { m.repeatStep(ctx, "deliver resolutions", deliveryInterval, m.deliverResolutions) })
+	tasks.Go(func() { m.repeatStep(ctx, "run timers", timerInterval, m.runTimers) })
 	tasks.Go(func() { m.repeatStep(ctx, "expire old state", expiryInterval, m.expireState) })
 	tasks.Wait()
 }

@@ -20,6 +20,7 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation/keyring"
 )
@@ -52,7 +53,8 @@ func (m *Moderation) recoverState(ctx context.Context) error {
 }
 
 // fetchDirectories merges the directories of a majority of the hops. A starting replica cannot know
-// whether its whole group was rolled back, but every hop holds every directory under which a round ran.
+// whether its whole group was rolled back. The hops may have been too, so the verifier never takes
+// the store to be complete.
 func (m *Moderation) fetchDirectories(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -82,14 +84,26 @@ func (m *Moderation) fetchDirectories(ctx context.Context) error {
 func (m *Moderation) fetchFromHop(ctx context.Context, hop directory.Operator) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	response, err := role.CallControl(ctx, m.env, hop,
-		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
-			return hushpb.NewGossipClient(connection).Sync(ctx, m.env.Store.Summarize())
-		})
+	_, err := role.CallControl(ctx, m.env, hop, func(ctx context.Context, connection grpc.ClientConnInterface) (struct{}, error) {
+		return struct{}{}, m.fetchFromNode(ctx, connection)
+	})
+	return err
+}
+
+// fetchFromNode merges the documents that the node at connection holds.
+func (m *Moderation) fetchFromNode(ctx context.Context, connection grpc.ClientConnInterface) error {
+	response, err := hushpb.NewGossipClient(connection).Sync(ctx, m.env.Store.Summarize())
 	if err != nil {
 		return err
 	}
 	return m.env.Store.Merge(response.Missing)
+}
+
+// mergeSuppliedDirectory adds the directory that a reporter attached, if all six operators signed it.
+func (m *Moderation) mergeSuppliedDirectory(opened *reportwire.Opened) {
+	if signed := opened.Attachments.GetDirectory(); signed != nil && !m.isInStore(signed) {
+		_ = m.env.Store.Merge(&hushpb.PublicState{Directories: []*hushpb.Signed{signed}}) // The report is decided without an invalid one.
+	}
 }
 
 // recoverRevocations closes revocationsRecovered. Only joins and moderators' credentials wait for it, so

@@ -4,20 +4,25 @@ import (
 	"context"
 	"encoding/hex"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/crypto/sealbox"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role/moderation/keyring"
 )
 
 // caseIDSize is the number of bytes of the message ID that identify a case.
 const caseIDSize = 16
 
+// maxClockLag bounds how far the time at which a report is decided can precede its message's round.
+const maxClockLag = time.Hour
+
 // verifier opens and decides reports without I/O. It is safe for concurrent use.
 type verifier struct {
-	// store holds every retained directory under which a round has run.
+	// store may lack directories after a rollback.
 	store        *directory.Store
 	keys         *keyring.Cache
 	currentRound uint64
@@ -39,9 +44,9 @@ func (m *Moderation) loadVerifier(ctx context.Context) (verifier, error) {
 	return verifier{m.env.Store, keys, m.env.CurrentRound()}, err
 }
 
-// findSealingKeys is a sealbox.KeyFinder. It derives no key for an epoch without a directory.
+// findSealingKeys is a sealbox.KeyFinder. It needs no directory for a past epoch, because a rollback may have lost it.
 func (v verifier) findSealingKeys(epoch uint64) []sealbox.KeyPair {
-	if findEpochDirectory(v.store, epoch) == nil {
+	if epoch > v.store.Network.EpochOf(v.currentRound) && findEpochDirectory(v.store, epoch) == nil {
 		return nil
 	}
 	return v.keys.DeriveKeys(epoch).Sealing
@@ -51,6 +56,8 @@ func (v verifier) findSealingKeys(epoch uint64) []sealbox.KeyPair {
 type writtenReport struct {
 	encoded []byte
 	round   uint64
+	// keysID names the franking keys under which the reporter found the chain valid, or is 0.
+	keysID uint64
 }
 
 // verification is the progress of one report through the keys of its epoch.
@@ -64,7 +71,7 @@ type verification struct {
 }
 
 func (v verifier) decideReport(encoded []byte, reportRound uint64) finding {
-	return v.decideReports([]writtenReport{{encoded, reportRound}})[0]
+	return v.decideReports([]writtenReport{{encoded: encoded, round: reportRound}})[0]
 }
 
 func (v verifier) decideReports(written []writtenReport) []finding {
@@ -80,7 +87,7 @@ func (v verifier) decideReports(written []writtenReport) []finding {
 	findings := slices.Repeat([]finding{newBareFinding(franking.VerdictRejected)}, len(written))
 	for index, verified := range verifications {
 		if verified != nil {
-			findings[index] = v.concludeVerification(verified, written[index].round)
+			findings[index] = v.concludeVerification(verified, written[index])
 		}
 	}
 	return findings
@@ -121,34 +128,42 @@ func (v verifier) verifyUnderKeys(verifications []*verification, attempt int) bo
 }
 
 // concludeVerification accounts for the report window, and for missing keys and directories.
-func (v verifier) concludeVerification(verified *verification, reportRound uint64) finding {
-	network, report, found := v.store.Network, verified.report, verified.best
+func (v verifier) concludeVerification(verified *verification, written writtenReport) finding {
+	network, report, found, reportRound := v.store.Network, verified.report, verified.best, written.round
 	isExpired := reportRound > report.Round && reportRound-report.Round > network.CountRounds(directory.ReportWindow)
-	switch {
-	case len(verified.directories) > 0:
-	case isExpired:
-		return newBareFinding(franking.VerdictExpired)
-	case reportRound+network.CountRounds(directory.MessageLifetime) < v.currentRound:
-		return newBareFinding(franking.VerdictUnavailable) // The report has waited so long that the store may have dropped the directory.
-	default:
-		return newBareFinding(franking.VerdictRejected)
-	}
-
 	if len(verified.keys.Envelope) == 0 && slices.ContainsFunc(verified.directories, func(d *directory.Directory) bool {
 		return franking.Verifier{Network: network.ID, HopKeys: d.FrankingKeys}.VerifyChain(report) == nil
 	}) {
 		found = newBareFinding(franking.VerdictEntryFault)
 	}
 	switch {
-	case found.Verdict == franking.VerdictRejected:
+	case found.Verdict == franking.VerdictRejected && !v.mayLackDirectory(verified, written):
 	case isExpired:
 		return newBareFinding(franking.VerdictExpired)
+	case found.Verdict == franking.VerdictRejected:
+		return newBareFinding(franking.VerdictUnavailable)
 	case found.Verdict == franking.VerdictEntryFault &&
 		slices.ContainsFunc(verified.directories, func(d *directory.Directory) bool { return verified.keys.FindIndex(d.ModerationKey) < 0 }):
 		// The entry may have used the envelope key of any directory of the epoch, and one is missing.
 		return newBareFinding(franking.VerdictUnavailable)
 	}
 	return found
+}
+
+// mayLackDirectory reports whether a chain that is valid under no held directory may be valid under a lost one.
+func (v verifier) mayLackDirectory(verified *verification, written writtenReport) bool {
+	network, messageRound := v.store.Network, verified.report.Round
+	if messageRound > max(written.round, v.currentRound)+network.CountRounds(maxClockLag) {
+		return false
+	}
+	return !slices.ContainsFunc(verified.directories, func(held *directory.Directory) bool {
+		if written.keysID != 0 {
+			return reportwire.ComputeKeysID(held) == written.keysID
+		}
+		// A serial is a time of issue. Only epoch 0 starts before its first directory is issued, so a
+		// late directory of another epoch may have replaced a lost one.
+		return held.Epoch == 0 || held.Serial <= uint64(network.CloseTime(messageRound).UnixMilli())
+	})
 }
 
 func newBareFinding(verdict franking.Verdict) finding {

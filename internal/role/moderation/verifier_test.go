@@ -57,7 +57,8 @@ func TestDecideReport(t *testing.T) {
 		"forged":                     {&forged, both, round, round, round, franking.VerdictRejected},
 		"forged and late":            {&forged, both, round, 2 * window, 2 * window, franking.VerdictRejected},
 		"forged without keys":        {&forged, nil, round, round, round, franking.VerdictRejected},
-		"epoch without directory":    {older, both, laterRound, laterRound, laterRound, franking.VerdictRejected},
+		"epoch without directory":    {older, both, laterRound, laterRound, laterRound, franking.VerdictUnavailable},
+		"round in the future":        {older, both, laterRound, round, round, franking.VerdictRejected},
 		"directory possibly dropped": {older, both, laterRound, laterRound, 3 * window, franking.VerdictUnavailable},
 		"invalid envelope":           {&faulty, both, round, round, round, franking.VerdictEntryFault},
 		"own ratchet lost":           {older, both[1:], round, round, round, franking.VerdictUnavailable},
@@ -101,7 +102,7 @@ func TestReportsOfOneBatchDoNotAffectEachOther(t *testing.T) {
 		sampleIndexes := rapid.SliceOfN(rapid.IntRange(0, len(samples)-1), 0, chunkSize).Draw(t, "sampleIndexes")
 		var written []writtenReport
 		for _, sampleIndex := range sampleIndexes {
-			written = append(written, writtenReport{samples[sampleIndex].report, 1})
+			written = append(written, writtenReport{encoded: samples[sampleIndex].report, round: 1})
 		}
 		for index, found := range decider.decideReports(written) {
 			if expected := samples[sampleIndexes[index]]; found.Verdict != expected.verdict || found.Sender != expected.sender {

@@ -40,9 +40,9 @@ func buildSenderPrefix(sender string) []byte {
 	return senderCaseTable.buildKey([]byte(sender), []byte{0})
 }
 
-// buildSenderCaseKey ends with the case's urgency: state, descending category, time and ID.
+// buildSenderCaseKey ends with the case's urgency: state, descending computeUrgency, time and ID.
 func buildSenderCaseKey(c *hushpb.Case) []byte {
-	return slices.Concat(buildSenderPrefix(c.Message.GetSender()), []byte{byte(c.State), ^byte(c.Category)}, buildCaseKey(c)[2:])
+	return slices.Concat(buildSenderPrefix(c.Message.GetSender()), []byte{byte(c.State), ^computeUrgency(c)}, buildCaseKey(c)[2:])
 }
 
 // parseUrgency decodes the end of a key in senderCaseTable. dueUnixMs is valid only for an unresolved case.
@@ -88,22 +88,15 @@ func (t *transaction) fileReports(reports []*hushpb.FiledReport) {
 	}
 }
 
-// fileReport opens or joins a case. Joining can only raise the category and advance the due time,
-// and does not change a closed case. A report without evidence is dropped if its case has expired.
+// fileReport opens, joins or reopens a case. A report without evidence is dropped if its case has expired.
 func (t *transaction) fileReport(report *hushpb.FiledReport) {
+	t.spendToken(report)
 	filed := report.Case
 	switch previous := t.findCase(filed.Id); {
 	case previous.GetState() == stateClosed:
-		t.addLateReporter(previous, report)
+		t.fileLateReport(previous, report)
 	case previous != nil:
-		updated := proto.CloneOf(previous)
-		if t.addReporter(filed.Id, report.Reporter) {
-			updated.ReportCount++
-		}
-		updated.Category = max(updated.Category, filed.Category)
-		updated.ReportedUnixMs = min(updated.ReportedUnixMs, filed.ReportedUnixMs)
-		updated.DueUnixMs = min(updated.DueUnixMs, filed.DueUnixMs)
-		t.replaceCase(previous, updated)
+		t.joinCase(previous, report)
 	case report.Evidence != nil:
 		filed.State, filed.ReportCount = stateOpen, 1
 		t.putMessage(buildEvidenceKey(filed), report.Evidence)
@@ -113,6 +106,21 @@ func (t *transaction) fileReport(report *hushpb.FiledReport) {
 		}
 		t.replaceCase(nil, filed)
 	}
+}
+
+// joinCase can only raise the urgency and advance the due time of an unresolved case.
+func (t *transaction) joinCase(previous *hushpb.Case, report *hushpb.FiledReport) {
+	updated, filed, isReopened := proto.CloneOf(previous), report.Case, previous.ReopenCount > 0
+	// A report of an earlier review is filed again after a change of leader, and was counted then.
+	if t.addReporter(formatReviewID(updated), report.Reporter) && (!isReopened || report.WrittenUnixMs > previous.PreviousClosedUnixMs) {
+		updated.ReportCount++
+	}
+	raiseUrgency(updated, filed)
+	if !isReopened {
+		updated.ReportedUnixMs = min(updated.ReportedUnixMs, filed.ReportedUnixMs)
+		updated.DueUnixMs = min(updated.DueUnixMs, filed.DueUnixMs)
+	}
+	t.replaceCase(previous, updated)
 }
 
 // replaceCase is the one writer of caseTable and its indexes. previous is nil for a new case, and
@@ -197,6 +205,9 @@ func (t *transaction) deleteClosedCases(beforeUnixMs uint64) {
 	deletedCount := 0
 	for _, value := range t.scanClosedBefore(beforeUnixMs) {
 		closed := decode[hushpb.Case](t.View, value)
+		if t.getBytes(buildRepeatKey(closed)) != nil {
+			continue
+		}
 		t.replaceCase(closed, nil)
 		t.deleteKey(buildEvidenceKey(closed))
 		if deletedCount++; deletedCount == maxDeletedCases {

@@ -40,7 +40,12 @@ func TestQueueMatchesModel(parent *testing.T) {
 					model[number] = proto.CloneOf(report.Case)
 					model[number].State = stateOpen
 				}
+				if expected := model[number]; expected.State == stateClosed && category > expected.Category {
+					expected.State, expected.DueUnixMs = stateOpen, report.Case.DueUnixMs
+				}
 				if expected := model[number]; expected.State != stateClosed {
+					m.nowUnixMs++
+					report.WrittenUnixMs = m.nowUnixMs
 					expected.Category, expected.ReportCount = max(expected.Category, category), expected.ReportCount+1
 				}
 				history = append(history, buildFileCommand(report))
@@ -209,8 +214,8 @@ func TestResolutionsReachEveryReporterInBoundedBatches(t *testing.T) {
 	expectBatch(map[string]int{buildCaseID(1): 6})
 	expectBatch(nil)
 
-	// A reporter of the closed case waits the 5000 ms that the first one did.
-	m.expectCode(codes.OK, buildFileCommand(m.buildReport(1, 1, 99, reportwire.CategoryThreat, "replayed")))
+	// A report that was written before the case closed waits the 5000 ms that the first one did.
+	m.expectCode(codes.OK, buildFileCommand(m.buildReport(1, 1, 99, reportwire.CategorySpam, "replayed")))
 	m.nowUnixMs += 4999
 	expectBatch(nil)
 	expectBatch(map[string]int{buildCaseID(1): 1})

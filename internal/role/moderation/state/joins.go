@@ -15,6 +15,9 @@ const (
 	JoinExhaustedInvite
 )
 
+// IsAccepted reports whether a join with outcome earns a certificate.
+func IsAccepted(outcome JoinOutcome) bool { return outcome == JoinAdmitted || outcome == JoinRepeated }
+
 // DecideJoins returns the outcomes that joins would have, in order, at nowUnixMs, and the invites that
 // they would use, by ID, with their new use counts.
 func (v *View) DecideJoins(joins []*hushpb.ModerationCommand_Join, nowUnixMs uint64) (outcomes []JoinOutcome, used map[string]*hushpb.Invite) {
@@ -61,6 +64,12 @@ func (t *transaction) certifyMembers(joins []*hushpb.ModerationCommand_Join) []J
 			t.insertMember(join.MemberKey)
 			t.recordAdmission(used[join.InviteId], formatFingerprint(join.MemberKey))
 		}
+		if IsAccepted(outcomes[index]) {
+			t.registerPriorityKey(join)
+		}
+	}
+	if len(used) > 0 {
+		t.recordAdmissionTime()
 	}
 	return outcomes
 }

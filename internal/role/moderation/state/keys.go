@@ -110,6 +110,7 @@ func (t *transaction) expireEpochs(command *hushpb.ModerationCommand_Expire) {
 		t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
 		t.recordError(t.batch.DeleteRange(epochTable.buildKey(), buildEpochKey(command.Epoch), nil))
 		t.recordError(t.batch.DeleteRange(chartTable.buildKey(), buildChartKey(command.StartUnixMs), nil))
+		t.deleteSpentTokens(command.StartUnixMs)
 		t.deleteAdmissions(command.StartUnixMs)
 	}
 	t.deleteClosedCases(command.StartUnixMs)

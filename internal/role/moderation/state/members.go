@@ -90,6 +90,7 @@ func (v *View) getStanding(fingerprint string) *hushpb.MemberStanding {
 // BuildSuspensionList returns the list whose version is Totals.SuspensionVersion.
 func (v *View) BuildSuspensionList() *hushpb.SuspensionList {
 	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion, Revocations: v.listRevocations(v.Totals.SuspensionVersion)}
+	list.LastAdmissionUnixMs = v.Totals.ListedAdmissionUnixMs
 	for _, value := range v.scanPrefix(standingTable.buildKey()) {
 		standing := decode[hushpb.MemberStanding](v, value)
 		if standing.ChangedUnixMs != 0 || standing.WarnedUnixMs+warningLifetimeMs > list.Version {
@@ -102,7 +103,7 @@ func (v *View) BuildSuspensionList() *hushpb.SuspensionList {
 // FindLostStandings returns the part of a list that is newer than this state, or nil. There is such
 // a part only after a rollback of every replica.
 func (v *View) FindLostStandings(list *hushpb.SuspensionList) *hushpb.SuspensionList {
-	lost := &hushpb.SuspensionList{Version: list.Version}
+	lost := &hushpb.SuspensionList{Version: list.Version, LastAdmissionUnixMs: list.LastAdmissionUnixMs}
 	for _, standing := range list.Standings {
 		held := v.getStanding(formatFingerprint(standing.MemberKey))
 		if standing.ChangedUnixMs > held.GetChangedUnixMs() || standing.WarnedUnixMs > held.GetWarnedUnixMs() {
@@ -114,7 +115,7 @@ func (v *View) FindLostStandings(list *hushpb.SuspensionList) *hushpb.Suspension
 			lost.Revocations = append(lost.Revocations, revocation)
 		}
 	}
-	if len(lost.Standings)+len(lost.Revocations) == 0 && list.Version <= v.Totals.SuspensionVersion {
+	if len(lost.Standings)+len(lost.Revocations) == 0 && list.Version <= v.Totals.SuspensionVersion && list.LastAdmissionUnixMs <= v.Totals.LastAdmissionUnixMs {
 		return nil
 	}
 	return lost
@@ -127,6 +128,7 @@ func (t *transaction) mergeStandings(list *hushpb.SuspensionList) {
 	}
 	t.Totals.SuspensionVersion = max(t.Totals.SuspensionVersion, lost.Version) + 1
 	t.restoreRevocations(lost.Revocations)
+	t.revokeUncountedInvites(lost.LastAdmissionUnixMs)
 	for _, other := range lost.Standings {
 		t.restoreMember(other.MemberKey)
 		t.updateStanding(formatFingerprint(other.MemberKey), func(standing *hushpb.MemberStanding) {

@@ -8,9 +8,9 @@ import (
 // maxLateDelayMs keeps a delayed resolution well before its due date.
 var maxLateDelayMs = uint64(reportwire.ReviewPeriod.Milliseconds()) * 2 / 3
 
-// addReporter reports whether the case did not yet owe this reporter a resolution.
-func (t *transaction) addReporter(caseID string, reporter *hushpb.CaseReporter) bool {
-	key := buildReporterKey(caseID, reporter.AnswerSecret)
+// addReporter reports whether the review did not yet owe this reporter a resolution.
+func (t *transaction) addReporter(reviewID string, reporter *hushpb.CaseReporter) bool {
+	key := buildReporterKey(reviewID, reporter.AnswerSecret)
 	if t.getBytes(key) != nil {
 		return false
 	}
@@ -18,12 +18,12 @@ func (t *transaction) addReporter(caseID string, reporter *hushpb.CaseReporter) 
 	return true
 }
 
-// addLateReporter makes a reporter of a closed case wait as long as the first reporter did. An
+// addLateReporter makes a reporter whom a closed review answers wait as long as the first reporter did. An
 // immediate resolution would tell a sender who reports their own message that a recipient had done so.
 func (t *transaction) addLateReporter(closed *hushpb.Case, report *hushpb.FiledReport) {
-	if t.addReporter(closed.Id, report.Reporter) {
+	if t.addReporter(formatReviewID(closed), report.Reporter) {
 		t.putDelivery(&hushpb.ResolutionDelivery{
-			CaseId:        closed.Id,
+			CaseId:        formatReviewID(closed),
 			Resolution:    closed.Resolution,
 			ReleaseUnixMs: report.Case.ReportedUnixMs + min(closed.ClosedUnixMs-closed.ReportedUnixMs, maxLateDelayMs),
 			AnswerSecret:  report.Reporter.AnswerSecret,
@@ -70,6 +70,6 @@ func buildDeliveryKey(delivery *hushpb.ResolutionDelivery) []byte {
 	return deliveryTable.buildKey(encodeUint64(delivery.ReleaseUnixMs), []byte(delivery.CaseId), delivery.AnswerSecret)
 }
 
-func buildReporterKey(caseID string, answerSecret []byte) []byte {
-	return reporterTable.buildKey([]byte(caseID), answerSecret)
+func buildReporterKey(reviewID string, answerSecret []byte) []byte {
+	return reporterTable.buildKey([]byte(reviewID), answerSecret)
 }

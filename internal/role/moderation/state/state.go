@@ -102,6 +102,8 @@ func (t *transaction) executeCommand() error {
 		return t.addModerator(command.AddModerator)
 	case *hushpb.ModerationCommand_RevokeModerator:
 		return t.revokeModerator(command.RevokeModerator)
+	case *hushpb.ModerationCommand_RunTimers_:
+		t.runTimers()
 	case *hushpb.ModerationCommand_Audit:
 		t.appendAudit(command.Audit)
 	}

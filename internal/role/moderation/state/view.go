@@ -26,6 +26,7 @@ const (
 	inviteTimeTable  table = 'J' // ^creation time, invite ID -> invite ID
 	admissionTable   table = 'K' // day of the invite's expiry, fingerprint -> invite ID
 	memberTable      table = 'M' // fingerprint -> member key
+	holderTable      table = 'P' // fingerprint -> priority key
 	standingTable    table = 'S' // fingerprint -> MemberStanding
 	moderatorTable   table = 'O' // token hash -> Moderator
 	revocationTable  table = 'X' // digest -> Revocation
@@ -40,8 +41,10 @@ const (
 	senderCaseTable table = 's' // sender, 0, urgency -> key in caseTable
 	senderTable     table = 'g' // sender -> SenderQueueEntry
 	queueTable      table = 'q' // urgency of a sender's first unresolved case -> key in caseTable
-	reporterTable   table = 'r' // case ID, answer secret -> CaseReporter
-	deliveryTable   table = 'd' // release time, case ID, answer secret or nothing -> ResolutionDelivery
+	repeatTable     table = 'w' // earliest start, case ID -> Case with the ID and due time of a repeat review
+	tokenTable      table = 't' // expiry, tag of a spent priority token -> ()
+	reporterTable   table = 'r' // review ID, answer secret -> CaseReporter
+	deliveryTable   table = 'd' // release time, review ID, answer secret or nothing -> ResolutionDelivery
 )
 
 func (t table) buildKey(parts ...[]byte) []byte {

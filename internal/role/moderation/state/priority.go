@@ -1,0 +1,64 @@
+package state
+
+import (
+	"bytes"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
+)
+
+// computeUrgency orders the cases of one state: by priority, then by category, and repeat reviews last.
+func computeUrgency(c *hushpb.Case) byte {
+	switch {
+	case c.Priority > 0:
+		return byte(reportwire.CategoryThreat) + byte(c.Priority)
+	case c.IsRepeat:
+		return 0
+	}
+	return byte(c.Category)
+}
+
+// raiseUrgency adds the category and priority of a report to an unresolved case.
+func raiseUrgency(c, filed *hushpb.Case) {
+	c.IsRepeat = c.IsRepeat && filed.Priority == 0 && filed.Category <= c.Category
+	c.Category, c.Priority = max(c.Category, filed.Category), max(c.Priority, filed.Priority)
+}
+
+// spendToken removes the priority of a report whose token was spent before.
+func (t *transaction) spendToken(report *hushpb.FiledReport) {
+	if report.Case.Priority == 0 {
+		return
+	}
+	key := tokenTable.buildKey(encodeUint64(report.TokenExpiresUnixMs), report.TokenTag)
+	if t.getBytes(key) != nil {
+		report.Case.Priority = 0
+		return
+	}
+	t.putBytes(key, []byte{})
+}
+
+// deleteSpentTokens forgets the tokens that expired before unixMs.
+func (t *transaction) deleteSpentTokens(unixMs uint64) {
+	t.recordError(t.batch.DeleteRange(tokenTable.buildKey(), tokenTable.buildKey(encodeUint64(unixMs)), nil))
+}
+
+func buildHolderKey(memberKey []byte) []byte {
+	return holderTable.buildKey([]byte(formatFingerprint(memberKey)))
+}
+
+// NeedsRegistration reports whether join offers the first priority key of its member.
+func (v *View) NeedsRegistration(join *hushpb.ModerationCommand_Join) bool {
+	return len(join.PriorityKey) > 0 && v.getBytes(buildHolderKey(join.MemberKey)) == nil
+}
+
+// IsRegistered reports whether join offers the one priority key of its member.
+func (v *View) IsRegistered(join *hushpb.ModerationCommand_Join) bool {
+	return len(join.PriorityKey) > 0 && bytes.Equal(v.getBytes(buildHolderKey(join.MemberKey)), join.PriorityKey)
+}
+
+// registerPriorityKey keeps a member's first key, because each key has a budget of its own.
+func (t *transaction) registerPriorityKey(join *hushpb.ModerationCommand_Join) {
+	if t.NeedsRegistration(join) {
+		t.putBytes(buildHolderKey(join.MemberKey), join.PriorityKey)
+	}
+}
