@@ -98,7 +98,9 @@ type Index struct {
 	// member's bucket, they fell out of retention. For the broadcast index, the session was not
 	// streaming it: this is the first Index, or it was offline or in the background.
 	FollowsGap bool
-	// Rounds is ascending, and omits rounds without hints.
+	// IdleRoundCount rounds just before FirstRound did not commit.
+	IdleRoundCount uint64
+	// Rounds is ascending. It omits the rounds that did not commit, which are those without hints.
 	Rounds []RoundHints
 }
 

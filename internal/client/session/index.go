@@ -30,6 +30,7 @@ func parseIndex(network *directory.Network, signed *hushpb.Signed) (*bucketIndex
 		return nil, err
 	}
 	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, FirstRound: document.FirstRound, LastRound: document.LastRound, Rounds: rounds}
+	index.IdleRoundCount = min(document.IdleRoundCount, document.FirstRound)
 	return &bucketIndex{index, document.Bucket, document.BucketBits, document.DirectoryDigest}, nil
 }
 
@@ -57,10 +58,12 @@ func (s *Session) handleIndex(signed *hushpb.Signed) error {
 	if index.LastRound < *nextRound {
 		return nil
 	}
+	firstIdleRound := index.FirstRound - index.IdleRoundCount
 	index.FollowsGap, index.FirstRound = index.FirstRound > *nextRound || *nextRound == 0, max(index.FirstRound, *nextRound)
 	for len(index.Rounds) > 0 && index.Rounds[0].Round < index.FirstRound {
-		index.Rounds = index.Rounds[1:]
+		firstIdleRound, index.Rounds = index.Rounds[0].Round+1, index.Rounds[1:]
 	}
+	index.IdleRoundCount = index.FirstRound - firstIdleRound
 	if len(index.Rounds) > 0 {
 		s.recordCommit(index.Rounds[len(index.Rounds)-1].Round)
 	}

@@ -35,9 +35,12 @@ type Index struct {
 	// The SHA-256 hash of the Directory under which every committed round of the range ran.
 	DirectoryDigest []byte `protobuf:"bytes,6,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
 	// The concatenated hints of those rounds, sorted within each round.
-	Hints         []byte `protobuf:"bytes,7,opt,name=hints,proto3" json:"hints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hints []byte `protobuf:"bytes,7,opt,name=hints,proto3" json:"hints,omitempty"`
+	// None of this many rounds before first_round committed. It spans the unopened rounds that a restore from a
+	// backup leaves, so a client that had a reply in one of them learns of the loss.
+	IdleRoundCount uint64 `protobuf:"varint,8,opt,name=idle_round_count,json=idleRoundCount,proto3" json:"idle_round_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -117,6 +120,13 @@ func (x *Index) GetHints() []byte {
 		return x.Hints
 	}
 	return nil
+}
+
+func (x *Index) GetIdleRoundCount() uint64 {
+	if x != nil {
+		return x.IdleRoundCount
+	}
+	return 0
 }
 
 type WatchDecisionsRequest struct {
@@ -814,7 +824,7 @@ var File_hush_v1_mailbox_proto protoreflect.FileDescriptor
 
 const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xe2\x01\n" +
+	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\x8c\x02\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -826,7 +836,8 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\vhint_counts\x18\x05 \x03(\rR\n" +
 	"hintCounts\x12)\n" +
 	"\x10directory_digest\x18\x06 \x01(\fR\x0fdirectoryDigest\x12\x14\n" +
-	"\x05hints\x18\a \x01(\fR\x05hints\"[\n" +
+	"\x05hints\x18\a \x01(\fR\x05hints\x12(\n" +
+	"\x10idle_round_count\x18\b \x01(\x04R\x0eidleRoundCount\"[\n" +
 	"\x15WatchDecisionsRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\x12!\n" +

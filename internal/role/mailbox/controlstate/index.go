@@ -108,10 +108,11 @@ func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision)
 		reader.SetError(fmt.Errorf("the hints of round %d have expired", decision.Round))
 	}
 	current, _ := findDirectory(head, decision.Round)
+	idleRoundCount := countIdleRounds(reader, decision.PreviousRound, decision.PreviousRound+1)
 	for _, bucket := range listBuckets(current.GetBucketBits()) {
 		index := &hushpb.Index{
 			Bucket: bucket, BucketBits: current.GetBucketBits(), DirectoryDigest: current.GetDirectoryDigest(),
-			FirstRound: decision.PreviousRound + 1, LastRound: decision.Round,
+			FirstRound: decision.PreviousRound + 1, LastRound: decision.Round, IdleRoundCount: idleRoundCount,
 		}
 		if hints := reader.Get(buildIndexKey(bucket, decision.Round)); hints != nil {
 			appendHints(index, decision.Round, hints)
@@ -138,11 +139,28 @@ func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRo
 		DirectoryDigest: current.GetDirectoryDigest(),
 		FirstRound:      firstRound,
 		LastRound:       min(lastRound, lastDirectoryRound, segmentStart+SegmentRounds-1),
+		IdleRoundCount:  countIdleRounds(reader, decisions[0].PreviousRound, firstRound),
 	}
 	for key, loadValue := range reader.Scan(buildIndexKey(index.Bucket, decisions[0].Round), append(buildIndexKey(index.Bucket, index.LastRound), 0)) {
 		appendHints(index, segmentStart+uint64(binary.BigEndian.Uint16(key[len(key)-2:])), loadValue())
 	}
 	return index
+}
+
+// maxIdleDecisionCount bounds the aborted rounds that Index.idle_round_count spans. It exceeds the number
+// of rounds that a backup can hold undecided, which may have committed since and abort after the restore.
+const maxIdleDecisionCount = 2 * directory.MaxUndecidedRounds
+
+// countIdleRounds returns the Index.idle_round_count for firstRound, before which decidedRound is the last decided round.
+func countIdleRounds(reader *kv.Reader, decidedRound, firstRound uint64) uint64 {
+	for range maxIdleDecisionCount {
+		decision := new(hushpb.Decision)
+		if reader.GetMessage(kv.BuildKey(decisionTable, decidedRound), decision); decision.Committed || decision.Round == 0 {
+			break
+		}
+		decidedRound = decision.PreviousRound
+	}
+	return firstRound - min(firstRound, decidedRound+1)
 }
 
 // appendHints adds a round of index's range. Rounds must ascend.
