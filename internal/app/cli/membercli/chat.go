@@ -44,7 +44,7 @@ func newChatCommand() *cobra.Command {
 			}),
 		},
 		action{
-			use: "delete NAME", short: "Erase a conversation, its keys and its evidence", example: "chat delete steward",
+			use: "delete NAME", short: "Erase a conversation and its evidence; a contact's next message arrives as a request", example: "chat delete steward",
 			run: withConversation(func(i *invocation, conversation client.Conversation) error {
 				return i.confirmChange(i.DeleteConversation(conversation.ID), "Deleted.")
 			}),

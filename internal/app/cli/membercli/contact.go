@@ -26,7 +26,7 @@ func newContactCommand() *cobra.Command {
 			run: func(i *invocation) error { return i.confirmChange(i.RevokeLink(i.arguments[0]), "Revoked.") },
 		},
 		action{
-			use: "add LINK", short: "Send a contact request", example: "contact add \"$LINK\" --name steward --wait", addFlags: addRequestFlags,
+			use: "add LINK", short: "Send a contact request, or ask again with a new link", example: "contact add \"$LINK\" --name steward --wait", addFlags: addRequestFlags,
 			run: func(i *invocation) error { return sendRequest(i, i.AddContact) },
 		},
 		action{
@@ -41,6 +41,10 @@ func newContactCommand() *cobra.Command {
 			},
 		},
 		newDeclineAction("contact"),
+		action{
+			use: "declined", short: "List the declined and blocked requests that you can still report", example: "contact declined",
+			run: func(i *invocation) error { return i.printMessages(i.ListDismissedRequests()) },
+		},
 		action{
 			use: "safety-number NAME", short: "Show the number to compare with a contact", example: "contact safety-number steward",
 			run: withConversation(func(i *invocation, contact client.Conversation) error {
@@ -79,7 +83,7 @@ func newContactCommand() *cobra.Command {
 
 func newDeclineAction(parentName string) action {
 	return action{
-		use: "decline ID", short: "Discard a request; the requester is not told", example: parentName + " decline \"$REQUEST_ID\"",
+		use: "decline ID", short: "Decline a request, which stays reportable; the requester is not told", example: parentName + " decline \"$REQUEST_ID\"",
 		run: func(i *invocation) error { return i.confirmChange(i.DeclineRequest(i.arguments[0]), "Declined.") },
 	}
 }
@@ -162,6 +166,16 @@ func listRequests(i *invocation, group client.Conversation) error {
 	requests = slices.DeleteFunc(requests, func(request client.Request) bool {
 		return request.IsGroup != (group.ID != "") || request.IsGroup && request.ConversationID != group.ID
 	})
+	if !i.getBool("json") { // Each earlier request gets a row, with the ID that reports it.
+		var rows []client.Request
+		for _, request := range requests {
+			for _, earlier := range request.Earlier {
+				rows = append(rows, client.Request{ID: earlier.ID, Member: earlier.Sender, Name: earlier.SenderName, Note: earlier.Text})
+			}
+			rows = append(rows, request)
+		}
+		requests = rows
+	}
 	return cli.PrintTable(i.command, requests, "ID\tMEMBER\tNAME\tNOTE", func(request client.Request) []any {
 		return []any{request.ID, request.Member, request.Name, request.Note}
 	})

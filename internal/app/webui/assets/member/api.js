@@ -24,11 +24,11 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   id: string, is_group: boolean, state: 'pending' | 'requested' | 'active' | 'left' | 'removed', name: string, display_name: string,
  *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number,
- *   member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number,
+ *   member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
  *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean,
  * }} Conversation
  */
-/** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string}} Request */
+/** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[]}} Request */
 /** @typedef {{id: string, kind: 'missed_messages' | 'rollback' | 'undecryptable' | 'warning', conversation_id?: string, time: string}} Notice */
 /** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
 /** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number}} Link */
@@ -73,6 +73,7 @@ import { postJSON } from '../shared/rpc.js';
  *   sendRequest: [{link: string, name: string, text: string}, Conversation],
  *   acceptRequest: [ById, Conversation],
  *   declineRequest: [ById, null],
+ *   listDismissedRequests: [{}, Message[]],
  *   getHistory: [InConversation & {anchor_ids: string[]}, History],
  *   searchMessages: [{text: string}, Message[]],
  *   findDeletedMessages: [{message_ids: string[]}, string[]],

@@ -54,16 +54,17 @@ export function describeConversation(conversation) {
 }
 
 /** @param {Conversation} conversation */
-function renderConversationBanner({ id, state: conversationState, can_send, may_be_stale, own_timer_seconds, peer_timer_seconds }) {
+function renderConversationBanner({ id, state: conversationState, can_send, may_be_stale, own_timer_seconds, peer_timer_seconds, timer_change }) {
   if (may_be_stale) return renderBanner('warning', strings.staleGroup);
   if (!can_send) return null;
   if (conversationState === 'pending') return renderBanner('neutral', strings.pendingContact);
-  if (own_timer_seconds === peer_timer_seconds) return null;
-  const seconds = peer_timer_seconds ?? 0;
-  const matchTimer = () => applyChange('setTimer', { conversation_id: id, seconds });
-  return renderBanner('neutral',
-    seconds ? strings.timerProposed(formatDuration(seconds)) : strings.timerAwaited(formatDuration(own_timer_seconds ?? 0)),
-    renderButton(seconds ? strings.agree : strings.withdraw, matchTimer, { class: 'button small' }));
+  if (!timer_change) return null;
+  const matchTimer = () => applyChange('setTimer', { conversation_id: id, seconds: peer_timer_seconds ?? 0 });
+  const renderMatchButton = (/** @type {string} */ label) => renderButton(label, matchTimer, { class: 'button small' });
+  if (timer_change === 'in') {
+    return renderBanner('neutral', peer_timer_seconds ? strings.timerProposed(formatDuration(peer_timer_seconds)) : strings.timerEndedByContact, renderMatchButton(strings.agree));
+  }
+  return renderBanner('neutral', own_timer_seconds ? strings.timerAwaited(formatDuration(own_timer_seconds)) : strings.timerEndedByYou, renderMatchButton(strings.withdraw));
 }
 
 /** @param {Conversation} conversation */

@@ -1,29 +1,54 @@
 // Unanswered requests to become a contact, or to join a group.
 
-import { renderButton } from '../shared/controls.js';
+import { renderBadge, renderButton } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
+import { openDialog } from '../shared/page.js';
 import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
+import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
 import { renderPane } from './layout.js';
 import { getConversationName, renderAvatar } from './names.js';
-import { openReportDialog } from './reports.js';
+import { isReported, openReportDialog } from './reports.js';
 import { findConversation, state } from './state.js';
 import { applyChange, openConversation } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { Request } from './api.js' */
+/** @import { Message, Request } from './api.js' */
 
 export function renderRequests() {
   const { requests, request_count } = state.overview;
   return renderPane(strings.requests, null,
     html.p({ class: 'hint' }, strings.requestsHint),
     requests.length ? html.ul({ class: 'stack' }, requests.map(renderRequest)) : html.div({ class: 'empty' }, renderIcon('inbox'), strings.noRequests),
-    request_count > requests.length && html.p({ class: 'hint' }, strings.moreRequests(request_count - requests.length)));
+    request_count > requests.length && html.p({ class: 'hint' }, strings.moreRequests(request_count - requests.length)),
+    renderDismissedRequestsButton());
+}
+
+export function renderDismissedRequestsButton() {
+  const openList = async () => {
+    const messages = await callMethod('listDismissedRequests', {});
+    await openDialog(strings.dismissedRequests, () => [
+      html.p({ class: 'hint' }, strings.dismissedRequestsHint),
+      messages.length ? html.ul({ class: 'stack' }, messages.map(renderPastRequest)) : html.p({}, strings.noDismissedRequests),
+    ]);
+  };
+  return html.div({ class: 'row' }, renderButton(strings.dismissedRequests, openList, { class: 'button small' }));
+}
+
+/** @param {Message} message A request that cannot be answered, and can be reported. */
+function renderPastRequest({ id, sender, sender_name, text, time }) {
+  return html.li({ key: id, class: 'stack compact past-request' },
+    html.div({ class: 'row' },
+      html.div({ class: 'grow' },
+        html.strong({ class: 'truncate' }, renderText(sender_name || strings.unnamedMember)),
+        html.small({}, `${formatTime(time)} · `, renderFingerprint(sender))),
+      isReported(id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' })),
+    text && html.p({ class: 'evidence' }, renderText(text)));
 }
 
 /** @param {Request} request */
-function renderRequest({ id, conversation_id, is_group, member, name, note, time }) {
+function renderRequest({ id, conversation_id, is_group, member, name, note, time, earlier }) {
   const acceptRequest = async () => {
     const conversation = await applyChange('acceptRequest', { id });
     if (state.overview.request_count === 0) await openConversation(conversation.id);
@@ -39,5 +64,6 @@ function renderRequest({ id, conversation_id, is_group, member, name, note, time
       renderButton(strings.accept, acceptRequest, { class: 'button primary' }),
       renderButton(strings.decline, () => applyChange('declineRequest', { id })),
       renderButton(strings.report, () => openReportDialog(id), { class: 'button danger' }),
-      renderBlockButton(member)));
+      renderBlockButton(member)),
+    earlier && [html.h3({}, strings.earlierRequests), html.ul({ class: 'stack' }, earlier.toReversed().map(renderPastRequest))]);
 }

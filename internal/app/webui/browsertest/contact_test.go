@@ -1,0 +1,45 @@
+package browsertest
+
+import (
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestRequestsAndTimers(t *testing.T) {
+	_, console := startNetwork(t)
+	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
+	runMember(t, func() *client.Client { return tenant })
+	link := testutil.RequireValue(steward.CreateLink(client.LinkOptions{})).Code
+	conversationID := testutil.RequireValue(tenant.AddContact(link, "", "A threat")).ID
+	testutil.PanicOnError(tenant.Flush(t.Context()))
+	testutil.RequireValue(tenant.AddContact(link, "", "A greeting"))
+	page := openMemberTab(t, t.TempDir(), steward)
+	page.clickControls("Requests")
+	page.waitForText(".past-request", "A threat")
+	page.checkScreen("earlier-request")
+	page.clickControls("Decline")
+	page.waitForText("main", "No requests are waiting")
+	page.clickControls("Declined and blocked requests")
+	page.waitUntil("hasText('dialog', 'A threat') && hasText('dialog', 'A greeting')")
+	page.checkScreen("dismissed-requests")
+	page.clickControls("Report")
+	page.submitDialog("Send report")
+	page.waitForText("dialog .past-request", "Reported")
+	page.submitDialog("Close")
+
+	testutil.RequireValue(tenant.AddContact(link, "", "From 4B"))
+	page.clickControls("Requests", "Accept")
+	page.waitForText("main h1", "Tenant")
+	testutil.PanicOnError(tenant.SetTimer(conversationID, 5*time.Minute))
+	page.clickControls("Agree")
+	page.waitForText("main header", "5 minutes")
+	testutil.PanicOnError(steward.SetTimer(conversationID, time.Hour))
+	page.waitForText("main .banner", "kept until your contact agrees to your timer of 1 hour")
+	page.clickControls("Withdraw")
+	page.waitForText("main header", "5 minutes")
+	testutil.PanicOnError(tenant.SetTimer(conversationID, 0))
+	page.waitForText("main .banner", "Your contact turned off disappearing messages. New messages are kept.")
+}
