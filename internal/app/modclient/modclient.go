@@ -11,14 +11,17 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -77,6 +80,13 @@ func (c *Client) Close() (err error) {
 	return err
 }
 
+// NewError returns a gRPC status whose text is only message.
+func NewError(code codes.Code, message string) error { return statusError{status.New(code, message)} }
+
+// FailFast is a call option. The call returns Unavailable as soon as connecting has failed at every
+// replica, instead of waiting for one to start.
+type FailFast struct{ grpc.EmptyCallOption }
+
 // replicaSet is a grpc.ClientConnInterface with failover.
 type replicaSet struct {
 	token       [TokenSize]byte
@@ -88,7 +98,7 @@ type replicaSet struct {
 func (r *replicaSet) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	// gRPC reports a request that cannot be encoded as Internal, like a transport failure.
 	if _, err := proto.Marshal(request.(proto.Message)); err != nil {
-		return statusError{status.New(codes.InvalidArgument, "an argument is not valid UTF-8")}
+		return NewError(codes.InvalidArgument, "an argument is not valid UTF-8")
 	}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
@@ -98,10 +108,14 @@ func (r *replicaSet) Invoke(ctx context.Context, method string, request, respons
 	var nonce [NonceSize]byte
 	rand.Read(nonce[:])
 	ctx = metadata.AppendToOutgoingContext(ctx, TokenHeader, string(r.token[:]), NonceHeader, string(nonce[:]))
+	isFailFast := slices.ContainsFunc(options, func(option grpc.CallOption) bool { return option == FailFast{} })
+	var isSent bool
 	for index, timeout := int(r.preferredIndex.Load()), initialAttemptTimeout; ; index = (index + 1) % len(r.connections) {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		err := r.connections[index].Invoke(attemptContext, method, request, response, options...)
+		var replica peer.Peer
+		err := r.connections[index].Invoke(attemptContext, method, request, response, append(slices.Clip(options), grpc.Peer(&replica))...)
 		cancel()
+		isSent = isSent || replica.Addr != nil
 		switch outcome := status.Convert(err); {
 		case err == nil:
 			r.preferredIndex.Store(int64(index))
@@ -110,13 +124,25 @@ func (r *replicaSet) Invoke(ctx context.Context, method string, request, respons
 			r.preferredIndex.Store(int64(index))
 			return statusError{outcome}
 		case outcome.Code() == codes.ResourceExhausted || outcome.Code() == codes.Unimplemented:
-			return statusError{status.New(codes.InvalidArgument, outcome.Message())}
-		case notify.Sleep(ctx, retryDelay) != nil:
-			return statusError{status.Newf(codes.Unavailable, "no moderation replica answered (%s): check that a majority of them is running", outcome.Message())}
+			return NewError(codes.InvalidArgument, outcome.Message())
+		case isFailFast && r.isUnreachable() || notify.Sleep(ctx, retryDelay) != nil:
+			return newUnavailableError(isSent)
 		case outcome.Code() == codes.DeadlineExceeded:
 			timeout *= 2
 		}
 	}
+}
+
+func (r *replicaSet) isUnreachable() bool {
+	return !slices.ContainsFunc(r.connections, func(connection *grpc.ClientConn) bool { return connection.GetState() != connectivity.TransientFailure })
+}
+
+func newUnavailableError(isSent bool) error {
+	if isSent {
+		return NewError(codes.Unavailable, "moderation did not answer in time, so check whether an action took effect before you repeat it. "+
+			"If this continues, ask its operator whether a majority of its replicas, and the entry, are running")
+	}
+	return NewError(codes.Unavailable, "moderation cannot be reached, so nothing was changed. Check your connection, or tell its operator")
 }
 
 func (r *replicaSet) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {

@@ -29,10 +29,30 @@ func Escape(text string) string {
 
 // EscapeLines is Escape for text of several lines. It starts each line after the first with indent,
 // so that the text cannot imitate the output around it.
-func EscapeLines(text, indent string) string {
+func EscapeLines(text, indent string) string { return mapLines(text, indent, Escape) }
+
+// EscapeExactly is EscapeLines that also marks every other character without a glyph, except a space and a line feed.
+func EscapeExactly(text, indent string) string {
+	var marked strings.Builder
+	for index, line := range strings.Split(text, "\n") {
+		if index > 0 {
+			marked.WriteString("\n" + indent)
+		}
+		for _, character := range Escape(line) {
+			if character != ' ' && unicode.In(character, unicode.Cf, unicode.Zs, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
+				fmt.Fprintf(&marked, "<%U>", character)
+			} else {
+				marked.WriteRune(character)
+			}
+		}
+	}
+	return marked.String()
+}
+
+func mapLines(text, indent string, convertLine func(string) string) string {
 	lines := strings.Split(text, "\n")
 	for index, line := range lines {
-		lines[index] = Escape(strings.ReplaceAll(strings.TrimSuffix(line, "\r"), "\t", "    "))
+		lines[index] = convertLine(strings.ReplaceAll(strings.TrimSuffix(line, "\r"), "\t", "    "))
 	}
 	return strings.Join(lines, "\n"+indent)
 }

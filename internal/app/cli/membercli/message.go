@@ -205,7 +205,7 @@ func (i *invocation) printMessages(messages []client.Message, err error) error {
 			if message.ReplyTo != "" {
 				author = "reply to " + message.ReplyTo + "  " + author
 			}
-			fmt.Fprintf(output, "%s  %s  %s\n%s%s\n", cli.FormatTime(message.Time), message.ID, author, textIndent, safetext.EscapeLines(message.Text, textIndent))
+			fmt.Fprintf(output, "%s  %s  %s\n%s%s\n", cli.FormatTime(message.Time), message.ID, author, textIndent, safetext.RenderLines(message.Text, textIndent))
 		}
 	})
 }

@@ -56,7 +56,7 @@ func reportMessage(i *invocation) error {
 	if i.getBool("preview") {
 		return i.printLine(preview, "A moderator would see only this, and not who reported it:\nSender\t%s\nSent\t%s\nKind\t%s\n%s%s\nYou can report it until %s.",
 			preview.Sender, cli.FormatTime(preview.Time), preview.Kind, textIndent,
-			safetext.EscapeLines(strings.TrimPrefix(preview.Name+"\n"+preview.Text, "\n"), textIndent), cli.FormatTime(preview.ReportableUntil))
+			safetext.RenderLines(strings.TrimPrefix(preview.Name+"\n"+preview.Text, "\n"), textIndent), cli.FormatTime(preview.ReportableUntil))
 	}
 	report, err := i.SubmitReport(messageID, client.Category(strings.ToLower(strings.TrimSpace(i.getString("category")))))
 	if err == nil && i.getBool("block") {

@@ -3,12 +3,14 @@ package modcli
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/safetext"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -19,15 +21,31 @@ type inviteView struct {
 	Creator   string    `json:"creator"`
 	UseCount  uint64    `json:"use_count"`
 	UseLimit  uint64    `json:"use_limit"`
+	CreatedAt time.Time `json:"created_at"`
 	ExpiresAt time.Time `json:"expires_at"`
 	IsRevoked bool      `json:"is_revoked"`
 }
 
-func presentInvite(invite *hushpb.Invite) inviteView {
-	return inviteView{
-		ID: invite.Id, Label: invite.Label, Creator: invite.Creator, UseCount: invite.UseCount, UseLimit: invite.UseLimit,
-		ExpiresAt: convertTime(invite.ExpiresUnixMs), IsRevoked: invite.Revoked,
+// presentInvite maps nil to nil.
+func presentInvite(invite *hushpb.Invite) *inviteView {
+	if invite == nil {
+		return nil
 	}
+	return &inviteView{
+		ID: invite.Id, Label: invite.Label, Creator: invite.Creator, UseCount: invite.UseCount, UseLimit: invite.UseLimit,
+		CreatedAt: convertTime(invite.CreatedUnixMs), ExpiresAt: convertTime(invite.ExpiresUnixMs), IsRevoked: invite.Revoked,
+	}
+}
+
+func (v *inviteView) formatSummary() string {
+	if v == nil {
+		return "not on record"
+	}
+	validity := "until " + cli.FormatTime(v.ExpiresAt)
+	if v.IsRevoked {
+		validity = "revoked"
+	}
+	return fmt.Sprintf("invite %s (%d of %d used, %s)", strings.TrimSpace(v.ID+" "+safetext.Escape(v.Label)), v.UseCount, v.UseLimit, validity)
 }
 
 func newInviteCommand() *cobra.Command {
@@ -51,24 +69,34 @@ func newInviteCommand() *cobra.Command {
 	command.Flags().DurationVar(&lifetime, "expires", 7*24*time.Hour, "how long the code is valid")
 	command.Flags().StringVar(&request.Label, "label", "", "a description that only moderators see")
 	command.AddCommand(
-		addLimitFlag(newConsoleCommand("list", "List the invites", "invite list", listInvites)),
+		newInviteListCommand(),
 		newConsoleCommand("revoke ID", "Revoke an invite; members who have joined stay", `invite revoke "$INVITE_ID"`, func(i invocation) error {
 			return i.confirmChange(i.RevokeInvite(i.ctx, &hushpb.RevokeInviteRequest{Id: i.arguments[0]}))
 		}))
 	return command
 }
 
-func listInvites(i invocation) error {
-	invites, err := collectPages(i, presentInvite, func(page *hushpb.Page) ([]*hushpb.Invite, []byte, error) {
-		response, err := i.ListInvites(i.ctx, &hushpb.ListInvitesRequest{Size: page.Size, Token: page.Token})
-		return response.GetInvites(), response.GetNextPageToken(), err
+func newInviteListCommand() *cobra.Command {
+	request := new(hushpb.ListInvitesRequest)
+	command := newConsoleCommand("list", "List the invites, newest first", "invite list --active --search meeting", func(i invocation) error {
+		invites, err := collectPages(i, presentInvite, func(page *hushpb.Page) ([]*hushpb.Invite, []byte, error) {
+			request.Size, request.Token = page.Size, page.Token
+			response, err := i.ListInvites(i.ctx, request)
+			return response.GetInvites(), response.GetNextPageToken(), err
+		})
+		if err != nil {
+			return err
+		}
+		return cli.PrintTable(i.command, invites, "ID\tUSED\tCREATED\tEXPIRES\tREVOKED\tCREATOR\tLABEL", func(view *inviteView) []any {
+			return []any{
+				view.ID, fmt.Sprintf("%d of %d", view.UseCount, view.UseLimit), cli.FormatTime(view.CreatedAt), cli.FormatTime(view.ExpiresAt),
+				view.IsRevoked, view.Creator, view.Label,
+			}
+		})
 	})
-	if err != nil {
-		return err
-	}
-	return cli.PrintTable(i.command, invites, "ID\tUSED\tEXPIRES\tREVOKED\tCREATOR\tLABEL", func(view inviteView) []any {
-		return []any{view.ID, fmt.Sprintf("%d of %d", view.UseCount, view.UseLimit), cli.FormatTime(view.ExpiresAt), view.IsRevoked, view.Creator, view.Label}
-	})
+	command.Flags().BoolVar(&request.Active, "active", false, "only invites that can still admit a member")
+	command.Flags().StringVar(&request.Query, "search", "", "part of the label or creator, or the start of an ID")
+	return addLimitFlag(command)
 }
 
 func newModeratorCommand() *cobra.Command {

@@ -68,29 +68,32 @@ func newCasesCommand() *cobra.Command {
 }
 
 func newShowCommand() *cobra.Command {
-	return newConsoleCommand("show CASE", "Show a case: its exact text, five commitments and history", `show "$CASE_ID"`, func(i invocation) error {
+	return addExactFlag(newConsoleCommand("show CASE", "Show a case: its text, five commitments and history", `show "$CASE_ID" --exact`, func(i invocation) error {
 		detail, err := i.GetCase(i.ctx, &hushpb.GetCaseRequest{Id: i.arguments[0]})
 		if err != nil {
 			return err
 		}
 		view := struct {
 			caseView
-			Standing    string           `json:"standing"`
-			Commitments []commitmentView `json:"commitments"`
-			History     []auditView      `json:"history"`
-		}{presentCase(detail.Case), formatStanding(detail.Standing), presentCommitments(detail.Commitments), []auditView{}}
+			Standing        string           `json:"standing"`
+			Commitments     []commitmentView `json:"commitments"`
+			History         []auditView      `json:"history"`
+			Invite          *inviteView      `json:"invite,omitempty"`
+			HasSeniorRuling bool             `json:"has_senior_ruling"`
+		}{presentCase(detail.Case), formatStanding(detail.Standing), presentCommitments(detail.Commitments), []auditView{}, presentInvite(detail.Invite), detail.SeniorRuling}
 		for _, entry := range detail.History {
 			view.History = append(view.History, presentAuditEntry(entry))
 		}
 		return cli.Print(i.command, view, func(output io.Writer) {
 			fmt.Fprintf(output, "State\t%s\nCategory\t%s\nReports\t%d\nReported\t%s\nDue\t%s\nStanding\t%s\n", cmp.Or(view.Resolution, view.State),
 				view.Category, view.ReportCount, cli.FormatTime(view.ReportedAt), cli.FormatTime(view.DueAt), view.Standing)
+			fmt.Fprintf(output, "Priority\t%t\nTimes reopened\t%d\nAdmitted by\t%s\n", view.HasPriority, view.ReopenCount, view.Invite.formatSummary())
 			for _, entry := range view.History {
 				fmt.Fprintf(output, "Action\t%s by %s, %s  %s\n", entry.Action, entry.Moderator, cli.FormatTime(entry.Time), safetext.Escape(entry.Note))
 			}
-			view.writeEvidence(output, view.Commitments)
+			view.writeEvidence(i.command, output, view.Commitments)
 		})
-	})
+	}))
 }
 
 func newActionCommands() (commands []*cobra.Command) {
@@ -110,6 +113,9 @@ func newActionCommands() (commands []*cobra.Command) {
 				request.Member = i.arguments[0]
 			} else {
 				request.CaseIds = i.arguments
+			}
+			if request.Action == hushpb.Action_ACTION_SUSPEND {
+				return i.suspendMembers(request)
 			}
 			return i.confirmChange(i.TakeAction(i.ctx, request))
 		})

@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/app/webui"
 	"hushmarket.example/hush/internal/app/webui/modapi"
+	"hushmarket.example/hush/internal/base/textfile"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/textcode"
@@ -40,7 +41,7 @@ func NewCommand() *cobra.Command {
 	command.PersistentFlags().String("dir", "", "network `directory`, to act as its administrator")
 	command.PersistentFlags().String("credential", "", "`file` with your moderator credential (default: the value of $"+credentialVariable+")")
 	command.MarkFlagsMutuallyExclusive("dir", "credential")
-	command.AddCommand(newUICommand(), newStatusCommand(), newQueueCommand(), newCasesCommand(), newShowCommand())
+	command.AddCommand(newUICommand(), newStatusCommand(), newQueueCommand(), newCasesCommand(), newShowCommand(), newSuspendedCommand())
 	command.AddCommand(newActionCommands()...)
 	command.AddCommand(newAuditCommand(), newIntakeCommand(), newVerifyCommand(), newCheckProofCommand(), newInviteCommand(), newModeratorCommand())
 	return command
@@ -91,11 +92,11 @@ func openConsole(command *cobra.Command) (*modclient.Client, error) {
 	}
 	source, text := credentialVariable, os.Getenv(credentialVariable)
 	if path := command.Flag("credential").Value.String(); path != "" {
-		contents, err := readFilePrefix(path, textcode.MaxTextSize+1)
+		contents, err := textfile.ReadFile(path, textcode.MaxTextSize)
 		if err != nil {
 			return nil, err
 		}
-		source, text = path, string(contents)
+		source, text = path, contents
 	} else if text == "" {
 		return nil, fmt.Errorf("no moderator credential: pass --credential FILE, set %s, or pass --dir as the administrator", credentialVariable)
 	}
@@ -104,16 +105,6 @@ func openConsole(command *cobra.Command) (*modclient.Client, error) {
 		return nil, fmt.Errorf("%s: %w", source, err)
 	}
 	return modclient.New(credential)
-}
-
-// readFilePrefix returns at most size bytes. Pass a parser's limit plus 1, so that it refuses a longer file.
-func readFilePrefix(path string, size int64) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, size))
 }
 
 func newUICommand() *cobra.Command {

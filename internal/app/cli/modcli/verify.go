@@ -2,34 +2,31 @@ package modcli
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
-	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/reportfile"
+	"hushmarket.example/hush/internal/base/textfile"
 	"hushmarket.example/hush/internal/deploy/localcluster"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/invite"
 )
 
-const maxProofSize = 4 << 20
-
 func newVerifyCommand() *cobra.Command {
-	return newConsoleCommand("verify FILE", "Verify an exported report, without opening a case", "verify report.bin --dir network", func(i invocation) error {
-		report, err := readFilePrefix(i.arguments[0], franking.MaxReportSize+1)
+	return addExactFlag(newConsoleCommand("verify FILE", "Verify a proof or an exported report, without opening a case", "verify proof.json --dir network", func(i invocation) error {
+		file, err := os.Open(i.arguments[0])
 		if err != nil {
 			return err
 		}
-		response := &hushpb.VerifyReportResponse{Verdict: uint32(franking.VerdictRejected)}
-		if len(report) <= franking.MaxReportSize {
-			if response, err = i.VerifyReport(i.ctx, &hushpb.VerifyReportRequest{Report: report}); err != nil {
-				return err
-			}
+		defer file.Close()
+		response, err := reportfile.Verify(i.ctx, i, file)
+		if err != nil {
+			return err
 		}
 		verdict := franking.Verdict(response.Verdict)
 		view := struct {
@@ -40,14 +37,14 @@ func newVerifyCommand() *cobra.Command {
 		err = cli.Print(i.command, view, func(output io.Writer) {
 			fmt.Fprintf(output, "Verdict\t%s\n", verdict)
 			if response.Message != nil {
-				view.writeEvidence(output, view.Commitments)
+				view.writeEvidence(i.command, output, view.Commitments)
 			}
 		})
 		if err == nil && verdict != franking.VerdictVerified {
 			return fmt.Errorf("the verdict is %s", verdict)
 		}
 		return err
-	})
+	}))
 }
 
 func newCheckProofCommand() *cobra.Command {
@@ -64,7 +61,7 @@ func newCheckProofCommand() *cobra.Command {
 	}
 	command.Flags().String("invite", "", "any invite `code` of the network")
 	cli.AddJSONFlag(command)
-	return command
+	return addExactFlag(command)
 }
 
 func getNetworkID(command *cobra.Command) ([32]byte, error) {
@@ -88,13 +85,13 @@ func checkProof(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := readFilePrefix(arguments[0], maxProofSize+1)
+	contents, err := textfile.ReadFile(arguments[0], reportfile.MaxSize)
 	if err != nil {
 		return err
 	}
-	var proof client.ReportProof
-	if len(encoded) > maxProofSize || json.Unmarshal(encoded, &proof) != nil {
-		return fmt.Errorf("%s is not a proof: expected a file from 'hush report ID --proof FILE'", arguments[0])
+	proof, err := reportfile.ParseProof(contents)
+	if err != nil {
+		return fmt.Errorf("%s: %w", arguments[0], err)
 	}
 	summary, err := proof.Verify(networkID)
 	if err != nil {
@@ -112,6 +109,6 @@ func checkProof(command *cobra.Command, arguments []string) error {
 		if summary.Verdict == franking.VerdictRejected.String() {
 			fmt.Fprintln(output, "Warning\tmoderation signed a false rejection")
 		}
-		writeContent(output, summary.Name, summary.Text)
+		writeContent(command, output, summary.Name, summary.Text)
 	})
 }

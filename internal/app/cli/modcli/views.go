@@ -7,8 +7,9 @@ import (
 	"io"
 	"strings"
 	"time"
-	"unicode"
 	"unicode/utf8"
+
+	"github.com/spf13/cobra"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/app/cli"
@@ -50,39 +51,36 @@ func presentMessage(message *hushpb.ReportedMessage) (view messageView) {
 func (m messageView) formatSender() string { return cmp.Or(m.Sender, "(entry fault)") }
 
 func (m messageView) formatExcerpt() string {
-	text := strings.TrimSpace(m.Name + " " + m.Text)
+	text := strings.Join(strings.Fields(safetext.RenderLines(m.Name, "")+" "+safetext.RenderLines(m.Text, "")), " ")
 	if utf8.RuneCountInString(text) > maxExcerptLength {
 		text = fmt.Sprintf("%.*s…", maxExcerptLength, text)
 	}
-	return markInvisible(safetext.Escape(text))
+	return text
 }
 
-func (m messageView) writeEvidence(output io.Writer, commitments []commitmentView) {
+func (m messageView) writeEvidence(command *cobra.Command, output io.Writer, commitments []commitmentView) {
 	fmt.Fprintf(output, "Sender\t%s\nSent\t%s\nKind\t%s\n", m.formatSender(), cli.FormatTime(m.SentAt), m.Kind)
 	for index, commitment := range commitments {
 		fmt.Fprintf(output, "Hop %d\tverified, root %s\n", index+1, commitment.Root)
 	}
-	writeContent(output, m.Name, m.Text)
+	writeContent(command, output, m.Name, m.Text)
 }
 
-func writeContent(output io.Writer, name, text string) {
+// addExactFlag adds the flag that writeContent reads.
+func addExactFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool("exact", false, "print the characters in their stored order, and mark every invisible one")
+	return command
+}
+
+func writeContent(command *cobra.Command, output io.Writer, name, text string) {
+	render := safetext.RenderLines
+	if isExact, _ := command.Flags().GetBool("exact"); isExact {
+		render = safetext.EscapeExactly
+	}
 	if name != "" {
-		fmt.Fprintf(output, "Name\t%s\n", markInvisible(safetext.Escape(name)))
+		fmt.Fprintf(output, "Name\t%s\n", render(name, textIndent))
 	}
-	fmt.Fprintf(output, "Text\n%s%s\n", textIndent, markInvisible(safetext.EscapeLines(text, textIndent)))
-}
-
-// markInvisible marks the characters that are harmless to a terminal, but would hide part of the evidence.
-func markInvisible(escaped string) string {
-	var marked strings.Builder
-	for _, character := range escaped {
-		if character != ' ' && unicode.In(character, unicode.Cf, unicode.Zs, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
-			fmt.Fprintf(&marked, "<%U>", character)
-		} else {
-			marked.WriteRune(character)
-		}
-	}
-	return marked.String()
+	fmt.Fprintf(output, "Text\n%s%s\n", textIndent, render(text, textIndent))
 }
 
 type commitmentView struct {
@@ -105,6 +103,8 @@ type caseView struct {
 	Category    string    `json:"category"`
 	Resolution  string    `json:"resolution,omitempty"`
 	ReportCount uint64    `json:"report_count"`
+	HasPriority bool      `json:"has_priority"`
+	ReopenCount uint32    `json:"reopen_count"`
 	ReportedAt  time.Time `json:"reported_at"`
 	DueAt       time.Time `json:"due_at"`
 }
@@ -113,6 +113,7 @@ func presentCase(listed *hushpb.Case) caseView {
 	view := caseView{
 		ID: listed.Id, messageView: presentMessage(listed.Message), State: strings.ToLower(strings.TrimPrefix(listed.State.String(), caseStatePrefix)),
 		Category: reportwire.Category(listed.Category).String(), ReportCount: listed.ReportCount,
+		HasPriority: listed.Priority > 0, ReopenCount: listed.ReopenCount,
 		ReportedAt: convertTime(listed.ReportedUnixMs), DueAt: convertTime(listed.DueUnixMs),
 	}
 	if listed.Resolution != 0 {

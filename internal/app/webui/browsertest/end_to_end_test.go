@@ -104,11 +104,16 @@ func TestFromInviteToResolution(t *testing.T) {
 	steward.checkScreen("reports")
 	steward.clickControls("Save proof")
 	var proof client.ReportProof
-	testutil.PanicOnError(json.Unmarshal(testutil.RequireValue(os.ReadFile(steward.waitForDownload("*.json"))), &proof))
+	proofPath := steward.waitForDownload("*.json")
+	testutil.PanicOnError(json.Unmarshal(testutil.RequireValue(os.ReadFile(proofPath)), &proof))
 	if summary, err := proof.Verify(cluster.Network.ID); err != nil || summary.Text != threat || summary.Resolution != "suspended" {
 		t.Errorf("the saved proof gives %+v and error %v", summary, err)
 	}
-	moderator.clickControls("Reinstate")
+	moderator.clickControls("Verify a file")
+	moderator.runActions(chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{proofPath}))
+	moderator.clickControls("Verify")
+	moderator.waitUntil("hasText('.case', 'Verdict: Verified') && hasText('.case', %q)", sender)
+	moderator.clickControls("Suspended", "Reinstate")
 	moderator.submitDialog("Reinstate")
 	moderator.clickControls("Audit log")
 	moderator.waitForText("tbody", "Intimidation")

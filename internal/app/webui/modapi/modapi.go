@@ -13,24 +13,30 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/app/reportfile"
 	"hushmarket.example/hush/internal/app/webui"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-const callTimeout = 20 * time.Second
+// callTimeout outlasts a leader election, and a search of all cases.
+const callTimeout = 8 * time.Second
 
 // New returns the handler for webui.Listen.
 func New(console hushpb.ModerationConsoleClient) http.Handler {
 	routes := http.NewServeMux()
 	for name, method := range map[string]webui.Method{
-		"getSummary":      forwardCall(console.GetSummary),
-		"listQueue":       forwardCall(console.ListQueue),
-		"listCases":       forwardCall(console.ListCases),
-		"getCase":         forwardCall(console.GetCase),
-		"takeAction":      forwardCall(console.TakeAction),
-		"listAudit":       forwardCall(console.ListAudit),
-		"getIntakeChart":  forwardCall(console.GetIntakeChart),
-		"verifyReport":    forwardCall(console.VerifyReport),
+		"getSummary":     forwardCall(console.GetSummary),
+		"listQueue":      forwardCall(console.ListQueue),
+		"listCases":      forwardCall(console.ListCases),
+		"getCase":        forwardCall(console.GetCase),
+		"takeAction":     forwardCall(console.TakeAction),
+		"listAudit":      forwardCall(console.ListAudit),
+		"getIntakeChart": forwardCall(console.GetIntakeChart),
+		"listSuspended":  forwardCall(console.ListSuspended),
+		"verifyFile": newMethod(func(ctx context.Context, request *http.Request) (proto.Message, error) {
+			return reportfile.Verify(ctx, console, request.Body, modclient.FailFast{})
+		}),
 		"createInvite":    forwardCall(console.CreateInvite),
 		"revokeInvite":    forwardCall(console.RevokeInvite),
 		"listInvites":     forwardCall(console.ListInvites),
@@ -44,17 +50,25 @@ func New(console hushpb.ModerationConsoleClient) http.Handler {
 }
 
 func forwardCall[Request, Response proto.Message](call func(context.Context, Request, ...grpc.CallOption) (Response, error)) webui.Method {
-	return func(request *http.Request) (any, error) {
+	return newMethod(func(ctx context.Context, request *http.Request) (proto.Message, error) {
 		var arguments Request
 		arguments = arguments.ProtoReflect().New().Interface().(Request)
 		if err := webui.ReadArguments(request, func(body []byte) error { return protojson.Unmarshal(body, arguments) }); err != nil {
 			return nil, err
 		}
+		return call(ctx, arguments, modclient.FailFast{})
+	})
+}
+
+func newMethod(call func(context.Context, *http.Request) (proto.Message, error)) webui.Method {
+	return func(request *http.Request) (any, error) {
 		ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
 		defer cancel()
-		response, err := call(ctx, arguments)
-		if err != nil {
-			return nil, webui.NewError(status.Code(err).String(), err)
+		response, err := call(ctx, request)
+		if refusal, isStatus := status.FromError(err); !isStatus {
+			return nil, err
+		} else if err != nil {
+			return nil, webui.NewError(refusal.Code().String(), err)
 		}
 		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(response)
 		return json.RawMessage(encoded), err

@@ -5,7 +5,7 @@ import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { showToast } from '../shared/page.js';
-import { renderExactText, renderFingerprint, renderText } from '../shared/text.js';
+import { renderEncodedText, renderEvidence, renderFingerprint, renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { renderPane } from './layout.js';
 import { state } from './state.js';
@@ -36,9 +36,9 @@ export async function openReportDialog(id) {
   const report = await openFormDialog(strings.reportTitle, { submitLabel: strings.sendReport, isDestructive: true, onSubmit },
     html.div({ class: 'stack compact' },
       html.h3({}, strings.reportPreview),
-      text && html.p({ class: 'evidence' }, renderExactText(text)),
+      text && renderEvidence(text),
       renderDefinitions([
-        [strings.name, name && renderExactText(name)],
+        [strings.name, name && renderEncodedText(name)],
         [strings.sender, renderFingerprint(preview.sender)],
         [strings.sentAt, formatTime(preview.time)],
         [strings.kind, strings.kinds[preview.kind]],

@@ -1,6 +1,6 @@
 // The methods of package modapi. proto/hush/v1/console.proto documents the fields.
 
-import { postJSON } from '../shared/rpc.js';
+import { postJSON, postRequest } from '../shared/rpc.js';
 
 /** @typedef {string} Uint64 In decimal. */
 /** @typedef {string} Bytes In base64. */
@@ -18,17 +18,24 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   id: string, message: ReportedMessage, state: 'CASE_STATE_ESCALATED' | 'CASE_STATE_OPEN' | 'CASE_STATE_CLOSED',
  *   category: number, resolution: number, report_count: Uint64, reported_unix_ms: Uint64, due_unix_ms: Uint64,
+ *   priority: number, reopen_count: number, previous_resolution: number,
  * }} Case
  */
-/** @typedef {{suspended: boolean, warned_unix_ms: Uint64} | null} Standing */
+/** @typedef {{suspended: boolean, changed_unix_ms: Uint64, warned_unix_ms: Uint64} | null} Standing */
 /** @typedef {{franking_key: Bytes, root: Bytes, signature: Bytes}} Commitment */
 /** @typedef {{first_case: Case, unresolved_count: Uint64, standing: Standing}} SenderGroup */
 /** @typedef {{sequence: Uint64, unix_ms: Uint64, moderator: string, action: string, target: string, member: string, note: string}} AuditEntry */
-/** @typedef {{case: Case, commitments: Commitment[], standing: Standing, history: AuditEntry[]}} CaseDetail */
+/** @typedef {{case: Case, commitments: Commitment[], standing: Standing, history: AuditEntry[], invite: Invite | null, senior_ruling: boolean}} CaseDetail */
+/** @typedef {{member: string, standing: Standing, suspension: AuditEntry | null, invite: Invite | null, senior_ruling: boolean}} SuspendedMember */
 /** @typedef {{sender?: string, state?: string, overdue?: boolean, query?: string}} CaseFilter */
 /** @typedef {{start_unix_ms: Uint64, counts: Uint64[]}} IntakeInterval */
 /** @typedef {{verdict: number, message: ReportedMessage | null, commitments: Commitment[]}} Verification */
-/** @typedef {{id: string, label: string, creator: string, use_limit: Uint64, use_count: Uint64, expires_unix_ms: Uint64, revoked: boolean}} Invite */
+/**
+ * @typedef {{
+ *   id: string, label: string, creator: string, use_limit: Uint64, use_count: Uint64,
+ *   created_unix_ms: Uint64, expires_unix_ms: Uint64, revoked: boolean,
+ * }} Invite
+ */
 
 /**
  * The parameters and the result of each method.
@@ -38,12 +45,12 @@ import { postJSON } from '../shared/rpc.js';
  *   listCases: [CaseFilter & {page: Page}, Paged & {cases: Case[]}],
  *   getCase: [{id: string}, CaseDetail],
  *   takeAction: [{action: string, case_ids?: string[], member?: string, note: string}, {}],
+ *   listSuspended: [{page: Page, member_prefix?: string}, Paged & {members: SuspendedMember[]}],
  *   listAudit: [Page, Paged & {entries: AuditEntry[]}],
  *   getIntakeChart: [{interval_minutes: number, interval_count: number}, {intervals: IntakeInterval[]}],
- *   verifyReport: [{report: Bytes}, Verification],
  *   createInvite: [{label: string, use_limit: number, lifetime_seconds: number}, {code: string}],
  *   revokeInvite: [{id: string}, {}],
- *   listInvites: [Page, Paged & {invites: Invite[]}],
+ *   listInvites: [Page & {query?: string, active: boolean}, Paged & {invites: Invite[]}],
  *   addModerator: [Moderator, {credential: string}],
  *   revokeModerator: [{name: string}, {}],
  *   listModerators: [{}, {moderators: Moderator[]}],
@@ -53,3 +60,11 @@ import { postJSON } from '../shared/rpc.js';
 /** @typedef {<Name extends keyof Methods>(method: Name, parameters: Methods[Name][0]) => Promise<Methods[Name][1]>} Caller */
 
 export const callMethod = /** @type {Caller} */ (postJSON);
+
+/**
+ * @param {Blob} file An exported report, or a reporter's proof.
+ * @returns {Promise<Verification>}
+ */
+export async function verifyFile(file) {
+  return (await postRequest('verifyFile', file)).json();
+}

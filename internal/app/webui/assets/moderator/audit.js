@@ -2,24 +2,25 @@
 
 import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
-import { renderFingerprint, renderText } from '../shared/text.js';
+import { renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
-import { formatAction } from './labels.js';
+import { formatAction, renderCaseLink, renderMemberLink } from './labels.js';
 import { Pager, renderTable } from './pager.js';
 /** @import { View } from './store.js' */
 
-const log = new Pager((page) => callMethod('listAudit', page));
+const log = new Pager('audit', () => ({}), (_, page) => callMethod('listAudit', page), (response) => response.entries);
+const caseActions = ['dismiss', 'warn', 'suspend', 'escalate', 'verify_report'];
 
 /** @type {View} */
 export const auditView = {
   title: 'Audit log',
   icon: 'list',
-  isPolled: true,
-  loadData: () => log.loadPage(),
+  pollData: () => log.loadPage(),
   renderContent: () => [
-    renderTable('Audit entries', ['Time', 'Moderator', 'Action', 'Target', 'Member', 'Note'], log.response?.entries.map((entry) => [
+    renderTable('Audit entries', ['Time', 'Moderator', 'Action', 'Target', 'Member', 'Note'], log.items?.map((entry) => [
       entry.sequence, formatTime(Number(entry.unix_ms)), entry.moderator, formatAction(entry.action),
-      html.code({}, entry.target), renderFingerprint(entry.member), renderText(entry.note),
+      entry.target && (caseActions.includes(entry.action) ? renderCaseLink(entry.target) : html.code({}, entry.target)),
+      entry.member && renderMemberLink(entry.member), renderText(entry.note),
     ])),
     log.renderControls(),
   ],

@@ -1,84 +1,85 @@
-// The selected case, and the actions on it.
+// The selected case.
 
-import { openFormDialog, renderButton, renderCheckbox, renderDefinitions, renderField } from '../shared/controls.js';
+import { renderButton, renderDefinitions } from '../shared/controls.js';
 import { focusElement, html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
-import { showToast } from '../shared/page.js';
 import { CallError } from '../shared/rpc.js';
 import { renderText } from '../shared/text.js';
+import { canActOnCase, isSenior, renderActionButton } from './actions.js';
 import { callMethod } from './api.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
+import { renderAdmittingInvite } from './invites.js';
 import { formatAction, formatCount, formatTimeDistance, isClosed, kindLabels, renderCaseBadges, renderExcerpt, renderSender, renderStanding } from './labels.js';
 import { Pager } from './pager.js';
-import { applyChange, refreshState, state } from './store.js';
-/** @import { FormValues } from '../shared/controls.js' */
-/** @import { Case, CaseDetail } from './api.js' */
+import { Resource } from './resource.js';
+import { navigateTo, replaceRoute, state } from './store.js';
+/** @import { Action } from './actions.js' */
+/** @import { AuditEntry, Case, CaseDetail } from './api.js' */
 
-const consequences = {
-  dismiss: 'The case closes with no sanction. The reporter is told, and the sender is not.',
-  warn: 'The sender sees a warning, which names no message and no reporter.',
-  suspend: 'The sender cannot send or receive until a moderator reinstates them.',
-  reinstate: 'The member can send and receive again.',
-  escalate: 'The case moves to the top of the queue, and only a senior moderator can close it.',
-};
+const selection = new Resource(() => state.route.caseId || undefined, (id) => callMethod('getCase', { id }).catch((error) => {
+  if (error instanceof CallError && error.code === 'NotFound') return null; // The case has been erased.
+  throw error;
+}));
+const senderCases = new Pager('senderCases', () => (selection.response ? { sender: selection.response.case.message.sender } : undefined),
+  (filter, page) => callMethod('listCases', { ...filter, page }), (response) => response.cases);
 
-/** Only the moderator changes the selection, so a new report cannot redirect a click on an action. */
-let selectedId = '';
-/** @type {CaseDetail | null} */
-let detail = null;
-const senderCases = new Pager((page) => callMethod('listCases', { page, sender: detail?.case.message.sender }));
-
-/** @param {string} id */
-export async function selectCase(id) {
-  selectedId = id;
-  await refreshState();
+/** @param {string} caseId */
+export async function selectCase(caseId) {
+  await navigateTo({ caseId });
   focusElement('.case h2');
   document.querySelector('.case h2')?.scrollIntoView({ block: 'nearest' });
 }
 
 export function getSelectedCase() {
-  return detail?.case;
+  return selection.response?.case;
 }
 
-/** @param {string | undefined} defaultId Selected if no case is. */
-export async function loadSelectedCase(defaultId) {
-  selectedId ||= defaultId ?? '';
-  if (!selectedId) return;
-  const previousSender = detail?.case.message.sender;
-  try {
-    detail = await callMethod('getCase', { id: selectedId });
-  } catch (error) {
-    if (!(error instanceof CallError) || error.code !== 'NotFound') throw error;
-    [selectedId, detail] = ['', null]; // The case has been erased.
-    return;
-  }
-  if (detail.case.message.sender !== previousSender) senderCases.resetPages();
+/**
+ * Returns the selected case only if its sender has a row, so the pane never acts on a member whom the list does not show.
+ * @param {Case[] | undefined} rows
+ */
+function findListedDetail(rows) {
+  const detail = selection.response;
+  return detail && rows?.some(({ message }) => message.sender === detail.case.message.sender) ? detail : null;
+}
+
+/**
+ * A case that leaves the list is not replaced by another, so a new report cannot redirect a click on an action.
+ * @param {() => Case[] | undefined} listRows It returns undefined while the list is loading.
+ */
+export async function loadSelectedCase(listRows) {
+  if (state.route.caseId === undefined) replaceRoute({ caseId: listRows()?.[0]?.id });
+  await selection.loadResponse();
+  if (selection.response !== undefined && listRows() && !findListedDetail(listRows())) replaceRoute({ caseId: '' });
   await senderCases.loadPage();
 }
 
-export function renderSelectedCase() {
+/** @param {Case[] | undefined} rows */
+export function renderSelectedCase(rows) {
+  const detail = findListedDetail(rows);
   if (!detail) return html.div({ class: 'card' }, html.div({ class: 'empty' }, renderIcon('shield'), 'The selected case and its proof appear here.'));
-  const { case: selected, commitments, standing, history } = detail;
+  const { case: selected, commitments, standing, history, invite } = detail;
   const { message } = selected;
-  const others = senderCases.response?.cases.filter(({ id }) => id !== selected.id) ?? [];
+  const others = senderCases.items?.filter(({ id }) => id !== selected.id) ?? [];
   const pagerControls = senderCases.renderControls();
   return html.article({ key: selected.id, class: 'card stack case' },
     html.div({ class: 'row wrap' }, html.h2({ class: 'grow', tabindex: -1 }, `Reported ${kindLabels[message.kind]?.toLowerCase()}`), renderCaseBadges(selected)),
+    html.div({ class: 'stack compact case-actions' },
+      renderDefinitions([['Sender', [renderSender(message), ' ', renderStanding(standing)]]]),
+      renderActions(detail, others)),
     renderReportedText(message),
     renderDefinitions([
-      ['Sender', [renderSender(message), ' ', renderStanding(standing)]],
       ['Sent', formatTime(Number(message.sent_unix_ms))],
       ['Reported', `${formatTimeDistance(selected.reported_unix_ms)} ago · ${formatCount(selected.report_count, 'report')}`],
       ['Due', formatTime(Number(selected.due_unix_ms))],
       ['Case', html.code({}, selected.id)],
+      ['Admitted by', message.sender && renderAdmittingInvite(invite)],
     ]),
-    renderActions(detail, others),
     renderCommitments(message, commitments),
-    history.length > 0 && html.section({ class: 'stack compact' },
+    history.length > 0 && html.section({ class: 'stack compact history-entries' },
       html.h3({}, 'History'),
-      html.ol({ class: 'stack compact' }, history.map(({ action, moderator, unix_ms, note }) => html.li({},
-        html.small({}, `${formatAction(action)} · ${moderator} · ${formatTime(Number(unix_ms))}`), renderText(note))))),
+      html.ol({ class: 'stack compact' }, history.map((entry) => renderHistoryEntry(entry, selected)))),
     (others.length > 0 || pagerControls) && html.section({ class: 'stack compact' },
       html.h3({}, 'Other cases against this sender'),
       html.ul({}, others.map((other) => html.li({ key: other.id },
@@ -87,51 +88,30 @@ export function renderSelectedCase() {
 }
 
 /**
- * @param {CaseDetail} caseDetail
- * @param {Case[]} others
+ * @param {AuditEntry} entry
+ * @param {Case} selected
  */
-function renderActions({ case: selected, standing }, others) {
-  const hasSender = selected.message.sender !== '';
-  const isRestricted = selected.state === 'CASE_STATE_ESCALATED' && !state.summary?.moderator.senior;
-  const canClose = !isClosed(selected) && !isRestricted;
-  /** @type {[keyof typeof consequences, boolean | undefined][]} */
-  const availability = [
-    ['dismiss', canClose],
-    ['warn', canClose && hasSender],
-    ['suspend', hasSender && (canClose || (isClosed(selected) && !standing?.suspended))],
-    ['escalate', selected.state === 'CASE_STATE_OPEN'],
-    ['reinstate', standing?.suspended],
-  ];
-  return html.div({ class: 'row wrap' },
-    availability.map(([action, isAvailable]) => isAvailable &&
-      renderButton(formatAction(action), () => openActionDialog(action, selected, others), { class: action === 'suspend' ? 'button danger' : 'button' })),
-    isRestricted && html.small({}, 'Only a senior moderator can close an escalated case.'));
+function renderHistoryEntry({ action, moderator, unix_ms, note, target }, selected) {
+  const scope = target && target !== selected.id ? ' (in another case)' : '';
+  return html.li({}, html.small({}, `${formatAction(action)}${scope} · ${moderator} · ${formatTime(Number(unix_ms))}`), renderText(note));
 }
 
 /**
- * @param {keyof typeof consequences} action
- * @param {Case} selected
+ * @param {CaseDetail} detail
  * @param {Case[]} others
  */
-async function openActionDialog(action, selected, others) {
-  const isOnMember = action === 'reinstate' || isClosed(selected);
-  const candidates = isOnMember ? [] : others.filter((other) => other.state === 'CASE_STATE_OPEN');
-  /** @param {FormValues} values */
-  const onSubmit = (values) => applyChange('takeAction', {
-    action: `ACTION_${action.toUpperCase()}`,
-    note: values.getText('note'),
-    ...(isOnMember ? { member: selected.message.sender } : { case_ids: [selected.id, ...values.getAll('case').map(String)] }),
-  });
-  const selectAll = () => document.querySelectorAll('dialog [name="case"]').forEach((input) => Object.assign(input, { checked: true }));
-  const label = formatAction(action);
-  const result = await openFormDialog(label, { submitLabel: label, isDestructive: action === 'suspend', onSubmit },
-    html.p({}, consequences[action]),
-    renderDefinitions([['Sender', renderSender(selected.message)]]),
-    renderField('Note (optional)', { name: 'note', rows: 2, autofocus: true }, 'It goes into the audit log. Members never see it.'),
-    candidates.length > 0 && html.fieldset({ class: 'stack compact' },
-      html.legend({}, 'Also apply to these open cases'),
-      html.div({}, renderButton('Select all', selectAll, { class: 'link-button' })),
-      // The whole text is shown, so that a harmless first line cannot hide a threat.
-      candidates.map((other) => renderCheckbox([renderCaseBadges(other), renderReportedText(other.message)], { name: 'case', value: other.id }))));
-  if (result) showToast('Done, and recorded in the audit log.');
+function renderActions({ case: selected, standing, invite, senior_ruling }, others) {
+  // Closing a batch of open cases must not include an escalated one.
+  const otherCases = others.filter((other) => other.state === 'CASE_STATE_OPEN' || other.state === selected.state);
+  const member = selected.message.sender;
+  /** @type {Action[]} */
+  const caseActions = member ? ['dismiss', 'warn', 'suspend', 'escalate'] : ['dismiss', 'escalate'];
+  const memberAction = standing?.suspended ? 'reinstate' : member && isClosed(selected) && 'suspend';
+  const isMemberLocked = senior_ruling && !isSenior();
+  return html.div({ class: 'row wrap' },
+    caseActions.map((action) => canActOnCase(action, selected) && renderActionButton(action, { member, invite, caseId: selected.id, otherCases })),
+    selected.state === 'CASE_STATE_ESCALATED' && !isSenior() && html.small({}, 'Only a senior moderator can close an escalated case.'),
+    memberAction && (isMemberLocked
+      ? html.small({}, `A senior moderator has ruled on this member, so only a senior moderator can ${memberAction} them.`)
+      : renderActionButton(memberAction, { member, invite })));
 }

@@ -3,14 +3,14 @@
 import { renderBadge, renderDefinitions } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
-import { formatBytes, renderExactText } from '../shared/text.js';
+import { formatBytes, renderEvidence } from '../shared/text.js';
 /** @import { Commitment, ReportedMessage } from './api.js' */
 
 /** @param {ReportedMessage} message */
 export function renderReportedText({ name, text }) {
   return [
-    name && html.p({ class: 'evidence' }, html.small({}, 'Name in the request'), renderExactText(name)),
-    text && html.p({ class: 'evidence reported-text' }, renderExactText(text)),
+    name && renderEvidence(name, 'Name in the request'),
+    text && renderEvidence(text),
   ];
 }
 

@@ -24,8 +24,7 @@ let intervals = [];
 export const intakeView = {
   title: 'Intake',
   icon: 'chart',
-  isPolled: true,
-  loadData: async () => {
+  pollData: async () => {
     const chart = await callMethod('getIntakeChart', ranges[rangeName]);
     intervals = chart.intervals.map(({ start_unix_ms, counts }) => ({ label: formatTime(Number(start_unix_ms)), counts: counts.map(Number) }));
   },

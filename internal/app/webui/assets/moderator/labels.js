@@ -1,14 +1,13 @@
 // Labels for the values that moderation returns.
 
-import { renderBadge } from '../shared/controls.js';
+import { renderBadge, renderButton } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
 import { formatDuration } from '../shared/locale.js';
-import { renderExactText, renderFingerprint } from '../shared/text.js';
-import { getCurrentTime } from './store.js';
+import { renderEncodedText, renderFingerprint } from '../shared/text.js';
+import { getCurrentTime, openView } from './store.js';
 /** @import { Tone } from '../shared/controls.js' */
+/** @import { Content } from '../shared/dom.js' */
 /** @import { Case, ReportedMessage, Standing } from './api.js' */
-
-/** A multiple of 4 that is longer than any row is wide. */
-const maxExcerptBase64Length = 800;
 
 /** @type {Record<number, [string, Tone]>} By reportwire.Category. */
 const categories = { 1: ['Other', 'neutral'], 2: ['Spam', 'neutral'], 3: ['Harassment', 'warning'], 4: ['Threat', 'danger'] };
@@ -47,6 +46,10 @@ export function renderCaseBadges(listed) {
   const category = categories[listed.category];
   return [
     category && renderBadge(...category),
+    !isClosed(listed) && [
+      listed.priority > 0 && renderBadge('Priority', 'warning'),
+      listed.reopen_count > 0 && renderBadge(`Reopened · was: ${resolutionLabels[listed.previous_resolution]}`),
+    ],
     listed.state === 'CASE_STATE_ESCALATED' && renderBadge('Escalated', 'warning'),
     isClosed(listed) ? renderBadge(resolutionLabels[listed.resolution], 'success') : Number(listed.due_unix_ms) < getCurrentTime() && renderBadge('Overdue', 'danger'),
   ];
@@ -57,12 +60,30 @@ export function renderStanding(standing) {
   return standing?.suspended ? renderBadge('Suspended', 'danger') : Number(standing?.warned_unix_ms) > 0 && renderBadge('Warned', 'warning');
 }
 
-/** @param {ReportedMessage} message */
+/** @param {{sender: string}} message */
 export function renderSender({ sender }) {
   return sender ? renderFingerprint(sender) : renderBadge('Entry fault: no sender', 'danger');
 }
 
-/** @param {ReportedMessage} message */
+/** @param {ReportedMessage} message Its text is cut by the style sheet: the first characters may be invisible, or displayed last. */
 export function renderExcerpt({ name, text }) {
-  return [name && [renderExactText(name), text && ': '], renderExactText(text.slice(0, maxExcerptBase64Length))];
+  return [name && [renderEncodedText(name), text && ': '], renderEncodedText(text)];
+}
+
+/**
+ * @param {Content} label
+ * @param {string} query
+ */
+function renderSearchLink(label, query) {
+  return renderButton(label, () => openView({ viewTitle: 'Cases', query }), { class: 'link-button' });
+}
+
+/** @param {string} caseId */
+export function renderCaseLink(caseId) {
+  return renderSearchLink(html.code({}, caseId), caseId);
+}
+
+/** @param {string} member A fingerprint. */
+export function renderMemberLink(member) {
+  return renderSearchLink(renderFingerprint(member), member);
 }

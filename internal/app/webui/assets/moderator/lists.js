@@ -1,14 +1,14 @@
 // The queue, which lists each sender once, and the search of all cases.
 
-import { renderButton, renderField, renderForm, renderSelect } from '../shared/controls.js';
+import { renderButton } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { callMethod } from './api.js';
 import { getSelectedCase, loadSelectedCase, renderSelectedCase, selectCase } from './case.js';
 import { formatCount, formatTimeDistance, isClosed, renderCaseBadges, renderExcerpt, renderSender, renderStanding } from './labels.js';
-import { Pager } from './pager.js';
-import { openView, refreshState, state } from './store.js';
+import { Pager, renderFilters } from './pager.js';
+import { openView, state } from './store.js';
 /** @import { Content } from '../shared/dom.js' */
 /** @import { Case, CaseFilter, SenderGroup } from './api.js' */
 /** @import { View } from './store.js' */
@@ -22,47 +22,47 @@ const filters = {
   Closed: { state: 'CASE_STATE_CLOSED' },
 };
 
-const search = { filterName: 'All', query: '' };
-const queue = new Pager((page) => callMethod('listQueue', page));
-const cases = new Pager((page) => callMethod('listCases', { page, query: search.query, ...filters[search.filterName] }));
+const queue = new Pager('queue', () => ({}), (_, page) => callMethod('listQueue', page), (response) => response.groups);
+const cases = new Pager('cases', () => ({ query: state.route.query, ...filters[state.route.filterName ?? 'All'] }),
+  (filter, page) => callMethod('listCases', { ...filter, page }), (response) => response.cases);
 
 /** @type {View} */
 export const queueView = {
   title: 'Queue',
   icon: 'inbox',
-  isPolled: true,
-  loadData: () => queue.loadPage().then(() => loadSelectedCase(queue.response?.groups[0]?.first_case.id)),
+  pollData: () => queue.loadPage().then(() => loadSelectedCase(listQueueRows)),
   renderControls: () => html.small({}, 'One row for each sender, most urgent first.'),
-  renderContent: () => [
-    renderTotals(),
-    renderColumns(queue.response?.groups.map((group) => renderRow(group.first_case, group)), 'No case is waiting.', queue.renderControls()),
-  ],
+  renderContent: () => [renderTotals(), renderColumns(listQueueRows(), 'No case is waiting.', queue.renderControls({ caseId: undefined }), queue.items)],
 };
 
-/** @type {View} */
+/** @type {View} A search can scan every case, so only the selected one is polled. */
 export const casesView = {
   title: 'Cases',
   icon: 'search',
-  loadData: () => cases.loadPage().then(() => loadSelectedCase(cases.response?.cases[0]?.id)),
+  loadData: () => cases.loadPage(),
+  pollData: () => loadSelectedCase(listCaseRows),
   renderContent: () => [
-    html.div({ class: 'filters', role: 'search' },
-      renderForm({ submitLabel: 'Search', isInline: true, onSubmit: (values) => updateSearch({ query: values.getText('query').trim() }) },
-        renderField('Text, sender or case ID', { name: 'query', type: 'search', defaultValue: search.query })),
-      renderSelect('State', search.filterName, Object.keys(filters).map((name) => [name, name]), (filterName) => updateSearch({ filterName }))),
-    renderColumns(cases.response?.cases.map((listed) => renderRow(listed)), 'No case matches.', cases.renderControls()),
+    renderFilters('Text, sender or case ID', Object.keys(filters)),
+    renderColumns(listCaseRows(), 'No case matches.', cases.renderControls({ caseId: undefined })),
   ],
 };
 
-/** @param {Partial<typeof search>} changes */
-function updateSearch(changes) {
-  Object.assign(search, changes);
-  cases.resetPages();
-  return refreshState();
+/** Keeps a row for the selected unresolved case if more urgent ones push its sender off the page. */
+function listQueueRows() {
+  const rows = queue.items?.map((group) => group.first_case);
+  const selected = getSelectedCase();
+  const isDisplaced = selected && !isClosed(selected) && rows?.every(({ message }) => message.sender !== selected.message.sender);
+  return isDisplaced ? rows?.concat(selected) : rows;
+}
+
+function listCaseRows() {
+  const selected = getSelectedCase();
+  return cases.items?.map((listed) => (listed.id === selected?.id ? selected : listed));
 }
 
 /** @param {string} filterName */
 export function openFilteredCases(filterName) {
-  return Promise.all([updateSearch({ filterName, query: '' }), openView(casesView)]);
+  return openView({ viewTitle: casesView.title, filterName });
 }
 
 function renderTotals() {
@@ -74,16 +74,19 @@ function renderTotals() {
 }
 
 /**
- * @param {Content[] | undefined} rows It is undefined while loading.
+ * @param {Case[] | undefined} rows It is undefined while loading.
  * @param {string} emptyText
  * @param {Content} pagerControls
+ * @param {SenderGroup[]} [groups] Those of rows, in the queue.
  */
-function renderColumns(rows, emptyText, pagerControls) {
+function renderColumns(rows, emptyText, pagerControls, groups) {
   return html.div({ class: 'case-columns' },
     html.div({ class: 'stack compact' },
-      html.div({ class: 'card case-list' }, rows?.length ? html.ul({}, rows) : html.div({ class: 'empty' }, renderIcon('inbox'), rows ? emptyText : 'Loading…')),
+      html.div({ class: 'card case-list' }, rows?.length
+        ? html.ul({}, rows.map((listed, index) => renderRow(listed, groups?.[index])))
+        : html.div({ class: 'empty' }, renderIcon('inbox'), rows ? emptyText : 'Loading…')),
       pagerControls),
-    renderSelectedCase());
+    renderSelectedCase(rows));
 }
 
 /**

@@ -3,13 +3,15 @@
 import { renderBanner, renderBrand, renderButton } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
-import { startPage } from '../shared/page.js';
-import { invitesView, moderatorsView } from './access.js';
+import { renderPage, startPage } from '../shared/page.js';
+import { moderatorsView } from './access.js';
 import { auditView } from './audit.js';
 import { intakeView } from './intake.js';
+import { invitesView } from './invites.js';
 import { formatCount, formatTimeDistance } from './labels.js';
 import { casesView, openFilteredCases, queueView } from './lists.js';
-import { getCurrentTime, openView, pollState, state } from './store.js';
+import { getCurrentTime, getView, openView, pollState, state } from './store.js';
+import { suspendedView } from './suspended.js';
 import { verifyView } from './verify.js';
 /** @import { CallError } from '../shared/rpc.js' */
 /** @import { Summary } from './api.js' */
@@ -18,20 +20,20 @@ const pollIntervalMs = 3000;
 const intakeLagAlertMs = 5 * 60_000;
 
 function renderContent() {
-  const { summary, view, failure } = state;
-  const views = [queueView, casesView, intakeView, auditView, invitesView, verifyView];
-  if (summary?.moderator.name === 'admin') views.push(moderatorsView);
+  const { summary, failure } = state;
+  const view = getView();
+  const views = state.views.filter((item) => item !== moderatorsView || summary?.moderator.name === 'admin');
   document.title = Number(summary?.overdue_count) > 0 ? `(${summary?.overdue_count} overdue) Hush moderation` : 'Hush moderation';
   return html.div({ class: 'console' },
     html.header({},
       renderBrand('Hush moderation'),
       html.nav({ 'aria-label': 'Console' },
-        views.map((item) => renderButton([renderIcon(item.icon), item.title], () => openView(item), { class: 'row', 'aria-current': item === view }))),
+        views.map((item) => renderButton([renderIcon(item.icon), item.title], () => openView({ viewTitle: item.title }), { class: 'row', 'aria-current': item === view }))),
       summary && html.small({}, 'Signed in as ', html.strong({}, summary.moderator.name))),
-    view && html.main({ key: view.title, class: 'stack' },
-      html.div({ class: 'row wrap title-row' }, html.h1({ class: 'grow', tabindex: -1 }, view.title), view.renderControls?.()),
+    view && html.main({ key: state.visitCount, class: 'stack' },
+      html.div({ class: 'row wrap title-row' }, html.h1({ class: 'grow', tabindex: -1 }, view.title), summary && view.renderControls?.()),
       html.div({ class: 'alerts stack compact', role: 'alert' }, failure && renderBanner('danger', failure), summary && renderAlerts(summary)),
-      view.renderContent()));
+      summary && view.renderContent()));
 }
 
 /** @param {Summary} summary */
@@ -49,6 +51,8 @@ function describeError({ message }) {
   return `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
 }
 
+state.views = [queueView, casesView, suspendedView, intakeView, auditView, invitesView, verifyView, moderatorsView];
 startPage({ renderContent, describeError });
-void openView(queueView);
+renderPage();
+void pollState();
 setInterval(pollState, pollIntervalMs);

@@ -1,4 +1,4 @@
-// The state that all views share, and its loading.
+// The state that all views share, its loading, and navigation.
 
 import { focusElement } from '../shared/dom.js';
 import { describeError, renderPage, showToast } from '../shared/page.js';
@@ -12,28 +12,51 @@ import { callMethod } from './api.js';
  * @typedef {object} View
  * @property {string} title
  * @property {IconName} icon
- * @property {() => Promise<unknown>} [loadData]
+ * @property {() => Promise<unknown>} [loadData] Runs after navigation and after a change.
+ * @property {() => Promise<unknown>} [pollData] Runs after loadData, and periodically.
  * @property {() => Content} renderContent
  * @property {() => Content} [renderControls] Appears beside the title.
- * @property {boolean} [isPolled] Whether loadData is cheap enough to repeat.
  */
+
+/**
+ * What the moderator has opened. It is the tab's history.state, and not part of the URL, which
+ * browsers synchronize and suggest.
+ * @typedef {object} Route
+ * @property {string} viewTitle
+ * @property {string} [query]
+ * @property {string} [filterName]
+ * @property {string} [caseId] undefined selects the list's first case, and '' selects none.
+ * @property {Record<string, string[]>} [pageTokens] For each list, the token of each page after the first, up to the current one.
+ */
+
+/** @type {Route} */
+const defaultRoute = { viewTitle: 'Queue' };
 
 export const state = {
   summary: /** @type {Summary | null} */ (null),
-  view: /** @type {View | null} */ (null),
+  views: /** @type {View[]} */ ([]),
+  route: /** @type {Route} */ (history.state ?? defaultRoute),
+  /** It changes whenever a view must discard what was typed into it. */
+  visitCount: 0,
   /** Why the last load failed, or ''. */
   failure: '',
 };
 
-/** Whether the view needs a load even if it is not polled. */
-let isViewStale = false;
+/** Whether the next poll includes loadData. */
+let isViewStale = true;
+
+export function getView() {
+  return state.views.find(({ title }) => title === state.route.viewTitle);
+}
 
 export const pollState = coalesceCalls(async () => {
-  const includesView = isViewStale || state.view?.isPolled;
+  const includesLoad = isViewStale;
   isViewStale = false;
   try {
-    state.summary = await callMethod('getSummary', {});
-    if (includesView) await state.view?.loadData?.();
+    state.summary = await loadSummary();
+    const view = getView();
+    if (includesLoad) await view?.loadData?.();
+    await view?.pollData?.();
     state.failure = '';
   } catch (error) {
     if (!(error instanceof CallError)) throw error;
@@ -42,6 +65,19 @@ export const pollState = coalesceCalls(async () => {
   }
   renderPage();
 }, 0);
+
+/** Once the credential is revoked, a reload discards everything that the page has received. */
+async function loadSummary() {
+  try {
+    return await callMethod('getSummary', {});
+  } catch (error) {
+    if (state.summary && error instanceof CallError && error.code === 'PermissionDenied') {
+      history.replaceState(null, '');
+      location.reload();
+    }
+    throw error;
+  }
+}
 
 export function refreshState() {
   isViewStale = true;
@@ -54,13 +90,43 @@ export const applyChange = (method, parameters) => callMethod(method, parameters
   return result;
 });
 
-/** @param {View} view */
-export function openView(view) {
-  state.view = view;
+/** @param {Partial<Route>} changes They do not add a history entry. */
+export function replaceRoute(changes) {
+  state.route = { ...state.route, ...changes };
+  history.replaceState(state.route, '');
+}
+
+/** @param {Route} route */
+function pushRoute(route) {
+  history.pushState(route, '');
+  state.route = route;
+}
+
+/** @param {Partial<Route>} changes A step within the current view. */
+export function navigateTo(changes) {
+  pushRoute({ ...state.route, ...changes });
+  renderPage();
+  return refreshState();
+}
+
+/** @param {Route} route */
+export function openView(route) {
+  pushRoute(route);
+  return showRoute();
+}
+
+function showRoute() {
+  state.visitCount++;
   showToast('');
   focusElement('main h1');
   return refreshState();
 }
+
+addEventListener('popstate', () => {
+  state.route = history.state ?? defaultRoute;
+  document.querySelectorAll('dialog').forEach((dialog) => dialog.close());
+  void showRoute();
+});
 
 /** Returns moderation's agreed time, in Unix milliseconds. This computer's clock decides nothing. */
 export function getCurrentTime() {

@@ -1,18 +1,18 @@
-// The verification of an exported report.
+// The verification of an exported report, or of a reporter's proof.
 
 import { InputError, renderDefinitions, renderField, renderForm } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { formatTime } from '../shared/locale.js';
 import { renderPage } from '../shared/page.js';
-import { callMethod } from './api.js';
+import { verifyFile } from './api.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
 import { kindLabels, renderSender, verdictLabels } from './labels.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Verification } from './api.js' */
 /** @import { View } from './store.js' */
 
-/** It exceeds franking.MaxReportSize. */
-const maxFileSize = 32 << 10;
+/** Twice reportfile.MaxSize, which UTF-16 can need. */
+const maxFileSize = 8 << 20;
 
 /** @type {Record<number, string>} By franking.Verdict. */
 const explanations = {
@@ -29,19 +29,19 @@ export const verifyView = {
   title: 'Verify a file',
   icon: 'shield',
   renderContent: () => html.div({ class: 'case-columns' },
-    html.div({ class: 'card' }, renderForm({ submitLabel: 'Verify', onSubmit: verifyFile },
-      renderField('Exported report', { name: 'report', type: 'file', required: true },
-        'A member creates it with “hush report ID --export FILE”. Verifying opens no case, and revealing a sender is audited.'))),
+    html.div({ class: 'card' }, renderForm({ submitLabel: 'Verify', onSubmit: submitFile },
+      renderField('Proof or exported report', { name: 'report', type: 'file', required: true },
+        'A member creates it with “Save proof”, or with “hush report ID” and --proof or --export. Verifying opens no case, and revealing a sender is audited.'))),
     html.div({ role: 'status' }, verification && renderVerification(verification))),
 };
 
 /** @param {FormValues} values */
-async function verifyFile(values) {
+async function submitFile(values) {
   verification = null;
   renderPage();
   const file = values.getFile('report');
   if (file.size > maxFileSize) throw new InputError('This file is too large to be a report.');
-  verification = await callMethod('verifyReport', { report: btoa(String.fromCharCode(...new Uint8Array(await file.arrayBuffer()))) });
+  verification = await verifyFile(file);
   renderPage();
 }
 

@@ -47,6 +47,7 @@ export const sharedStrings = selectCatalog({
     required: 'Fill in the highlighted field.',
     invalid: 'Check the highlighted field.',
     hiddenCharacter: 'Invisible character',
+    exactCharacters: 'Exact characters',
     disconnected: 'This page cannot reach the Hush program on your computer. Start it again, and open the address that it prints.',
   },
   es: {
@@ -56,6 +57,7 @@ export const sharedStrings = selectCatalog({
     copied: 'Copiado.',
     required: 'Completa el campo resaltado.',
     invalid: 'Revisa el campo resaltado.',
+    exactCharacters: 'Caracteres exactos',
     hiddenCharacter: 'Carácter invisible',
     disconnected: 'Esta página no encuentra el programa Hush en tu equipo. Inícialo de nuevo y abre la dirección que muestra.',
   },

@@ -47,11 +47,35 @@ export function renderText(text) {
   return renderIsolate(markCharacters(text, deceptivePattern));
 }
 
-/** @param {string} base64 Evidence, of which every byte must be visible. */
-export function renderExactText(base64) {
-  return renderIsolate([...atob(base64).matchAll(utf8Pattern)].map(([run, invalidByte]) => (invalidByte
-    ? renderMark(`0x${formatHexadecimal(invalidByte, 2)}`)
-    : markCharacters(decoder.decode(Uint8Array.from(run, (byte) => byte.charCodeAt(0))), invisiblePattern))));
+/**
+ * @param {string} base64
+ * @returns {{text: string, invalidByte?: string}[]} An invalid byte has the text U+FFFD, as in Go's JSON.
+ */
+function decodeRuns(base64) {
+  return [...atob(base64).matchAll(utf8Pattern)].map(([run, invalidByte]) =>
+    ({ text: invalidByte ? '\uFFFD' : decoder.decode(Uint8Array.from(run, (byte) => byte.charCodeAt(0))), invalidByte }));
+}
+
+/** @param {string} base64 A name or a message, which appears as it does in a chat. */
+export function renderEncodedText(base64) {
+  return renderText(decodeRuns(base64).map(({ text }) => text).join(''));
+}
+
+/**
+ * Renders reported text as its recipient saw it. If that conceals any byte, the exact characters are one click away.
+ * @param {string} base64
+ * @param {string} [label]
+ */
+export function renderEvidence(base64, label) {
+  const runs = decodeRuns(base64);
+  const isConcealing = runs.some(({ text, invalidByte }) => invalidByte || text.search(invisiblePattern) >= 0);
+  return [
+    html.p({ class: 'evidence' }, label && html.small({}, label), renderEncodedText(base64)),
+    isConcealing && html.details({ class: 'exact-text' },
+      html.summary({}, sharedStrings.exactCharacters),
+      html.p({ class: 'evidence' }, renderIsolate(runs.map(({ text, invalidByte }) =>
+        (invalidByte ? renderMark(`0x${formatHexadecimal(invalidByte, 2)}`) : markCharacters(text, invisiblePattern)))))),
+  ];
 }
 
 /** @param {string} text A name, for use within a sentence or an attribute. */

@@ -1,0 +1,57 @@
+// Package reportfile reads the two files in which a member hands over a report: the output of
+// client.ExportReport, and a client.ReportProof as JSON.
+package reportfile
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/base/textfile"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// MaxSize is the limit of a file in bytes, as UTF-8.
+const MaxSize = 4 << 20
+
+// ErrNotProof means that a file is not a whole client.ReportProof.
+var ErrNotProof = errors.New("this file is not a proof, or is incomplete: expected a file from 'Save proof' or 'hush report ID --proof FILE'")
+
+// ParseProof decodes a proof without verifying it.
+func ParseProof(contents string) (proof client.ReportProof, err error) {
+	if json.Unmarshal([]byte(contents), &proof) != nil || len(proof.Report) == 0 {
+		return client.ReportProof{}, ErrNotProof
+	}
+	return proof, nil
+}
+
+// readReport returns the encoded report in either file. That starts with its version byte, which is
+// neither a byte order mark nor a brace.
+func readReport(file io.Reader) ([]byte, error) {
+	contents, err := textfile.Read(file, MaxSize)
+	if err != nil || !strings.HasPrefix(strings.TrimSpace(contents), "{") {
+		return []byte(contents), err
+	}
+	proof, err := ParseProof(contents)
+	return proof.Report, err
+}
+
+// Verify returns moderation's verdict on the report in file. An unreadable file gives InvalidArgument.
+func Verify(ctx context.Context, console hushpb.ModerationConsoleClient, file io.Reader, options ...grpc.CallOption) (*hushpb.VerifyReportResponse, error) {
+	report, err := readReport(file)
+	if err != nil {
+		return nil, modclient.NewError(codes.InvalidArgument, err.Error())
+	}
+	if len(report) > franking.MaxReportSize {
+		return &hushpb.VerifyReportResponse{Verdict: uint32(franking.VerdictRejected)}, nil
+	}
+	return console.VerifyReport(ctx, &hushpb.VerifyReportRequest{Report: report}, options...)
+}

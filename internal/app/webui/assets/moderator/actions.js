@@ -1,0 +1,81 @@
+// The dialogs that confirm an action. Each is bound to the member and the cases that it shows.
+
+import { openFormDialog, renderButton, renderCheckbox, renderDefinitions, renderField } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
+import { showToast } from '../shared/page.js';
+import { callMethod } from './api.js';
+import { renderReportedText } from './evidence.js';
+import { formatUses, isInviteActive, renderInviteName } from './invites.js';
+import { formatAction, renderCaseBadges, renderSender } from './labels.js';
+import { applyChange, state } from './store.js';
+/** @import { FormValues } from '../shared/controls.js' */
+/** @import { Case, Invite } from './api.js' */
+
+const consequences = {
+  dismiss: 'The case closes with no sanction. The reporter is told, and the sender is not.',
+  warn: 'The sender sees a warning, which names no message and no reporter.',
+  suspend: 'The sender cannot send or receive until a moderator reinstates them.',
+  reinstate: 'The member can send and receive again.',
+  escalate: 'The case moves to the top of the queue, and only a senior moderator can close it.',
+};
+
+/** @typedef {keyof typeof consequences} Action */
+/**
+ * @typedef {object} Target
+ * @property {string} member
+ * @property {Invite | null} invite
+ * @property {string} [caseId] Without it, the action is on the member.
+ * @property {Case[]} [otherCases] The member's.
+ */
+
+export function isSenior() {
+  return Boolean(state.summary?.moderator.senior);
+}
+
+/**
+ * @param {Action} action
+ * @param {Case} listed
+ */
+export function canActOnCase(action, listed) {
+  return listed.state === 'CASE_STATE_OPEN' || (listed.state === 'CASE_STATE_ESCALATED' && action !== 'escalate' && isSenior());
+}
+
+/**
+ * @param {Action} action
+ * @param {Target} target
+ */
+export function renderActionButton(action, target) {
+  return renderButton(formatAction(action), () => openActionDialog(action, target), { key: action, class: action === 'suspend' ? 'button danger' : 'button' });
+}
+
+/**
+ * @param {Action} action
+ * @param {Target} target
+ */
+async function openActionDialog(action, { member, invite, caseId, otherCases = [] }) {
+  const candidates = otherCases.filter((other) => canActOnCase(action, other));
+  /** @param {FormValues} values */
+  const onSubmit = async (values) => {
+    // First, so that the member cannot join again between the two calls.
+    if (invite && values.has('revoke')) await callMethod('revokeInvite', { id: invite.id });
+    return applyChange('takeAction', {
+      action: `ACTION_${action.toUpperCase()}`,
+      note: values.getText('note'),
+      ...(caseId ? { case_ids: [caseId, ...values.getAll('case').map(String)] } : { member }),
+    });
+  };
+  const selectAll = () => document.querySelectorAll('dialog [name="case"]').forEach((input) => Object.assign(input, { checked: true }));
+  const label = formatAction(action);
+  const result = await openFormDialog(label, { submitLabel: label, isDestructive: action === 'suspend', onSubmit },
+    html.p({}, consequences[action]),
+    renderDefinitions([['Sender', renderSender({ sender: member })]]),
+    renderField('Note (optional)', { name: 'note', rows: 2, autofocus: true }, 'It goes into the audit log. Members never see it.'),
+    action === 'suspend' && invite && isInviteActive(invite) && renderCheckbox(['Also revoke the invite that admitted them: ', renderInviteName(invite)], { name: 'revoke' },
+      `${formatUses(invite)} used. Until it is revoked, they can join again as a new member.`),
+    candidates.length > 0 && html.fieldset({ class: 'stack compact' },
+      html.legend({}, 'Also apply to these cases'),
+      html.div({}, renderButton('Select all', selectAll, { class: 'link-button' })),
+      // The whole text is shown, so that a harmless first line cannot hide a threat.
+      candidates.map((other) => renderCheckbox([renderCaseBadges(other), renderReportedText(other.message)], { name: 'case', value: other.id }))));
+  if (result) showToast('Done, and recorded in the audit log.');
+}

@@ -1,0 +1,101 @@
+// Invite codes: their list, and the invite that admitted a member.
+
+import { openFormDialog, renderBadge, renderButton, renderDefinitions, renderField } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
+import { formatTime } from '../shared/locale.js';
+import { renderText } from '../shared/text.js';
+import { showSecret } from './access.js';
+import { callMethod } from './api.js';
+import { formatCount } from './labels.js';
+import { Pager, renderFilters, renderTable } from './pager.js';
+import { applyChange, getCurrentTime, state } from './store.js';
+/** @import { Invite } from './api.js' */
+/** @import { View } from './store.js' */
+
+const secondsPerDay = 86400;
+
+const invites = new Pager('invites', () => ({ query: state.route.query, active: state.route.filterName === 'Active' }),
+  (filter, page) => callMethod('listInvites', { ...filter, ...page }), (response) => response.invites);
+
+/** @type {View} */
+export const invitesView = {
+  title: 'Invites',
+  icon: 'link',
+  pollData: () => invites.loadPage(),
+  renderControls: () => [html.small({}, formatCount(state.summary?.member_count ?? 0, 'member')), renderButton('New invite', createInvite, { class: 'button primary' })],
+  renderContent: () => [
+    renderFilters('Label, creator or invite ID', ['All', 'Active']),
+    renderTable('Invite codes', ['Invite', 'State', 'Used', 'Created', 'Expires', 'Action'], invites.items?.map((invite) => [
+      invite.id,
+      renderInviteName(invite),
+      renderInviteState(invite),
+      formatUses(invite),
+      [formatTime(Number(invite.created_unix_ms)), html.small({}, invite.creator)],
+      formatTime(Number(invite.expires_unix_ms)),
+      renderRevokeButton(invite, 'Revoke'),
+    ])),
+    invites.renderControls(),
+  ],
+};
+
+/** @param {Invite} invite */
+function getInviteState({ revoked, expires_unix_ms, use_count, use_limit }) {
+  if (revoked) return 'Revoked';
+  if (Number(use_count) >= Number(use_limit)) return 'Used up';
+  return Number(expires_unix_ms) <= getCurrentTime() ? 'Expired' : 'Active';
+}
+
+/** @param {Invite} invite */
+export function isInviteActive(invite) {
+  return getInviteState(invite) === 'Active';
+}
+
+/** @param {Invite} invite */
+export function formatUses({ use_count, use_limit }) {
+  return `${use_count} of ${use_limit}`;
+}
+
+/** @param {Invite} invite */
+export function renderInviteName({ label, id }) {
+  return [renderText(label), html.small({}, html.code({}, id))];
+}
+
+/** @param {Invite} invite */
+function renderInviteState(invite) {
+  return renderBadge(getInviteState(invite), isInviteActive(invite) ? 'success' : 'neutral');
+}
+
+/** @param {Invite | null} invite */
+export function renderAdmittingInvite(invite) {
+  if (!invite) return html.small({}, 'Not on record');
+  return [renderInviteName(invite), html.span({ class: 'row wrap' }, renderInviteState(invite), `${formatUses(invite)} used`, renderRevokeButton(invite, 'Revoke invite'))];
+}
+
+/**
+ * @param {Invite} invite
+ * @param {string} label
+ */
+function renderRevokeButton(invite, label) {
+  const onSubmit = () => applyChange('revokeInvite', { id: invite.id });
+  const confirmRevocation = () => void openFormDialog('Revoke invite', { submitLabel: 'Revoke', isDestructive: true, onSubmit },
+    renderDefinitions([
+      ['Invite', renderInviteName(invite)],
+      ['Created', `${formatTime(Number(invite.created_unix_ms))} by ${invite.creator}`],
+      ['Used', formatUses(invite)],
+    ]),
+    html.p({}, 'The code stops working. Members who have joined stay.'));
+  return isInviteActive(invite) && renderButton(label, confirmRevocation, { class: 'button small danger' });
+}
+
+async function createInvite() {
+  const created = await openFormDialog('New invite', {
+    submitLabel: 'Create',
+    onSubmit: (values) => applyChange('createInvite', {
+      label: values.getText('label'), use_limit: Number(values.getText('uses')), lifetime_seconds: Number(values.getText('days')) * secondsPerDay,
+    }),
+  },
+  renderField('Label (optional)', { name: 'label', autofocus: true }, 'Only moderators see it.'),
+  renderField('Number of people', { name: 'uses', type: 'number', min: 1, max: 1_000_000, defaultValue: 1, required: true }),
+  renderField('Days until it expires', { name: 'days', type: 'number', min: 1, max: 365, defaultValue: 7, required: true }, 'From 1 to 365.'));
+  if (created) await showSecret('Invite code', 'A new member runs “hush ui” and pastes it.', created.code);
+}

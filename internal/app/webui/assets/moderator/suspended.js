@@ -1,0 +1,34 @@
+// The suspended members, who stay listed after their cases are erased.
+
+import { html } from '../shared/dom.js';
+import { formatTime } from '../shared/locale.js';
+import { renderText } from '../shared/text.js';
+import { isSenior, renderActionButton } from './actions.js';
+import { callMethod } from './api.js';
+import { renderAdmittingInvite } from './invites.js';
+import { renderMemberLink } from './labels.js';
+import { Pager, renderFilters, renderTable } from './pager.js';
+import { state } from './store.js';
+/** @import { View } from './store.js' */
+
+const members = new Pager('suspended', () => ({ member_prefix: state.route.query }),
+  (filter, page) => callMethod('listSuspended', { ...filter, page }), (response) => response.members);
+
+/** @type {View} */
+export const suspendedView = {
+  title: 'Suspended',
+  icon: 'alert',
+  pollData: () => members.loadPage(),
+  renderContent: () => [
+    renderFilters('Member ID'),
+    renderTable('Suspended members', ['Member', 'Since', 'Note', 'Admitted by', 'Action'], members.items?.map(({ member, standing, suspension, invite, senior_ruling }) => [
+      member,
+      renderMemberLink(member),
+      [formatTime(Number(standing?.changed_unix_ms)), html.small({}, suspension?.moderator)],
+      renderText(suspension?.note ?? ''),
+      renderAdmittingInvite(invite),
+      senior_ruling && !isSenior() ? html.small({}, 'Senior moderators only') : renderActionButton('reinstate', { member, invite }),
+    ])),
+    members.renderControls(),
+  ],
+};
