@@ -32,16 +32,20 @@ func (g *Group) runCheckpointer() (err error) {
 			return nil
 		case <-ticker.C:
 			if status, _ := g.watchStatus(); status.ReplaySize >= max(minReplaySize, uint64(snapshotSize)) {
-				// Beyond the size of a snapshot, a new snapshot is cheaper than the entries.
-				retention := defaultRetention
-				retention.MaxSpilledSize = g.sentSnapshotSize.Load()
-				snapshotSize, err = g.writeCheckpoint(retention)
+				snapshotSize, err = g.writeCheckpoint(g.getRetention())
 			}
-		case done := <-g.eraseRequests:
-			err = g.eraseHistory(done)
+		case request := <-g.erasureRequests:
+			err = g.eraseLog(request)
 		}
 	}
 	return fmt.Errorf("checkpoint: %w", err)
+}
+
+func (g *Group) getRetention() consensus.Retention {
+	retention := defaultRetention
+	// Beyond the size of a snapshot, a new snapshot is cheaper than the entries.
+	retention.MaxSpilledSize = g.sentSnapshotSize.Load()
+	return retention
 }
 
 func (g *Group) writeCheckpoint(retention consensus.Retention) (snapshotSize int64, err error) {
@@ -65,19 +69,6 @@ func (g *Group) writeCheckpoint(retention consensus.Retention) (snapshotSize int
 		return 0, err
 	}
 	return snapshotSize, g.spillOverflow(retention)
-}
-
-func (g *Group) eraseHistory(done chan<- struct{}) error {
-	if _, err := g.writeCheckpoint(consensus.Retention{}); err != nil {
-		return err
-	}
-	rewritten := make(chan struct{})
-	g.writes.push(logWrite{rewritten: rewritten})
-	if _, err := receiveValue(g.ctx, g, rewritten); err != nil {
-		return err
-	}
-	// The task that deletes older snapshots was queued when the checkpoint became durable, before the rewrite.
-	return g.runOnApplier(func() { close(done) })
 }
 
 // runOnApplier runs action after the tasks that are queued, and waits for it.

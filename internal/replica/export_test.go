@@ -20,3 +20,10 @@ func SetScrubInterval(t *testing.T, interval time.Duration) {
 	t.Cleanup(func() { scrubInterval = previous })
 	scrubInterval = interval
 }
+
+// SetErasureInterval shortens the time between erasures until t ends. t must not be parallel.
+func SetErasureInterval(t *testing.T, interval time.Duration) {
+	previous := erasureInterval
+	t.Cleanup(func() { erasureInterval = previous })
+	erasureInterval = interval
+}

@@ -25,7 +25,8 @@ const (
 // A Group is the local replica of one Raft group. Its methods are safe for concurrent use.
 //
 // Every event changes the consensus.Node through update, which does no I/O. These run in parallel with it and with
-// each other: the log writer, the applier, the checkpointer, the scrubber, two senders for each peer, and snapshot transfers.
+// each other: the log writer, the applier, the checkpointer, the scrubber, the eraser, two senders for each peer, and
+// snapshot transfers.
 type Group struct {
 	host    *Host
 	name    string
@@ -37,10 +38,9 @@ type Group struct {
 	workers sync.WaitGroup
 
 	// The flow control of consensus.Node bounds both queues.
-	writes     *queue[logWrite]
-	applyTasks *queue[func() error]
-	// eraseRequests passes EraseHistory calls to the checkpointer, which closes each element when it is done.
-	eraseRequests chan chan struct{}
+	writes          *queue[logWrite]
+	applyTasks      *queue[func() error]
+	erasureRequests chan erasureRequest // to the checkpointer
 	// sentSnapshotSize is about the most bytes that one snapshot transfer, complete or not, has sent.
 	sentSnapshotSize atomic.Uint64
 	isScrubbed       atomic.Bool // see Status.Scrubbed
@@ -80,7 +80,7 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 		host: host, name: config.Name, logger: logger, storage: storage, node: node,
 		writes:          newQueue[logWrite](),
 		applyTasks:      newQueue[func() error](),
-		eraseRequests:   make(chan chan struct{}),
+		erasureRequests: make(chan erasureRequest),
 		statusChanged:   make(chan struct{}),
 		proposalResults: map[uint64]chan []byte{},
 		pendingReads:    map[uint64]chan struct{}{},
@@ -89,7 +89,7 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.updateNode(func() {})
-	for _, run := range []func() error{g.runTicker, g.runLogWriter, g.runApplier, g.runCheckpointer, g.runScrubber} {
+	for _, run := range []func() error{g.runTicker, g.runLogWriter, g.runApplier, g.runCheckpointer, g.runScrubber, g.runEraser} {
 		g.workers.Go(func() { g.stopOnError(run()) })
 	}
 	return g, nil

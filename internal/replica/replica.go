@@ -8,6 +8,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 
@@ -68,6 +69,9 @@ type DurableStateMachine interface {
 	// Scrub verifies the checksums of the immutable files, and wraps ErrCorrupt if one is damaged. It calls throttle
 	// before each read, and returns the first error of throttle. It may run concurrently with every method but Close.
 	Scrub(throttle func(byteCount int) error) error
+	// EraseDeleted removes from the files the keys and values that were deleted or overwritten before the call. It calls
+	// throttle after each step. It may run concurrently with every method, and ctx ends before Close.
+	EraseDeleted(ctx context.Context, throttle func(byteCount int) error) error
 }
 
 // NewBytesSnapshot returns a Snapshot at index whose content is data. The caller must not modify data afterwards.

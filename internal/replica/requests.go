@@ -87,19 +87,6 @@ func (g *Group) TransferLeadership() (isTransferring bool) {
 	return isTransferring
 }
 
-// EraseHistory takes a snapshot, then deletes every local file that holds an older snapshot or a log entry up to
-// the snapshot's index. Each replica must call it for itself. It does not cover a DurableStateMachine's own files.
-func (g *Group) EraseHistory(ctx context.Context) error {
-	done := make(chan struct{})
-	select {
-	case g.eraseRequests <- done:
-	case <-ctx.Done():
-	case <-g.ctx.Done():
-	}
-	_, err := receiveValue(ctx, g, done)
-	return err
-}
-
 // Status returns the current status.
 func (g *Group) Status() Status {
 	current, _ := g.watchStatus()

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	scrubBytesPerSecond = 64 << 20
-	scrubBurstSize      = 1 << 20
-	scrubRetryDelay     = time.Minute
+	backgroundBytesPerSecond = 64 << 20
+	backgroundBurstSize      = 1 << 20
+	scrubRetryDelay          = time.Minute
 )
 
 // scrubInterval is the time from the end of one scrub to the start of the next.
@@ -25,7 +25,7 @@ var scrubInterval = 24 * time.Hour
 func (g *Group) runScrubber() error {
 	for delay := time.Duration(0); notify.Sleep(g.ctx, delay) == nil; {
 		timer := g.host.metrics.startTimer(g.name, "scrub")
-		switch err := g.storage.scrubFiles(g.newScrubThrottle()); {
+		switch err := g.storage.scrubFiles(g.newThrottle()); {
 		case err == nil:
 			timer.ObserveDuration()
 			g.isScrubbed.Store(true)
@@ -41,14 +41,14 @@ func (g *Group) runScrubber() error {
 	return nil
 }
 
-// newScrubThrottle returns a function that limits its caller to scrubBytesPerSecond, and fails once the group has stopped.
-func (g *Group) newScrubThrottle() func(byteCount int) error {
+// newThrottle returns a function that limits its caller to backgroundBytesPerSecond, and fails once the group has stopped.
+func (g *Group) newThrottle() func(byteCount int) error {
 	pendingSize := 0
 	return func(byteCount int) error {
-		if pendingSize += byteCount; pendingSize < scrubBurstSize {
+		if pendingSize += byteCount; pendingSize < backgroundBurstSize {
 			return g.ctx.Err()
 		}
-		delay := time.Duration(pendingSize) * time.Second / scrubBytesPerSecond
+		delay := time.Duration(float64(pendingSize) / backgroundBytesPerSecond * float64(time.Second))
 		pendingSize = 0
 		return notify.Sleep(g.ctx, delay)
 	}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"hash/crc32"
@@ -47,8 +48,9 @@ func (m *checksumMachine) Restore(index uint64, reader io.Reader) error {
 
 func (m *checksumMachine) Sync() (uint64, error) { return m.index.Load(), nil }
 
-func (m *checksumMachine) Scrub(func(int) error) error { return nil }
-func (m *checksumMachine) Close() error                { return nil }
+func (m *checksumMachine) Scrub(func(int) error) error                         { return nil }
+func (m *checksumMachine) EraseDeleted(context.Context, func(int) error) error { return nil }
+func (m *checksumMachine) Close() error                                        { return nil }
 
 type slowSnapshot struct {
 	replica.Snapshot

@@ -16,6 +16,8 @@ type Retention struct {
 	MaxSize uint64 // kept by a leader while a live follower needs them, such as during a snapshot transfer
 	// MaxSpilledSize is kept likewise, before those MaxSize bytes. The caller moves it to disk: see ListOverflow.
 	MaxSpilledSize uint64
+	// DiscardIndex overrides the sizes: no entry up to it is kept. It bounds the age of entries at a low load.
+	DiscardIndex uint64
 }
 
 // Checkpoint reports that the state machine is durable up to index, which is at most Status.AppliedIndex.
@@ -35,6 +37,7 @@ func (n *Node) Checkpoint(index uint64, retention Retention) {
 			compactIndex = min(compactIndex, n.getMatchIndex(member.Id))
 		}
 	}
+	compactIndex = max(compactIndex, min(retention.DiscardIndex, index))
 	n.log.compactEntries(max(compactIndex, n.log.findSuffixStart(index, retention.MaxSize+retention.MaxSpilledSize)))
 }
 

@@ -95,7 +95,9 @@ var fixtureOperations = map[string]func(state *State, lastIndex uint64) error{
 		return nil
 	},
 	"compaction": func(state *State, _ uint64) error {
-		return state.useDatabase(func(db *database) error { return db.compactRange(context.Background(), []byte{0}, []byte{0xff}) })
+		return state.useDatabase(func(db *database) error {
+			return db.compactRange(context.Background(), keyRange{start: []byte{0}, end: []byte{0xff}})
+		})
 	},
 }
 

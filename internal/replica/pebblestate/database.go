@@ -36,6 +36,8 @@ type database struct {
 	generation uint64
 	lock       *pebble.Lock
 	users      sync.WaitGroup
+	// writeMutex is held from the first read of a write until its commit.
+	writeMutex sync.Mutex
 	// uncheckedFS and readerOptions let Scrub read files without Pebble's caches.
 	uncheckedFS   vfs.FS
 	readerOptions sstable.ReaderOptions
@@ -140,7 +142,10 @@ func (s *State) newOptions(db *database) *pebble.Options {
 		DisableWAL:         true,
 		MemTableSize:       64 << 20,
 		CacheSize:          256 << 20, // filled on demand; memtables count against it
-		Logger:             pebbleLogger{s.config.Logger},
+		// The manifest names the first and last key of deleted tables too. Pebble now replaces it whenever it has more
+		// changes than tables.
+		MaxManifestFileSize: 1,
+		Logger:              pebbleLogger{s.config.Logger},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Deeper levels inherit it.
 	if s.config.ConfigureOptions != nil {
@@ -208,14 +213,6 @@ func (db *database) flush() error {
 		}
 		return err
 	})
-}
-
-// compactRange also returns if the database fails, which ends the scheduling of compactions.
-func (db *database) compactRange(ctx context.Context, start, end []byte) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(db.failure, cancel)()
-	return db.Compact(ctx, start, end, false)
 }
 
 // openView returns a consistent view, and the function that closes it.

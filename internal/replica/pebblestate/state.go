@@ -6,7 +6,6 @@
 package pebblestate
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -107,6 +106,8 @@ func (s *State) View(read func(pebble.Reader) error) error {
 // Apply implements replica.StateMachine.
 func (s *State) Apply(index uint64, command []byte) (result []byte, err error) {
 	err = s.useDatabase(func(db *database) (err error) {
+		db.writeMutex.Lock()
+		defer db.writeMutex.Unlock()
 		batch := db.NewIndexedBatch()
 		result, err = s.config.Apply(batch, index, command)
 		if err := db.checkError(err); err != nil {
@@ -135,21 +136,6 @@ func (s *State) Sync() (appliedIndex uint64, err error) {
 		return db.flush()
 	})
 	return appliedIndex, err
-}
-
-// EraseOldValues rewrites the files that hold key, so that its overwritten values leave the disk. key must exist and
-// never be deleted. It first waits for the open Views and snapshots, whose values Pebble would keep. The old files are
-// unlinked in the background. It is safe for concurrent use.
-func (s *State) EraseOldValues(ctx context.Context, key []byte) error {
-	return s.useDatabase(func(db *database) error {
-		if err := db.waitForOpenViews(ctx); err != nil {
-			return err
-		}
-		// Pebble rewrites a file of the lowest level only if a newer file overlaps it. Appending nothing creates one.
-		return db.runWrite(func() error {
-			return errors.Join(db.Merge(key, nil, pebble.NoSync), db.compactRange(ctx, key, append(slices.Clip(key), 0)))
-		})
-	})
 }
 
 // Close waits for readers, flushes and closes the database.

@@ -202,7 +202,7 @@ func FuzzDecodeSnapshot(f *testing.F) {
 	})
 }
 
-func TestEraseOldValuesAfterSnapshot(t *testing.T) {
+func TestEraseDeletedAfterSnapshot(t *testing.T) {
 	const secret = "f3Kq9ZxW1bTn7RvYc5Hd" // incompressible, so that it appears verbatim
 	directory := t.TempDir()
 	state := openState(t, directory, Config{Apply: setValue}, secret)
@@ -222,7 +222,7 @@ func TestEraseOldValuesAfterSnapshot(t *testing.T) {
 	// The snapshot makes this compaction keep both values, in one file of the lowest level.
 	testutil.RequireNoError(t, errors.Join(err, state.current.Compact(t.Context(), []byte("k"), []byte("l"), false)))
 	time.AfterFunc(100*time.Millisecond, func() { _ = snapshot.Close() })
-	testutil.RequireNoError(t, state.EraseOldValues(t.Context(), valueKey))
+	testutil.RequireNoError(t, state.EraseDeleted(t.Context(), func(int) error { return nil }))
 	if value, err := readValue(state); value != "replacement" {
 		t.Errorf("value = %q with error %v, expected the replacement", value, err)
 	}

@@ -62,7 +62,7 @@ func openShard(b *testing.B, path string, recordCount int) *storedShard {
 	trailerSize := franking.Layout{CommitmentBatch: int(parameters.CommitmentBatch)}.TrailerSize()
 	layout := onion.Layout{RecordBodySize: int(parameters.RecordBodySize), RecordsPerReply: 1, TrailerSize: trailerSize}
 	config := shardstate.Config{Shard: 1, Layout: layout, LifetimeRounds: 1 << 20, BatchBytes: 1_000_000}
-	state, err := pebblestate.Open(path, pebblestate.Config{Apply: config.Apply, ConfigureOptions: shardstate.ConfigureOptions})
+	state, err := pebblestate.Open(path, pebblestate.Config{Apply: config.Apply, ConfigureOptions: config.ConfigureOptions})
 	testutil.RequireNoError(b, err)
 	return &storedShard{state, newLoadGenerator(layout), b, config, recordCount}
 }
@@ -223,7 +223,7 @@ func BenchmarkRestart(b *testing.B) {
 // resetHead removes a fixture's decisions, which a new network's control group has not made.
 func resetHead(b *testing.B, path string) {
 	state, err := pebblestate.Open(path, pebblestate.Config{
-		ConfigureOptions: shardstate.ConfigureOptions,
+		ConfigureOptions: shardstate.Config{LifetimeRounds: 1 << 20}.ConfigureOptions,
 		Apply: func(batch *pebble.Batch, _ uint64, _ []byte) ([]byte, error) {
 			return nil, kv.Write(batch, func(writer kv.Writer) { writer.StoreHead(new(shardstate.Head)) })
 		},

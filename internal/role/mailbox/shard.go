@@ -38,7 +38,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		BatchBytes:     batchBytes,
 		BatchKeys:      batchKeys,
 	}
-	stateConfig := pebblestate.Config{Apply: config.Apply, ConfigureOptions: shardstate.ConfigureOptions}
+	stateConfig := pebblestate.Config{Apply: config.Apply, ConfigureOptions: config.ConfigureOptions}
 	group, err := startGroup[shardstate.Head](env, role.ShardGroup(number), stateConfig)
 	if err != nil {
 		return nil, err

@@ -83,7 +83,7 @@ func (m *Moderation) eraseOldKeys(ctx context.Context) error {
 		}); err != nil || readError != nil {
 			return errors.Join(err, readError)
 		}
-		if err := errors.Join(m.group.EraseHistory(ctx), m.database.EraseOldValues(ctx, state.GetKeyringKey())); err != nil {
+		if err := m.group.EraseHistory(ctx); err != nil {
 			return err
 		}
 		erasedEpoch = floorEpoch

@@ -88,7 +88,8 @@ func (r *Reader) getLookupIterator(table byte) *pebble.Iterator {
 	}
 	r.sourceMutex.Lock()
 	defer r.sourceMutex.Unlock()
-	options := pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}}
+	// Each erasure moves every key to the last level, and many lookups are for absent keys.
+	options := pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}, UseL6Filters: true}
 	iterator, err := r.source.NewIter(&options)
 	if r.SetError(err); err == nil {
 		r.lookups = append(r.lookups, &tableLookup{options: options, iterator: iterator})

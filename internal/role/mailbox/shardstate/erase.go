@@ -29,7 +29,7 @@ func (c Config) IsEraseDue(head *Head) bool {
 }
 
 // eraseExpired continues a pass over the expired records, which name the mailboxes to trim.
-// The pass ends by deleting their range.
+// It deletes the pages of each round that it completes.
 func (t transaction) eraseExpired() {
 	if !t.IsEraseDue(t.head) {
 		return
@@ -40,9 +40,12 @@ func (t transaction) eraseExpired() {
 	start, end := t.head.EraseKey, kv.BuildKey(pageTable, t.head.EraseEndRound)
 	t.head.EraseKey = nil
 	var removals []*change
+	firstRound, endRound := t.head.EraseEndRound, t.head.EraseEndRound
 	for key, loadPage := range t.Scan(start, end) {
+		round, _ := kv.ParseKey(key)
+		firstRound = min(firstRound, round)
 		if len(removals) >= t.BatchKeys {
-			t.head.EraseKey = bytes.Clone(key)
+			t.head.EraseKey, endRound = bytes.Clone(key), round
 			break
 		}
 		for _, expired := range t.parsePage(key, loadPage()) {
@@ -51,9 +54,11 @@ func (t transaction) eraseExpired() {
 	}
 	// A record has no link if it is a duplicate or its partition has moved away.
 	t.updateMailboxes(removals, func(m *mailbox, _ *change) { m.removeFirstLink(t.head.EraseEndRound) })
+	// A tombstone from the start of the table would be split into a file for every past span.
+	firstRound, _ = t.findSpan(firstRound)
+	t.DeleteRange(kv.BuildKey(pageTable, firstRound), kv.BuildKey(pageTable, endRound))
 	if t.head.EraseKey != nil {
 		return
 	}
-	t.DeleteRange([]byte{pageTable}, end)
 	t.DeleteRange([]byte{reportTable}, kv.BuildKey(reportTable, subtractRounds(t.head.EraseEndRound, t.ReportRounds-t.LifetimeRounds)))
 }

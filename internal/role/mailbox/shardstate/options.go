@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"hushmarket.example/hush/internal/role/mailbox/kv"
 )
 
 // ConfigureOptions implements pebblestate.Config.ConfigureOptions. journal/mailbox-storage.md has the measurements.
-func ConfigureOptions(options *pebble.Options) {
+func (c Config) ConfigureOptions(options *pebble.Options) {
 	// A table's size includes the blobs that it refers to. A flush is never split by size, which keeps the files few.
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = 32 << 20
@@ -19,10 +21,9 @@ func ConfigureOptions(options *pebble.Options) {
 	options.L0CompactionThreshold, options.L0StopWritesThreshold, options.LBaseMaxBytes = 8, 100, 16<<20
 	options.Experimental.ReadSamplingMultiplier = -1 // Random lookups would trigger compactions without end.
 
-	options.Levels[0].IndexBlockSize = 256 << 10           // One index level. Deeper levels inherit this.
-	options.Levels[6].FilterPolicy = pebble.NoFilterPolicy // Lookups ignore the last level's filters.
+	options.Levels[0].IndexBlockSize = 256 << 10 // One index level. Deeper levels inherit this.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	options.Experimental.SpanPolicyFunc = getSpanPolicy
+	options.Experimental.SpanPolicyFunc = c.getSpanPolicy
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
@@ -34,13 +35,29 @@ func ConfigureOptions(options *pebble.Options) {
 	}
 }
 
-// getSpanPolicy ends a file with each key table, so that new pages and reports overlap no older ones. Only their
-// values go to blob files.
-func getSpanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
-	if len(start) == 0 || start[0] <= mailboxTable {
-		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, []byte{mailboxTable + 1}, nil
-	} else if start[0] <= pageTable {
-		end = []byte{pageTable + 1}
+// spansPerLifetime bounds how long a blob file keeps an expired page for the sake of a newer one: 6 hours of 30 days.
+const spansPerLifetime = 120
+
+// findSpan returns the rounds whose pages may share a file with those of round.
+func (c Config) findSpan(round uint64) (start, end uint64) {
+	length := max(c.LifetimeRounds/spansPerLifetime, eraseIntervalRounds)
+	return round - round%length, round - round%length + length
+}
+
+// getSpanPolicy ends a file with each key table, so that new pages and reports overlap no older ones, and with each span
+// of pages. Only pages go to blob files, and each table that is written has its own.
+func (c Config) getSpanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	inline := pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}
+	switch {
+	case len(start) == 0 || start[0] < pageTable:
+		return inline, []byte{pageTable}, nil
+	case start[0] > pageTable:
+		return inline, nil, nil
 	}
-	return policy, end, nil
+	var round uint64
+	if len(start) >= kv.NumberKeySize {
+		round, _ = kv.ParseKey(start)
+	}
+	_, endRound := c.findSpan(round)
+	return policy, kv.BuildKey(pageTable, endRound), nil
 }
