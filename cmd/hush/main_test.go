@@ -31,7 +31,7 @@ func TestScripts(t *testing.T) {
 			})
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitForOutput, "save-utf16": saveAsUTF16},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitForOutput, "extract-release": extractRelease, "save-utf16": saveAsUTF16},
 	})
 }
 
