@@ -46,6 +46,8 @@ type Payload struct {
 	//	*Payload_GroupLeave
 	//	*Payload_IsRepeatedName
 	//	*Payload_ContactState
+	//	*Payload_ContactOffer
+	//	*Payload_OfferedLink
 	//	*Payload_GroupRefusal
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
@@ -203,6 +205,24 @@ func (x *Payload) GetContactState() *ContactState {
 	return nil
 }
 
+func (x *Payload) GetContactOffer() []byte {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_ContactOffer); ok {
+			return x.ContactOffer
+		}
+	}
+	return nil
+}
+
+func (x *Payload) GetOfferedLink() []byte {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_OfferedLink); ok {
+			return x.OfferedLink
+		}
+	}
+	return nil
+}
+
 func (x *Payload) GetGroupRefusal() bool {
 	if x != nil {
 		if x, ok := x.Control.(*Payload_GroupRefusal); ok {
@@ -251,6 +271,16 @@ type Payload_ContactState struct {
 	ContactState *ContactState `protobuf:"bytes,30,opt,name=contact_state,json=contactState,proto3,oneof"`
 }
 
+type Payload_ContactOffer struct {
+	// In a group: a Payload with offered_link, sealed for the one member whom the author asks for a direct conversation.
+	ContactOffer []byte `protobuf:"bytes,31,opt,name=contact_offer,json=contactOffer,proto3,oneof"`
+}
+
+type Payload_OfferedLink struct {
+	// The payload of the author's contact link. The content is a request.
+	OfferedLink []byte `protobuf:"bytes,32,opt,name=offered_link,json=offeredLink,proto3,oneof"`
+}
+
 type Payload_GroupRefusal struct {
 	// The admin tells a requester that it will never be added through this request.
 	GroupRefusal bool `protobuf:"varint,20,opt,name=group_refusal,json=groupRefusal,proto3,oneof"`
@@ -271,6 +301,10 @@ func (*Payload_GroupLeave) isPayload_Control() {}
 func (*Payload_IsRepeatedName) isPayload_Control() {}
 
 func (*Payload_ContactState) isPayload_Control() {}
+
+func (*Payload_ContactOffer) isPayload_Control() {}
+
+func (*Payload_OfferedLink) isPayload_Control() {}
 
 func (*Payload_GroupRefusal) isPayload_Control() {}
 
@@ -355,8 +389,10 @@ type ContactState struct {
 	FirstRound uint64 `protobuf:"varint,3,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
 	// The author asks for the contact's ContactState.
 	IsReplyRequested bool `protobuf:"varint,4,opt,name=is_reply_requested,json=isReplyRequested,proto3" json:"is_reply_requested,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The author began to read the conversation too late to show the contact's texts from before this round.
+	FirstShownRound uint64 `protobuf:"varint,5,opt,name=first_shown_round,json=firstShownRound,proto3" json:"first_shown_round,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ContactState) Reset() {
@@ -415,6 +451,13 @@ func (x *ContactState) GetIsReplyRequested() bool {
 		return x.IsReplyRequested
 	}
 	return false
+}
+
+func (x *ContactState) GetFirstShownRound() uint64 {
+	if x != nil {
+		return x.FirstShownRound
+	}
+	return 0
 }
 
 // GroupRequest is written to a group link's channel.
@@ -704,7 +747,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x97\x05\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xe3\x05\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -722,6 +765,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"groupLeave\x12*\n" +
 	"\x10is_repeated_name\x18\v \x01(\bH\x00R\x0eisRepeatedName\x12<\n" +
 	"\rcontact_state\x18\x1e \x01(\v2\x15.hush.v1.ContactStateH\x00R\fcontactState\x12%\n" +
+	"\rcontact_offer\x18\x1f \x01(\fH\x00R\fcontactOffer\x12#\n" +
+	"\foffered_link\x18  \x01(\fH\x00R\vofferedLink\x12%\n" +
 	"\rgroup_refusal\x18\x14 \x01(\bH\x00R\fgroupRefusalB\t\n" +
 	"\acontrol\"\x98\x01\n" +
 	"\x0eContactRequest\x12\x1d\n" +
@@ -730,14 +775,15 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\fbucket_value\x18\x02 \x01(\aR\vbucketValue\x12\x1f\n" +
 	"\vfirst_round\x18\x03 \x01(\x04R\n" +
 	"firstRound\x12#\n" +
-	"\rtimer_seconds\x18\x04 \x01(\rR\ftimerSeconds\"\xa3\x01\n" +
+	"\rtimer_seconds\x18\x04 \x01(\rR\ftimerSeconds\"\xcf\x01\n" +
 	"\fContactState\x12#\n" +
 	"\rtimer_seconds\x18\x01 \x01(\rR\ftimerSeconds\x12\x1f\n" +
 	"\vtimer_round\x18\x02 \x01(\x04R\n" +
 	"timerRound\x12\x1f\n" +
 	"\vfirst_round\x18\x03 \x01(\x04R\n" +
 	"firstRound\x12,\n" +
-	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\"\x90\x01\n" +
+	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12*\n" +
+	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\x90\x01\n" +
 	"\fGroupRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
@@ -811,6 +857,8 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_GroupLeave)(nil),
 		(*Payload_IsRepeatedName)(nil),
 		(*Payload_ContactState)(nil),
+		(*Payload_ContactOffer)(nil),
+		(*Payload_OfferedLink)(nil),
 		(*Payload_GroupRefusal)(nil),
 	}
 	type x struct{}
