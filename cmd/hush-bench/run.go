@@ -171,6 +171,12 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 		if options.InviteCode, err = cluster.CreateInvite(ctx, bench.CountJoins(plan)); err != nil {
 			return err
 		}
+		console, err := cluster.NewAdminClient()
+		if err != nil {
+			return err
+		}
+		defer console.Close()
+		options.Console = console
 		if plan.Slice.Index == 0 {
 			options.Cluster = cmp.Or(o.ownCluster, cluster)
 		}

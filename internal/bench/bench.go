@@ -27,6 +27,7 @@ import (
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 const (
@@ -43,6 +44,8 @@ type Options struct {
 	InviteCode string
 	// Cluster, if not nil, is sampled and gets the faults. Only one slice of a run should set it.
 	Cluster *localcluster.Cluster
+	// Console, if not nil, lists the cases after the drain.
+	Console hushpb.ModerationConsoleClient
 	// WaitForSlices, if not nil, is a barrier that follows the set-up.
 	WaitForSlices func(context.Context) error
 	// WarmupStart, if not zero, aligns slices by their wall clocks. A slice that is late for it starts at once.
@@ -175,6 +178,9 @@ func (r *runner) runStages(ctx context.Context) error {
 	drainContext, cancel := context.WithTimeout(ctx, time.Duration(r.Plan.Workload.DrainTimeout))
 	defer cancel()
 	r.generator.Drain(drainContext)
+	if r.Console != nil {
+		r.generator.RecordCases(ctx, drainContext, r.Console)
+	}
 	return ctx.Err()
 }
 

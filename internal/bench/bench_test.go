@@ -47,7 +47,7 @@ func TestTwoSlicesShareAnInvite(t *testing.T) {
 		paths = append(paths, file.Name())
 		running.Go(func() error {
 			// Both slices are late for WarmupStart.
-			return Run(t.Context(), Options{Plan: plan, InviteCode: invitation.Code, WarmupStart: time.Now(), History: file, Progress: t.Output()})
+			return Run(t.Context(), Options{Plan: plan, InviteCode: invitation.Code, Console: console, WarmupStart: time.Now(), History: file, Progress: t.Output()})
 		})
 	}
 	testutil.RequireNoError(t, running.Wait())

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/internal/bench/history"
 )
@@ -12,16 +13,19 @@ const maxFragmentCount = 1024
 type fragment struct {
 	attempts []*attempt
 	// storedRound is 0 until an acknowledgement or a read gives it.
-	storedRound    uint64
-	isAcknowledged bool
+	storedRound                    uint64
+	firstReceiptAt, acknowledgedAt time.Duration
 }
 
-func (f fragment) hasReceipt() bool {
-	return slices.ContainsFunc(f.attempts, func(a *attempt) bool { return a.hasReceipt })
-}
+func newFragment() *fragment { return &fragment{firstReceiptAt: never, acknowledgedAt: never} }
+
+func (f *fragment) isAcknowledged() bool { return f.acknowledgedAt != never }
+
+func (f *fragment) hasReceipt() bool { return f.firstReceiptAt != never }
 
 // attempt is one write of a fragment.
 type attempt struct {
+	fragment              *fragment
 	round                 uint64
 	hasReceipt, isRefused bool
 }
@@ -37,24 +41,24 @@ func (c *Checker) addFragmentEvent(message *message, event history.Event) {
 		return
 	}
 	for len(message.fragments) < event.FragmentCount {
-		message.fragments = append(message.fragments, fragment{})
+		message.fragments = append(message.fragments, newFragment())
 	}
-	fragment := &message.fragments[event.Fragment]
+	fragment := message.fragments[event.Fragment]
 	if event.Type == history.TypeStored {
-		fragment.isAcknowledged = true
+		fragment.acknowledgedAt = min(fragment.acknowledgedAt, event.Time)
 		c.setStoredRound(message, event.Fragment, event.Round)
 		return
 	}
-	key, started := submissionKey{event.Member, event.Round}, &attempt{round: event.Round}
+	key, started := submissionKey{event.Member, event.Round}, &attempt{fragment: fragment, round: event.Round}
 	fragment.attempts, c.submissions[key] = append(fragment.attempts, started), append(c.submissions[key], started)
 }
 
 func (c *Checker) setStoredRound(message *message, index int, round uint64) {
-	fragment := &message.fragments[index]
+	fragment := message.fragments[index]
 	if fragment.storedRound == 0 {
 		fragment.storedRound = round
 	}
-	if round == 0 || round != fragment.storedRound {
+	if round == 0 || round != fragment.storedRound && !c.isRolledBack(message) {
 		c.addViolation("second_copy", "fragment %d of message %d was stored in rounds %d and %d", index, message.number, fragment.storedRound, round)
 	}
 }
@@ -62,7 +66,7 @@ func (c *Checker) setStoredRound(message *message, index int, round uint64) {
 // addReceipt ignores a receipt that follows the outcome: the client filled its slots too late, and sent cover.
 func (c *Checker) addReceipt(event history.Event) {
 	for _, attempt := range c.submissions[submissionKey{event.Member, event.Round}] {
-		attempt.hasReceipt = true
+		attempt.hasReceipt, attempt.fragment.firstReceiptAt = true, min(attempt.fragment.firstReceiptAt, event.Time)
 	}
 }
 
@@ -110,7 +114,7 @@ func (c *Checker) checkAttempts(message *message, index int) {
 // checkFailure requires that some fragment of a failed message had no receipt for a committed round.
 func (c *Checker) checkFailure(message *message) {
 	for _, fragment := range message.fragments {
-		if !fragment.isAcknowledged && !slices.ContainsFunc(fragment.attempts, func(a *attempt) bool { return a.hasReceipt && c.getRound(a.round).isCommitted }) {
+		if !fragment.isAcknowledged() && !slices.ContainsFunc(fragment.attempts, func(a *attempt) bool { return a.hasReceipt && c.getRound(a.round).isCommitted }) {
 			return
 		}
 	}

@@ -2,7 +2,8 @@
 // It uses only what clients sent and got back, and no server's own account.
 //
 // It makes one pass over each file. Its memory grows with the number of members, reports and rounds,
-// and with the messages that are unfinished at one time, but not with the finished ones.
+// and with the messages that are unfinished at one time, but not with the finished ones, unless
+// the workload sets keep_histories.
 package check
 
 import (
@@ -10,9 +11,11 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // Result is the verdict on a run.
@@ -39,9 +42,9 @@ func (v *Violation) addOccurrences(count int, format string, arguments ...any) {
 
 // WriteText writes what was checked, and one line for each kind of violation.
 func (r *Result) WriteText(output io.Writer) error {
-	text := fmt.Sprintf("checked %d messages, %d attempts, %d reads and %d verdicts under %d faults and %d client restarts\n%d violations\n",
+	text := fmt.Sprintf("checked %d messages, %d attempts, %d reads, %d verdicts and %d cases, with %d actions, under %d faults and %d client restarts\n%d violations\n",
 		r.Checked[history.TypeSend], r.Checked[history.TypeAttempt], r.Checked[history.TypeRead], r.Checked[history.TypeVerdict],
-		r.Checked[history.TypeFault], r.Checked[history.TypeRestart], r.ViolationCount)
+		r.Checked[history.TypeCase], (r.Checked[history.TypeAction]+actionStageCount-1)/actionStageCount, r.Checked[history.TypeFault], r.Checked[history.TypeRestart], r.ViolationCount)
 	for _, kind := range slices.Sorted(maps.Keys(r.Violations)) {
 		text += fmt.Sprintf("%s: %d, for example: %s\n", kind, r.Violations[kind].Count, r.Violations[kind].Example)
 	}
@@ -60,8 +63,9 @@ func CheckFiles(paths ...string) (*Result, error) {
 
 // Checker is a history.Visitor. Only rounds are common to the files of a run.
 type Checker struct {
-	result Result
-	rounds map[uint64]*round
+	result    Result
+	rounds    map[uint64]*round
+	rollbacks []rollback
 	// failedMessages are judged once all decisions are known.
 	failedMessages []*message
 	sliceState
@@ -69,15 +73,18 @@ type Checker struct {
 
 // sliceState belongs to the current file.
 type sliceState struct {
-	allowsFailedMessages bool
-	isComplete           bool
-	fingerprints         map[int]string
+	load                      *workload.Workload
+	roundInterval             time.Duration
+	isComplete                bool
+	lastEventAt, lastCommitAt time.Duration
+	members                   map[int]*memberState
 	// messages holds the unfinished messages. Numbers ascend, so any other up to lastMessage is finished.
 	messages    map[uint64]*message
 	lastMessage uint64
 	// submissions holds the attempts that have no outcome yet.
 	submissions map[submissionKey][]*attempt
 	reports     map[uint64]report
+	cases       caseList
 	timeline    timeline
 }
 
@@ -92,12 +99,18 @@ func (c *Checker) StartFile(header history.Header) error {
 	if err != nil {
 		return err
 	}
+	network, err := directory.ParseNetwork(header.Genesis)
+	if err != nil {
+		return err
+	}
 	c.sliceState = sliceState{
-		allowsFailedMessages: load.AllowFailedMessages,
-		fingerprints:         map[int]string{},
-		messages:             map[uint64]*message{},
-		submissions:          map[submissionKey][]*attempt{},
-		reports:              map[uint64]report{},
+		load:          load,
+		roundInterval: network.RoundInterval,
+		members:       map[int]*memberState{},
+		cases:         caseList{},
+		messages:      map[uint64]*message{},
+		submissions:   map[submissionKey][]*attempt{},
+		reports:       map[uint64]report{},
 	}
 	return nil
 }
@@ -105,11 +118,17 @@ func (c *Checker) StartFile(header history.Header) error {
 // AddEvent implements history.Visitor.
 func (c *Checker) AddEvent(event history.Event) {
 	c.result.Checked[event.Type]++
+	if event.Type != history.TypeStart { // Its time is still to come.
+		c.lastEventAt = max(c.lastEventAt, event.Time)
+	}
 	switch event.Type {
 	case history.TypeMember:
-		c.fingerprints[event.Member] = event.Fingerprint
+		c.getMember(event.Member).fingerprint = event.Fingerprint
+	case history.TypeStatus:
+		c.getMember(event.Member).status = event
 	case history.TypeSend:
 		c.addSend(event)
+		c.checkStatus(event)
 	case history.TypeAttempt, history.TypeStored, history.TypeState, history.TypeRead:
 		c.addMessageEvent(event)
 	case history.TypeReceipt:
@@ -118,6 +137,8 @@ func (c *Checker) AddEvent(event history.Event) {
 	case history.TypeOutcome:
 		c.addOutcome(event)
 	case history.TypeRestart:
+		member := c.getMember(event.Member)
+		member.restartTimes = append(member.restartTimes, event.Time)
 		maps.DeleteFunc(c.submissions, func(key submissionKey, _ []*attempt) bool { return key.member == event.Member })
 	case history.TypeDecision:
 		c.addDecision(event)
@@ -128,6 +149,20 @@ func (c *Checker) AddEvent(event history.Event) {
 		c.addReport(event)
 	case history.TypeVerdict:
 		c.addVerdict(event)
+	case history.TypeCase:
+		c.addCase(event)
+	case history.TypeCasesListed:
+		c.checkCases()
+	case history.TypeAction:
+		c.addAction(event)
+	case history.TypeNotice:
+		c.addNotice(event)
+	case history.TypeHistory:
+		c.addHistory(event)
+	case history.TypeFault, history.TypeRecovery:
+		if event.Round != 0 {
+			c.addRollbackEvent(event)
+		}
 	case history.TypeError:
 		c.addViolation("error", "%s", event.Detail)
 	case history.TypeEnd:

@@ -1,12 +1,15 @@
 package check
 
 import (
+	"crypto/ed25519"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 const testWorkload = "version = 1\nmembers.count = 3\n[[phase]]\nduration = '10s'\n"
@@ -65,17 +68,21 @@ func buildHistory() []history.Event {
 	}
 }
 
-func startFile(t testing.TB, checker *Checker) {
-	if err := checker.StartFile(history.Header{Workload: testWorkload}); err != nil {
-		t.Fatal(err)
-	}
+func startFile(checker *Checker, workloadText string) {
+	network := testutil.RequireValue(directory.NewNetwork(time.Unix(0, 0), slices.Repeat([]ed25519.PublicKey{make([]byte, 32)}, 7), directory.NewDefaultParameters()))
+	testutil.PanicOnError(checker.StartFile(history.Header{Workload: workloadText, Genesis: network.Genesis}))
 }
 
 func requireViolations(t *testing.T, expected []string, files ...[]history.Event) {
 	t.Helper()
+	requireWorkloadViolations(t, testWorkload, expected, files...)
+}
+
+func requireWorkloadViolations(t *testing.T, workloadText string, expected []string, files ...[]history.Event) {
+	t.Helper()
 	checker := New()
 	for _, events := range files {
-		startFile(t, checker)
+		startFile(checker, workloadText)
 		for _, event := range events {
 			checker.AddEvent(event)
 		}
@@ -180,7 +187,7 @@ func TestAtMostThreeRoundsAreUndecided(t *testing.T) {
 
 func TestFinishedMessagesAreReleased(t *testing.T) {
 	checker := New()
-	startFile(t, checker)
+	startFile(checker, testWorkload)
 	for _, event := range buildHistory() {
 		checker.AddEvent(event)
 	}

@@ -2,35 +2,49 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/internal/bench/history"
 )
 
 const (
 	stateSaved     = "saved"
+	stateRetrying  = "retrying"
+	stateCancelled = "cancelled"
 	stateDelivered = "delivered"
 	stateFailed    = "failed"
 )
 
 type message struct {
-	number uint64
-	sender int
-	hash   string
-	// isRead parallels recipients.
+	number        uint64
+	sender, group int
+	hash          string
+	// queuedOrdinal orders the messages of one sender. It is 0 until the client has accepted the message.
+	queuedOrdinal                  int
+	sentAt, retryingAt, finishedAt time.Duration
+	// deliveries parallels recipients.
 	recipients []int
-	isRead     []bool
+	deliveries []delivery
 	// fragments has at least the first fragment.
-	fragments  []fragment
+	fragments  []*fragment
 	finalState string
 	// tag comes from the first acknowledgement or read. All others must agree.
 	tag string
 }
 
+type delivery struct {
+	// isListed means that the recipient's history has the message at the end.
+	isRead, isListed bool
+	readAt           time.Duration
+}
+
+func isUnread(d delivery) bool { return !d.isRead }
+
 func (c *Checker) addSend(event history.Event) {
 	c.lastMessage = event.Message
 	c.messages[event.Message] = &message{
-		number: event.Message, sender: event.Member, hash: event.Hash,
-		recipients: event.Recipients, isRead: make([]bool, len(event.Recipients)), fragments: make([]fragment, 1),
+		number: event.Message, sender: event.Member, group: event.Group, hash: event.Hash, sentAt: event.Time, retryingAt: never, finishedAt: never,
+		recipients: event.Recipients, deliveries: make([]delivery, len(event.Recipients)), fragments: []*fragment{newFragment()},
 	}
 }
 
@@ -41,9 +55,11 @@ func (c *Checker) addMessageEvent(event history.Event) {
 		c.addViolation("unknown_message", "member %d has a %s event for message %d, which was never sent", event.Member, event.Type, event.Message)
 	case message == nil && event.Type == history.TypeRead:
 		c.addViolation("duplicate_read", "member %d read message %d after all of its recipients had", event.Member, event.Message)
+	case message != nil && event.Member == message.sender && message.finalState != "" && c.wasRestored(event.Member, message.finishedAt):
+		// A restored profile recovers its own messages.
 	case event.Type == history.TypeRead:
 		c.addRead(message, event)
-	case message == nil || message.finalState != "":
+	case message == nil || message.finalState != "" && !c.isRolledBack(message):
 		c.addViolation("state_changed", "message %d has a %s event after its final state", event.Message, event.Type)
 	case event.Type == history.TypeState:
 		c.addState(message, event)
@@ -51,25 +67,32 @@ func (c *Checker) addMessageEvent(event history.Event) {
 		c.addFragmentEvent(message, event)
 	}
 	// A failed message stays, because a recipient might still read it.
-	if message != nil && message.finalState == stateDelivered && !slices.Contains(message.isRead, false) {
+	if message != nil && !c.load.KeepHistories && message.finalState == stateDelivered && !slices.ContainsFunc(message.deliveries, isUnread) {
 		c.finishMessage(message)
 	}
 }
 
 func (c *Checker) addState(message *message, event history.Event) {
+	if sender := c.getMember(message.sender); message.queuedOrdinal == 0 {
+		sender.queuedCount++
+		message.queuedOrdinal = sender.queuedCount
+	}
+	message.finalState, message.finishedAt = "", never // A rollback may undo a final state.
 	switch event.State {
+	case stateRetrying:
+		message.retryingAt = min(message.retryingAt, event.Time)
 	case stateSaved:
-		if index := slices.IndexFunc(message.fragments, func(f fragment) bool { return !f.isAcknowledged && !f.hasReceipt() }); index >= 0 {
+		if index := slices.IndexFunc(message.fragments, func(f *fragment) bool { return !f.isAcknowledged() && !f.hasReceipt() }); index >= 0 {
 			c.addViolation("false_saved", "message %d is saved, but fragment %d has no receipt", message.number, index)
 		}
 	case stateDelivered:
-		message.finalState = event.State
+		message.finalState, message.finishedAt = event.State, event.Time
 		c.checkTag(message, event)
-		if index := slices.IndexFunc(message.fragments, func(f fragment) bool { return !f.isAcknowledged }); index >= 0 {
+		if index := slices.IndexFunc(message.fragments, func(f *fragment) bool { return !f.isAcknowledged() }); index >= 0 {
 			c.addViolation("false_delivered", "message %d is delivered, but fragment %d has no acknowledgement", message.number, index)
 		}
-	case stateFailed:
-		message.finalState = event.State
+	case stateFailed, stateCancelled:
+		message.finalState, message.finishedAt = event.State, event.Time
 	}
 }
 
@@ -80,14 +103,14 @@ func (c *Checker) addRead(message *message, event history.Event) {
 	case index < 0:
 		c.addViolation("wrong_recipient", "member %d read message %d", event.Member, message.number)
 		return
-	case message.isRead[index]:
+	case message.deliveries[index].isRead && !c.wasRestored(event.Member, message.deliveries[index].readAt):
 		c.addViolation("duplicate_read", "member %d read message %d twice", event.Member, message.number)
 	case event.Hash != message.hash:
 		c.addViolation("wrong_text", "member %d read message %d with another text", event.Member, message.number)
-	case event.Fingerprint != c.fingerprints[message.sender]:
+	case event.Fingerprint != c.getMember(message.sender).fingerprint:
 		c.addViolation("wrong_author", "member %d saw %s as the author of message %d", event.Member, event.Fingerprint, message.number)
 	}
-	message.isRead[index] = true
+	message.deliveries[index] = delivery{isRead: true, readAt: event.Time}
 }
 
 func (c *Checker) checkTag(message *message, event history.Event) {
@@ -95,27 +118,42 @@ func (c *Checker) checkTag(message *message, event history.Event) {
 	if message.tag == "" {
 		message.tag = event.Tag
 	}
-	if event.Tag == "" || event.Tag != message.tag {
+	if event.Tag == "" || event.Tag != message.tag && !c.isRolledBack(message) {
 		c.addViolation("second_tag", "message %d has the tags %q and %q", message.number, message.tag, event.Tag)
 	}
 }
 
 func (c *Checker) finishMessage(message *message) {
 	delete(c.messages, message.number)
-	for index := range message.fragments {
-		c.checkAttempts(message, index)
+	c.checkDeadline(message)
+	if !c.isRolledBack(message) {
+		for index := range message.fragments {
+			c.checkAttempts(message, index)
+		}
 	}
-	switch unread := slices.Index(message.isRead, false); {
+	switch {
 	case message.finalState == "":
 		c.addViolation("unfinished_message", "message %d is neither delivered nor failed", message.number)
-	case message.finalState == stateFailed && slices.Contains(message.isRead, true):
-		c.addViolation("false_failure", "message %d failed, but was read", message.number)
-	case message.finalState == stateFailed:
-		c.failedMessages = append(c.failedMessages, message)
-		if !c.allowsFailedMessages {
-			c.addViolation("failed_message", "message %d failed, and allow_failed_messages is not set", message.number)
+	case message.finalState == stateDelivered:
+		for index, delivery := range message.deliveries {
+			c.checkDelivery(message, message.recipients[index], delivery)
 		}
-	case unread >= 0:
-		c.addViolation("unread_message", "message %d was delivered, but member %d never read it", message.number, message.recipients[unread])
+	case slices.ContainsFunc(message.deliveries, func(d delivery) bool { return d.isRead }) && !c.isRolledBack(message):
+		c.addViolation("false_failure", "message %d is %s, but was read", message.number, message.finalState)
+	case c.isWithdrawn(message):
+	default:
+		c.failedMessages = append(c.failedMessages, message)
+		if !c.load.AllowFailedMessages {
+			c.addViolation("failed_message", "message %d is %s, and allow_failed_messages is not set", message.number, message.finalState)
+		}
 	}
+}
+
+// isWithdrawn reports whether the author blocked the recipient, or was not in the group, while the message was on its way.
+func (c *Checker) isWithdrawn(message *message) bool {
+	peer := 0
+	if message.group == 0 && len(message.recipients) > 0 {
+		peer = message.recipients[0]
+	}
+	return c.findSeparation(message, message.sender, peer) != nil
 }

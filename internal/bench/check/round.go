@@ -34,10 +34,13 @@ func (c *Checker) getRound(number uint64) *round {
 }
 
 func (c *Checker) addDecision(event history.Event) {
+	if event.IsCommitted {
+		c.lastCommitAt = event.Time
+	}
 	round := c.getRound(event.Round)
 	if !round.isDecided {
 		round.isDecided, round.isCommitted, round.previousRound = true, event.IsCommitted, event.PreviousRound
-	} else if round.isCommitted != event.IsCommitted || round.previousRound != event.PreviousRound {
+	} else if (round.isCommitted != event.IsCommitted || round.previousRound != event.PreviousRound) && !c.isRoundErased(event.Round) {
 		c.addViolation("conflicting_decisions", "round %d has two different signed decisions", event.Round)
 	}
 }
@@ -47,6 +50,9 @@ func (c *Checker) finishRounds() {
 	// successor is the nearest later round with a decision. It says that no round above lastOpened precedes it.
 	successor, lastOpened := uint64(0), uint64(math.MaxUint64)
 	for _, number := range slices.Backward(slices.Sorted(maps.Keys(c.rounds))) {
+		if c.isRoundErased(number) {
+			continue
+		}
 		round := c.rounds[number]
 		wasSkipped, commit, abort := number > lastOpened, round.commitEvidence, round.abortEvidence
 		if round.isDecided {
@@ -88,7 +94,7 @@ func (c *Checker) checkUndecidedRounds(receipt history.Event) {
 	if receipt.Round <= c.timeline.decidedRound || len(receipts) > 0 && receipt.Round <= receipts[len(receipts)-1].Round {
 		return
 	}
-	if len(receipts) > maxUndecidedRounds && receipt.Time-receipts[maxUndecidedRounds].Time > propagationTimeout {
+	if len(receipts) > maxUndecidedRounds && !c.isRoundErased(receipts[0].Round) && receipt.Time-receipts[maxUndecidedRounds].Time > propagationTimeout {
 		c.addViolation("late_decision", "round %d was undecided after %d later rounds had opened", receipts[0].Round, len(receipts))
 	}
 	c.timeline.firstReceipts = append(c.timeline.firstReceipts, receipt)

@@ -147,7 +147,7 @@ func listOperatorNodes(nodeNames []string, targetName string) []string {
 
 // runSteps applies each step to all of the fault's nodes at once.
 func (f *injection) runSteps(ctx context.Context) {
-	f.writer.RecordEvent(history.Event{Type: history.TypeFault, Kind: f.Kind, Nodes: f.nodeNames, Detail: f.detail})
+	f.writer.RecordEvent(history.Event{Type: history.TypeFault, Kind: f.Kind, Nodes: f.nodeNames, Detail: f.detail, Round: f.getRollbackRound()})
 	for _, apply := range kinds[f.Kind].steps {
 		var running sync.WaitGroup
 		for _, name := range f.nodeNames {
@@ -158,7 +158,15 @@ func (f *injection) runSteps(ctx context.Context) {
 }
 
 func (f *injection) recordRecovery(undoneAt time.Time) {
-	f.writer.RecordEventAt(undoneAt, history.Event{Type: history.TypeRecovery, Kind: f.Kind, Nodes: f.nodeNames, Latency: time.Since(undoneAt)})
+	f.writer.RecordEventAt(undoneAt, history.Event{Type: history.TypeRecovery, Kind: f.Kind, Nodes: f.nodeNames, Latency: time.Since(undoneAt), Round: f.getRollbackRound()})
+}
+
+// getRollbackRound returns the current round if the fault rolls back every server, and otherwise 0.
+func (f *injection) getRollbackRound() uint64 {
+	if f.Kind != "old_disk" || len(f.nodeNames) < len(f.cluster.ListNodes()) {
+		return 0
+	}
+	return f.cluster.Network.RoundAt(time.Now())
 }
 
 // recordError does nothing if err is nil.

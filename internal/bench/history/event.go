@@ -37,7 +37,7 @@ const (
 	TypeMember Type = "member"
 	// TypeStart precedes every send and report. Its Time, which is still to come, starts the first phase.
 	TypeStart Type = "start"
-	// TypeStatus is a change of Member's connection: State, IsOverloaded, and Detail for the cause.
+	// TypeStatus is a change of Member's connection: State, IsOverloaded, IsStalled, and Detail for the cause.
 	TypeStatus Type = "status"
 	// TypeSend is a message given to Member's client: Message, Recipients, Group, Size, Hash.
 	// Time is the scheduled time, even if the generator was late.
@@ -70,7 +70,18 @@ const (
 	TypeReport Type = "report"
 	// TypeVerdict is moderation's verified answer to Member's Report. State is a franking.Verdict.
 	TypeVerdict Type = "verdict"
-	// TypeFault is the start of a fault: Kind, Nodes, and Detail on how the node was drawn.
+	// TypeAction is a stage, in State, of Member's workload.Action: Kind, Peer, Group.
+	TypeAction Type = "action"
+	// TypeNotice is a notice that Member's client showed: Kind, and the Peer or Group that it is about, if any.
+	TypeNotice Type = "notice"
+	// TypeHistory lists the Messages of one of Member's conversations after the drain, as the client orders them.
+	TypeHistory Type = "history"
+	// TypeCase is one of moderation's cases after the drain: Message, Fingerprint, Hash, Size.
+	TypeCase Type = "case"
+	// TypeCasesListed follows the last TypeCase. A run without access to moderation's console has neither.
+	TypeCasesListed Type = "cases_listed"
+	// TypeFault is the start of a fault: Kind, Nodes, and Detail on how the node was drawn. If it
+	// rolls back every server, it and its TypeRecovery have the current Round.
 	TypeFault Type = "fault"
 	// TypeRecovery is the time at which a fault has been undone: Kind, Nodes. For a random fault,
 	// Latency is the further time until every replica was ready.
@@ -99,6 +110,15 @@ const (
 	ReportAltered  = "altered"
 )
 
+// The stages of an action, in order. It takes effect between the first two, and is undone between the last two.
+// A restore copies the profile between the first two, and returns to that copy between the last two.
+const (
+	StageStarted  = "started"
+	StageApplied  = "applied"
+	StageUndoing  = "undoing"
+	StageFinished = "finished"
+)
+
 // GeneratorRole is the Kind of the load generator's own TypeUsage events.
 const GeneratorRole = "generator"
 
@@ -112,6 +132,8 @@ type Event struct {
 	Presence      workload.Presence `json:"presence,omitempty"`
 	Fingerprint   string            `json:"fingerprint,omitempty"`
 	Message       uint64            `json:"message,omitempty"`
+	Messages      []uint64          `json:"messages,omitempty"`
+	Peer          int               `json:"peer,omitempty"`
 	Recipients    []int             `json:"recipients,omitempty"`
 	Group         int               `json:"group,omitempty"`
 	Report        uint64            `json:"report,omitempty"`
@@ -122,6 +144,7 @@ type Event struct {
 	FragmentCount int               `json:"fragment_count,omitempty"`
 	SlotCount     int               `json:"slot_count,omitempty"`
 	IsOverloaded  bool              `json:"overloaded,omitempty"`
+	IsStalled     bool              `json:"stalled,omitempty"`
 	IsIndexLate   bool              `json:"index_late,omitempty"`
 	Size          uint64            `json:"size,omitempty"`
 	Hash          string            `json:"hash,omitempty"`

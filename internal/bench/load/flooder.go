@@ -138,7 +138,7 @@ func (f *flooder) HandleDecision(decision *hushpb.Decision) error {
 }
 
 func (f *flooder) HandleStatus(status session.Status) error {
-	f.recordStatus(connectionStatus{status.State.String(), status.Cause, status.IsOverloaded})
+	f.recordStatus(connectionStatus{state: status.State.String(), cause: status.Cause, isOverloaded: status.IsOverloaded})
 	return nil
 }
 

@@ -49,8 +49,10 @@ type Generator struct {
 	members  []*member
 	flooders []*flooder
 	evidence evidencePool
-	// conversationIDs maps a conversationKey to the ID that the clients use.
-	conversationIDs sync.Map
+	// conversationIDs maps a conversationKey to the ID that the clients use, and conversationKeys is its inverse.
+	conversationIDs, conversationKeys sync.Map
+	// reportedMessages is the set of the numbers of the messages that have a genuine report.
+	reportedMessages sync.Map
 	// decisions is the set of decisions that have been recorded.
 	decisions sync.Map
 	// indexRound is the newest round for which an index has been recorded.
@@ -66,6 +68,8 @@ type Generator struct {
 
 	joinedCount, introducedCount, connectedCount, onionCount atomic.Int64
 	sentCount, readCount, reportCount, verdictCount          atomic.Int64
+	// unsentCount is the number of scheduled messages that no client has accepted yet.
+	unsentCount atomic.Int64
 }
 
 // New returns a Generator without members.
@@ -108,6 +112,7 @@ func (g *Generator) FormatProgress() string {
 func (g *Generator) Generate(ctx context.Context, start time.Time) error {
 	var group errgroup.Group
 	group.Go(func() error { return g.generateMessages(ctx, start) })
+	group.Go(func() error { return g.generateActions(ctx, start) })
 	group.Go(func() error { return g.generateFlood(ctx, start) })
 	group.Go(func() error { return g.boostMembers(ctx, start) })
 	group.Go(func() error { return g.measureTraffic(ctx, start) })
@@ -164,6 +169,10 @@ func (g *Generator) measureTraffic(ctx context.Context, start time.Time) error {
 // they have theirs. It returns early when ctx ends.
 func (g *Generator) Drain(ctx context.Context) {
 	defer time.AfterFunc(unboostedDrainTime, g.boostBackloggedMembers).Stop()
+	if g.Plan.Workload.KeepHistories {
+		g.drainUntilIdle(ctx)
+		return
+	}
 	var online []*participant
 	var offline []*member
 	for _, member := range g.members {

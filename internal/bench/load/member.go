@@ -17,7 +17,12 @@ import (
 // member is a simulated member who chats through the public client.
 type member struct {
 	participant
-	options client.Options
+	options     client.Options
+	fingerprint string
+	// mayLoseHistory means that the member deletes a chat or restores its profile, and so files no report.
+	mayLoseHistory bool
+	// actionMutex is held by the action that involves the member.
+	actionMutex sync.Mutex
 	// clientMutex is held exclusively during a restart, which replaces client and adds to earlierByteCount.
 	clientMutex      sync.RWMutex
 	client           *client.Client
@@ -46,14 +51,19 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 		Stored:  func(attempt client.Attempt) { m.recordAttempt(history.TypeStored, attempt) },
 	}}
 	if m.number <= g.Plan.Workload.RandomFaults.RestartingMembers && m.presence == workload.PresenceForeground {
-		if err := m.prepareRestarts(); err != nil {
+		m.recordedTypes = make(chan history.Type)
+	}
+	m.mayLoseHistory = g.Plan.HasAction(index, func(kind workload.ActionKind) bool { return kind.IsRestore() || kind == workload.ActionDeleteChat })
+	if m.recordedTypes != nil || g.Plan.HasAction(index, workload.ActionKind.IsRestore) {
+		if err := m.createProfileDirectory(); err != nil {
 			return err
 		}
 	}
 	if m.client, err = client.Join(ctx, m.options, g.InviteCode, fmt.Sprintf("member %d", m.number)); err != nil {
 		return err
 	}
-	m.recordEvent(history.Event{Type: history.TypeMember, Presence: m.presence, Fingerprint: m.client.GetProfile().Member})
+	m.fingerprint = m.client.GetProfile().Member
+	m.recordEvent(history.Event{Type: history.TypeMember, Presence: m.presence, Fingerprint: m.fingerprint})
 	g.members[index] = m
 	g.joinedCount.Add(1)
 	return nil
@@ -90,12 +100,17 @@ func (m *member) startSend(index int, scheduled time.Time) {
 	m.outstandingCount.Add(1)
 	m.recordEventAt(scheduled, event)
 	g.sentCount.Add(1)
+	g.unsentCount.Add(1)
 
 	g.startJob(func() {
-		conversationID, _ := g.conversationIDs.Load(buildConversationKey(send.Group, send.Sender, send.Recipient))
+		defer g.unsentCount.Add(-1)
+		conversationID := g.findConversationID(send.Group, send.Sender, send.Recipient)
 		for {
-			// A full outbox is client queueing, and so part of the message's latency.
-			if err := m.sendText(conversationID.(string), text); !errors.Is(err, client.ErrLimitExceeded) {
+			// A full outbox is client queueing, and so part of the message's latency. So is an action that
+			// has closed the conversation for a while.
+			err := m.sendText(conversationID, text)
+			isClosed := len(g.Plan.Actions) > 0 && (errors.Is(err, client.ErrNotAllowed) || errors.Is(err, client.ErrNotFound))
+			if !isClosed && !errors.Is(err, client.ErrLimitExceeded) {
 				m.recordError("send", err)
 				return
 			}
@@ -118,6 +133,13 @@ func (m *member) enterForeground() {
 	m.client.SetBackground(false)
 }
 
+// callClient delays restarts until call returns.
+func (m *member) callClient(call func(*client.Client) error) error {
+	m.clientMutex.RLock()
+	defer m.clientMutex.RUnlock()
+	return call(m.client)
+}
+
 func (m *member) sendText(conversationID, text string) error {
 	m.clientMutex.RLock()
 	defer m.clientMutex.RUnlock()
@@ -136,6 +158,9 @@ func (m *member) recordAttempt(eventType history.Type, attempt client.Attempt) {
 }
 
 func (m *member) handleEvent(event client.Event) {
+	if event.Message != nil && event.Message.Kind != "text" {
+		return
+	}
 	switch event.Kind {
 	case client.EventMessageState:
 		m.handleState(event.Message)
@@ -143,8 +168,10 @@ func (m *member) handleEvent(event client.Event) {
 		m.handleRead(event.Message)
 	case client.EventReport:
 		m.handleReport(event.Report)
+	case client.EventNotices:
+		m.generator.startJob(func() { m.recordError("list the notices", m.callClient(m.recordNotices)) })
 	case client.EventStatus:
-		m.recordStatus(connectionStatus{event.Status.State, event.Status.Cause, event.Status.IsOverloaded})
+		m.recordStatus(connectionStatus{state: event.Status.State, cause: event.Status.Cause, isOverloaded: event.Status.IsOverloaded, isStalled: event.Status.IsStalled})
 	}
 }
 
@@ -178,6 +205,7 @@ func (m *member) handleRead(message *client.Message) {
 		Latency:     m.stages.fillTimes.computeAge(m.stages.lastOutcomeRound, g.History.ReadClock()),
 	})
 	send, _ := g.findSend(number)
+	send.IsReported = send.IsReported && !m.mayLoseHistory
 	if send.IsReported {
 		m.reports[message.ID] = &sampledReport{number: m.recordReport(time.Now(), history.ReportSampled, number)}
 	}
@@ -191,7 +219,7 @@ func (m *member) handleRead(message *client.Message) {
 		if send.IsReported {
 			_, err := m.client.SubmitReport(message.ID, client.CategoryHarassment)
 			m.recordError("submit a report", err)
-		} else if len(g.flooders) > 0 && g.evidence.hasCapacity() {
+		} else if len(g.flooders) > 0 && !m.mayLoseHistory && g.evidence.hasCapacity() {
 			if encoded, err := m.client.ExportReport(message.ID); err != nil {
 				m.recordError("export a report", err)
 			} else {
@@ -203,6 +231,9 @@ func (m *member) handleRead(message *client.Message) {
 
 // deleteMessage keeps the memory of a long run constant.
 func (m *member) deleteMessage(messageID string) {
+	if m.generator.Plan.Workload.KeepHistories {
+		return
+	}
 	m.clientMutex.RLock()
 	defer m.clientMutex.RUnlock()
 	m.recordError("delete a message", m.client.DeleteMessage(messageID))

@@ -26,8 +26,8 @@ type participant struct {
 }
 
 type connectionStatus struct {
-	state, cause string
-	isOverloaded bool
+	state, cause            string
+	isOverloaded, isStalled bool
 }
 
 func (p *participant) recordEvent(event history.Event) { p.recordEventAt(time.Now(), event) }
@@ -59,7 +59,7 @@ func (p *participant) recordOutcome(round uint64, kind string) {
 
 func (p *participant) recordStatus(status connectionStatus) {
 	if previous := p.status.Swap(&status); previous == nil || *previous != status {
-		p.recordEvent(history.Event{Type: history.TypeStatus, State: status.state, IsOverloaded: status.isOverloaded, Detail: status.cause})
+		p.recordEvent(history.Event{Type: history.TypeStatus, State: status.state, IsOverloaded: status.isOverloaded, IsStalled: status.isStalled, Detail: status.cause})
 		p.statusChanged.Broadcast()
 	}
 }
@@ -68,6 +68,9 @@ func (p *participant) recordStatus(status connectionStatus) {
 func (p *participant) recordReport(scheduled time.Time, kind string, messageNumber uint64) uint64 {
 	number := uint64(p.generator.Plan.Slice.ComputeNumber(int(p.generator.reportCount.Add(1) - 1)))
 	p.outstandingCount.Add(1)
+	if kind != history.ReportForged && kind != history.ReportAltered {
+		p.generator.reportedMessages.Store(messageNumber, nil)
+	}
 	p.recordEventAt(scheduled, history.Event{Type: history.TypeReport, Report: number, Kind: kind, Message: messageNumber})
 	return number
 }

@@ -15,32 +15,49 @@ import (
 const (
 	maxUptime      = 15 * time.Second
 	triggerTimeout = 5 * time.Second
+
+	profilePassphrase = "hush-bench"
 )
 
 // restartTriggers are the steps of sending and reading after which a client is stopped.
 var restartTriggers = []history.Type{history.TypeState, history.TypeAttempt, history.TypeReceipt, history.TypeOutcome, history.TypeStored, history.TypeRead}
 
-// prepareRestarts gives the member a profile on disk.
-func (m *member) prepareRestarts() (err error) {
+// createProfileDirectory gives the member a profile on disk.
+func (m *member) createProfileDirectory() (err error) {
 	if m.options.Directory, err = os.MkdirTemp("", "hush-bench-profile-"); err == nil {
-		m.options.Passphrase, m.recordedTypes = "hush-bench", make(chan history.Type)
+		m.options.Passphrase = profilePassphrase
 		m.generator.profileDirectories.Store(m.options.Directory, nil)
 	}
 	return err
 }
 
-// runWithRestarts closes and opens the client until ctx ends. Like a crash between two transactions,
-// Close discards the receipts, replies and indexes that the client has not yet committed.
-func (m *member) runWithRestarts(ctx context.Context) error {
-	random := m.generator.Plan.Workload.NewRandom("client restarts", m.number)
-	for {
-		stopped := make(chan error, 1)
-		go func() { stopped <- m.client.Run(ctx) }()
-		m.waitForTrigger(ctx, random)
-		if err := m.restartClient(ctx, stopped); err != nil {
+// startRun keeps the current client online until it is replaced.
+func (m *member) startRun() {
+	current := m.client
+	m.startConnection(func(ctx context.Context) error {
+		if err := current.Run(ctx); !errors.Is(err, client.ErrClosed) {
 			return err
 		}
+		return nil
+	})
+}
+
+// restartRepeatedly kills the client two times in three, and otherwise closes it, until ctx ends.
+func (m *member) restartRepeatedly(ctx context.Context) (err error) {
+	random := m.generator.Plan.Workload.NewRandom("client restarts", m.number)
+	for m.waitForTrigger(ctx, random); ctx.Err() == nil; m.waitForTrigger(ctx, random) {
+		stop := client.Kill
+		if random.IntN(3) == 0 {
+			stop = (*client.Client).Close
+		}
+		m.clientMutex.Lock()
+		err = m.replaceClient(stop, client.Open)
+		m.clientMutex.Unlock()
+		if err != nil {
+			break
+		}
 	}
+	return err
 }
 
 func (m *member) waitForTrigger(ctx context.Context, random *rand.Rand) {
@@ -56,21 +73,19 @@ func (m *member) waitForTrigger(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-func (m *member) restartClient(ctx context.Context, stopped <-chan error) error {
-	byteCount := m.countBytes()
-	m.clientMutex.Lock()
-	defer m.clientMutex.Unlock()
-	err := m.client.Close()
-	if runErr := <-stopped; !errors.Is(runErr, client.ErrClosed) {
-		err = errors.Join(err, runErr)
-	}
+// replaceClient requires the exclusive lock of clientMutex.
+func (m *member) replaceClient(stop func(*client.Client) error, open func(client.Options) (*client.Client, error)) error {
+	traffic := m.client.GetTraffic()
+	err := stop(m.client)
 	m.recordEvent(history.Event{Type: history.TypeRestart})
-	if err = errors.Join(err, ctx.Err()); err != nil {
+	if err != nil {
 		return err
 	}
-	opened, err := client.Open(m.options)
-	if err == nil {
-		m.client, m.earlierByteCount = opened, byteCount
+	opened, err := open(m.options)
+	if err != nil {
+		return err
 	}
-	return err
+	m.client, m.earlierByteCount = opened, m.earlierByteCount+traffic.SentBytes+traffic.ReceivedBytes
+	m.startRun()
+	return nil
 }

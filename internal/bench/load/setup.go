@@ -84,10 +84,20 @@ func buildConversationKey(group, sender, recipient int) conversationKey {
 	return conversationKey{group, min(sender, recipient), max(sender, recipient)}
 }
 
+func (g *Generator) storeConversationID(key conversationKey, conversationID string) {
+	g.conversationIDs.Store(key, conversationID)
+	g.conversationKeys.Store(conversationID, key)
+}
+
+func (g *Generator) findConversationID(group, sender, recipient int) string {
+	conversationID, _ := g.conversationIDs.Load(buildConversationKey(group, sender, recipient))
+	return conversationID.(string)
+}
+
 func (g *Generator) introduceContact(_ context.Context, index int) error {
 	pair := g.Plan.Contacts[index]
 	conversationID, err := client.Introduce(g.members[pair[0]].client, g.members[pair[1]].client)
-	g.conversationIDs.Store(buildConversationKey(workload.NoGroup, pair[0], pair[1]), conversationID)
+	g.storeConversationID(buildConversationKey(workload.NoGroup, pair[0], pair[1]), conversationID)
 	g.introducedCount.Add(1)
 	return err
 }
@@ -98,7 +108,7 @@ func (g *Generator) introduceGroup(_ context.Context, index int) error {
 		clients = append(clients, g.members[member].client)
 	}
 	conversationID, err := client.IntroduceGroup(fmt.Sprintf("group %d", g.Plan.Slice.ComputeNumber(index)), clients[0], clients[1:])
-	g.conversationIDs.Store(conversationKey{group: index}, conversationID)
+	g.storeConversationID(conversationKey{group: index}, conversationID)
 	return err
 }
 
@@ -108,10 +118,9 @@ func (g *Generator) connectMember(ctx context.Context, index int) error {
 		return nil
 	}
 	member.client.SetBackground(true)
+	member.startRun()
 	if member.recordedTypes != nil {
-		member.startConnection(member.runWithRestarts)
-	} else {
-		member.startConnection(member.client.Run)
+		member.startConnection(member.restartRepeatedly)
 	}
 	return member.waitUntilOnline(ctx)
 }

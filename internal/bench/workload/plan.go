@@ -60,8 +60,9 @@ type Plan struct {
 	Contacts [][2]int
 	// Groups lists each group's members, its admin first.
 	Groups [][]int
-	// Sends is ascending by time.
-	Sends []Send
+	// Sends and Actions are ascending by time.
+	Sends   []Send
+	Actions []Action
 }
 
 // ListRecipients returns the members who must read send.
@@ -122,7 +123,7 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 		start = end
 	}
 	slices.SortFunc(p.Sends, func(a, b Send) int { return cmp.Compare(a.At, b.At) })
-	return p.Plan, nil
+	return p.Plan, p.addActions()
 }
 
 // addMembers ranks the members of all slices, so that the skew does not depend on the slice count.

@@ -42,6 +42,8 @@ type Workload struct {
 	Warmup              Duration `toml:"warmup"`
 	DrainTimeout        Duration `toml:"drain_timeout"`
 	AllowFailedMessages bool     `toml:"allow_failed_messages"`
+	// KeepHistories makes members delete no message, and list their conversations at the end.
+	KeepHistories bool `toml:"keep_histories"`
 
 	Cluster Cluster `toml:"cluster"`
 	Members Members `toml:"members"`
@@ -49,6 +51,7 @@ type Workload struct {
 	Phases  []Phase `toml:"phase"`
 	Sizes   []Size  `toml:"size"`
 	Reports Reports `toml:"reports"`
+	Actions Actions `toml:"actions"`
 	Flood   Flood   `toml:"flood"`
 	Faults  []Fault `toml:"fault"`
 
@@ -168,6 +171,7 @@ func Parse(text string, overrides ...string) (*Workload, error) {
 		Warmup:       Duration(5 * time.Second),
 		DrainTimeout: Duration(2 * time.Minute),
 		Members:      Members{OnlineShare: 1, Contacts: 2, MaxSendRate: 1},
+		Actions:      Actions{Duration: Duration(10 * time.Second)},
 		RandomFaults: RandomFaults{Nodes: "*", MaxDuration: Duration(5 * time.Second)},
 	}
 	for _, document := range append([]string{text}, overrides...) {
@@ -225,6 +229,13 @@ func (w *Workload) validate() error {
 	require(w.Groups.Count == 0 || w.Groups.Size >= 2, "groups.size is %d, expected at least 2", w.Groups.Size)
 	require(w.Groups.DeliveryShare == 0 || w.Groups.Count > 0, "groups.delivery_share requires groups.count")
 	requireRange("reports.share", w.Reports.Share, 0, 1)
+
+	requireRange("actions.rate", w.Actions.Rate, 0, 100)
+	requireDuration("actions.duration", w.Actions.Duration, 0)
+	require(w.Actions.Rate == 0 || len(w.Actions.Kinds) > 0 && w.KeepHistories, "actions.rate requires actions.kinds and keep_histories")
+	for _, kind := range w.Actions.Kinds {
+		require(slices.Contains(actionKinds, kind), "actions.kinds has %q, expected some of %v", kind, actionKinds)
+	}
 
 	require(len(w.Phases) > 0, "at least one [[phase]] is required")
 	var messageCount float64
