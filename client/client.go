@@ -139,6 +139,8 @@ func (c *Client) createProfile(name string) error {
 func (c *Client) completeProfile(membership session.Membership, shared *session.Shared) error {
 	c.progress.IndexRound = max(membership.JoinRound, 1) - 1
 	c.progress.BroadcastRound = c.progress.IndexRound
+	c.storePriority(priorityRecord{Credential: membership.PriorityCredential})
+	membership.PriorityCredential = nil
 	c.saveMembership(membership)
 	return c.createSession(shared)
 }
@@ -255,7 +257,11 @@ func (c *Client) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.running.Done()
+	var requesting sync.WaitGroup
+	requesting.Go(func() { c.obtainCredential(ctx) })
 	runErr := c.session.Run(ctx)
+	cancel()
+	requesting.Wait()
 	return c.runTransaction(func() error {
 		c.cancelRun, c.sessionStatus = nil, session.Status{State: session.StateOffline}
 		for len(c.scheduler.plans) > 0 {

@@ -57,7 +57,7 @@ func (c *Client) GetReportProof(reportID string) (ReportProof, error) {
 		proof := ReportProof{
 			Version: proofVersion, Genesis: bytes.Clone(c.network.Genesis), Directories: hushpb.Marshal(directories),
 			Report: bytes.Clone(filing.Report), Category: Category(filing.Category.String()), Secret: filing.Secret[:], Attempt: report.Submitted.Number,
-			DirectorySerial: recipient.Serial, Acknowledgements: slices.Clone(report.Submitted.Acknowledgements),
+			DirectorySerial: recipient.Serial, Attachments: bytes.Clone(report.Submitted.Attachments), Acknowledgements: slices.Clone(report.Submitted.Acknowledgements),
 		}
 		if report.hasVerdict() {
 			proof.Answer = hushpb.Marshal(report.Answer.Signed)
@@ -138,7 +138,7 @@ func (p ReportProof) verifySubmission(network *directory.Network, directories []
 		return ProofSummary{}, errors.New("the proof has an invalid category, directory_serial or secret")
 	}
 	recipient := directories[index]
-	writes, err := reportwire.Filing{Secret: reportwire.Secret(p.Secret), Attempt: p.Attempt, Category: category, Report: p.Report}.Seal(network, recipient)
+	writes, err := reportwire.Filing{Secret: reportwire.Secret(p.Secret), Attempt: p.Attempt, Category: category, Report: p.Report, Attachments: p.Attachments}.Seal(network, recipient)
 	if err != nil {
 		return ProofSummary{}, err
 	}

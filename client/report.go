@@ -42,12 +42,13 @@ func (c *Client) getEvidence(messageID string) (ReportPreview, []byte, error) {
 }
 
 // SubmitReport queues the report of a message. The client sends it, anonymously, until it holds a
-// verdict. If the message was already reported, SubmitReport returns that report.
+// verdict. If the message was already reported, SubmitReport returns that report, unless it was
+// rejected or category is higher. The earlier report then gets another ID.
 func (c *Client) SubmitReport(messageID string, category Category) (Report, error) {
 	return evaluateTransaction(c, func() (Report, error) {
 		id := parseIdentifier(messageID)
 		if existing := c.findReport(id); existing != nil {
-			return c.presentReport(existing), nil
+			return c.repeatReport(existing, category)
 		}
 		preview, evidence, err := c.getEvidence(messageID)
 		if err != nil {
@@ -55,6 +56,20 @@ func (c *Client) SubmitReport(messageID string, category Category) (Report, erro
 		}
 		return c.addReport(&reportRecord{ID: id, MessageID: id, Preview: preview}, evidence, category)
 	})
+}
+
+func (c *Client) repeatReport(existing *reportRecord, category Category) (Report, error) {
+	wireCategory, _ := reportwire.ParseCategory(string(category))
+	if wireCategory <= existing.Filing.Category && existing.Answer.Verdict != franking.VerdictRejected {
+		return c.presentReport(existing), nil
+	}
+	repeated, err := c.addReport(&reportRecord{ID: existing.ID, MessageID: existing.MessageID, Preview: existing.Preview}, existing.Filing.Report, category)
+	if err == nil {
+		c.deleteRecord(existing)
+		existing.ID = generateIdentifier()
+		c.saveReport(existing)
+	}
+	return repeated, err
 }
 
 // SubmitEncodedReport queues an exported report, or any other bytes, without checking them.

@@ -41,6 +41,13 @@ type reportRecord struct {
 	// Answer is the highest-ranking answer so far. It is never "unavailable".
 	Answer    reportwire.Answer
 	IsOverdue bool
+	// LostRound is when the client learned that a rollback may have lost the report's case. It is 0
+	// again once a later attempt has a verdict.
+	LostRound uint64 `cbor:",omitzero"`
+	// IsDirectoryRequested holds once moderation has answered "unavailable".
+	IsDirectoryRequested bool `cbor:",omitzero"`
+	// TokenScope is that of the report's newest priority token, if any.
+	TokenScope *reportwire.TokenScope `cbor:",omitempty"`
 
 	isProbing bool
 	// probedRound is the newest round in which a probe reached the end of the answers. While it is
@@ -57,10 +64,21 @@ func (r *reportRecord) getKey() []byte {
 
 func (r *reportRecord) hasVerdict() bool { return r.Answer.Signed != nil }
 
+// isFiled reports whether the report needs no further attempt.
+func (r *reportRecord) isFiled() bool { return r.hasVerdict() && r.LostRound == 0 }
+
+// markLost makes a report with a verdict be sent again. It keeps its verdict and due date.
+func (r *reportRecord) markLost(round uint64) {
+	if r.isFiled() && !r.Answer.IsFinal() {
+		r.LostRound, r.ResendRound = round, round
+	}
+}
+
 type reportAttempt struct {
 	Number          uint32
 	DirectorySerial uint64
 	DirectoryDigest [32]byte
+	Attachments     []byte `cbor:",omitempty"`
 	// Writes is nil once the attempt is complete. Acknowledgements parallels it.
 	Writes           []onion.Operation
 	Acknowledgements []Acknowledgement
@@ -85,19 +103,19 @@ func (r *reportRecord) isProbeDue(round uint64) bool {
 
 // appendReportFlows makes the wait for a verdict interactive, and the wait for a resolution bulk work.
 func (c *Client) appendReportFlows(flows []flow, round uint64) []flow {
-	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return !report.hasVerdict() }) {
+	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return !report.isFiled() }) {
 		flows = append(flows, flow{false, 0, &c.scheduler.verdictServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, false) }})
 	}
-	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return report.hasVerdict() && report.isProbeDue(round) }) {
+	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return report.isFiled() && report.isProbeDue(round) }) {
 		flows = append(flows, flow{true, 0, &c.scheduler.resolutionServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, true) }})
 	}
 	return flows
 }
 
-// startReportTask serves the oldest of the reports with, or without, a verdict.
-func (c *Client) startReportTask(plan *roundPlan, hasVerdict bool) *task {
+// startReportTask serves the oldest of the reports that are, or are not, filed.
+func (c *Client) startReportTask(plan *roundPlan, isFiled bool) *task {
 	for _, report := range c.openReports {
-		if report.hasVerdict() != hasVerdict {
+		if report.isFiled() != isFiled {
 			continue
 		}
 		if started := c.startProbe(report, plan.round); started != nil {
@@ -112,18 +130,20 @@ func (c *Client) startReportTask(plan *roundPlan, hasVerdict bool) *task {
 
 func (c *Client) startReportWrite(report *reportRecord, plan *roundPlan) *task {
 	// A resend waits for a probe, because the verdict may have arrived while the client was offline.
-	if report.hasVerdict() || report.Sending == nil && report.probedRound < report.ResendRound {
+	if report.isFiled() || report.Sending == nil && report.probedRound < report.ResendRound {
 		return nil
 	}
 	// A directory that only this member was given would mark the report, so no attempt outlives its directory.
 	if report.Sending == nil || report.Sending.DirectoryDigest != plan.keys.Digest {
-		writes, err := report.Filing.Seal(c.network, plan.keys)
+		filing := report.Filing
+		filing.Attachments = c.buildAttachments(report, plan)
+		writes, err := filing.Seal(c.network, plan.keys)
 		if err != nil {
 			return nil // The directory's moderation key is invalid. The report waits for the next directory.
 		}
 		report.Sending = &reportAttempt{
 			Number: report.Filing.Attempt, DirectorySerial: plan.keys.Serial, DirectoryDigest: plan.keys.Digest,
-			Writes: writes, Acknowledgements: make([]Acknowledgement, len(writes)),
+			Attachments: filing.Attachments, Writes: writes, Acknowledgements: make([]Acknowledgement, len(writes)),
 		}
 		report.Filing.Attempt++
 		c.saveRecord(report)
@@ -168,7 +188,7 @@ func (c *Client) completeAttempt(report *reportRecord) {
 }
 
 func (c *Client) startProbe(report *reportRecord, round uint64) *task {
-	if spread := c.network.CountRoundsCeil(lateProbeSpread); report.hasVerdict() && !c.isBackground && round > report.NextProbeRound+spread {
+	if spread := c.network.CountRoundsCeil(lateProbeSpread); report.isFiled() && !c.isBackground && round > report.NextProbeRound+spread {
 		report.NextProbeRound = round + rand.N(spread)
 	}
 	if !report.isProbeDue(round) {
@@ -197,10 +217,13 @@ func (c *Client) finishProbe(report *reportRecord, round uint64, result *onion.R
 	if len(result.Records) > 0 && report.NextAnswerIndex < result.RecordCount {
 		return
 	}
-	// A mailbox whose records have all expired starts again at index 0.
+	// A mailbox that was rolled back, or whose records have all expired, starts again at a lower index.
+	if result.RecordCount < report.NextAnswerIndex {
+		report.markLost(round)
+	}
 	report.NextAnswerIndex, report.probedRound = min(report.NextAnswerIndex, result.RecordCount), round
 	interval := min((round-min(round, report.SubmittedRound))/4, c.network.CountRounds(maxProbeInterval))
-	if report.hasVerdict() {
+	if report.isFiled() {
 		interval = max(interval, c.network.CountRounds(minResolutionProbeInterval))
 	}
 	report.NextProbeRound = round + 1 + interval/2 + rand.N(interval/2+2)
@@ -212,10 +235,16 @@ func (c *Client) finishProbe(report *reportRecord, round uint64, result *onion.R
 
 func (c *Client) applyAnswer(report *reportRecord, answer reportwire.Answer, round uint64) {
 	submittedRound, _ := findCompletionRound(c.network, report.Submitted.Acknowledgements)
+	if answer.ReportRound > round {
+		return // A round in the future would postpone the due date.
+	}
+	if report.LostRound != 0 && answer.ReportRound >= report.LostRound && answer.Verdict != franking.VerdictUnavailable {
+		report.LostRound, report.Sending = 0, nil
+	}
 	switch {
-	case answer.ReportRound > round:
-		// A round in the future would postpone the due date.
 	case answer.Verdict == franking.VerdictUnavailable:
+		report.IsDirectoryRequested = true
+		report.markLost(round)
 		report.ResendRound = min(report.ResendRound, round+c.network.CountRoundsCeil(time.Second<<min(report.Filing.Attempt, maxBackoffExponent)))
 	case isExpiredResend(c.network, report.Filing.Report, submittedRound, answer):
 		// Moderation still owes the verdict on the first attempt.

@@ -67,7 +67,7 @@ func TestReportStates(t *testing.T) {
 	expectEqual(t, "report", [3]string{reports[0].Verdict, reports[0].Resolution, reports[0].Preview.Text}, [3]string{"verified", "warned", "threat"})
 
 	proof := testutil.RequireValue(reporter.GetReportProof(reports[0].ID))
-	filing := reportwire.Filing{Secret: reportwire.Secret(proof.Secret), Attempt: proof.Attempt, Category: reportwire.CategoryThreat, Report: proof.Report}
+	filing := reportwire.Filing{Secret: reportwire.Secret(proof.Secret), Attempt: proof.Attempt, Category: reportwire.CategoryThreat, Report: proof.Report, Attachments: proof.Attachments}
 	for i, write := range testutil.RequireValue(filing.Seal(s.network, s.keys)) {
 		testutil.PanicOnError(reportwire.VerifyAcknowledgement(s.network, write, proof.Acknowledgements[i].Round, proof.Acknowledgements[i].Signature))
 	}

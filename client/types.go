@@ -282,10 +282,11 @@ type ReportProof struct {
 	Directories []byte   `json:"directories"`
 	Report      []byte   `json:"report"`
 	Category    Category `json:"category"`
-	// Secret, Attempt and DirectorySerial determine the fragments that Acknowledgements cover.
+	// Secret, Attempt, DirectorySerial and Attachments determine the fragments that Acknowledgements cover.
 	Secret           []byte            `json:"secret"`
 	Attempt          uint32            `json:"attempt"`
 	DirectorySerial  uint64            `json:"directory_serial"`
+	Attachments      []byte            `json:"attachments,omitempty"`
 	Acknowledgements []Acknowledgement `json:"acknowledgements"`
 	// Answer is moderation's newest signed answer, if any.
 	Answer []byte `json:"answer,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"hushmarket.example/hush/internal/crypto/ratelimit"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/invite"
@@ -24,6 +25,8 @@ type Membership struct {
 	PublicState []byte
 	// JoinRound precedes every write to this member: the first Config.NextIndexRound.
 	JoinRound uint64
+	// PriorityCredential is for the ratelimit.Holder of the member key's seed. Only Join sets it.
+	PriorityCredential []byte `cbor:"-"`
 }
 
 // loadDocuments adds the membership's documents to the shared store, and returns that and the certificate.
@@ -49,6 +52,24 @@ func Join(ctx context.Context, shared *Shared, inviteCode string, memberKey ed25
 	if err != nil {
 		return Membership{}, err
 	}
+	return joinWithCode(ctx, shared, code, memberKey)
+}
+
+// RequestCredential returns a PriorityCredential for a member who joined without one. It repeats
+// the join, for which a member needs no invite, on a connection of its own.
+func (s *Session) RequestCredential(ctx context.Context) ([]byte, error) {
+	network := s.Store().Network
+	code := invite.Code{NetworkID: network.ID, EntryKey: network.IdentityKey(directory.Entry)}
+	for _, node := range s.Store().Topology(directory.Entry).Nodes {
+		if node.PublicAddress != "" {
+			code.Addresses = append(code.Addresses, node.PublicAddress)
+		}
+	}
+	membership, err := joinWithCode(ctx, s.config.Shared, code, s.config.MemberKey)
+	return membership.PriorityCredential, err
+}
+
+func joinWithCode(ctx context.Context, shared *Shared, code invite.Code, memberKey ed25519.PrivateKey) (Membership, error) {
 	dialer := &dialer{shared: shared, entryKey: code.EntryKey, traffic: new(trafficCounter)}
 	var retries backoff
 	var lastErr error
@@ -86,7 +107,11 @@ func attemptJoin(ctx context.Context, dialer *dialer, code invite.Code, memberKe
 			return Membership{}, err
 		}
 		if len(frame.Certificates) > 0 {
-			return exchange.buildMembership(frame.Certificates[0])
+			membership, err := exchange.buildMembership(frame.Certificates[0])
+			if len(frame.PriorityCredentials) > 0 && len(frame.PriorityCredentials[0]) == ratelimit.CredentialSize {
+				membership.PriorityCredential = frame.PriorityCredentials[0]
+			}
+			return membership, err
 		}
 	}
 }
@@ -135,7 +160,7 @@ func (j *joinExchange) handleFrame(frame *hushpb.ServerFrame) (err error) {
 	if keys == nil {
 		return errors.New("the network has not yet published its keys")
 	}
-	sealed, err := invite.SealRequest(j.store.Network, keys, j.code.Secret, j.memberKey)
+	sealed, err := invite.SealPriorityRequest(j.store.Network, keys, j.code.Secret, j.memberKey, ratelimit.NewHolder(j.memberKey.Seed()).EncodeKey())
 	if err != nil {
 		return err
 	}

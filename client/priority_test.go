@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/crypto/ratelimit"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/node/server"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestPriorityBudget(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	issuer := ratelimit.NewIssuer([]byte("issuer"))
+	s.keys.PriorityKey = issuer.EncodeKey()
+	testutil.PanicOnError(bob.runTransaction(func() error {
+		bob.storePriority(priorityRecord{Credential: issuer.IssueCredential(ratelimit.NewHolder(bob.profile.MemberSeed[:]).EncodeKey())})
+		return nil
+	}))
+	describeNextToken := func(verdict franking.Verdict) string {
+		index := len(s.intake)
+		s.runUntil(func() bool { return len(s.intake) > index })
+		s.answerReport(index, directory.Moderation, verdict, reportwire.ResolutionNone)
+		if token := s.intake[index].Attachments.GetToken(); token != nil {
+			return fmt.Sprint("rank ", token.Rank)
+		}
+		return "none"
+	}
+	reportMessage := func(category Category, verdict franking.Verdict) string {
+		message := alice.sendText(id, "text")
+		s.runRounds(10)
+		s.restartMember(bob)
+		testutil.RequireValue(bob.SubmitReport(message.ID, category))
+		return describeNextToken(verdict)
+	}
+	expectEqual(t, "token of spam", reportMessage(CategorySpam, franking.VerdictVerified), "none")
+	expectEqual(t, "token of the first threat", reportMessage(CategoryThreat, franking.VerdictUnavailable), "rank 0")
+	expectEqual(t, "token of its resend", describeNextToken(franking.VerdictVerified), "rank 0")
+	for _, expected := range []string{"rank 1", "rank 2", "none"} {
+		expectEqual(t, "token of a further threat", reportMessage(CategoryThreat, franking.VerdictVerified), expected)
+	}
+	expectEqual(t, "token of harassment", reportMessage(CategoryHarassment, franking.VerdictVerified), "rank 0")
+	s.skipTime(24 * time.Hour)
+	expectEqual(t, "token of the next day", reportMessage(CategoryThreat, franking.VerdictVerified), "rank 0")
+	s.keys.PriorityKey = ratelimit.NewIssuer([]byte("other")).EncodeKey()
+	expectEqual(t, "token under another issuer key", reportMessage(CategoryThreat, franking.VerdictVerified), "none")
+}
+
+func TestProfileWithoutACredentialObtainsOne(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles})
+	cluster.WaitReady()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	admin := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
+	defer admin.Close()
+	c := testutil.RequireValue(Join(ctx, Options{}, testutil.RequireValue(admin.CreateInvite(ctx, &hushpb.CreateInviteRequest{})).Code, "name"))
+	defer c.Close()
+	testutil.PanicOnError(c.runTransaction(func() error { c.store.Delete(new(priorityRecord).getKey()); return nil }))
+
+	// Each reading of this clock is later by the whole spread.
+	now := time.Now()
+	c.getLocalTime = func() time.Time { now = now.Add(credentialRequestSpread); return now }
+	c.obtainCredential(ctx)
+	record := testutil.RequireValue(evaluateTransaction(c, func() (priorityRecord, error) { return c.loadPriority(), nil }))
+	_, err := ratelimit.NewHolder(c.profile.MemberSeed[:]).CreateToken(c.session.Store().FindNewestDirectory(0).PriorityKey, record.Credential, nil, nil)
+	testutil.RequireNoError(t, err)
+}
