@@ -8,8 +8,8 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
 	"hushmarket.example/hush/internal/role/mailbox/mailboxtest"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
 	"hushmarket.example/hush/internal/testutil"

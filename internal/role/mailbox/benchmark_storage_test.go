@@ -26,10 +26,11 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/consensus"
+	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
+	"hushmarket.example/hush/internal/role/mailbox/statehead"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -225,7 +226,7 @@ func resetHead(b *testing.B, path string) {
 	state, err := pebblestate.Open(path, pebblestate.Config{
 		ConfigureOptions: shardstate.Config{LifetimeRounds: 1 << 20}.ConfigureOptions,
 		Apply: func(batch *pebble.Batch, _ uint64, _ []byte) ([]byte, error) {
-			return nil, kv.Write(batch, func(writer kv.Writer) { writer.StoreHead(new(shardstate.Head)) })
+			return nil, kv.Write(batch, func(writer kv.Writer) { statehead.Store(writer, new(shardstate.Head)) })
 		},
 	})
 	testutil.RequireNoError(b, err)

@@ -10,8 +10,8 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
 )
 
 // indexCache holds the signed indexes of the newest requested round, which all live streams share.

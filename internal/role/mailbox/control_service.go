@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
 	"hushmarket.example/hush/onion"
 )
 

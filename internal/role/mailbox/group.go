@@ -15,9 +15,10 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/role/mailbox/statehead"
 )
 
 var (
@@ -35,8 +36,8 @@ type group[H any] struct {
 	changed notify.Signal
 }
 
-func startGroup[H any, P kv.Head[H]](env *role.Environment, name role.Group, config pebblestate.Config) (_ *group[H], err error) {
-	g := &group[H]{loadHead: kv.LoadHead[H, P]}
+func startGroup[H any, P statehead.Pointer[H]](env *role.Environment, name role.Group, config pebblestate.Config) (_ *group[H], err error) {
+	g := &group[H]{loadHead: statehead.Load[H, P]}
 	publishHead := func(source pebble.Reader) error {
 		var head *H
 		err := kv.Read(source, func(reader *kv.Reader) { head = g.loadHead(reader) })

@@ -15,9 +15,9 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
 )
 

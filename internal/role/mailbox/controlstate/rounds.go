@@ -9,7 +9,7 @@ import (
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/partitionmap"
 )
 

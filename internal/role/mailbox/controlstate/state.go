@@ -11,7 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
+	"hushmarket.example/hush/internal/role/mailbox/statehead"
 )
 
 // Key tables. See kv.BuildKey.
@@ -54,11 +55,11 @@ func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []b
 		return nil, err
 	}
 	err = kv.Write(batch, func(writer kv.Writer) {
-		t := transaction{c, writer, kv.LoadHead[Head](writer.Reader)}
+		t := transaction{c, writer, statehead.Load[Head](writer.Reader)}
 		if !t.executeCommand(command) {
 			result = resultRefused
 		}
-		t.StoreHead(t.head)
+		statehead.Store(writer, t.head)
 	})
 	return result, err
 }

@@ -10,7 +10,8 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
+	"hushmarket.example/hush/internal/role/mailbox/statehead"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -31,11 +32,11 @@ type silentLogger struct{ pebble.Logger }
 func (silentLogger) Infof(string, ...any) {}
 
 // NewMachine returns an empty state machine that is closed when the test ends.
-func NewMachine[H any, P kv.Head[H]](t T, apply func(*pebble.Batch, uint64, []byte) ([]byte, error)) *Machine[H] {
+func NewMachine[H any, P statehead.Pointer[H]](t T, apply func(*pebble.Batch, uint64, []byte) ([]byte, error)) *Machine[H] {
 	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, MemTableSize: 256 << 10, Logger: silentLogger{pebble.DefaultLogger}})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, database.Close()) })
-	return &Machine[H]{t: t, database: database, apply: apply, loadHead: kv.LoadHead[H, P], Head: new(H)}
+	return &Machine[H]{t: t, database: database, apply: apply, loadHead: statehead.Load[H, P], Head: new(H)}
 }
 
 // Apply implements replica.StateMachine.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
 )
 
 // ResultRoundCount is how many of the latest committed rounds have results.

@@ -3,7 +3,7 @@ package shardstate
 import (
 	"bytes"
 
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
 )
 
 // eraseIntervalRounds spaces the erase passes, to keep Pebble's range tombstones few.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
 )
 
 // assembleReport returns the encoded report of a mailbox whose last record claims to end one. It returns nil unless

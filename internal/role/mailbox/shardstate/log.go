@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/internal/replica"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/onion"
 )
 

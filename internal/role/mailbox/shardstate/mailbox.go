@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/onion"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
 )
 
 // ConfigureOptions implements pebblestate.Config.ConfigureOptions. journal/mailbox-storage.md has the measurements.

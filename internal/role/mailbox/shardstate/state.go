@@ -14,7 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/role/mailbox/kv"
+	"hushmarket.example/hush/internal/replica/kv"
+	"hushmarket.example/hush/internal/role/mailbox/statehead"
 	"hushmarket.example/hush/onion"
 )
 
@@ -62,7 +63,7 @@ func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]byte, er
 		return nil, err
 	}
 	return nil, kv.Write(batch, func(writer kv.Writer) {
-		t := transaction{c, writer, kv.LoadHead[Head](writer.Reader)}
+		t := transaction{c, writer, statehead.Load[Head](writer.Reader)}
 		switch command := command.Command.(type) {
 		case *hushpb.MailboxShardCommand_Stage_:
 			t.stageChunk(command.Stage)
@@ -77,6 +78,6 @@ func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]byte, er
 		default:
 			t.SetError(errors.New("mailbox shard command has an unknown type: upgrade this node"))
 		}
-		t.StoreHead(t.head)
+		statehead.Store(writer, t.head)
 	})
 }

@@ -35,5 +35,5 @@ func (v *View) findAdmittingInvite(fingerprint string) *hushpb.Invite {
 }
 
 func (t *transaction) deleteAdmissions(expiredBeforeUnixMs uint64) {
-	t.recordError(t.batch.DeleteRange(admissionTable.buildKey(), buildAdmissionPrefix(expiredBeforeUnixMs/dayMs), nil))
+	t.deleteRange(admissionTable.buildKey(), buildAdmissionPrefix(expiredBeforeUnixMs/dayMs))
 }

@@ -20,7 +20,7 @@ func NewIntakeInterval(startUnixMs uint64) *hushpb.IntakeInterval {
 // reports that could not be opened or decided before may be decidable now.
 func (t *transaction) restartIntake() {
 	t.Totals.KeyGeneration++
-	t.recordError(t.batch.DeleteRange(chartTable.buildKey(), computePrefixEnd(chartTable.buildKey()), nil))
+	t.deleteRange(chartTable.buildKey(), computePrefixEnd(chartTable.buildKey()))
 }
 
 // GetCursor returns where a shard's intake resumes.

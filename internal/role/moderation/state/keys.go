@@ -17,9 +17,6 @@ import (
 // retain, and the number of key sets under which a forged report is checked.
 const maxDirectoriesPerEpoch = 32
 
-// GetKeyringKey returns the key whose overwritten values are the earlier ratchet states. It is never deleted.
-func GetKeyringKey() []byte { return keyringTable.buildKey() }
-
 // ListRatchets returns the ratchets, none of which is before Totals.FloorEpoch.
 func (v *View) ListRatchets() []*hushpb.Ratchet {
 	return get[hushpb.Keyring](v, keyringTable.buildKey()).GetRatchets()
@@ -108,8 +105,8 @@ func (t *transaction) expireEpochs(command *hushpb.ModerationCommand_Expire) {
 			ratchets[index] = keyring.Advance(ratchet, command.Epoch)
 		}
 		t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
-		t.recordError(t.batch.DeleteRange(epochTable.buildKey(), buildEpochKey(command.Epoch), nil))
-		t.recordError(t.batch.DeleteRange(chartTable.buildKey(), buildChartKey(command.StartUnixMs), nil))
+		t.deleteRange(epochTable.buildKey(), buildEpochKey(command.Epoch))
+		t.deleteRange(chartTable.buildKey(), buildChartKey(command.StartUnixMs))
 		t.deleteSpentTokens(command.StartUnixMs)
 		t.deleteAdmissions(command.StartUnixMs)
 	}

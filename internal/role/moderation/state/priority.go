@@ -39,7 +39,7 @@ func (t *transaction) spendToken(report *hushpb.FiledReport) {
 
 // deleteSpentTokens forgets the tokens that expired before unixMs.
 func (t *transaction) deleteSpentTokens(unixMs uint64) {
-	t.recordError(t.batch.DeleteRange(tokenTable.buildKey(), tokenTable.buildKey(encodeUint64(unixMs)), nil))
+	t.deleteRange(tokenTable.buildKey(), tokenTable.buildKey(encodeUint64(unixMs)))
 }
 
 func buildHolderKey(memberKey []byte) []byte {

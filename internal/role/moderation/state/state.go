@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica/kv"
 )
 
 // Version is the version of the commands, and of the tables that they write. A command of an
@@ -28,11 +29,11 @@ type Machine struct {
 }
 
 // transaction is the execution of one command. A method that returns an error refuses the command,
-// and must do so before its first write. Storage failures are recorded in View.err instead.
+// and must do so before its first write. Storage failures are recorded in writer instead.
 type transaction struct {
 	*View
 	Machine
-	batch   *pebble.Batch
+	writer  kv.Writer
 	command *hushpb.ModerationCommand
 	// output is what an accepted command returns to its proposer.
 	output []byte
@@ -47,8 +48,8 @@ func (m Machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) (result []
 	if command.Version == 0 || command.Version > Version || command.Command == nil {
 		return nil, fmt.Errorf("moderation command of version %d is unknown to this program, which has version %d", command.Version, Version)
 	}
-	err = Read(batch, func(view *View) {
-		t := &transaction{View: view, Machine: m, batch: batch, command: command}
+	err = kv.Write(batch, func(writer kv.Writer) {
+		t := &transaction{View: newView(writer.Reader), Machine: m, writer: writer, command: command}
 		t.migrateTables()
 		requestKey := requestTable.buildKey(command.RequestId)
 		if result = t.getBytes(requestKey); result != nil {
@@ -116,10 +117,16 @@ func (t *transaction) putMessage(key []byte, value proto.Message) {
 
 func (t *transaction) putBytes(key, value []byte) {
 	delete(t.prefetched, string(key))
-	t.recordError(t.batch.Set(key, value, nil))
+	t.writer.Set(key, value)
 }
 
 func (t *transaction) deleteKey(key []byte) {
 	delete(t.prefetched, string(key))
-	t.recordError(t.batch.Delete(key, nil))
+	t.writer.Delete(key)
+}
+
+// deleteRange removes the keys from start to before end.
+func (t *transaction) deleteRange(start, end []byte) {
+	t.prefetched = nil
+	t.writer.DeleteRange(start, end)
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"iter"
 	"slices"
 
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica/kv"
 )
 
 // table is the first byte of a key. Integers in keys are big-endian.
@@ -71,28 +71,22 @@ func computePrefixEnd(prefix []byte) []byte {
 type View struct {
 	Totals *hushpb.ModerationTotals
 
-	reader pebble.Reader
-	// prefetched holds current values, and nil for an absent key. putBytes and deleteKey remove
-	// their key, and no command that prefetches deletes a range.
+	reader *kv.Reader
+	// prefetched holds current values, and nil for an absent key. Each write removes the keys that it affects.
 	prefetched map[string][]byte
-	// err is the first storage failure. The read that failed behaves as if it found nothing.
-	err error
 }
 
-// Read calls read with a view of reader. If it returns an error, whatever read obtained is invalid.
-func Read(reader pebble.Reader, read func(*View)) error {
+// Read calls read with a view of source. If it returns an error, whatever read obtained is invalid.
+func Read(source pebble.Reader, read func(*View)) error {
+	return kv.Read(source, func(reader *kv.Reader) { read(newView(reader)) })
+}
+
+func newView(reader *kv.Reader) *View {
 	view := &View{reader: reader}
 	if view.Totals = get[hushpb.ModerationTotals](view, totalsTable.buildKey()); view.Totals == nil {
 		view.Totals = &hushpb.ModerationTotals{CaseCounts: make([]uint64, len(hushpb.CaseState_name))}
 	}
-	read(view)
-	return view.err
-}
-
-func (v *View) recordError(err error) {
-	if v.err == nil {
-		v.err = err
-	}
+	return view
 }
 
 // getBytes returns a copy of the value of key, or nil.
@@ -100,16 +94,7 @@ func (v *View) getBytes(key []byte) []byte {
 	if value, found := v.prefetched[string(key)]; found {
 		return bytes.Clone(value)
 	}
-	value, closer, err := v.reader.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			v.recordError(err)
-		}
-		return nil
-	}
-	// If Get cannot load the value, it returns an empty one, and only Close reports the error.
-	defer func() { v.recordError(closer.Close()) }()
-	return append([]byte{}, value...)
+	return bytes.Clone(v.reader.Get(key))
 }
 
 type messagePointer[M any] interface {
@@ -127,22 +112,18 @@ func get[M any, P messagePointer[M]](v *View, key []byte) *M {
 
 func decode[M any, P messagePointer[M]](v *View, value []byte) *M {
 	message := new(M)
-	v.recordError(proto.Unmarshal(value, P(message)))
+	v.reader.SetError(proto.Unmarshal(value, P(message)))
 	return message
 }
 
 // scanRange yields the rows from start to before end. Each key and value is valid for one iteration.
 func (v *View) scanRange(start, end []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		iterator, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-		if err != nil {
-			v.recordError(err)
-			return
+		for key, loadValue := range v.reader.Scan(start, end) {
+			if !yield(key, loadValue()) {
+				return
+			}
 		}
-		for isValid := iterator.First(); isValid && yield(iterator.Key(), iterator.Value()); {
-			isValid = iterator.Next()
-		}
-		v.recordError(iterator.Close())
 	}
 }
 

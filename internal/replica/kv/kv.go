@@ -1,4 +1,4 @@
-// Package kv gives the mailbox state machines a compact interface to Pebble.
+// Package kv gives state machines a compact interface to Pebble. The first byte of a key is its table.
 //
 // Errors are sticky, as in bufio.Writer: after the first one, reads find nothing and writes do
 // nothing, and Read or Write returns it. The caller must then discard whatever it computed.
@@ -97,7 +97,8 @@ func (r *Reader) getLookupIterator(table byte) *pebble.Iterator {
 	return iterator
 }
 
-// Get returns the value of key, or nil. The value is valid until the next Get or write. Ascending keys are fastest.
+// Get returns the value of key, or nil if it is absent. The value is valid until the next Get or write.
+// Ascending keys are fastest.
 func (r *Reader) Get(key []byte) []byte {
 	iterator := r.getLookupIterator(key[0])
 	if r.err != nil {
@@ -109,7 +110,9 @@ func (r *Reader) Get(key []byte) []byte {
 		return nil
 	}
 	value, err := iterator.ValueAndErr()
-	r.SetError(err)
+	if r.SetError(err); value == nil && err == nil {
+		return []byte{}
+	}
 	return value
 }
 
@@ -174,7 +177,7 @@ func (w Writer) invalidateLookups() {
 	}
 }
 
-// Set stores value, which must not be empty. Neither argument may be a result of Get.
+// Set stores value. Neither argument may be a result of Get.
 func (w Writer) Set(key, value []byte) {
 	if w.invalidateLookups(); w.err == nil {
 		w.err = w.batch.Set(key, value, nil)

@@ -1,4 +1,6 @@
-package kv
+// Package statehead stores the head of a mailbox state machine: the small part of its state that every command loads
+// and stores whole.
+package statehead
 
 import (
 	"fmt"
@@ -6,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/replica/kv"
 )
 
 // formatVersion is the version of the mailbox tier's keys and values. It is the first byte of the stored head.
@@ -13,14 +16,14 @@ const formatVersion = 1
 
 var headKey = []byte("H")
 
-// Head is a pointer to the small part of a state machine's state, which every command loads and stores whole.
-type Head[H any] interface {
+// Pointer is a pointer to a head of type H.
+type Pointer[H any] interface {
 	*H
 	proto.Message
 }
 
-// LoadHead returns the stored head, which is empty in a new database.
-func LoadHead[H any, P Head[H]](r *Reader) *H {
+// Load returns the stored head, which is empty in a new database.
+func Load[H any, P Pointer[H]](r *kv.Reader) *H {
 	head := new(H)
 	if value := r.Get(headKey); len(value) > 0 {
 		if value[0] != formatVersion {
@@ -31,7 +34,7 @@ func LoadHead[H any, P Head[H]](r *Reader) *H {
 	return head
 }
 
-// StoreHead replaces the stored head.
-func (w Writer) StoreHead(head proto.Message) {
+// Store replaces the stored head.
+func Store(w kv.Writer, head proto.Message) {
 	w.Set(headKey, append([]byte{formatVersion}, hushpb.Marshal(head)...))
 }
