@@ -81,6 +81,8 @@ type planner struct {
 	// senderShare is this slice's share of all direct messages.
 	senderShare   float64
 	senderWeights []float64
+	// postShares holds each group's posts per delivery of the whole workload.
+	postShares    []float64
 	contactLimits []int
 	// recipients holds each sender's online and offline contacts.
 	recipients [][2][]int
@@ -94,9 +96,8 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 	}
 	p := &planner{Plan: &Plan{Workload: w, Slice: slice}, random: w.NewRandom("plan", slice.Index), isContact: map[[2]int]bool{}}
 	p.addMembers()
-	foregroundCount, groupCount := len(p.senderWeights), slice.CountShare(w.Groups.Count)
-	if foregroundCount < 2 || (groupCount > 0 && foregroundCount < w.Groups.Size) {
-		return nil, fmt.Errorf("slice %d has %d foreground members, expected at least 2 and at least groups.size", slice.Index, foregroundCount)
+	if len(p.senderWeights) < 2 {
+		return nil, fmt.Errorf("slice %d has %d foreground members, expected at least 2", slice.Index, len(p.senderWeights))
 	}
 	if w.Members.OfflineRecipientShare > 0 && len(p.offlineMembers.values) == 0 {
 		return nil, fmt.Errorf("members.offline_recipient_share is set, but slice %d has no offline member: lower members.online_share", slice.Index)
@@ -104,19 +105,19 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 	for _, size := range w.Sizes {
 		p.sizes.AddValue(size.Bytes, size.Weight)
 	}
-	for range groupCount {
-		p.Groups = append(p.Groups, slices.Clone(p.random.Perm(foregroundCount)[:w.Groups.Size]))
+	if err := cmp.Or(p.addGroups("groups", w.Groups), p.addGroups("meetings", w.Meetings)); err != nil {
+		return nil, err
 	}
 	start, end := -time.Duration(w.Warmup), time.Duration(0)
 	for _, phase := range w.Phases {
 		end += time.Duration(phase.Duration)
-		directRate, postRate := phase.Rate*(1-w.Groups.DeliveryShare)*p.senderShare, phase.Rate*w.Groups.DeliveryShare/float64(w.Groups.Count*(w.Groups.Size-1))
-		p.assignSenders(directRate, postRate)
+		directRate := phase.Rate * (1 - w.Groups.DeliveryShare - w.Meetings.DeliveryShare) * p.senderShare
+		p.assignSenders(directRate, phase.Rate)
 		for at := range DrawArrivals(p.random, directRate, start, end) {
 			p.addDirectMessage(at)
 		}
-		for group := range p.Groups {
-			for at := range DrawArrivals(p.random, postRate, start, end) {
+		for group, postShare := range p.postShares {
+			for at := range DrawArrivals(p.random, phase.Rate*postShare, start, end) {
 				p.addPost(at, group)
 			}
 		}
@@ -149,6 +150,18 @@ func (p *planner) addMembers() {
 		}
 	}
 	p.contactLimits, p.recipients = make([]int, len(p.senderWeights)), make([][2][]int, len(p.senderWeights))
+}
+
+func (p *planner) addGroups(key string, groups Groups) error {
+	foregroundCount := len(p.senderWeights)
+	for range p.Slice.CountShare(groups.Count) {
+		if foregroundCount < groups.Size {
+			return fmt.Errorf("slice %d has %d foreground members, expected at least %s.size", p.Slice.Index, foregroundCount, key)
+		}
+		p.Groups = append(p.Groups, slices.Clone(p.random.Perm(foregroundCount)[:groups.Size]))
+		p.postShares = append(p.postShares, groups.DeliveryShare/float64(groups.Count*(groups.Size-1)))
+	}
+	return nil
 }
 
 func (p *planner) addDirectMessage(at time.Duration) {

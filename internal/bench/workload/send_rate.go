@@ -25,14 +25,14 @@ func divideRate(totalRate float64, weights, limits []float64) []float64 {
 	return rates
 }
 
-// assignSenders prepares a phase with directRate direct messages per second in this slice, and postRate
-// posts per second in each group. A member's posts count toward Members.MaxSendRate.
-func (p *planner) assignSenders(directRate, postRate float64) {
+// assignSenders prepares a phase with directRate direct messages per second in this slice, and deliveryRate
+// deliveries per second in the whole workload. A member's posts count toward Members.MaxSendRate.
+func (p *planner) assignSenders(directRate, deliveryRate float64) {
 	members := p.Workload.Members
 	limits := slices.Repeat([]float64{members.MaxSendRate}, len(p.senderWeights))
-	for _, group := range p.Groups {
+	for index, group := range p.Groups {
 		for _, member := range group {
-			limits[member] = max(limits[member]-postRate/float64(len(group)), 0)
+			limits[member] = max(limits[member]-deliveryRate*p.postShares[index]/float64(len(group)), 0)
 		}
 	}
 	p.senders = Distribution[int]{}

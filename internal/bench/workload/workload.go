@@ -48,12 +48,14 @@ type Workload struct {
 	Cluster Cluster `toml:"cluster"`
 	Members Members `toml:"members"`
 	Groups  Groups  `toml:"groups"`
-	Phases  []Phase `toml:"phase"`
-	Sizes   []Size  `toml:"size"`
-	Reports Reports `toml:"reports"`
-	Actions Actions `toml:"actions"`
-	Flood   Flood   `toml:"flood"`
-	Faults  []Fault `toml:"fault"`
+	// Meetings are further groups with their own share, such as a few that are far busier than the rest.
+	Meetings Groups  `toml:"meetings"`
+	Phases   []Phase `toml:"phase"`
+	Sizes    []Size  `toml:"size"`
+	Reports  Reports `toml:"reports"`
+	Actions  Actions `toml:"actions"`
+	Flood    Flood   `toml:"flood"`
+	Faults   []Fault `toml:"fault"`
 
 	RandomFaults RandomFaults `toml:"random_faults"`
 }
@@ -224,10 +226,13 @@ func (w *Workload) validate() error {
 	requireRange("members.recipient_skew", w.Members.RecipientSkew, 0, 2)
 	requireRange("members.offline_recipient_share", w.Members.OfflineRecipientShare, 0, 1)
 	requireRange("members.max_send_rate", w.Members.MaxSendRate, 0.001, maxCount)
-	requireRange("groups.count", float64(w.Groups.Count), 0, maxCount)
-	requireRange("groups.delivery_share", w.Groups.DeliveryShare, 0, 1)
-	require(w.Groups.Count == 0 || w.Groups.Size >= 2, "groups.size is %d, expected at least 2", w.Groups.Size)
-	require(w.Groups.DeliveryShare == 0 || w.Groups.Count > 0, "groups.delivery_share requires groups.count")
+	for key, groups := range map[string]Groups{"groups": w.Groups, "meetings": w.Meetings} {
+		requireRange(key+".count", float64(groups.Count), 0, maxCount)
+		requireRange(key+".delivery_share", groups.DeliveryShare, 0, 1)
+		require(groups.Count == 0 || groups.Size >= 2, "%s.size is %d, expected at least 2", key, groups.Size)
+		require(groups.DeliveryShare == 0 || groups.Count > 0, "%[1]s.delivery_share requires %[1]s.count", key)
+	}
+	requireRange("the sum of groups.delivery_share and meetings.delivery_share", w.Groups.DeliveryShare+w.Meetings.DeliveryShare, 0, 1)
 	requireRange("reports.share", w.Reports.Share, 0, 1)
 
 	requireRange("actions.rate", w.Actions.Rate, 0, 100)

@@ -91,6 +91,19 @@ func TestNoMemberExceedsTheSendRate(t *testing.T) {
 	}
 }
 
+func TestMeetingsHaveTheirOwnShare(t *testing.T) {
+	plan, deliveryCounts := buildTestPlan(t, Slice{0, 1}, "meetings = { count = 2, size = 26, delivery_share = 0.3 }"), map[int]float64{}
+	for _, send := range plan.Sends {
+		recipientCount := len(plan.ListRecipients(send))
+		deliveryCounts[recipientCount] += float64(recipientCount)
+	}
+	for recipientCount, expected := range map[int]float64{1: 50_000, 10: 20_000, 25: 30_000} {
+		if math.Abs(deliveryCounts[recipientCount]/expected-1) > 0.08 {
+			t.Errorf("%v deliveries come from messages with %d recipients, expected about %v", deliveryCounts[recipientCount], recipientCount, expected)
+		}
+	}
+}
+
 func TestPlanDependsOnlyOnTheSeed(t *testing.T) {
 	plan := buildTestPlan(t, Slice{1, 2})
 	if !reflect.DeepEqual(plan, buildTestPlan(t, Slice{1, 2})) {
