@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -20,6 +21,9 @@ var ErrWouldBlock net.Error = wouldBlockError{}
 
 // ErrBacklogFull is returned by the Socket.Write that exceeds the backlog limit.
 var ErrBacklogFull = errors.New("the peer reads too slowly: the write backlog is full")
+
+// ErrReadLimit is returned by the Socket.Read that would exceed the argument of SetReadLimit.
+var ErrReadLimit = errors.New("the peer has exceeded its read limit")
 
 type wouldBlockError struct{}
 
@@ -62,6 +66,9 @@ type Socket struct {
 	// stopReader takes the error that ends Poller.Serve.
 	stopReader context.CancelCauseFunc
 
+	// remainingReadSize is the state of SetReadLimit. Only the reading goroutine uses it.
+	remainingReadSize int
+
 	net.Conn
 	maxBacklogSize int
 	writeTimeout   time.Duration
@@ -75,11 +82,26 @@ type Socket struct {
 func NewSocket(conn net.Conn, maxBacklogSize int, writeTimeout time.Duration) *Socket {
 	s := &Socket{
 		Conn: conn, writer: conn, descriptor: findDescriptor(conn),
-		maxBacklogSize: maxBacklogSize, writeTimeout: writeTimeout,
+		remainingReadSize: math.MaxInt, maxBacklogSize: maxBacklogSize, writeTimeout: writeTimeout,
 	}
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
 	s.drained.L = &s.mutex
 	return s
+}
+
+// SetReadLimit lets later calls of Read return size bytes in total. It must not run concurrently with Read. Restore
+// math.MaxInt before Poller.Serve.
+func (s *Socket) SetReadLimit(size int) { s.remainingReadSize = size }
+
+func (s *Socket) readBlocking(buffer []byte) (int, error) {
+	if s.remainingReadSize == 0 {
+		return 0, ErrReadLimit
+	}
+	size, err := s.Conn.Read(buffer[:min(len(buffer), s.remainingReadSize)])
+	if s.remainingReadSize != math.MaxInt {
+		s.remainingReadSize -= size
+	}
+	return size, err
 }
 
 // Read implements net.Conn. Once Poller.Serve has started, only its readAvailable may call it.
@@ -87,7 +109,7 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	s.mutex.Lock()
 	if !s.isPolled {
 		s.mutex.Unlock()
-		return s.Conn.Read(buffer)
+		return s.readBlocking(buffer)
 	}
 	defer s.mutex.Unlock()
 	if s.isEmpty || s.readBudget <= 0 {

@@ -3,6 +3,7 @@ package entry
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"time"
 
@@ -14,6 +15,12 @@ import (
 	"hushmarket.example/hush/internal/net/netpoll"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
+)
+
+// These bound a frame before Hello.
+const (
+	baseAnonymousFrameSize = 4 << 10
+	maxJoinRequestSize     = 1 << 10
 )
 
 // acceptConnections serves members until ctx ends, and then closes listener.
@@ -67,6 +74,7 @@ func newMemberSocket(raw net.Conn) *netpoll.Socket {
 // startConnection returns after the handshake. It calls onClosed once socket is closed and no handler runs.
 func (s *Shard) startConnection(ctx context.Context, socket *netpoll.Socket, onRegistered, onClosed func()) {
 	_ = socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
+	socket.SetReadLimit(connlimit.MaxHandshakeSize)
 	link, err := memberlink.NewServer(ctx, socket, s.env.Certificate)
 	if err != nil {
 		onClosed()
@@ -82,6 +90,8 @@ func (s *Shard) startConnection(ctx context.Context, socket *netpoll.Socket, onR
 		onClosed()
 		return
 	}
+	link.ReadLimit = memberlink.MaxClientFrameSize
+	socket.SetReadLimit(math.MaxInt)
 	onRegistered()
 	s.startReader(ctx, link, conn, func(err error) {
 		closeConnection(conn, err)
@@ -106,6 +116,9 @@ func closeConnection(conn *connection, err error) {
 // authenticateMember answers join requests until a valid Hello arrives, and then sets conn.member.
 func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, conn *connection, source net.Addr) (*hushpb.Hello, error) {
 	for allowance := maxAnonymousFrames; allowance > 0; {
+		// Only a caller with valid invites earns a large allowance. The socket's limit also bounds the buffers of TLS.
+		link.ReadLimit = min(baseAnonymousFrameSize+allowance*maxJoinRequestSize, memberlink.MaxClientFrameSize)
+		conn.socket.SetReadLimit(2 * link.ReadLimit)
 		var frame hushpb.ClientFrame
 		err := link.ReadFrame(&frame)
 		switch hello, join := frame.GetHello(), frame.GetJoin(); {
