@@ -52,6 +52,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [client-channels](client-channels.md) | Hints, fragments and the outbox |
 | [client-ratchet-and-store](client-ratchet-and-store.md) | The ratchet library and the encrypted store |
 | [client-cpu](client-cpu.md) | The CPU time and heap that a message costs its two clients |
+| [contact-lifecycle](contact-lifecycle.md) | Blocks, deletions and timers that both ends agree on, and asking a group member for a chat |
 | [groups](groups.md) | Agreement, removal and names in groups of 1,000 |
 | [session-timing](session-timing.md) | When a client submits, and when it fails over |
 | [web-pages](web-pages.md) | Two live pages without a framework |
