@@ -20,18 +20,24 @@ type backupItem struct {
 	Key, Value []byte
 }
 
+// backupTimeKey is that of the last item, in Unix milliseconds. Older backups lack it.
+var backupTimeKey = tableDocuments.buildKey([]byte("backup-time"))
+
 // WriteBackup writes the whole profile, keys and evidence included, encrypted under passphrase.
 func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	recipient, err := age.NewScryptRecipient(store.NormalizePassphrase(passphrase))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
+	if err := c.runTransaction(c.enableProfileLog); err != nil {
+		return err
+	}
 	// The copy keeps a slow output from holding the mutex.
 	items, err := evaluateTransaction(c, func() (items []backupItem, _ error) {
-		for key, value := range c.store.Scan(store.Span{Start: tableProfile.buildKey(), End: tableEnd.buildKey()}) {
+		for key, value := range c.store.Scan(store.Span{Start: tableProfile.buildKey(), End: []byte{0xff}}) {
 			items = append(items, backupItem{Key: key, Value: value})
 		}
-		return items, nil
+		return append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.getNetworkTime().UnixMilli())}), nil
 	})
 	if err != nil {
 		return err
@@ -48,29 +54,24 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	return encrypted.Close()
 }
 
-// Restore creates a profile from a backup. Stop using the profile that the backup came from.
+// Restore creates a profile from a backup. Stop using the profile that the backup came from. If the
+// directory holds a damaged profile, Restore moves that to a subdirectory.
 //
-// Once it runs, the client starts a new session with each contact, and reads what the mailboxes
-// still retain. Direct messages that it can no longer decrypt cause a [NoticeUndecryptable].
+// Once it runs, the client recovers what has happened since the backup, as far as the mailboxes and the
+// contacts still have it. [Client.ListGaps] says where a history may be incomplete. Unsent messages are
+// [MessageHeld], and the links and the display name wait for [Client.ConfirmRestore].
 func Restore(options Options, backup io.Reader, backupPassphrase string) (*Client, error) {
-	identity, err := age.NewScryptIdentity(store.NormalizePassphrase(backupPassphrase))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
-	}
-	decrypted, err := age.Decrypt(bufio.NewReader(backup), identity)
-	if _, isWrongPassphrase := errors.AsType[*age.NoIdentityMatchError](err); isWrongPassphrase {
-		err = ErrWrongPassphrase
-	}
+	items, err := readBackup(backup, backupPassphrase)
 	if err != nil {
 		return nil, fmt.Errorf("read the backup: %w", err)
 	}
 	// One transaction imports the items and resets the sessions, so no crash leaves old sending keys in use.
-	return openClient(options, true, func(c *Client, shared *session.Shared) error {
+	return openClient(options, store.CreateOverDamaged, func(c *Client, shared *session.Shared) error {
 		return c.runTransaction(func() error {
-			if c.loadValue(c.profile.getKey(), &c.profile) && c.profile.Membership != nil {
+			if existing := (profileRecord{}); c.loadValue(c.profile.getKey(), &existing) && existing.Membership != nil {
 				return errProfileExists
 			}
-			if err := c.importBackup(decrypted, shared); err != nil {
+			if err := c.importBackup(items, shared); err != nil {
 				c.stopClient(fmt.Errorf("read the backup: %w", err))
 			}
 			return nil
@@ -78,25 +79,50 @@ func Restore(options Options, backup io.Reader, backupPassphrase string) (*Clien
 	})
 }
 
-func (c *Client) importBackup(decrypted io.Reader, shared *session.Shared) error {
-	for decoder := cbor.NewDecoder(decrypted); ; {
+// readBackup authenticates all of backup, so a damaged one changes no directory.
+func readBackup(backup io.Reader, passphrase string) (items []backupItem, _ error) {
+	identity, err := age.NewScryptIdentity(store.NormalizePassphrase(passphrase))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	decrypted, err := age.Decrypt(bufio.NewReader(backup), identity)
+	if _, isWrongPassphrase := errors.AsType[*age.NoIdentityMatchError](err); isWrongPassphrase {
+		return nil, ErrWrongPassphrase
+	}
+	for decoder := cbor.NewDecoder(decrypted); err == nil; {
 		var item backupItem
-		if err := decoder.Decode(&item); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return err
+		if err = decoder.Decode(&item); err == nil {
+			items = append(items, item)
+		} else if err == io.EOF { //nolint:errorlint // A wrapped io.EOF means a truncated file.
+			return items, nil
 		}
+	}
+	return nil, fmt.Errorf("%w: %w", ErrDamagedBackup, err)
+}
+
+func (c *Client) importBackup(items []backupItem, shared *session.Shared) error {
+	for _, item := range items {
 		c.store.Put(item.Key, item.Value)
 	}
 	if err := c.loadProfile(shared); err != nil {
 		return err
 	}
+	restoration := &restorationRecord{BackupMs: c.network.CloseTime(c.progress.IndexRound).UnixMilli()}
+	c.loadValue(backupTimeKey, &restoration.BackupMs)
+	c.store.Delete(backupTimeKey)
+
+	firstRound := c.holdOutbox(c.progress.IndexRound)
+	if unfinished := c.profile.Replay; unfinished != nil {
+		firstRound = min(firstRound, unfinished.FirstRound)
+	}
+	c.profile.Restoration, c.profile.Replay = restoration, &replayRecord{firstRound}
 	c.profile.RestoredRound = c.network.RoundAt(c.getLocalTime())
 	c.saveRecord(&c.profile)
-	for _, conversation := range c.conversations {
-		if conversation.Contact != nil {
-			c.resetSessions(conversation)
-		}
+	c.markRestored(firstRound, c.profile.RestoredRound)
+	for _, link := range c.links {
+		link.IsPaused = true
+		c.saveRecord(link)
 	}
-	return nil
+	c.addNotice(NoticeRestored, identifier{}, c.getBackupTime())
+	return c.enableProfileLog()
 }

@@ -128,7 +128,7 @@ func BenchmarkFullGroup(b *testing.B) {
 // BenchmarkLargeHistory uses an encrypted profile with 100,000 incoming messages and their evidence.
 func BenchmarkLargeHistory(b *testing.B) {
 	s, options := newSimulation(b), Options{Directory: b.TempDir(), Passphrase: "passphrase"}
-	m, contact := s.addMemberWithStore("Member", testutil.RequireValue(store.Open(options.Directory, options.Passphrase, true))), s.addMember("Contact")
+	m, contact := s.addMemberWithStore("Member", testutil.RequireValue(store.Open(options.Directory, options.Passphrase, store.Create))), s.addMember("Contact")
 	id := s.connectContacts(m, contact)
 	testutil.PanicOnError(m.updateConversation(id, func(conversation *conversationRecord) error {
 		for i := range uint64(100_000) {

@@ -45,6 +45,7 @@ type Client struct {
 	outbox          []*outboxEntry  // In order of Number.
 	openReports     []*reportRecord // Those without a final answer.
 	scheduler       scheduler
+	recovery        recoveryState
 	sessionStatus   session.Status
 	publishedStatus Status
 	isBackground    bool
@@ -85,6 +86,12 @@ type profileRecord struct {
 	FirstProofRound uint64
 	// RestoredRound is when the profile was last restored from a backup, or 0.
 	RestoredRound uint64
+	// LogKey starts as zeros in a profile that is older than the profile log, and otherwise at random.
+	LogKey logKey
+	HasLog bool
+	// Replay and Restoration are normally nil.
+	Replay      *replayRecord
+	Restoration *restorationRecord
 }
 
 func (*profileRecord) getKey() []byte { return tableProfile.buildKey() }
@@ -102,13 +109,13 @@ type progressRecord struct {
 func (*progressRecord) getKey() []byte { return tableProgress.buildKey() }
 
 // Join redeems an invite code and creates a profile with the given display name. It retries until
-// ctx ends. After a failure it can be called again, and then uses the same member key.
+// ctx ends. A call that follows such a timeout with the same passphrase uses the same member key.
 func Join(ctx context.Context, options Options, inviteCode, name string) (*Client, error) {
 	name, err := normalizeName(name)
 	if err != nil {
 		return nil, err
 	}
-	return openClient(options, true, func(c *Client, shared *session.Shared) error {
+	return openClient(options, store.Create, func(c *Client, shared *session.Shared) error {
 		if err := c.runTransaction(func() error { return c.createProfile(name) }); err != nil {
 			return err
 		}
@@ -128,6 +135,7 @@ func (c *Client) createProfile(name string) error {
 		rand.Read(bucketValue[:])
 		c.profile = profileRecord{Version: profileVersion, FirstProofRound: 1, Identity: ratchet.GenerateKeyPair(), BucketValue: binary.BigEndian.Uint32(bucketValue[:])}
 		c.profile.MemberSeed, c.profile.MemberKey = franking.GenerateKey()
+		rand.Read(c.profile.LogKey.Key[:])
 	} else if c.profile.Membership != nil {
 		return errProfileExists
 	}
@@ -158,26 +166,13 @@ func (c *Client) saveMembership(membership session.Membership) {
 	c.saveRecord(&c.profile)
 }
 
-// HasProfile reports whether Join or Restore has created a store in profileDirectory. It needs no passphrase.
-func HasProfile(profileDirectory string) bool { return store.Exists(profileDirectory) }
-
 // Open loads an existing profile, and locks it until Close. It does not use the network.
-func Open(options Options) (*Client, error) { return openClient(options, false, loadClient) }
+func Open(options Options) (*Client, error) {
+	return openClient(options, store.OpenExisting, loadClient)
+}
 
 func loadClient(c *Client, shared *session.Shared) error {
 	return c.runTransaction(func() error { return c.loadProfile(shared) })
-}
-
-// openClient opens the store, and calls initialize to create or load the profile.
-func openClient(options Options, mayCreate bool, initialize func(*Client, *session.Shared) error) (*Client, error) {
-	backend := store.NewMemory()
-	if options.Directory != "" {
-		var err error
-		if backend, err = store.Open(options.Directory, options.Passphrase, mayCreate); err != nil {
-			return nil, fmt.Errorf("open %s: %w", options.Directory, err)
-		}
-	}
-	return newClient(options, backend, initialize)
 }
 
 func newClient(options Options, backend store.Store, initialize func(*Client, *session.Shared) error) (*Client, error) {
@@ -230,7 +225,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 	c.loadOutbox()
 	c.openReports = listValues[reportRecord](c, tableOpenReports.buildKey())
 	c.requestCount = len(c.listKeys(tableRequests.buildKey()))
-	return nil
+	return c.loadRecoveryState()
 }
 
 func (c *Client) createSession(shared *session.Shared) (err error) {

@@ -47,6 +47,8 @@ type contactRecord struct {
 	FirstRound, PeerFirstRound uint64 `cbor:",omitzero"`
 	// IsFormerContact is set once this member has deleted the contact. The channel is then read in every state.
 	IsFormerContact bool `cbor:",omitzero"`
+	// OwesName is set once a ContactState has lacked the name because of a restore.
+	OwesName bool `cbor:",omitzero"`
 	timerHistory
 
 	// stateEntry carries the newest ContactState that this process has queued.
@@ -208,7 +210,7 @@ func (c *Client) applyContactRequest(conversation *conversationRecord, message *
 // acceptContact answers a request, and reads what the requester has sent since firstRound.
 func (c *Client) acceptContact(conversation *conversationRecord, firstRound uint64) {
 	c.activateContact(conversation, firstRound)
-	c.sendContactState(conversation, conversation.Contact.IsPeerTimerStale)
+	c.sendStatePayload(conversation, c.newContactState(conversation, true, conversation.Contact.IsPeerTimerStale))
 }
 
 // encryptForContact starts a session if there is none to send in. Its prekey is the contact's identity key.
@@ -231,6 +233,12 @@ func (c *Client) encryptForContact(contact *contactRecord, plaintext []byte) (ci
 
 func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *receivedEnvelope) bool {
 	contact := conversation.Contact
+	switch envelope.data[0] {
+	case typeResendRequest:
+		return c.answerResendRequest(conversation, envelope)
+	case typeResendAnswer:
+		return c.receiveResendAnswer(conversation, envelope)
+	}
 	// If both members added each other, the contact's first message can precede its request.
 	preKeys := []ratchet.KeyPair{c.profile.Identity}
 	for _, link := range c.links {
@@ -242,7 +250,7 @@ func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *
 	}
 	if err != nil {
 		// Only the contact can write on this channel, so one side has lost its ratchet state.
-		c.addNotice(NoticeUndecryptable, conversation.ID, c.network.CloseTime(envelope.head.Round))
+		c.recordUnreadable(conversation, envelope)
 		if c.getCurrentRound() >= contact.NextResetRound {
 			c.resetSessions(conversation)
 		}

@@ -11,16 +11,23 @@ import (
 
 // sendContactState queues this member's state. It includes the name, which means acceptance, only if this member may send.
 func (c *Client) sendContactState(conversation *conversationRecord, isReplyRequested bool) {
+	c.sendStatePayload(conversation, c.newContactState(conversation, !c.isNameHeld(), isReplyRequested))
+}
+
+func (c *Client) newContactState(conversation *conversationRecord, hasName, isReplyRequested bool) *hushpb.Payload {
 	contact, payload := conversation.Contact, &hushpb.Payload{}
-	if conversation.isListed() {
+	if contact.OwesName = !hasName; hasName && conversation.isListed() {
 		payload = c.newNamePayload()
 	}
 	payload.Control = &hushpb.Payload_ContactState{ContactState: &hushpb.ContactState{
 		TimerSeconds: contact.OwnTimerSeconds, TimerRound: contact.OwnTimerRound,
 		FirstRound: contact.FirstRound, IsReplyRequested: isReplyRequested,
 	}}
-	entry, _ := c.sendPayload(conversation, payload)
-	contact.stateEntry = entry
+	return payload
+}
+
+func (c *Client) sendStatePayload(conversation *conversationRecord, payload *hushpb.Payload) {
+	conversation.Contact.stateEntry, _ = c.sendPayload(conversation, payload)
 }
 
 // resynchronizeContact follows a time in which the contact's channel was not read.

@@ -127,6 +127,7 @@ func (c *Client) eraseConversation(conversation *conversationRecord) {
 
 // deleteContent deletes the conversation's messages, names and requests.
 func (c *Client) deleteContent(conversation *conversationRecord) {
+	c.deleteRecoveryState(conversation.ID)
 	id := conversation.ID
 	for _, list := range []table{tableHistory, tableNames} {
 		for _, message := range listValues[messageRecord](c, list.buildKey(id[:])) {

@@ -276,7 +276,7 @@ func (c *Client) invalidateAnnouncement(conversation *conversationRecord) {
 
 // announceName posts this member's name if that is due. It repeats in time to stay reportable.
 func (c *Client) announceName(conversation *conversationRecord) {
-	if c.getCurrentRound() < conversation.Group.NextAnnouncementRound {
+	if c.getCurrentRound() < conversation.Group.NextAnnouncementRound || c.isNameHeld() {
 		return
 	}
 	conversation.Group.NextAnnouncementRound = c.getCurrentRound() + c.network.CountRounds(directory.MessageLifetime/2)

@@ -2,8 +2,6 @@ package client
 
 import (
 	"cmp"
-	"crypto/ecdh"
-	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -40,11 +38,7 @@ func (h linkHeader) deriveChannelKey() channel.Key {
 func (h linkHeader) getRoute() route { return route{routeRequest, h.deriveChannelKey(), h.BucketValue} }
 
 func (h linkHeader) sealRequest(plaintext []byte) ([]byte, error) {
-	key, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(h.SealingKey[:])
-	if err != nil {
-		return nil, ErrMalformedLink
-	}
-	sealed, err := hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(labelLinkRequest), plaintext)
+	sealed, err := sealToKey(h.SealingKey[:], labelLinkRequest, plaintext)
 	if err != nil {
 		return nil, ErrMalformedLink
 	}
@@ -86,16 +80,14 @@ type linkRecord struct {
 	SealingKey, PreKey ratchet.KeyPair
 	CreatedMs          int64
 	RequestCount       int
+	// IsPaused is set until ConfirmRestore. IsRevoked is set while a link that another copy has revoked is still being read.
+	IsPaused, IsRevoked bool `cbor:",omitzero"`
 }
 
 func (r *linkRecord) getKey() []byte { return tableLinks.buildKey(r.ID[:]) }
 
 func (r *linkRecord) openRequest(sealed []byte) ([]byte, error) {
-	key, err := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(r.SealingKey.Private[:])
-	if err != nil {
-		return nil, err
-	}
-	return hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(labelLinkRequest), sealed)
+	return openSealed(r.SealingKey, labelLinkRequest, sealed)
 }
 
 // CreateLink returns a new contact link, or a new invitation to a group in which this member is an
@@ -131,7 +123,9 @@ func (c *Client) ListLinks() ([]Link, error) {
 	return evaluateTransaction(c, func() ([]Link, error) {
 		links := []Link{}
 		for _, link := range c.links {
-			links = append(links, c.presentLink(link))
+			if !link.IsRevoked {
+				links = append(links, c.presentLink(link))
+			}
 		}
 		slices.SortFunc(links, func(a, b Link) int { return cmp.Or(a.CreatedAt.Compare(b.CreatedAt), cmp.Compare(a.ID, b.ID)) })
 		return links, nil
@@ -175,6 +169,6 @@ func (c *Client) presentLink(link *linkRecord) Link {
 	return Link{
 		ID: link.ID.String(), Code: textcode.Encode(kind, linkVersion, append(header, body...)),
 		LinkOptions: LinkOptions{link.GroupID.String(), link.Label, link.IsSingleUse},
-		CreatedAt:   time.UnixMilli(link.CreatedMs), RequestCount: link.RequestCount,
+		CreatedAt:   time.UnixMilli(link.CreatedMs), RequestCount: link.RequestCount, IsPaused: link.IsPaused,
 	}
 }

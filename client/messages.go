@@ -22,13 +22,17 @@ type messageRecord struct {
 	Position, Sequence uint64
 	Author             [32]byte
 	// AuthorName is the author's display name when a text arrived, if one was known.
-	AuthorName   string `cbor:",omitzero"`
-	Content      franking.Content
-	State        MessageState
-	ReplyTo      identifier `cbor:",omitzero"`
-	TimeMs       int64
-	Round        uint64
-	Tag          []byte
+	AuthorName string `cbor:",omitzero"`
+	Content    franking.Content
+	State      MessageState
+	ReplyTo    identifier `cbor:",omitzero"`
+	TimeMs     int64
+	Round      uint64
+	Tag        []byte
+	// Seed is kept for this member's direct texts, so that they can be sent again with the same tag.
+	Seed []byte `cbor:",omitempty"`
+	// IsRecovered is set on a text that a contact sent again or returned, and on a post of another copy of the profile.
+	IsRecovered  bool   `cbor:",omitzero"`
 	IsUnread     bool   `cbor:",omitzero"`
 	IsCancelling bool   `cbor:",omitzero"`
 	TimerSeconds uint32 `cbor:",omitzero"`
@@ -86,6 +90,11 @@ func (c *Client) insertText(conversation *conversationRecord, message *messageRe
 		author.TextSequence = message.Sequence
 		c.putAuthor(conversation.ID, message.Author, author)
 	}
+	if message.IsRecovered {
+		message.Position = c.findOvertakingPosition(conversation, message)
+	} else if message.Author == c.profile.MemberKey && message.evidence != nil {
+		message.IsRecovered = true
+	}
 	if conversation.Contact != nil {
 		message.TimerSeconds = conversation.Contact.selectTimer(message)
 	}
@@ -100,6 +109,7 @@ func (c *Client) insertText(conversation *conversationRecord, message *messageRe
 }
 
 // findOvertakingPosition returns the position of the author's first text that follows late, or 0.
+// A recovered text also precedes the other member's later texts.
 func (c *Client) findOvertakingPosition(conversation *conversationRecord, late *messageRecord) (position uint64) {
 	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
 	span.IsDescending = true
@@ -108,7 +118,7 @@ func (c *Client) findOvertakingPosition(conversation *conversationRecord, late *
 		if distance++; distance > maxReorderDistance || other.Author == late.Author && other.Sequence <= late.Sequence {
 			break
 		}
-		if other.Author == late.Author {
+		if other.Author == late.Author || late.IsRecovered && other.Sequence > late.Sequence {
 			position = other.Position
 		}
 	}
@@ -210,6 +220,7 @@ func (c *Client) clearUnread(message *messageRecord) {
 func (c *Client) deleteMessage(message *messageRecord) {
 	c.clearUnread(message)
 	c.removeFailure(message)
+	c.takeHeldEntry(message)
 	c.store.Delete(message.buildKey())
 	c.store.Delete(message.buildExpiryKey())
 	c.store.Delete(tableMessageKeys.buildKey(message.ID[:]))
@@ -232,6 +243,7 @@ func (c *Client) presentMessage(stored *messageRecord) Message {
 		message.Direction, message.SenderName = Incoming, c.findSenderName(stored)
 		message.ReportableUntil = message.Time.Add(directory.MessageLifetime)
 	}
+	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing
 	if stored.ExpiryMs != 0 {
 		message.ExpiresAt = time.UnixMilli(stored.ExpiryMs)
 	}

@@ -19,7 +19,7 @@ import (
 func (c *Client) GetProfile() Profile {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return Profile{Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name}
+	return Profile{Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name, RestoredFrom: c.getBackupTime()}
 }
 
 // SetDisplayName changes the name that others see. Contacts and small groups are told now, and a
@@ -27,8 +27,11 @@ func (c *Client) GetProfile() Profile {
 func (c *Client) SetDisplayName(name string) error {
 	return c.runTransaction(func() error {
 		name, err := normalizeName(name)
-		if err = cmp.Or(err, c.checkOutboxSpace()); err != nil || name == c.profile.Name {
+		if err = cmp.Or(err, c.checkOutboxSpace()); err != nil || name == c.profile.Name && !c.isNameHeld() {
 			return err
+		}
+		if restoration := c.profile.Restoration; restoration != nil {
+			restoration.IsNameConfirmed = true
 		}
 		c.profile.Name = name
 		c.saveRecord(&c.profile)
@@ -88,8 +91,19 @@ func (c *Client) DismissNotice(noticeID string) error {
 
 // addNotice replaces any notice of the same kind and conversation, which bounds their number.
 func (c *Client) addNotice(kind NoticeKind, conversationID identifier, at time.Time) {
-	id := deriveIdentifier(append(conversationID[:], kind...))
+	id := deriveNoticeID(kind, conversationID)
 	c.store.Put(tableNotices.buildKey(id[:]), store.Encode(Notice{id.String(), kind, conversationID.String(), at}))
 	c.saveRecord(&c.progress)
 	c.emitEvent(Event{Kind: EventNotices})
+}
+
+func (c *Client) removeNotice(kind NoticeKind, conversationID identifier) {
+	if id := deriveNoticeID(kind, conversationID); c.store.Get(tableNotices.buildKey(id[:])) != nil {
+		c.store.Delete(tableNotices.buildKey(id[:]))
+		c.emitEvent(Event{Kind: EventNotices})
+	}
+}
+
+func deriveNoticeID(kind NoticeKind, conversationID identifier) identifier {
+	return deriveIdentifier(append(conversationID[:], kind...))
 }

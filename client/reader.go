@@ -19,6 +19,7 @@ const (
 	channelLink
 	channelSnapshot
 	channelGroup
+	channelLog
 )
 
 // watch names a channel to read.
@@ -124,7 +125,7 @@ func (r *reader) hasPendingRecord(round uint64) bool {
 }
 
 func (c *Client) isPaused(r *reader) bool {
-	return r.kind == channelLink && c.requestCount >= MaxRequestCount || c.isReaderBlocked(r)
+	return r.kind == channelLink && (c.requestCount >= MaxRequestCount || c.links[r.ownerID].IsPaused) || c.isReaderBlocked(r)
 }
 
 // appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
@@ -173,7 +174,7 @@ func (c *Client) startRead(r *reader, round uint64) *task {
 // consumeRecords processes the records that are next in order. A record's effects and the advance
 // of its cursor are in one transaction, so a crash neither loses nor repeats it.
 func (c *Client) consumeRecords(r *reader) {
-	for len(r.cursors) > 0 && r.cursors[0].PeekRecord() != nil && !c.isReaderBlocked(r) {
+	for len(r.cursors) > 0 && r.cursors[0].PeekRecord() != nil && !c.isReaderBlocked(r) && !c.awaitsLog(r) {
 		period, next := r.cursors[0].Period, r.cursors[0].PeekRecord()
 		if next.Round < period.FirstRound || next.Round > period.LastRound {
 			c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)

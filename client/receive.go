@@ -70,7 +70,7 @@ func (c *Client) assembleEnvelope(r *reader, head headRecord, round uint64) {
 		return
 	}
 	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round}
-	if len(data) == 0 || c.isReceived(envelope.id) || !c.receiveEnvelope(r, envelope) {
+	if len(data) == 0 || c.isDuplicate(r.ownerID, envelope) || !c.receiveEnvelope(r, envelope) {
 		return
 	}
 	c.markReceived(envelope.id)
@@ -89,6 +89,8 @@ func (c *Client) receiveEnvelope(r *reader, envelope *receivedEnvelope) bool {
 	switch r.kind {
 	case channelContact:
 		return c.receiveFromContact(conversation, envelope)
+	case channelLog:
+		return c.receiveLogEntry(envelope)
 	case channelLink:
 		return c.receiveRequest(c.links[r.ownerID], envelope)
 	case channelWelcome:

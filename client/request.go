@@ -153,6 +153,9 @@ func (c *Client) verifyRequest(envelope *receivedEnvelope, payload *hushpb.Paylo
 }
 
 func (c *Client) receiveRequest(link *linkRecord, envelope *receivedEnvelope) bool {
+	if link.IsRevoked && !c.isRequestUnanswered(envelope.id) {
+		return false
+	}
 	receive := c.receiveContactRequest
 	if !link.GroupID.isZero() {
 		receive = c.receiveGroupRequest

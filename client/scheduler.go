@@ -79,8 +79,9 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 		c.scheduler.verdictServedRound = 0
 	}
 	c.progress.FilledRound = round
+	c.advanceRecovery(round)
 	flows := c.appendReportFlows(c.appendWriteFlows(c.appendReadFlows(make([]flow, 0, 4))), round)
-	if len(flows) == 0 {
+	if flows = c.appendLogFlow(flows, round); len(flows) == 0 {
 		c.scheduler.starvedRoundCount = 0
 		return nil
 	}

@@ -33,11 +33,15 @@ func (c *Client) SendReply(conversationID, text, replyToID string) (Message, err
 }
 
 // RetryMessage replaces a failed or cancelled message with a new one that has the same text, and a new ID.
+// It sends a held message as it is.
 func (c *Client) RetryMessage(messageID string) (Message, error) {
 	return evaluateTransaction(c, func() (Message, error) {
 		failed, err := c.getMessage(messageID)
 		if err != nil {
 			return Message{}, err
+		}
+		if failed.State == MessageHeld {
+			return c.sendHeldMessage(failed)
 		}
 		if failed.State != MessageFailed && failed.State != MessageCancelled {
 			return Message{}, fmt.Errorf("%w: the message is %s, not failed", ErrNotAllowed, failed.State)
@@ -74,10 +78,15 @@ func (c *Client) sendText(conversation *conversationRecord, text string, replyTo
 	if !replyTo.isZero() {
 		payload.ReplyTo = replyTo[:]
 	}
+	var seed []byte
+	if conversation.Contact != nil {
+		seed = payload.Seed
+		copy(seed[seedNonceSize:], c.computeSeedMAC(conversation, payload))
+	}
 	entry, id := c.sendPayload(conversation, payload)
 	message := &messageRecord{
 		ID: id, Sequence: payload.Sequence, Author: c.profile.MemberKey, Content: content,
-		State: MessageQueued, ReplyTo: replyTo, TimeMs: c.getNetworkTime().UnixMilli(),
+		State: MessageQueued, ReplyTo: replyTo, Seed: seed, TimeMs: c.getNetworkTime().UnixMilli(),
 	}
 	entry.MessageID, entry.message = id, message
 	c.insertText(conversation, message)
@@ -132,7 +141,11 @@ func (c *Client) sendPayload(conversation *conversationRecord, payload *hushpb.P
 		destination = route{routeContact, contact.SendingKey, contact.BucketValue}
 	}
 	envelope := c.sealPayload(conversation, payload)
-	return c.enqueueEnvelope(conversation, destination, envelope, payload), deriveIdentifier(envelope)
+	id := deriveIdentifier(envelope)
+	if conversation.Contact != nil && !isTextPayload(payload) {
+		c.markEmptyEnvelope(conversation, id)
+	}
+	return c.enqueueEnvelope(conversation, destination, envelope, payload), id
 }
 
 // sealPayload encrypts payload for a contact, or signs it for a group.

@@ -73,12 +73,12 @@ func (c *Client) isFlushed() bool {
 			return false
 		}
 	}
-	return len(c.outbox) == 0 && !slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return report.Submitted == nil })
+	return len(c.outbox) == 0 && !c.hasRecoveryWork() && !slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return report.Submitted == nil })
 }
 
 // hasReadThrough reports whether every record for this member from round or earlier has been processed.
 func (c *Client) hasReadThrough(round uint64) bool {
-	return c.progress.IndexRound >= round && (c.progress.BroadcastRound >= round || len(c.readers.broadcast.list) == 0) &&
+	return c.profile.Replay == nil && c.progress.IndexRound >= round && (c.progress.BroadcastRound >= round || len(c.readers.broadcast.list) == 0) &&
 		!slices.ContainsFunc(c.readers.pending, func(r *reader) bool { return r.hasPendingRecord(round) && !c.isPaused(r) })
 }
 

@@ -42,12 +42,17 @@ const (
 	tableHistoryEvents table = 30 // conversation, position -> historyEventRecord
 	tableGroupOutcomes table = 31 // conversation, intent kind, member key -> outcomeRecord
 	tableGroupVersions table = 32 // conversation, ID of a superseded key -> round of the change
+	tableUnreadable    table = 40 // conversation, envelope -> unreadableRecord
+	tableResends       table = 41 // conversation -> resendRecord
+	tableGaps          table = 42 // conversation, period, kind -> gapRecord
+	tableSettings      table = 43 // setting.Key -> settingRecord
+	tableHeld          table = 44 // conversation, message or number -> outboxEntry
 
 	// The values of the remaining tables are transientValues.
 	tableIdleCursors table = 20 // owner, channel key, period -> channel.Cursor
 	tableFragments   table = 21 // owner, channel key or zeros, digest -> channel.Fragment
 	tableHeads       table = 22 // the same for the missing fragment, write ID -> headRecord
-	tableReceived    table = 23 // message -> true
+	tableReceived    table = 23 // message -> true; and see buildScopedKey
 	tableEnd         table = 24
 )
 

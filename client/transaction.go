@@ -37,6 +37,7 @@ func (c *Client) runTransaction(change func() error) error {
 	defer c.releaseTransaction()
 	c.deleteExpiredMessages()
 	err := change()
+	c.detectSettingChanges()
 	c.commitRecords()
 	if c.err != nil {
 		return c.err

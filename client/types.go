@@ -28,6 +28,9 @@ var (
 	ErrNoProfile       = store.ErrNotFound
 	ErrLocked          = store.ErrLocked
 	ErrWrongPassphrase = store.ErrWrongPassphrase
+	// ErrDamagedProfile can come from any call that reaches the damage. [Restore] replaces such a profile.
+	ErrDamagedProfile  = store.ErrDamaged
+	ErrDamagedBackup   = errors.New("the file is damaged, incomplete or not a Hush backup")
 	ErrClosed          = errors.New("client is closed")
 	ErrNotFound        = errors.New("not found")
 	ErrExists          = errors.New("already exists")
@@ -44,6 +47,8 @@ type Profile struct {
 	// Member is the fingerprint of the member key, as moderators see it.
 	Member string `json:"member"`
 	Name   string `json:"name"`
+	// RestoredFrom is the time of the backup, from [Restore] until [Client.ConfirmRestore].
+	RestoredFrom time.Time `json:"restored_from,omitzero"`
 }
 
 // ConversationState says what a member can do in a conversation.
@@ -136,11 +141,14 @@ const (
 	MessageFailed MessageState = "failed"
 	// MessageCancelled is MessageFailed after [Client.CancelMessage], or after blocking the recipient.
 	MessageCancelled MessageState = "cancelled"
+	// MessageHeld means that the message was unsent in a restored backup. The lost profile may have sent it.
+	// [Client.RetryMessage] sends it without duplicating it, and [Client.DeleteMessage] discards it.
+	MessageHeld MessageState = "held"
 )
 
-// IsFinal reports whether s is MessageDelivered, MessageFailed or MessageCancelled.
+// IsFinal reports whether s is a state in which the client sends nothing more.
 func (s MessageState) IsFinal() bool {
-	return s == MessageDelivered || s == MessageFailed || s == MessageCancelled
+	return s == MessageDelivered || s == MessageFailed || s == MessageCancelled || s == MessageHeld
 }
 
 // Message is one reportable item. Its ID is the same for the sender and every recipient.
@@ -154,6 +162,8 @@ type Message struct {
 	State     MessageState `json:"state"`
 	// IsCancelling means that the client is asking the mailbox whether a cancellation was in time.
 	IsCancelling bool `json:"is_cancelling,omitempty"`
+	// IsFromOtherCopy marks an outgoing message that another copy of the profile sent, such as the one before a restore.
+	IsFromOtherCopy bool `json:"is_from_other_copy,omitempty"`
 	// Sender is the author's fingerprint.
 	Sender string `json:"sender"`
 	// SenderName is the author's local or display name, if known. For a request, it is the name in it.
@@ -202,6 +212,8 @@ type Link struct {
 	LinkOptions
 	CreatedAt    time.Time `json:"created_at"`
 	RequestCount int       `json:"request_count"`
+	// IsPaused means that requests stay in the mailbox until [Client.ConfirmRestore].
+	IsPaused bool `json:"is_paused,omitempty"`
 }
 
 // Request asks to become a contact, or to join a group. Report it as message ID.
@@ -306,9 +318,19 @@ const (
 	// NoticeMissedMessages means that the member was offline past retention: unread messages from
 	// before Notice.Time are lost.
 	NoticeMissedMessages NoticeKind = "missed_messages"
-	// NoticeUndecryptable means that a contact's message could not be decrypted, which happens after
-	// a restore. The session repairs itself, but the contact must send that message again.
+	// NoticeUndecryptable means that a contact's message of Notice.Time could not be decrypted, and that
+	// the contact no longer has it. See [GapLost].
 	NoticeUndecryptable NoticeKind = "undecryptable"
+	// NoticeAwaitingResend means that a contact has not yet answered a request for such a message. The answer removes it.
+	NoticeAwaitingResend NoticeKind = "awaiting_resend"
+	// NoticeRestored means that the profile comes from a backup of Notice.Time. See [Restore].
+	NoticeRestored NoticeKind = "restored"
+	// NoticeOutdated means that another copy of the profile went online at Notice.Time, or that this one
+	// comes from files that were copied before then. The client recovers as it does after [Restore].
+	NoticeOutdated NoticeKind = "outdated"
+	// NoticeOtherCopy means that another copy of the profile was online at Notice.Time, during this run.
+	// The member must stop one of them.
+	NoticeOtherCopy NoticeKind = "other_copy"
 	// NoticeWarning means that a moderator warned this member at Notice.Time.
 	NoticeWarning NoticeKind = "warning"
 )

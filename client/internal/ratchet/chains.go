@@ -48,9 +48,6 @@ func decryptWithState(encodedState []byte, received *protocol.SignalMessage) (ne
 	if err != nil {
 		return nil, nil, err
 	}
-	if isNewChain {
-		stepRatchet(state, received.SenderRatchetKey())
-	}
 	if plaintext, _, err = new(session.Cipher).DecryptWithState(context.Background(), state, received); err != nil {
 		return nil, nil, err
 	}

@@ -4,7 +4,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/text/unicode/norm"
@@ -32,25 +34,30 @@ func deriveWrappingKey(passphrase string, header []byte) [32]byte {
 	return [32]byte(argon2.IDKey([]byte(NormalizePassphrase(passphrase)), header[1:], argonPassCount, argonMemoryKiB, argonLaneCount, 32))
 }
 
-func createKeyFile(path, passphrase string) (databaseKey [32]byte, err error) {
-	contents := make([]byte, keyFileSize)
-	rand.Read(contents)
-	contents[0] = keyFileVersion
-	header, sealed := contents[:keyFileHeaderSize], contents[keyFileHeaderSize:]
-	databaseKey = [32]byte(sealed[symmetric.Overhead:])
-	symmetric.Seal(deriveWrappingKey(passphrase, header), header, sealed)
-	return databaseKey, durable.WriteFile(path, contents)
+func generateDatabaseKey() (key [32]byte) {
+	rand.Read(key[:])
+	return key
 }
 
-func readKeyFile(path, passphrase string) (databaseKey [32]byte, err error) {
-	contents, err := os.ReadFile(path)
+func writeKeyFile(path, passphrase string, databaseKey [32]byte) error {
+	contents := make([]byte, keyFileSize)
+	header, sealed := contents[:keyFileHeaderSize], contents[keyFileHeaderSize:]
+	rand.Read(header)
+	header[0] = keyFileVersion
+	copy(sealed[symmetric.Overhead:], databaseKey[:])
+	symmetric.Seal(deriveWrappingKey(passphrase, header), header, sealed)
+	return durable.WriteFile(path, contents)
+}
+
+func readKeyFile(directory, passphrase string) (databaseKey [32]byte, err error) {
+	contents, err := os.ReadFile(filepath.Join(directory, keyFileName))
 	switch {
-	case err != nil:
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return databaseKey, err
 	case len(contents) > 0 && contents[0] != keyFileVersion:
 		return databaseKey, fmt.Errorf("key file has version %d, expected %d", contents[0], keyFileVersion)
 	case len(contents) != keyFileSize:
-		return databaseKey, errors.New("key file is corrupt")
+		return databaseKey, markDamaged(directory, keyFileName, fmt.Errorf("it has %d bytes, expected %d", len(contents), keyFileSize))
 	}
 	header, sealed := contents[:keyFileHeaderSize], contents[keyFileHeaderSize:]
 	plaintext, ok := symmetric.Open(deriveWrappingKey(passphrase, header), header, sealed)

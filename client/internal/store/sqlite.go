@@ -4,23 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"net/url"
-	"os"
 	"path/filepath"
 
-	"github.com/gofrs/flock"
 	"github.com/ncruces/go-sqlite3"
 	_ "github.com/ncruces/go-sqlite3/vfs/adiantum" // Encrypts every page of the database and its journal.
-
-	"hushmarket.example/hush/internal/base/durable"
-)
-
-const (
-	lockFileName     = "profile.lock"
-	keyFileName      = "profile.key"
-	databaseFileName = "profile.db"
 )
 
 // Deleted rows are overwritten, and the journal is emptied at each commit. A write-ahead log would
@@ -33,58 +22,44 @@ const setupStatements = `
 	CREATE TABLE IF NOT EXISTS items (key BLOB PRIMARY KEY, value BLOB NOT NULL)`
 
 type sqliteStore struct {
-	lock       *flock.Flock
+	directory  string
 	connection *sqlite3.Conn
 	// idleStatements caches prepared statements by their text.
 	idleStatements map[string]*sqlite3.Stmt
 	err            error
 }
 
-// Open opens the encrypted store in directory, and locks it against other processes until Close.
-// If there is none, it creates one if mayCreate is set, and otherwise returns ErrNotFound.
-func Open(directory, passphrase string, mayCreate bool) (Store, error) {
-	if !mayCreate && !Exists(directory) {
-		return nil, ErrNotFound
-	}
-	if err := durable.MkdirAll(directory); err != nil {
+// openDatabase reads every page if isChecked is set. Otherwise damage appears when a statement reaches it.
+func openDatabase(directory, passphrase string, isChecked bool) (*sqliteStore, error) {
+	key, err := readKeyFile(directory, passphrase)
+	if err != nil {
 		return nil, err
 	}
-	s := &sqliteStore{lock: flock.New(filepath.Join(directory, lockFileName)), idleStatements: map[string]*sqlite3.Stmt{}}
-	if isLocked, err := s.lock.TryLock(); !isLocked {
-		return nil, cmp.Or(err, ErrLocked)
+	s := &sqliteStore{directory: directory, idleStatements: map[string]*sqlite3.Stmt{}}
+	if s.err = s.classifyError(s.openConnection(key)); isChecked {
+		s.executeQuery("PRAGMA quick_check(1)", func(row *sqlite3.Stmt) bool {
+			if row.ColumnText(0) != "ok" {
+				s.err = sqlite3.CORRUPT
+			}
+			return false
+		})
 	}
-	if err := s.openDatabase(directory, passphrase); err != nil {
-		return nil, errors.Join(err, s.Close())
+	if s.err != nil {
+		return nil, errors.Join(s.err, s.Close())
 	}
 	return s, nil
 }
 
-// Exists reports whether directory holds a store.
-func Exists(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, databaseFileName))
-	return !errors.Is(err, fs.ErrNotExist)
+// classifyError turns a failed checksum, which SQLite calls a disk I/O error, into ErrDamaged.
+func (s *sqliteStore) classifyError(err error) error {
+	if errors.Is(err, sqlite3.IOERR_DATA) || errors.Is(err, sqlite3.IOERR_SHORT_READ) || errors.Is(err, sqlite3.CORRUPT) || errors.Is(err, sqlite3.NOTADB) {
+		return markDamaged(s.directory, databaseFileName, errors.New("a page is missing or fails its checksum"))
+	}
+	return err
 }
 
-func (s *sqliteStore) openDatabase(directory, passphrase string) error {
-	if passphrase == "" {
-		return errors.New("the passphrase is empty")
-	}
-	// The key file is durable before the database exists, and is never replaced after that.
-	loadKey := createKeyFile
-	if Exists(directory) {
-		loadKey = readKeyFile
-	}
-	key, err := loadKey(filepath.Join(directory, keyFileName), passphrase)
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(directory, databaseFileName)
-	if !Exists(directory) {
-		if err := durable.WriteFile(path, nil); err != nil { // SQLite would create it world-readable.
-			return err
-		}
-	}
-	uri := url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: "vfs=adiantum"}
+func (s *sqliteStore) openConnection(key [32]byte) (err error) {
+	uri := url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(filepath.Join(s.directory, databaseFileName)), RawQuery: "vfs=adiantum"}
 	if s.connection, err = sqlite3.Open(uri.String()); err != nil {
 		return err
 	}
@@ -108,6 +83,7 @@ func (s *sqliteStore) executeQuery(query string, handleRow func(*sqlite3.Stmt) b
 	delete(s.idleStatements, query)
 	if statement == nil {
 		if statement, _, s.err = s.connection.Prepare(query); s.err != nil {
+			s.err = s.classifyError(s.err)
 			return
 		}
 	}
@@ -116,7 +92,9 @@ func (s *sqliteStore) executeQuery(query string, handleRow func(*sqlite3.Stmt) b
 	}
 	for s.err == nil && statement.Step() && handleRow(statement) {
 	}
-	s.err = cmp.Or(s.err, statement.Err(), statement.Reset())
+	if s.err = cmp.Or(s.err, statement.Err(), statement.Reset()); s.err != nil {
+		s.err = s.classifyError(s.err)
+	}
 	if nested := s.idleStatements[query]; nested != nil {
 		s.err = cmp.Or(s.err, nested.Close())
 	}
@@ -168,5 +146,5 @@ func (s *sqliteStore) Close() error {
 	for _, statement := range s.idleStatements {
 		err = errors.Join(err, statement.Close())
 	}
-	return errors.Join(err, s.connection.Close(), s.lock.Close())
+	return errors.Join(err, s.connection.Close())
 }

@@ -13,6 +13,10 @@ var (
 	ErrNotFound        = errors.New("no profile exists")
 	ErrLocked          = errors.New("the profile is in use by another process")
 	ErrWrongPassphrase = errors.New("wrong passphrase")
+	// ErrDamaged may also come from any later Commit.
+	ErrDamaged = errors.New("the profile is damaged")
+
+	errEmptyPassphrase = errors.New("the passphrase is empty")
 )
 
 // Store always has one open transaction, which sees its own writes.

@@ -18,7 +18,7 @@ import (
 )
 
 func TestBackendsMatchAMap(t *testing.T) {
-	disk := testutil.RequireValue(Open(t.TempDir(), "passphrase", true))
+	disk := testutil.RequireValue(Open(t.TempDir(), "passphrase", Create))
 	defer disk.Close()
 	backends, model := []Store{NewMemory(), disk}, map[string]string{}
 	keyGenerator := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 1, 3)
@@ -56,12 +56,13 @@ func TestOpenErrorsAndDurability(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "50% a#b&c")
 	expectOpenError := func(passphrase string, expected error) {
 		t.Helper()
-		if _, err := Open(directory, passphrase, false); !errors.Is(err, expected) {
+		if _, err := Open(directory, passphrase, OpenExisting); !errors.Is(err, expected) {
 			t.Fatalf("Open returned %v, expected %v", err, expected)
 		}
 	}
 	expectOpenError("\u00f1", ErrNotFound)
-	disk, memory := testutil.RequireValue(Open(directory, "\u00f1", true)), NewMemory()
+	disk, memory := testutil.RequireValue(Open(directory, "\u00f1", Create)), NewMemory()
+	testutil.PanicOnError(disk.Finish())
 	expectOpenError("\u00f1", ErrLocked)
 	for _, backend := range []Store{disk, memory} {
 		backend.Put([]byte("key"), []byte("committed"))
@@ -71,7 +72,7 @@ func TestOpenErrorsAndDurability(t *testing.T) {
 		testutil.PanicOnError(backend.Close())
 	}
 	expectOpenError("n", ErrWrongPassphrase)
-	for _, backend := range []Store{testutil.RequireValue(Open(directory, "n\u0303", false)), memory} {
+	for _, backend := range []Store{testutil.RequireValue(Open(directory, "n\u0303", OpenExisting)), memory} {
 		if values := fmt.Sprintf("%s,%s", backend.Get([]byte("key")), backend.Get([]byte("other"))); values != "committed," {
 			t.Errorf("%T has %q after reopening", backend, values)
 		}
@@ -81,14 +82,14 @@ func TestOpenErrorsAndDurability(t *testing.T) {
 
 func TestFilesAreEncryptedErasedAndChecked(t *testing.T) {
 	directory := t.TempDir()
-	disk := testutil.RequireValue(Open(directory, "passphrase", true))
+	disk := testutil.RequireValue(Open(directory, "passphrase", Create))
 	disk.Put([]byte("secret key"), bytes.Repeat([]byte("kept secret "), 1000))
 	disk.Put([]byte("other"), bytes.Repeat([]byte("deleted secret "), 1000))
 	testutil.PanicOnError(disk.Commit())
 	disk.Delete([]byte("other"))
-	testutil.PanicOnError(errors.Join(disk.Commit(), disk.Close()))
+	testutil.PanicOnError(errors.Join(disk.Commit(), disk.Finish(), disk.Close()))
 
-	key := testutil.RequireValue(readKeyFile(filepath.Join(directory, keyFileName), "passphrase"))
+	key := testutil.RequireValue(readKeyFile(directory, "passphrase"))
 	var plaintext []byte
 	for _, file := range testutil.RequireValue(os.ReadDir(directory)) {
 		contents := testutil.RequireValue(os.ReadFile(filepath.Join(directory, file.Name())))
@@ -107,9 +108,9 @@ func TestFilesAreEncryptedErasedAndChecked(t *testing.T) {
 	contents := testutil.RequireValue(os.ReadFile(path))
 	contents[bytes.LastIndex(plaintext, []byte("kept"))] ^= 1
 	testutil.PanicOnError(os.WriteFile(path, contents, 0o600))
-	disk = testutil.RequireValue(Open(directory, "passphrase", false))
+	disk = testutil.RequireValue(Open(directory, "passphrase", OpenExisting))
 	defer disk.Close()
-	if value := disk.Get([]byte("secret key")); value != nil || disk.Commit() == nil {
+	if value := disk.Get([]byte("secret key")); value != nil || !errors.Is(disk.Commit(), ErrDamaged) {
 		t.Errorf("a corrupt page gave %d bytes and the error %v", len(value), disk.Commit())
 	}
 }
