@@ -45,6 +45,7 @@ type Client struct {
 	outbox          []*outboxEntry  // In order of Number.
 	openReports     []*reportRecord // Those without a final answer.
 	scheduler       scheduler
+	replyLog        replyLog
 	recovery        recoveryState
 	sessionStatus   session.Status
 	publishedStatus Status
@@ -223,6 +224,7 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 		c.watchLink(link)
 	}
 	c.loadOutbox()
+	c.loadValue(c.replyLog.getKey(), &c.replyLog)
 	c.openReports = listValues[reportRecord](c, tableOpenReports.buildKey())
 	c.requestCount = len(c.listKeys(tableRequests.buildKey()))
 	return c.loadRecoveryState()

@@ -192,19 +192,21 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 func (c *Client) applyContactRequest(conversation *conversationRecord, message *messageRecord, request *hushpb.ContactRequest, round uint64) {
 	contact := conversation.Contact
 	contact.BucketValue = request.BucketValue
-	if contact.PeerSequence == 0 && conversation.OpenedRound == 0 { // The contact's channel has yielded nothing yet.
+	firstRound := max(request.FirstRound, c.getFirstTimelyRound(round))
+	// The contact's channel has yielded nothing yet, and no earlier request awaits an answer.
+	if contact.PeerSequence == 0 && (conversation.OpenedRound == 0 || conversation.State == conversationDismissed) {
 		conversation.OpenedRound, contact.PeerFirstRound = round, request.FirstRound
 	}
 	c.insertName(conversation, message, message.Content.Name)
 	c.applyPeerTimer(conversation, request.TimerSeconds, message.Round, message.Sequence)
 	c.saveConversation(conversation)
 	if conversation.isListed() { // We have already added or accepted this member.
-		c.activateContact(conversation, request.FirstRound)
+		c.activateContact(conversation, firstRound)
 		c.answerContact(conversation)
 		return
 	}
 	conversation.State = ConversationRequested
-	c.putRequest(message, requestRecord{FirstRound: request.FirstRound})
+	c.putRequest(message, requestRecord{FirstRound: firstRound})
 }
 
 // acceptContact answers a request, and reads what the requester has sent since firstRound.
@@ -302,7 +304,7 @@ func (c *Client) applyContactPayload(conversation *conversationRecord, payload *
 		if state.GetFirstRound() != 0 {
 			conversation.OpenedRound = cmp.Or(conversation.OpenedRound, message.Round)
 		}
-		c.activateContact(conversation, cmp.Or(state.GetFirstRound(), math.MaxUint64))
+		c.activateContact(conversation, max(cmp.Or(state.GetFirstRound(), math.MaxUint64), c.getFirstTimelyRound(message.Round)))
 	}
 	if state != nil {
 		c.applyContactState(conversation, state, payload.Sequence)

@@ -135,7 +135,7 @@ func (c *Client) deleteContent(conversation *conversationRecord) {
 		}
 	}
 	c.deleteRequests(tableRequests.buildKey(id[:]))
-	for _, t := range []table{tableAuthors, tableHistoryEvents, tableGroupOutcomes} {
+	for _, t := range []table{tableAuthors, tableSentEnvelopes, tableHistoryEvents, tableGroupOutcomes} {
 		c.deletePrefix(t.buildKey(id[:]))
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -73,6 +74,9 @@ func (c *Client) loadOutbox() {
 	for _, entry := range slices.Clone(c.outbox) {
 		for _, fragment := range entry.Fragments {
 			c.markRetrying(entry, fragment)
+			if fragment.IsStored && fragment.StoredRound == 0 { // Profile version 1 has only the head's round.
+				fragment.StoredRound = cmp.Or(entry.StoredRound, fragment.AttemptRound)
+			}
 		}
 		// A stored entry may lack AbandonedState, and a closed group has no key to write under.
 		if g := c.conversations[entry.ConversationID].Group; g != nil && g.state == nil && entry.Route.Kind == routePost && entry.AbandonedState == "" && !entry.isRemoved {
@@ -101,6 +105,9 @@ func (c *Client) markRetrying(entry *outboxEntry, fragment *outboxFragment) {
 
 func (c *Client) finishEntry(entry *outboxEntry, state MessageState) {
 	c.removeEntries(entry)
+	if state == MessageDelivered {
+		c.retainEnvelope(entry)
+	}
 	c.setMessageState(entry, state)
 	if conversation := c.conversations[entry.ConversationID]; conversation.Group != nil {
 		c.reconcileGroup(conversation)

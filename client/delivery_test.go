@@ -121,3 +121,31 @@ func TestSuspendedMemberCannotQueueMessages(t *testing.T) {
 	s.runUntilIdle()
 	s.expectTexts(bob, id, "reinstated")
 }
+
+func TestBlockingCancelsQueuedMessages(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	message := alice.sendText(id, "text")
+	testutil.PanicOnError(alice.SetBlocked(bob.GetProfile().Member, true))
+	s.runUntilIdle()
+	expectEqual(t, "state", alice.getState(message), MessageCancelled)
+	s.expectTexts(bob, id)
+}
+
+func TestPostDuringCatchUpFollowsOlderPosts(t *testing.T) {
+	s := newSimulation(t)
+	alice, bob, carol := s.addMember("Alice"), s.addMember("Bob"), s.addMember("Carol")
+	groupID := s.createGroup(alice, bob, carol)
+	carol.isOffline = true
+	var expected []string
+	for index := range 30 {
+		expected = append(expected, s.members[index%2].sendText(groupID, fmt.Sprint(index)).Text)
+		s.runUntilIdle()
+	}
+	carol.isOffline = false
+	s.runRounds(3)
+	expected = append(expected, carol.sendText(groupID, "first own").Text, carol.sendText(groupID, "second own").Text)
+	s.runUntilIdle()
+	expected = append(expected, alice.sendText(groupID, "answer").Text)
+	s.runUntilIdle()
+	s.expectTexts(carol, groupID, expected...)
+}

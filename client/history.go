@@ -69,12 +69,16 @@ func (c *Client) GetMessage(messageID string) (Message, error) {
 	})
 }
 
-// GetQuotedMessage returns the message that reply quotes, if that is in the same history.
+// GetQuotedMessage returns the message that reply quotes, if that is in the same history. Text is empty
+// if an incoming reply quotes another member's text that is over a day older: show a link to it instead.
 func (c *Client) GetQuotedMessage(reply Message) (Message, error) {
 	return evaluateTransaction(c, func() (Message, error) {
 		stored, err := c.getHistoryMessage(parseIdentifier(reply.ConversationID), reply.ReplyTo)
 		if err != nil {
 			return Message{}, err
+		}
+		if !c.isQuoteTimely(reply, stored) {
+			stored.Content.Text = ""
 		}
 		return c.presentMessage(stored), nil
 	})

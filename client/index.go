@@ -23,6 +23,7 @@ func (c *Client) applyBucketIndex(index session.Index) {
 	if firstRound := max(index.FirstRound, c.getFirstLiveRound(max(index.LastRound, c.sessionStatus.SyncRound))); firstRound > previousRound+1 {
 		c.addNotice(NoticeMissedMessages, identifier{}, c.network.OpenTime(firstRound))
 	}
+	c.detectRollback(index)
 	c.matchHints(index, previousRound)
 	c.progress.IndexRound = max(previousRound, index.LastRound)
 	c.resumeReaders()

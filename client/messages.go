@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"time"
 
 	"hushmarket.example/hush/client/internal/store"
@@ -90,6 +91,9 @@ func (c *Client) insertText(conversation *conversationRecord, message *messageRe
 		author.TextSequence = message.Sequence
 		c.putAuthor(conversation.ID, message.Author, author)
 	}
+	if message.Position == 0 && message.Author != c.profile.MemberKey && message.TimeMs < conversation.UpdatedMs {
+		message.Position = c.findNewerOwnPosition(conversation, message)
+	}
 	if message.IsRecovered {
 		message.Position = c.findOvertakingPosition(conversation, message)
 	} else if message.Author == c.profile.MemberKey && message.evidence != nil {
@@ -111,11 +115,8 @@ func (c *Client) insertText(conversation *conversationRecord, message *messageRe
 // findOvertakingPosition returns the position of the author's first text that follows late, or 0.
 // A recovered text also precedes the other member's later texts.
 func (c *Client) findOvertakingPosition(conversation *conversationRecord, late *messageRecord) (position uint64) {
-	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
-	span.IsDescending = true
-	distance := 0
-	for other := range scanValues[messageRecord](c, span) {
-		if distance++; distance > maxReorderDistance || other.Author == late.Author && other.Sequence <= late.Sequence {
+	for other := range c.scanNewestTexts(conversation) {
+		if other.Author == late.Author && other.Sequence <= late.Sequence {
 			break
 		}
 		if other.Author == late.Author || late.IsRecovered && other.Sequence > late.Sequence {
@@ -125,14 +126,43 @@ func (c *Client) findOvertakingPosition(conversation *conversationRecord, late *
 	return position
 }
 
-// insertName records an author's display name. Earlier names stay reportable, unless message repeats one.
+// findNewerOwnPosition returns the position of the first of this member's texts that end the history and
+// were written after incoming was stored, or 0.
+func (c *Client) findNewerOwnPosition(conversation *conversationRecord, incoming *messageRecord) (position uint64) {
+	for other := range c.scanNewestTexts(conversation) {
+		if other.Author != c.profile.MemberKey || other.TimeMs <= incoming.TimeMs {
+			break
+		}
+		position = other.Position
+	}
+	return position
+}
+
+// scanNewestTexts yields the last maxReorderDistance texts of a history, newest first.
+func (c *Client) scanNewestTexts(conversation *conversationRecord) iter.Seq[*messageRecord] {
+	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
+	span.IsDescending = true
+	return func(yield func(*messageRecord) bool) {
+		distance := 0
+		for message := range scanValues[messageRecord](c, span) {
+			if distance++; distance > maxReorderDistance || !yield(message) {
+				return
+			}
+		}
+	}
+}
+
+// insertName records an author's display name. Earlier names stay reportable. Of a repeated name,
+// the copy with the later round stays, because its reporting window ends later.
 func (c *Client) insertName(conversation *conversationRecord, message *messageRecord, name string) {
 	author := c.loadAuthor(conversation.ID, message.Author)
+	previous := c.findMessage(author.NameID)
+	isRepeated := previous != nil && previous.Content == message.Content
 	c.insertMessage(conversation, message)
-	if message.Sequence < author.NameSequence {
+	if isRepeated && message.Round < previous.Round || !isRepeated && message.Sequence < author.NameSequence {
 		return
 	}
-	if previous := c.findMessage(author.NameID); previous != nil && previous.Content == message.Content {
+	if isRepeated {
 		c.deleteMessage(previous)
 	}
 	if author.Name != "" && author.Name != name {
@@ -141,7 +171,7 @@ func (c *Client) insertName(conversation *conversationRecord, message *messageRe
 			c.insertEvent(conversation, message.Round, historyEventRecord{Kind: HistoryRenamed, Actor: c.describeMember(conversation, message.Author), Text: name})
 		}
 	}
-	author.Name, author.NameID, author.NameSequence = name, message.ID, message.Sequence
+	author.Name, author.NameID, author.NameSequence = name, message.ID, max(author.NameSequence, message.Sequence)
 	c.putAuthor(conversation.ID, message.Author, author)
 	if conversation.Contact != nil {
 		conversation.DisplayName, conversation.DisplayNameID = name, message.ID
@@ -225,6 +255,9 @@ func (c *Client) deleteMessage(message *messageRecord) {
 	c.store.Delete(message.buildExpiryKey())
 	c.store.Delete(tableMessageKeys.buildKey(message.ID[:]))
 	c.store.Delete(tableEvidence.buildKey(message.ID[:]))
+	if message.Author == c.profile.MemberKey {
+		c.store.Delete(buildSentEnvelopeKey(message.ConversationID, message.ID))
+	}
 }
 
 func (c *Client) emitMessage(kind EventKind, stored *messageRecord) {

@@ -50,6 +50,8 @@ type outboxEntry struct {
 	StoredRound uint64
 	// AbandonedState, if set, ends all writes. The text gets that state if a query finds a fragment absent.
 	AbandonedState MessageState `cbor:",omitzero"`
+	// IsResend marks an envelope that the servers had stored and then lost. It has no MessageID.
+	IsResend bool `cbor:",omitzero"`
 
 	readyRound uint64
 	isRemoved  bool
@@ -69,7 +71,9 @@ type outboxFragment struct {
 	Mailbox      channel.Mailbox
 	Generation   uint8
 	ReceiptCount int
-	IsStored     bool
+	// StoredRound is valid while IsStored.
+	IsStored    bool
+	StoredRound uint64 `cbor:",omitzero"`
 
 	isInFlight bool
 	retryRound uint64
@@ -84,12 +88,18 @@ func (c *Client) checkOutboxSpace() error {
 
 // enqueueEnvelope queues envelope, which carries payload. payload is nil for a snapshot.
 func (c *Client) enqueueEnvelope(conversation *conversationRecord, destination route, envelope []byte, payload *hushpb.Payload) *outboxEntry {
-	entry := &outboxEntry{ConversationID: conversation.ID, Route: destination, Content: payload.GetContent(), readyRound: c.progress.FilledRound + 1}
+	entry := c.enqueueFragments(conversation, destination, channel.Split(envelope, c.network.OnionLayout.RecordBodySize, destination.Kind != routePost))
+	entry.Content = payload.GetContent()
 	copy(entry.Seed[:], payload.GetSeed())
+	return entry
+}
+
+func (c *Client) enqueueFragments(conversation *conversationRecord, destination route, fragments []channel.Fragment) *outboxEntry {
+	entry := &outboxEntry{ConversationID: conversation.ID, Route: destination, readyRound: c.progress.FilledRound + 1}
 	if len(c.outbox) > 0 {
 		entry.Number = c.outbox[len(c.outbox)-1].Number + 1
 	}
-	for _, fragment := range channel.Split(envelope, c.network.OnionLayout.RecordBodySize, destination.Kind != routePost) {
+	for _, fragment := range fragments {
 		entry.Fragments = append(entry.Fragments, &outboxFragment{Fragment: fragment})
 	}
 	c.outbox = append(c.outbox, entry)
@@ -241,14 +251,16 @@ func (c *Client) acknowledgeFragment(entry *outboxEntry, fragment *outboxFragmen
 		}
 		entry.StoredRound = result.Round
 	}
-	fragment.IsStored = true
+	fragment.IsStored, fragment.StoredRound = true, result.Round
 	if c.trace.Stored != nil && !entry.MessageID.isZero() {
 		c.trace.Stored(Attempt{entry.MessageID.String(), result.Round, slices.Index(entry.Fragments, fragment), len(entry.Fragments)})
 	}
 	switch {
-	case slices.ContainsFunc(entry.Fragments, func(other *outboxFragment) bool { return !other.IsStored }):
-	case !entry.MessageID.isZero() && entry.StoredRound < c.getFirstLiveRound(result.Round):
-		c.finishEntry(entry, MessageFailed) // The head is now too old to be shown.
+	case !entry.isStored():
+	case c.renewStaleFragments(entry):
+		if entry.AbandonedState != "" {
+			c.finishEntry(entry, entry.AbandonedState)
+		}
 	default:
 		c.finishEntry(entry, MessageDelivered)
 	}

@@ -53,16 +53,6 @@ func TestOnlyEvidenceFailsAMessage(t *testing.T) {
 	}
 }
 
-func TestMessageCompletedTooLateFails(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	message := alice.sendText(id, strings.Repeat("long ", 400))
-	s.runRound()
-	s.skipTime(31 * 24 * time.Hour)
-	s.runUntilIdle()
-	expectEqual(t, "state", alice.getState(message), MessageFailed)
-	s.expectTexts(bob, id)
-}
-
 func TestFirstRetryCostsOneRound(t *testing.T) {
 	s, alice, _, id := newContactPair(t)
 	for _, injected := range slices.Repeat([]fault{faultRefused, faultAborted}, 8) {

@@ -180,7 +180,7 @@ func (c *Client) consumeRecords(r *reader) {
 			c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
 			continue // No honest client writes outside the period, and such a record has no agreed order.
 		}
-		if endRound := c.findReaderBlockEnd(r, next.Round); endRound != 0 {
+		if endRound := max(c.findReaderBlockEnd(r, next.Round), r.cursors[0].RereadRound); next.Round < endRound {
 			c.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.SkipRecords(endRound) })
 			continue
 		}

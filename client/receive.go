@@ -25,6 +25,8 @@ type receivedEnvelope struct {
 	head headRecord
 	// completionRound is the round of the record that completed the envelope.
 	completionRound uint64
+	// announcementRound is the later of that and the conversation's OpenedRound.
+	announcementRound uint64
 }
 
 func (c *Client) receiveRecord(r *reader, mailbox channel.Mailbox, stored *onion.Record) {
@@ -69,11 +71,19 @@ func (c *Client) assembleEnvelope(r *reader, head headRecord, round uint64) {
 		putTransient(c, append(r.buildFragmentKey(tableHeads, head.Fragment, *missing), head.WriteID[:]...), head.Round, head)
 		return
 	}
-	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round}
+	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round, round}
+	conversation := c.conversations[r.ownerID]
+	if r.kind == channelContact || r.kind == channelGroup {
+		envelope.announcementRound = max(round, conversation.OpenedRound)
+	}
 	if len(data) == 0 || c.isDuplicate(r.ownerID, envelope) || !c.receiveEnvelope(r, envelope) {
 		return
 	}
 	c.markReceived(envelope.id)
+	if r.kind == channelSnapshot {
+		conversation.OpenedRound = round
+		c.saveRecord(conversation)
+	}
 	// In a group, a member could otherwise consume another's fragments with an envelope of its own.
 	if r.kind != channelGroup {
 		for _, key := range fragmentKeys {
@@ -111,11 +121,14 @@ func (c *Client) markReceived(id identifier) {
 }
 
 // verifyContent is the only source of incoming messages, and so enforces I1. It returns nil unless
-// the content of payload is reportable against author, now.
+// the content of payload is reportable against author, now, and its sender has not delayed it (window.go).
 func (c *Client) verifyContent(envelope *receivedEnvelope, payload *hushpb.Payload, author [32]byte) *messageRecord {
 	content, err := franking.ParseContent(payload.Content)
 	round := envelope.head.Round
 	if err != nil || content.Kind == franking.KindControl || len(payload.Seed) != franking.SeedSize || c.isExpired(round) {
+		return nil
+	}
+	if round < c.getFirstTimelyRound(envelope.announcementRound) || content.Kind == franking.KindText && content.Text == "" {
 		return nil
 	}
 	report, ok := c.verifyTrailer(round, franking.Seed(payload.Seed), payload.Content, envelope.head.Trailer, author)

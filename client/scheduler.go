@@ -131,6 +131,7 @@ func (c *Client) finishRound(round uint64, results []onion.Result) {
 		result := &onion.Result{}
 		if i < len(results) && results[i].Kind != onion.ResultNone {
 			result, c.scheduler.replyRound = &results[i], max(c.scheduler.replyRound, round)
+			c.recordReplyRound(round)
 		}
 		started.handleResult(result)
 	}

@@ -167,6 +167,7 @@ func (s *simulation) runRound() {
 			}
 		}
 	}
+	hints[0] = append(hints[0], []byte("none")) // A committed round has at least a dummy hint.
 	for bucket, list := range hints {
 		slices.SortFunc(list, bytes.Compare)
 		s.hints[bucket] = append(s.hints[bucket], session.RoundHints{Round: s.round, Hints: slices.Concat(list...)})
@@ -258,7 +259,11 @@ func (s *simulation) deliverOutcome(m *member, slots []session.Slot, injected fa
 func (s *simulation) deliverIndexes(m *member) {
 	deliverIndex := func(bucket uint32, firstRound uint64) {
 		start, _ := slices.BinarySearchFunc(s.hints[bucket], firstRound, func(h session.RoundHints, round uint64) int { return int(h.Round) - int(round) })
-		_ = sessionHandler{m.Client}.HandleIndex(session.Index{IsBroadcast: bucket != 0, FirstRound: firstRound, LastRound: s.round, Rounds: s.hints[bucket][start:]})
+		index := session.Index{IsBroadcast: bucket != 0, FirstRound: firstRound, LastRound: s.round, Rounds: s.hints[bucket][start:], IdleRoundCount: firstRound - 1}
+		if start > 0 {
+			index.IdleRoundCount -= s.hints[bucket][start-1].Round
+		}
+		_ = sessionHandler{m.Client}.HandleIndex(index)
 	}
 	if !m.isIndexRefused {
 		deliverIndex(0, m.progress.IndexRound+1)

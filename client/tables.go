@@ -39,6 +39,7 @@ const (
 	tableEvidence      table = 17 // message -> encoded franking.Report
 	tableExpiries      table = 18 // Unix milliseconds, message -> message
 	tableDocuments     table = 19 // "genesis" or "public-state" -> that field of session.Membership
+	tableReplyLog      table = 29 // -> replyLog
 	tableHistoryEvents table = 30 // conversation, position -> historyEventRecord
 	tableGroupOutcomes table = 31 // conversation, intent kind, member key -> outcomeRecord
 	tableGroupVersions table = 32 // conversation, ID of a superseded key -> round of the change
@@ -49,11 +50,12 @@ const (
 	tableHeld          table = 44 // conversation, message or number -> outboxEntry
 
 	// The values of the remaining tables are transientValues.
-	tableIdleCursors table = 20 // owner, channel key, period -> channel.Cursor
-	tableFragments   table = 21 // owner, channel key or zeros, digest -> channel.Fragment
-	tableHeads       table = 22 // the same for the missing fragment, write ID -> headRecord
-	tableReceived    table = 23 // message -> true; and see buildScopedKey
-	tableEnd         table = 24
+	tableIdleCursors   table = 20 // owner, channel key, period -> channel.Cursor
+	tableFragments     table = 21 // owner, channel key or zeros, digest -> channel.Fragment
+	tableHeads         table = 22 // the same for the missing fragment, write ID -> headRecord
+	tableReceived      table = 23 // message -> true; and see buildScopedKey
+	tableSentEnvelopes table = 24 // conversation, envelope -> sentEnvelope
+	tableEnd           table = 25
 )
 
 func (t table) buildKey(parts ...[]byte) []byte {

@@ -331,6 +331,9 @@ const (
 	// NoticeOtherCopy means that another copy of the profile was online at Notice.Time, during this run.
 	// The member must stop one of them.
 	NoticeOtherCopy NoticeKind = "other_copy"
+	// NoticeRollback means that the servers have lost the records that they stored after Notice.Time.
+	// Each author's client writes its messages again, unless they were deleted meanwhile.
+	NoticeRollback NoticeKind = "rollback"
 	// NoticeWarning means that a moderator warned this member at Notice.Time.
 	NoticeWarning NoticeKind = "warning"
 )

@@ -26,6 +26,8 @@ type Cursor struct {
 	HintRounds []uint64
 	// OldestRound is a lower bound on the round of record NextIndex, while CountPending is not 0.
 	OldestRound uint64
+	// RereadRound is set by Rewind. The caller passes it to SkipRecords for each record of an earlier round.
+	RereadRound uint64 `cbor:",omitzero"`
 
 	// inFlight holds the start indexes of unfinished reads, and buffered the records that await their turn.
 	inFlight []uint64
@@ -93,15 +95,15 @@ func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
 		c.RecordCount, c.CountRound = result.RecordCount, round
 		c.HintRounds = slices.DeleteFunc(c.HintRounds, func(hintRound uint64) bool { return hintRound <= round })
 	}
-	// The records before the first one returned have expired.
+	// No record lies between startIndex and the first one returned: they expired, or the indexes were skipped after a loss.
 	firstRetained := result.RecordCount
 	for _, record := range result.Records {
 		firstRetained = min(firstRetained, record.Index)
 	}
-	if firstRetained > startIndex {
+	if startIndex <= c.NextIndex {
 		c.raiseNextIndex(firstRetained)
 	}
-	c.narrowSkipSearch(result.Records)
+	c.narrowSkipSearch(startIndex, result.Records)
 	for _, record := range result.Records {
 		// The comparison with RecordCount also keeps ConsumeRecord from overflowing NextIndex.
 		isInWindow := record.Index >= c.NextIndex && record.Index < result.RecordCount && record.Index-c.NextIndex < readWindow+uint64(len(result.Records))

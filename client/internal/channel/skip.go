@@ -7,7 +7,7 @@ import "hushmarket.example/hush/onion"
 type skipSearch struct {
 	// endRound is 0 when no search runs.
 	endRound uint64
-	// The record at upperIndex is of endRound or later, or did not exist when the search started.
+	// Each record from upperIndex on is of endRound or later, or did not exist when the search started.
 	upperIndex uint64
 }
 
@@ -33,7 +33,10 @@ func (c *Cursor) selectSkipIndex() uint64 {
 	return upperIndex - min(distance, (upperIndex-c.NextIndex+1)/2)
 }
 
-func (c *Cursor) narrowSkipSearch(records []onion.Record) {
+func (c *Cursor) narrowSkipSearch(startIndex uint64, records []onion.Record) {
+	if len(records) == 0 || records[0].Round >= c.skip.endRound {
+		c.skip.upperIndex = min(c.skip.upperIndex, startIndex) // Indexes need not be consecutive.
+	}
 	for _, record := range records {
 		switch {
 		case record.Index >= c.skip.upperIndex:

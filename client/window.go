@@ -1,0 +1,46 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+// A message is reportable from the round of its head, but its sender chooses when the recipient learns of it:
+// by the last fragment, by a hint, or by a request or snapshot that points at earlier records. A hint counts
+// only within its record's period of at most a day, and the others only within maxAnnouncementDelay.
+// Together they stay within the two days by which directory.ReportWindow exceeds the 30 days.
+const maxAnnouncementDelay = 24 * time.Hour
+
+// getFirstTimelyRound returns the oldest round of a head that a record of announcementRound may lead to.
+func (c *Client) getFirstTimelyRound(announcementRound uint64) uint64 {
+	return announcementRound - min(announcementRound, c.network.CountRounds(maxAnnouncementDelay))
+}
+
+// renewStaleFragments takes an entry whose fragments are all stored. It has those written again
+// that are too old for the newest, and reports whether there are any.
+func (c *Client) renewStaleFragments(entry *outboxEntry) (hasStaleFragment bool) {
+	firstRound := c.getFirstTimelyRound(entry.getCompletionRound())
+	for _, fragment := range entry.Fragments {
+		if fragment.StoredRound < firstRound {
+			fragment.IsStored, fragment.AttemptRound, hasStaleFragment = false, 0, true
+		}
+	}
+	return hasStaleFragment
+}
+
+func (e *outboxEntry) getCompletionRound() (round uint64) {
+	for _, fragment := range e.Fragments {
+		round = max(round, fragment.StoredRound)
+	}
+	return round
+}
+
+func (e *outboxEntry) isStored() bool {
+	return !slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return !fragment.IsStored })
+}
+
+// isQuoteTimely reports whether reply may show the text of quoted. Otherwise a reply would present
+// another member's text anew, with little or none of its reporting window left.
+func (c *Client) isQuoteTimely(reply Message, quoted *messageRecord) bool {
+	return reply.Direction == Outgoing || quoted.Author == c.profile.MemberKey || quoted.Round >= c.getFirstTimelyRound(reply.Round)
+}

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
+)
+
+const almostMessageLifetime = directory.MessageLifetime - time.Hour
+
+// withholdTail stores the head of content. The returned function sends the rest, and never renews the head.
+func (s *simulation) withholdTail(sender *member, conversationID string, content franking.Content, sequenceLead uint64) (sendTail func()) {
+	var entry *outboxEntry
+	testutil.PanicOnError(sender.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		conversation.Sequence += sequenceLead
+		entry, _ = sender.sendPayload(conversation, newContentPayload(content))
+		conversation.Sequence -= sequenceLead
+		entry.Fragments[1].retryRound = math.MaxUint64
+		return nil
+	}))
+	s.runRounds(10)
+	return func() {
+		entry.Fragments[0].StoredRound, entry.Fragments[1].retryRound = s.round, 0
+		s.runUntilIdle()
+	}
+}
+
+func TestWithheldTailCannotShortenTheWindow(t *testing.T) {
+	text := "threat" + strings.Repeat(" ", 500)
+	for delay, expected := range map[time.Duration][]string{23 * time.Hour: {text}, 25 * time.Hour: nil, almostMessageLifetime: nil} {
+		s, victim, sender, id := newContactPair(t)
+		sendTail := s.withholdTail(sender, id, franking.Content{Kind: franking.KindText, Text: text}, 0)
+		s.skipTime(delay)
+		sendTail()
+		s.expectTexts(victim, id, expected...)
+	}
+}
+
+func TestInterruptedMessageIsRenewed(t *testing.T) {
+	for _, delay := range []time.Duration{25 * time.Hour, almostMessageLifetime, 31 * 24 * time.Hour} {
+		s, alice, bob, id := newContactPair(t)
+		message := alice.sendText(id, strings.Repeat("long ", 400))
+		s.runRound()
+		s.skipTime(delay)
+		resumeRound := s.round
+		s.restartMember(alice)
+		s.runUntilIdle()
+		s.expectTexts(bob, id, message.Text)
+		sent, received := testutil.RequireValue(alice.GetMessage(message.ID)), testutil.RequireValue(bob.GetMessage(message.ID))
+		expectEqual(t, "state, round and tag", fmt.Sprint(sent.State, sent.Round, sent.Tag), fmt.Sprint(MessageDelivered, received.Round, received.Tag))
+		expectEqual(t, "the window starts after the interruption", received.Round > resumeRound, true)
+	}
+}
+
+func TestLateRequestCannotRevealOldTexts(t *testing.T) {
+	for _, relation := range []string{"stranger", "declined", "contact"} {
+		s := newSimulation(t)
+		victim, sender := s.addMember("Victim"), s.addMember("Sender")
+		link := testutil.RequireValue(victim.CreateLink(LinkOptions{})).Code
+		id := testutil.RequireValue(sender.AddContact(link, "", "")).ID
+		switch relation {
+		case "stranger":
+			testutil.PanicOnError(sender.runTransaction(func() error { sender.removeEntries(sender.outbox[0]); return nil }))
+		case "declined":
+			s.runUntilIdle()
+			testutil.PanicOnError(victim.DeclineRequest(testutil.RequireValue(victim.ListRequests())[0].ID))
+		case "contact":
+			s.acceptRequests(victim)
+			sender.conversations[parseIdentifier(id)].State = ConversationPending
+		}
+		s.alterSlot = func(_ *member, slot *session.Slot) { slot.Operation.Hint = [onion.HintSize]byte{} }
+		sender.sendText(id, "threat")
+		s.runUntilIdle()
+		s.alterSlot = nil
+		s.skipTime(almostMessageLifetime)
+		testutil.RequireValue(sender.AddContact(link, "", ""))
+		sender.sendText(id, "hello")
+		s.acceptRequests(victim)
+		s.expectTexts(victim, id, "hello")
+	}
+}
+
+func TestWithheldSnapshotCannotRevealOldPosts(t *testing.T) {
+	s := newSimulation(t)
+	admin, victim := s.addMember("Admin"), s.addMember("Victim")
+	groupID := testutil.RequireValue(admin.CreateGroup("Tenants")).ID
+	testutil.RequireValue(victim.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: groupID})).Code, "", ""))
+	s.runUntilIdle()
+	testutil.RequireValue(admin.AcceptRequest(testutil.RequireValue(admin.ListRequests())[0].ID, ""))
+	conversation := admin.conversations[parseIdentifier(groupID)]
+	s.runUntil(func() bool { return len(admin.listEntries(conversation, routeSnapshot)) > 0 })
+	snapshot := admin.listEntries(conversation, routeSnapshot)[0].Fragments[0]
+	snapshot.retryRound = math.MaxUint64
+	admin.sendText(groupID, "threat")
+	s.runRounds(10)
+	s.skipTime(almostMessageLifetime)
+	snapshot.retryRound = 0
+	s.runUntilIdle()
+	admin.sendText(groupID, "hello")
+	s.runUntilIdle()
+	s.expectTexts(victim, groupID, "hello")
+}
+
+func TestReplyCannotShowAnOldTextAgain(t *testing.T) {
+	s, victim, sender, id := newContactPair(t)
+	threat, own := sender.sendText(id, "threat"), victim.sendText(id, "own")
+	getQuotedText := func(quotedID string) string {
+		reply := testutil.RequireValue(sender.SendReply(id, " ", quotedID))
+		s.runUntilIdle()
+		return testutil.RequireValue(victim.GetQuotedMessage(testutil.RequireValue(victim.GetMessage(reply.ID)))).Text
+	}
+	expectEqual(t, "recent quotation", getQuotedText(threat.ID), "threat")
+	s.skipTime(25 * time.Hour)
+	expectEqual(t, "old quotation", getQuotedText(threat.ID), "")
+	expectEqual(t, "old quotation of the reader", getQuotedText(own.ID), "own")
+
+	shownCount := len(victim.listTexts(id))
+	testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
+		sender.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindText}))
+		return nil
+	}))
+	s.runUntilIdle()
+	expectEqual(t, "text count after an empty text", len(victim.listTexts(id)), shownCount)
+}
+
+func TestRepeatedNameKeepsTheNewerEvidence(t *testing.T) {
+	s, victim, sender, id := newContactPair(t)
+	content := franking.Content{Kind: franking.KindDisplayName, Text: "abuse" + strings.Repeat(" ", 500)}
+	sendTail := s.withholdTail(sender, id, content, 1<<60)
+	s.skipTime(23 * time.Hour)
+	newerRound := s.round
+	testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
+		sender.sendPayload(conversation, newContentPayload(content))
+		return nil
+	}))
+	s.runRounds(10)
+	sendTail()
+	shown := testutil.RequireValue(victim.GetMessage(victim.findConversation(id).DisplayNameID))
+	expectEqual(t, "shown name", shown.Text, content.Text)
+	expectEqual(t, "the shown name has the newer evidence", shown.Round > newerRound, true)
+}
