@@ -27,6 +27,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [entry-overload](entry-overload.md) | A capacity controller that distinguishes overload from a failover |
 | [mailbox-storage](mailbox-storage.md) | The layout of records in Pebble |
 | [mailbox-resharding-and-loss](mailbox-resharding-and-loss.md) | Moving partitions while rounds commit, and losing a whole group |
+| [restore-of-every-server](restore-of-every-server.md) | How clients notice a restore that no server can, and what they send again |
 
 ## Moderation
 
@@ -50,6 +51,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | Entry | Subject |
 | --- | --- |
 | [client-channels](client-channels.md) | Hints, fragments and the outbox |
+| [late-messages](late-messages.md) | Retrying through an outage, and the ways in which a sender could shorten the reporting window |
 | [client-ratchet-and-store](client-ratchet-and-store.md) | The ratchet library and the encrypted store |
 | [client-cpu](client-cpu.md) | The CPU time and heap that a message costs its two clients |
 | [contact-lifecycle](contact-lifecycle.md) | Blocks, deletions and timers that both ends agree on, and asking a group member for a chat |
