@@ -66,6 +66,7 @@ func (s *Session) replaceConnection(ctx context.Context, dialer *dialer, cause e
 			}
 		}
 		if refusal, ok := errors.AsType[refusalError](cause); ok && refusal.Reason == hushpb.Refusal_REASON_SUSPENDED {
+			s.setSuspension(refusal.Suspension)
 			s.setState(StateSuspended, "")
 		} else if isOnline := s.Status().State == StateOnline; (isOnline && readMonotonic()-lostAt > failoverTimeout) || (!isOnline && retries.limit > minBackoff) {
 			s.setState(StateOffline, cause.Error())

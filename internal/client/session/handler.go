@@ -141,4 +141,6 @@ type Status struct {
 	SyncRound uint64
 	// WarnedUnixMs is the time of the last warning from a moderator, or 0.
 	WarnedUnixMs uint64
+	// Warning explains that warning, and Suspension explains StateSuspended.
+	Warning, Suspension Sanction
 }

@@ -21,8 +21,10 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 		connection.slotAllowance = min(frame.SlotAllowance, directory.MaxSlotAllowance)
 		s.applySlotAllowance()
 	}
-	if frame.WarnedUnixMs != 0 {
-		s.updateStatus(func(status *Status) { status.WarnedUnixMs = max(status.WarnedUnixMs, frame.WarnedUnixMs) })
+	if frame.WarnedUnixMs > s.status.WarnedUnixMs {
+		s.updateStatus(func(status *Status) {
+			status.WarnedUnixMs, status.Warning = frame.WarnedUnixMs, parseSanction(s.network, frame.Warning)
+		})
 	}
 	if frame.Welcome != nil || frame.PublicState != nil {
 		s.publishMembership()

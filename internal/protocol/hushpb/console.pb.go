@@ -200,7 +200,9 @@ type ConsoleSummary struct {
 	OverdueCount   uint64 `protobuf:"varint,6,opt,name=overdue_count,json=overdueCount,proto3" json:"overdue_count,omitempty"`
 	MemberCount    uint64 `protobuf:"varint,7,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Every report written before this time has been answered.
-	IntakeUnixMs  uint64 `protobuf:"varint,8,opt,name=intake_unix_ms,json=intakeUnixMs,proto3" json:"intake_unix_ms,omitempty"`
+	IntakeUnixMs uint64 `protobuf:"varint,8,opt,name=intake_unix_ms,json=intakeUnixMs,proto3" json:"intake_unix_ms,omitempty"`
+	// As in SetContactRequest.
+	Contact       string `protobuf:"bytes,9,opt,name=contact,proto3" json:"contact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,13 @@ func (x *ConsoleSummary) GetIntakeUnixMs() uint64 {
 		return x.IntakeUnixMs
 	}
 	return 0
+}
+
+func (x *ConsoleSummary) GetContact() string {
+	if x != nil {
+		return x.Contact
+	}
+	return ""
 }
 
 // ReportedMessage is what a valid chain proves.
@@ -1194,7 +1203,10 @@ type TakeActionRequest struct {
 	// A fingerprint.
 	Member string `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
 	// For the audit log only. At most 1000 bytes.
-	Note          string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	// For warn and suspend: a reportwire.Category that the member and the entry are told, or 0. It is
+	// never taken from a report, because a category can identify the message, and so its reporter.
+	Reason        uint32 `protobuf:"varint,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,13 +1269,20 @@ func (x *TakeActionRequest) GetNote() string {
 	return ""
 }
 
+func (x *TakeActionRequest) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
+}
+
 type AuditEntry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	UnixMs    uint64                 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Moderator string                 `protobuf:"bytes,3,opt,name=moderator,proto3" json:"moderator,omitempty"`
 	// dismiss, warn, suspend, reinstate, escalate, verify_report, create_invite, revoke_invite,
-	// add_moderator, revoke_moderator, export_keys or import_keys.
+	// add_moderator, revoke_moderator, set_contact, export_keys or import_keys.
 	Action string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
 	// A case ID, an invite ID or a moderator's name.
 	Target string `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
@@ -1271,7 +1290,9 @@ type AuditEntry struct {
 	Member string `protobuf:"bytes,6,opt,name=member,proto3" json:"member,omitempty"`
 	Note   string `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
 	// Whether the moderator was senior. Entries of version 1 do not record it.
-	Senior        bool `protobuf:"varint,8,opt,name=senior,proto3" json:"senior,omitempty"`
+	Senior bool `protobuf:"varint,8,opt,name=senior,proto3" json:"senior,omitempty"`
+	// As in TakeActionRequest.
+	Reason        uint32 `protobuf:"varint,9,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1360,6 +1381,13 @@ func (x *AuditEntry) GetSenior() bool {
 		return x.Senior
 	}
 	return false
+}
+
+func (x *AuditEntry) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
 }
 
 type ListAuditResponse struct {
@@ -2248,6 +2276,51 @@ func (x *ListModeratorsResponse) GetModerators() []*Moderator {
 	return nil
 }
 
+type SetContactRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whom a warned or suspended member can ask. At most 200 bytes. It is not secret: the entry passes it on.
+	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetContactRequest) Reset() {
+	*x = SetContactRequest{}
+	mi := &file_hush_v1_console_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetContactRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetContactRequest) ProtoMessage() {}
+
+func (x *SetContactRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetContactRequest.ProtoReflect.Descriptor instead.
+func (*SetContactRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *SetContactRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 type KeyBackup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
@@ -2257,7 +2330,7 @@ type KeyBackup struct {
 
 func (x *KeyBackup) Reset() {
 	*x = KeyBackup{}
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2342,7 @@ func (x *KeyBackup) String() string {
 func (*KeyBackup) ProtoMessage() {}
 
 func (x *KeyBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2355,7 @@ func (x *KeyBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBackup.ProtoReflect.Descriptor instead.
 func (*KeyBackup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyBackup) GetCode() string {
@@ -2299,7 +2372,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x15hush/v1/console.proto\x12\ahush.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18hush/v1/moderation.proto\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"\xbb\x02\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"\xd5\x02\n" +
 	"\x0eConsoleSummary\x120\n" +
 	"\tmoderator\x18\x01 \x01(\v2\x12.hush.v1.ModeratorR\tmoderator\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x02 \x01(\x04R\tnowUnixMs\x12'\n" +
@@ -2309,7 +2382,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\fclosed_count\x18\x05 \x01(\x04R\vclosedCount\x12#\n" +
 	"\roverdue_count\x18\x06 \x01(\x04R\foverdueCount\x12!\n" +
 	"\fmember_count\x18\a \x01(\x04R\vmemberCount\x12$\n" +
-	"\x0eintake_unix_ms\x18\b \x01(\x04R\fintakeUnixMs\"\x9d\x01\n" +
+	"\x0eintake_unix_ms\x18\b \x01(\x04R\fintakeUnixMs\x12\x18\n" +
+	"\acontact\x18\t \x01(\tR\acontact\"\x9d\x01\n" +
 	"\x0fReportedMessage\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
@@ -2384,12 +2458,13 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\rsenior_ruling\x18\x05 \x01(\bR\fseniorRuling\"s\n" +
 	"\x15ListSuspendedResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.hush.v1.SuspendedMemberR\amembers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x83\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x9b\x01\n" +
 	"\x11TakeActionRequest\x12'\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x0f.hush.v1.ActionR\x06action\x12\x19\n" +
 	"\bcase_ids\x18\x02 \x03(\tR\acaseIds\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\tR\x06member\x12\x12\n" +
-	"\x04note\x18\x04 \x01(\tR\x04note\"\xd3\x01\n" +
+	"\x04note\x18\x04 \x01(\tR\x04note\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\rR\x06reason\"\xeb\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -2399,7 +2474,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x06target\x18\x05 \x01(\tR\x06target\x12\x16\n" +
 	"\x06member\x18\x06 \x01(\tR\x06member\x12\x12\n" +
 	"\x04note\x18\a \x01(\tR\x04note\x12\x16\n" +
-	"\x06senior\x18\b \x01(\bR\x06senior\"j\n" +
+	"\x06senior\x18\b \x01(\bR\x06senior\x12\x16\n" +
+	"\x06reason\x18\t \x01(\rR\x06reason\"j\n" +
 	"\x11ListAuditResponse\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.hush.v1.AuditEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"i\n" +
@@ -2456,7 +2532,9 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x16ListModeratorsResponse\x122\n" +
 	"\n" +
 	"moderators\x18\x01 \x03(\v2\x12.hush.v1.ModeratorR\n" +
-	"moderators\"\x1f\n" +
+	"moderators\"'\n" +
+	"\x11SetContactRequest\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"\x1f\n" +
 	"\tKeyBackup\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code*m\n" +
 	"\tCaseState\x12\x1a\n" +
@@ -2470,7 +2548,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\vACTION_WARN\x10\x02\x12\x12\n" +
 	"\x0eACTION_SUSPEND\x10\x03\x12\x14\n" +
 	"\x10ACTION_REINSTATE\x10\x04\x12\x13\n" +
-	"\x0fACTION_ESCALATE\x10\x052\x91\t\n" +
+	"\x0fACTION_ESCALATE\x10\x052\xd3\t\n" +
 	"\x11ModerationConsole\x12=\n" +
 	"\n" +
 	"GetSummary\x12\x16.google.protobuf.Empty\x1a\x17.hush.v1.ConsoleSummary\x126\n" +
@@ -2487,7 +2565,9 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\fRevokeInvite\x12\x1c.hush.v1.RevokeInviteRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\vListInvites\x12\x1b.hush.v1.ListInvitesRequest\x1a\x1c.hush.v1.ListInvitesResponse\x12A\n" +
 	"\fAddModerator\x12\x12.hush.v1.Moderator\x1a\x1d.hush.v1.AddModeratorResponse\x12J\n" +
-	"\x0fRevokeModerator\x12\x1f.hush.v1.RevokeModeratorRequest\x1a\x16.google.protobuf.Empty\x12I\n" +
+	"\x0fRevokeModerator\x12\x1f.hush.v1.RevokeModeratorRequest\x1a\x16.google.protobuf.Empty\x12@\n" +
+	"\n" +
+	"SetContact\x12\x1a.hush.v1.SetContactRequest\x1a\x16.google.protobuf.Empty\x12I\n" +
 	"\x0eListModerators\x12\x16.google.protobuf.Empty\x1a\x1f.hush.v1.ListModeratorsResponse\x128\n" +
 	"\n" +
 	"ExportKeys\x12\x16.google.protobuf.Empty\x1a\x12.hush.v1.KeyBackup\x128\n" +
@@ -2507,7 +2587,7 @@ func file_hush_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_hush_v1_console_proto_goTypes = []any{
 	(CaseState)(0),                 // 0: hush.v1.CaseState
 	(Action)(0),                    // 1: hush.v1.Action
@@ -2543,27 +2623,28 @@ var file_hush_v1_console_proto_goTypes = []any{
 	(*AddModeratorResponse)(nil),   // 31: hush.v1.AddModeratorResponse
 	(*RevokeModeratorRequest)(nil), // 32: hush.v1.RevokeModeratorRequest
 	(*ListModeratorsResponse)(nil), // 33: hush.v1.ListModeratorsResponse
-	(*KeyBackup)(nil),              // 34: hush.v1.KeyBackup
-	(*MemberStanding)(nil),         // 35: hush.v1.MemberStanding
-	(*emptypb.Empty)(nil),          // 36: google.protobuf.Empty
+	(*SetContactRequest)(nil),      // 34: hush.v1.SetContactRequest
+	(*KeyBackup)(nil),              // 35: hush.v1.KeyBackup
+	(*MemberStanding)(nil),         // 36: hush.v1.MemberStanding
+	(*emptypb.Empty)(nil),          // 37: google.protobuf.Empty
 }
 var file_hush_v1_console_proto_depIdxs = []int32{
 	30, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
 	4,  // 1: hush.v1.Case.message:type_name -> hush.v1.ReportedMessage
 	0,  // 2: hush.v1.Case.state:type_name -> hush.v1.CaseState
 	5,  // 3: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
-	35, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
+	36, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
 	7,  // 5: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
 	2,  // 6: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
 	0,  // 7: hush.v1.ListCasesRequest.state:type_name -> hush.v1.CaseState
 	5,  // 8: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
 	5,  // 9: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
 	6,  // 10: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
-	35, // 11: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
+	36, // 11: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
 	17, // 12: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
 	24, // 13: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
 	2,  // 14: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
-	35, // 15: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
+	36, // 15: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
 	17, // 16: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
 	24, // 17: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
 	14, // 18: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
@@ -2575,7 +2656,7 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	24, // 24: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
 	24, // 25: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
 	30, // 26: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	36, // 27: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	37, // 27: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
 	2,  // 28: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
 	9,  // 29: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
 	11, // 30: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
@@ -2589,28 +2670,30 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	28, // 38: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
 	30, // 39: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
 	32, // 40: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	36, // 41: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	36, // 42: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	34, // 43: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 44: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	8,  // 45: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	10, // 46: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	12, // 47: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	36, // 48: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	15, // 49: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	18, // 50: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	20, // 51: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	23, // 52: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	26, // 53: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	36, // 54: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	29, // 55: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	31, // 56: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	36, // 57: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	33, // 58: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	34, // 59: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	36, // 60: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	44, // [44:61] is the sub-list for method output_type
-	27, // [27:44] is the sub-list for method input_type
+	34, // 41: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	37, // 42: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	37, // 43: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	35, // 44: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 45: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	8,  // 46: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	10, // 47: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	12, // 48: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	37, // 49: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	15, // 50: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	18, // 51: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	20, // 52: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	23, // 53: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	26, // 54: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	37, // 55: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	29, // 56: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	31, // 57: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	37, // 58: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	37, // 59: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	33, // 60: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	35, // 61: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	37, // 62: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	45, // [45:63] is the sub-list for method output_type
+	27, // [27:45] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -2629,7 +2712,7 @@ func file_hush_v1_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_console_proto_rawDesc), len(file_hush_v1_console_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,7 @@ const (
 	ModerationConsole_ListInvites_FullMethodName     = "/hush.v1.ModerationConsole/ListInvites"
 	ModerationConsole_AddModerator_FullMethodName    = "/hush.v1.ModerationConsole/AddModerator"
 	ModerationConsole_RevokeModerator_FullMethodName = "/hush.v1.ModerationConsole/RevokeModerator"
+	ModerationConsole_SetContact_FullMethodName      = "/hush.v1.ModerationConsole/SetContact"
 	ModerationConsole_ListModerators_FullMethodName  = "/hush.v1.ModerationConsole/ListModerators"
 	ModerationConsole_ExportKeys_FullMethodName      = "/hush.v1.ModerationConsole/ExportKeys"
 	ModerationConsole_ImportKeys_FullMethodName      = "/hush.v1.ModerationConsole/ImportKeys"
@@ -68,6 +69,7 @@ type ModerationConsoleClient interface {
 	// The remaining methods need the administrator's credential.
 	AddModerator(ctx context.Context, in *Moderator, opts ...grpc.CallOption) (*AddModeratorResponse, error)
 	RevokeModerator(ctx context.Context, in *RevokeModeratorRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	SetContact(ctx context.Context, in *SetContactRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	ListModerators(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListModeratorsResponse, error)
 	// Returns a backup from which all current and later opening keys derive.
 	ExportKeys(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*KeyBackup, error)
@@ -223,6 +225,16 @@ func (c *moderationConsoleClient) RevokeModerator(ctx context.Context, in *Revok
 	return out, nil
 }
 
+func (c *moderationConsoleClient) SetContact(ctx context.Context, in *SetContactRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, ModerationConsole_SetContact_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *moderationConsoleClient) ListModerators(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*ListModeratorsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListModeratorsResponse)
@@ -282,6 +294,7 @@ type ModerationConsoleServer interface {
 	// The remaining methods need the administrator's credential.
 	AddModerator(context.Context, *Moderator) (*AddModeratorResponse, error)
 	RevokeModerator(context.Context, *RevokeModeratorRequest) (*emptypb.Empty, error)
+	SetContact(context.Context, *SetContactRequest) (*emptypb.Empty, error)
 	ListModerators(context.Context, *emptypb.Empty) (*ListModeratorsResponse, error)
 	// Returns a backup from which all current and later opening keys derive.
 	ExportKeys(context.Context, *emptypb.Empty) (*KeyBackup, error)
@@ -338,6 +351,9 @@ func (UnimplementedModerationConsoleServer) AddModerator(context.Context, *Moder
 }
 func (UnimplementedModerationConsoleServer) RevokeModerator(context.Context, *RevokeModeratorRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeModerator not implemented")
+}
+func (UnimplementedModerationConsoleServer) SetContact(context.Context, *SetContactRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetContact not implemented")
 }
 func (UnimplementedModerationConsoleServer) ListModerators(context.Context, *emptypb.Empty) (*ListModeratorsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListModerators not implemented")
@@ -621,6 +637,24 @@ func _ModerationConsole_RevokeModerator_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ModerationConsole_SetContact_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetContactRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ModerationConsoleServer).SetContact(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ModerationConsole_SetContact_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ModerationConsoleServer).SetContact(ctx, req.(*SetContactRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ModerationConsole_ListModerators_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(emptypb.Empty)
 	if err := dec(in); err != nil {
@@ -737,6 +771,10 @@ var ModerationConsole_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeModerator",
 			Handler:    _ModerationConsole_RevokeModerator_Handler,
+		},
+		{
+			MethodName: "SetContact",
+			Handler:    _ModerationConsole_SetContact_Handler,
 		},
 		{
 			MethodName: "ListModerators",

@@ -245,6 +245,8 @@ type ServerFrame struct {
 	// With a receipt: how long ago the entry queued the submission. That part of the time to a receipt
 	// may follow the round's close.
 	SubmissionAgeMs uint32 `protobuf:"varint,12,opt,name=submission_age_ms,json=submissionAgeMs,proto3" json:"submission_age_ms,omitempty"`
+	// With warned_unix_ms.
+	Warning *Sanction `protobuf:"bytes,30,opt,name=warning,proto3" json:"warning,omitempty"`
 	// One for each of certificates. It is empty unless the request offered its member's priority key.
 	PriorityCredentials [][]byte `protobuf:"bytes,20,rep,name=priority_credentials,json=priorityCredentials,proto3" json:"priority_credentials,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -363,6 +365,13 @@ func (x *ServerFrame) GetSubmissionAgeMs() uint32 {
 		return x.SubmissionAgeMs
 	}
 	return 0
+}
+
+func (x *ServerFrame) GetWarning() *Sanction {
+	if x != nil {
+		return x.Warning
+	}
+	return nil
 }
 
 func (x *ServerFrame) GetPriorityCredentials() [][]byte {
@@ -864,10 +873,12 @@ func (x *ReceiptRoot) GetRoot() []byte {
 // Refusal answers a Submission (round is set) or ends the connection. With any reason but
 // REASON_UNAVAILABLE, the submission is not in this shard's part of the round, and never will be.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Reason        Refusal_Reason         `protobuf:"varint,2,opt,name=reason,proto3,enum=hush.v1.Refusal_Reason" json:"reason,omitempty"`
-	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Round  uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Reason Refusal_Reason         `protobuf:"varint,2,opt,name=reason,proto3,enum=hush.v1.Refusal_Reason" json:"reason,omitempty"`
+	Detail string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// With REASON_SUSPENDED.
+	Suspension    *Sanction `protobuf:"bytes,10,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +934,68 @@ func (x *Refusal) GetDetail() string {
 	return ""
 }
 
+func (x *Refusal) GetSuspension() *Sanction {
+	if x != nil {
+		return x.Suspension
+	}
+	return nil
+}
+
+// Sanction explains a warning or a suspension.
+type Sanction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A reportwire.Category, or 0.
+	Reason uint32 `protobuf:"varint,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Signed ModerationContact, if any.
+	Contact       *Signed `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sanction) Reset() {
+	*x = Sanction{}
+	mi := &file_hush_v1_member_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sanction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sanction) ProtoMessage() {}
+
+func (x *Sanction) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_member_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sanction.ProtoReflect.Descriptor instead.
+func (*Sanction) Descriptor() ([]byte, []int) {
+	return file_hush_v1_member_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Sanction) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
+}
+
+func (x *Sanction) GetContact() *Signed {
+	if x != nil {
+		return x.Contact
+	}
+	return nil
+}
+
 // Replies ends a round for a submission that got a receipt.
 type Replies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -935,7 +1008,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_hush_v1_member_proto_msgTypes[11]
+	mi := &file_hush_v1_member_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1020,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_member_proto_msgTypes[11]
+	mi := &file_hush_v1_member_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1033,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_hush_v1_member_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_member_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replies) GetRound() uint64 {
@@ -993,7 +1066,7 @@ type IndexRequest struct {
 
 func (x *IndexRequest) Reset() {
 	*x = IndexRequest{}
-	mi := &file_hush_v1_member_proto_msgTypes[12]
+	mi := &file_hush_v1_member_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1078,7 @@ func (x *IndexRequest) String() string {
 func (*IndexRequest) ProtoMessage() {}
 
 func (x *IndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_member_proto_msgTypes[12]
+	mi := &file_hush_v1_member_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1091,7 @@ func (x *IndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRequest.ProtoReflect.Descriptor instead.
 func (*IndexRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_member_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_member_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexRequest) GetBucketPrefix() uint32 {
@@ -1055,7 +1128,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04pingB\a\n" +
-	"\x05frame\"\xd4\x04\n" +
+	"\x05frame\"\x81\x05\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1069,7 +1142,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x0eslot_allowance\x18\n" +
 	" \x01(\rR\rslotAllowance\x12$\n" +
 	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\x12*\n" +
-	"\x11submission_age_ms\x18\f \x01(\rR\x0fsubmissionAgeMs\x121\n" +
+	"\x11submission_age_ms\x18\f \x01(\rR\x0fsubmissionAgeMs\x12+\n" +
+	"\awarning\x18\x1e \x01(\v2\x11.hush.v1.SanctionR\awarning\x121\n" +
 	"\x14priority_credentials\x18\x14 \x03(\fR\x13priorityCredentials\"6\n" +
 	"\vJoinRequest\x12'\n" +
 	"\x0fsealed_requests\x18\x01 \x03(\fR\x0esealedRequests\"\xca\x01\n" +
@@ -1103,11 +1177,15 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\"7\n" +
 	"\vReceiptRoot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xb1\x02\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xe4\x02\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12/\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x17.hush.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xc6\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x121\n" +
+	"\n" +
+	"suspension\x18\n" +
+	" \x01(\v2\x11.hush.v1.SanctionR\n" +
+	"suspension\"\xc6\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13REASON_ROUND_CLOSED\x10\x01\x12\x15\n" +
@@ -1116,7 +1194,10 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x12REASON_WRONG_SHARD\x10\x04\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x05\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x06\x12\x14\n" +
-	"\x10REASON_SUSPENDED\x10\a\"3\n" +
+	"\x10REASON_SUSPENDED\x10\a\"M\n" +
+	"\bSanction\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\rR\x06reason\x12)\n" +
+	"\acontact\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\acontact\"3\n" +
 	"\aReplies\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"t\n" +
@@ -1141,7 +1222,7 @@ func file_hush_v1_member_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_member_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_hush_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hush_v1_member_proto_goTypes = []any{
 	(Refusal_Reason)(0),  // 0: hush.v1.Refusal.Reason
 	(*ClientFrame)(nil),  // 1: hush.v1.ClientFrame
@@ -1155,35 +1236,39 @@ var file_hush_v1_member_proto_goTypes = []any{
 	(*Receipt)(nil),      // 9: hush.v1.Receipt
 	(*ReceiptRoot)(nil),  // 10: hush.v1.ReceiptRoot
 	(*Refusal)(nil),      // 11: hush.v1.Refusal
-	(*Replies)(nil),      // 12: hush.v1.Replies
-	(*IndexRequest)(nil), // 13: hush.v1.IndexRequest
-	(*PublicState)(nil),  // 14: hush.v1.PublicState
-	(*Signed)(nil),       // 15: hush.v1.Signed
+	(*Sanction)(nil),     // 12: hush.v1.Sanction
+	(*Replies)(nil),      // 13: hush.v1.Replies
+	(*IndexRequest)(nil), // 14: hush.v1.IndexRequest
+	(*PublicState)(nil),  // 15: hush.v1.PublicState
+	(*Signed)(nil),       // 16: hush.v1.Signed
 }
 var file_hush_v1_member_proto_depIdxs = []int32{
 	3,  // 0: hush.v1.ClientFrame.join:type_name -> hush.v1.JoinRequest
 	4,  // 1: hush.v1.ClientFrame.hello:type_name -> hush.v1.Hello
 	8,  // 2: hush.v1.ClientFrame.submission:type_name -> hush.v1.Submission
-	13, // 3: hush.v1.ClientFrame.index_request:type_name -> hush.v1.IndexRequest
+	14, // 3: hush.v1.ClientFrame.index_request:type_name -> hush.v1.IndexRequest
 	6,  // 4: hush.v1.ClientFrame.ping:type_name -> hush.v1.Ping
 	5,  // 5: hush.v1.ServerFrame.welcome:type_name -> hush.v1.Welcome
-	14, // 6: hush.v1.ServerFrame.public_state:type_name -> hush.v1.PublicState
+	15, // 6: hush.v1.ServerFrame.public_state:type_name -> hush.v1.PublicState
 	7,  // 7: hush.v1.ServerFrame.pong:type_name -> hush.v1.Pong
 	9,  // 8: hush.v1.ServerFrame.receipt:type_name -> hush.v1.Receipt
 	11, // 9: hush.v1.ServerFrame.refusal:type_name -> hush.v1.Refusal
-	15, // 10: hush.v1.ServerFrame.decisions:type_name -> hush.v1.Signed
-	15, // 11: hush.v1.ServerFrame.indexes:type_name -> hush.v1.Signed
-	12, // 12: hush.v1.ServerFrame.replies:type_name -> hush.v1.Replies
-	15, // 13: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
-	15, // 14: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
-	15, // 15: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
-	15, // 16: hush.v1.Receipt.root:type_name -> hush.v1.Signed
-	0,  // 17: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 10: hush.v1.ServerFrame.decisions:type_name -> hush.v1.Signed
+	16, // 11: hush.v1.ServerFrame.indexes:type_name -> hush.v1.Signed
+	13, // 12: hush.v1.ServerFrame.replies:type_name -> hush.v1.Replies
+	16, // 13: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
+	12, // 14: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
+	16, // 15: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
+	16, // 16: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
+	16, // 17: hush.v1.Receipt.root:type_name -> hush.v1.Signed
+	0,  // 18: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
+	12, // 19: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
+	16, // 20: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_member_proto_init() }
@@ -1205,7 +1290,7 @@ func file_hush_v1_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_member_proto_rawDesc), len(file_hush_v1_member_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

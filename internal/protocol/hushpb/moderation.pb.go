@@ -75,6 +75,8 @@ type SuspensionList struct {
 	Standings []*MemberStanding `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
 	// The entry only stores these, so that a rollback of moderation revives nothing.
 	Revocations []*Revocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// Signed ModerationContact, if the administrator has set one.
+	Contact *Signed `protobuf:"bytes,10,opt,name=contact,proto3" json:"contact,omitempty"`
 	// When a member was last admitted. It shows moderation that a rollback has lost a use of an invite.
 	LastAdmissionUnixMs uint64 `protobuf:"varint,20,opt,name=last_admission_unix_ms,json=lastAdmissionUnixMs,proto3" json:"last_admission_unix_ms,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -132,9 +134,70 @@ func (x *SuspensionList) GetRevocations() []*Revocation {
 	return nil
 }
 
+func (x *SuspensionList) GetContact() *Signed {
+	if x != nil {
+		return x.Contact
+	}
+	return nil
+}
+
 func (x *SuspensionList) GetLastAdmissionUnixMs() uint64 {
 	if x != nil {
 		return x.LastAdmissionUnixMs
+	}
+	return 0
+}
+
+// ModerationContact tells a warned or suspended member whom to ask. Moderation signs it.
+type ModerationContact struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// The latest wins.
+	ChangedUnixMs uint64 `protobuf:"varint,2,opt,name=changed_unix_ms,json=changedUnixMs,proto3" json:"changed_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModerationContact) Reset() {
+	*x = ModerationContact{}
+	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModerationContact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModerationContact) ProtoMessage() {}
+
+func (x *ModerationContact) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModerationContact.ProtoReflect.Descriptor instead.
+func (*ModerationContact) Descriptor() ([]byte, []int) {
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ModerationContact) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *ModerationContact) GetChangedUnixMs() uint64 {
+	if x != nil {
+		return x.ChangedUnixMs
 	}
 	return 0
 }
@@ -152,7 +215,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	mi := &file_hush_v1_moderation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -164,7 +227,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[2]
+	mi := &file_hush_v1_moderation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -177,7 +240,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Revocation) GetDigest() []byte {
@@ -202,7 +265,7 @@ type GetHeldSuspensionsRequest struct {
 
 func (x *GetHeldSuspensionsRequest) Reset() {
 	*x = GetHeldSuspensionsRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +277,7 @@ func (x *GetHeldSuspensionsRequest) String() string {
 func (*GetHeldSuspensionsRequest) ProtoMessage() {}
 
 func (x *GetHeldSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[3]
+	mi := &file_hush_v1_moderation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +290,7 @@ func (x *GetHeldSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeldSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*GetHeldSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{4}
 }
 
 type GetHeldSuspensionsResponse struct {
@@ -240,7 +303,7 @@ type GetHeldSuspensionsResponse struct {
 
 func (x *GetHeldSuspensionsResponse) Reset() {
 	*x = GetHeldSuspensionsResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +315,7 @@ func (x *GetHeldSuspensionsResponse) String() string {
 func (*GetHeldSuspensionsResponse) ProtoMessage() {}
 
 func (x *GetHeldSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[4]
+	mi := &file_hush_v1_moderation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +328,7 @@ func (x *GetHeldSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeldSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*GetHeldSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetHeldSuspensionsResponse) GetList() *Signed {
@@ -283,15 +346,18 @@ type MemberStanding struct {
 	Suspended bool                   `protobuf:"varint,2,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// When suspended last changed, or 0.
 	ChangedUnixMs uint64 `protobuf:"varint,3,opt,name=changed_unix_ms,json=changedUnixMs,proto3" json:"changed_unix_ms,omitempty"`
-	// When the member was last warned, or 0. A warning names no message and no category.
-	WarnedUnixMs  uint64 `protobuf:"varint,4,opt,name=warned_unix_ms,json=warnedUnixMs,proto3" json:"warned_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// When the member was last warned, or 0. A warning names no message.
+	WarnedUnixMs uint64 `protobuf:"varint,4,opt,name=warned_unix_ms,json=warnedUnixMs,proto3" json:"warned_unix_ms,omitempty"`
+	// TakeActionRequest.reason of the last warning, and of the current suspension.
+	WarningReason    uint32 `protobuf:"varint,5,opt,name=warning_reason,json=warningReason,proto3" json:"warning_reason,omitempty"`
+	SuspensionReason uint32 `protobuf:"varint,6,opt,name=suspension_reason,json=suspensionReason,proto3" json:"suspension_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberStanding) Reset() {
 	*x = MemberStanding{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +369,7 @@ func (x *MemberStanding) String() string {
 func (*MemberStanding) ProtoMessage() {}
 
 func (x *MemberStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[5]
+	mi := &file_hush_v1_moderation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +382,7 @@ func (x *MemberStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStanding.ProtoReflect.Descriptor instead.
 func (*MemberStanding) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberStanding) GetMemberKey() []byte {
@@ -347,6 +413,20 @@ func (x *MemberStanding) GetWarnedUnixMs() uint64 {
 	return 0
 }
 
+func (x *MemberStanding) GetWarningReason() uint32 {
+	if x != nil {
+		return x.WarningReason
+	}
+	return 0
+}
+
+func (x *MemberStanding) GetSuspensionReason() uint32 {
+	if x != nil {
+		return x.SuspensionReason
+	}
+	return 0
+}
+
 type PublishKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signed HopKeys.
@@ -357,7 +437,7 @@ type PublishKeysRequest struct {
 
 func (x *PublishKeysRequest) Reset() {
 	*x = PublishKeysRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +449,7 @@ func (x *PublishKeysRequest) String() string {
 func (*PublishKeysRequest) ProtoMessage() {}
 
 func (x *PublishKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[6]
+	mi := &file_hush_v1_moderation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +462,7 @@ func (x *PublishKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishKeysRequest.ProtoReflect.Descriptor instead.
 func (*PublishKeysRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PublishKeysRequest) GetKeys() *Signed {
@@ -402,7 +482,7 @@ type PublishKeysResponse struct {
 
 func (x *PublishKeysResponse) Reset() {
 	*x = PublishKeysResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +494,7 @@ func (x *PublishKeysResponse) String() string {
 func (*PublishKeysResponse) ProtoMessage() {}
 
 func (x *PublishKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[7]
+	mi := &file_hush_v1_moderation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +507,7 @@ func (x *PublishKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishKeysResponse.ProtoReflect.Descriptor instead.
 func (*PublishKeysResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PublishKeysResponse) GetEnvelopeKey() []byte {
@@ -446,7 +526,7 @@ type CertifyRequest struct {
 
 func (x *CertifyRequest) Reset() {
 	*x = CertifyRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +538,7 @@ func (x *CertifyRequest) String() string {
 func (*CertifyRequest) ProtoMessage() {}
 
 func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[8]
+	mi := &file_hush_v1_moderation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +551,7 @@ func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyRequest.ProtoReflect.Descriptor instead.
 func (*CertifyRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CertifyRequest) GetSealedRequests() [][]byte {
@@ -491,7 +571,7 @@ type CertifyResponse struct {
 
 func (x *CertifyResponse) Reset() {
 	*x = CertifyResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +583,7 @@ func (x *CertifyResponse) String() string {
 func (*CertifyResponse) ProtoMessage() {}
 
 func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[9]
+	mi := &file_hush_v1_moderation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +596,7 @@ func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyResponse.ProtoReflect.Descriptor instead.
 func (*CertifyResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CertifyResponse) GetResults() []*JoinResult {
@@ -541,7 +621,7 @@ type JoinResult struct {
 
 func (x *JoinResult) Reset() {
 	*x = JoinResult{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +633,7 @@ func (x *JoinResult) String() string {
 func (*JoinResult) ProtoMessage() {}
 
 func (x *JoinResult) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[10]
+	mi := &file_hush_v1_moderation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +646,7 @@ func (x *JoinResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResult.ProtoReflect.Descriptor instead.
 func (*JoinResult) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinResult) GetCertificate() *Signed {
@@ -607,7 +687,7 @@ type WatchSuspensionsRequest struct {
 
 func (x *WatchSuspensionsRequest) Reset() {
 	*x = WatchSuspensionsRequest{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +699,7 @@ func (x *WatchSuspensionsRequest) String() string {
 func (*WatchSuspensionsRequest) ProtoMessage() {}
 
 func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[11]
+	mi := &file_hush_v1_moderation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +712,7 @@ func (x *WatchSuspensionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchSuspensionsRequest) GetHeldList() *Signed {
@@ -652,7 +732,7 @@ type WatchSuspensionsResponse struct {
 
 func (x *WatchSuspensionsResponse) Reset() {
 	*x = WatchSuspensionsResponse{}
-	mi := &file_hush_v1_moderation_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +744,7 @@ func (x *WatchSuspensionsResponse) String() string {
 func (*WatchSuspensionsResponse) ProtoMessage() {}
 
 func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_moderation_proto_msgTypes[12]
+	mi := &file_hush_v1_moderation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +757,7 @@ func (x *WatchSuspensionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSuspensionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchSuspensionsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_moderation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchSuspensionsResponse) GetList() *Signed {
@@ -694,25 +774,32 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x18hush/v1/moderation.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"2\n" +
 	"\x11MemberCertificate\x12\x1d\n" +
 	"\n" +
-	"member_key\x18\x01 \x01(\fR\tmemberKey\"\xcd\x01\n" +
+	"member_key\x18\x01 \x01(\fR\tmemberKey\"\xf8\x01\n" +
 	"\x0eSuspensionList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\tstandings\x18\x02 \x03(\v2\x17.hush.v1.MemberStandingR\tstandings\x125\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x13.hush.v1.RevocationR\vrevocations\x123\n" +
-	"\x16last_admission_unix_ms\x18\x14 \x01(\x04R\x13lastAdmissionUnixMs\"L\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x13.hush.v1.RevocationR\vrevocations\x12)\n" +
+	"\acontact\x18\n" +
+	" \x01(\v2\x0f.hush.v1.SignedR\acontact\x123\n" +
+	"\x16last_admission_unix_ms\x18\x14 \x01(\x04R\x13lastAdmissionUnixMs\"O\n" +
+	"\x11ModerationContact\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12&\n" +
+	"\x0fchanged_unix_ms\x18\x02 \x01(\x04R\rchangedUnixMs\"L\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x04R\rexpiresUnixMs\"\x1b\n" +
 	"\x19GetHeldSuspensionsRequest\"A\n" +
 	"\x1aGetHeldSuspensionsResponse\x12#\n" +
-	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\"\x9b\x01\n" +
+	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\"\xef\x01\n" +
 	"\x0eMemberStanding\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12&\n" +
 	"\x0fchanged_unix_ms\x18\x03 \x01(\x04R\rchangedUnixMs\x12$\n" +
-	"\x0ewarned_unix_ms\x18\x04 \x01(\x04R\fwarnedUnixMs\"9\n" +
+	"\x0ewarned_unix_ms\x18\x04 \x01(\x04R\fwarnedUnixMs\x12%\n" +
+	"\x0ewarning_reason\x18\x05 \x01(\rR\rwarningReason\x12+\n" +
+	"\x11suspension_reason\x18\x06 \x01(\rR\x10suspensionReason\"9\n" +
 	"\x12PublishKeysRequest\x12#\n" +
 	"\x04keys\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04keys\"8\n" +
 	"\x13PublishKeysResponse\x12!\n" +
@@ -751,45 +838,47 @@ func file_hush_v1_moderation_proto_rawDescGZIP() []byte {
 	return file_hush_v1_moderation_proto_rawDescData
 }
 
-var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_hush_v1_moderation_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hush_v1_moderation_proto_goTypes = []any{
 	(*MemberCertificate)(nil),          // 0: hush.v1.MemberCertificate
 	(*SuspensionList)(nil),             // 1: hush.v1.SuspensionList
-	(*Revocation)(nil),                 // 2: hush.v1.Revocation
-	(*GetHeldSuspensionsRequest)(nil),  // 3: hush.v1.GetHeldSuspensionsRequest
-	(*GetHeldSuspensionsResponse)(nil), // 4: hush.v1.GetHeldSuspensionsResponse
-	(*MemberStanding)(nil),             // 5: hush.v1.MemberStanding
-	(*PublishKeysRequest)(nil),         // 6: hush.v1.PublishKeysRequest
-	(*PublishKeysResponse)(nil),        // 7: hush.v1.PublishKeysResponse
-	(*CertifyRequest)(nil),             // 8: hush.v1.CertifyRequest
-	(*CertifyResponse)(nil),            // 9: hush.v1.CertifyResponse
-	(*JoinResult)(nil),                 // 10: hush.v1.JoinResult
-	(*WatchSuspensionsRequest)(nil),    // 11: hush.v1.WatchSuspensionsRequest
-	(*WatchSuspensionsResponse)(nil),   // 12: hush.v1.WatchSuspensionsResponse
-	(*Signed)(nil),                     // 13: hush.v1.Signed
+	(*ModerationContact)(nil),          // 2: hush.v1.ModerationContact
+	(*Revocation)(nil),                 // 3: hush.v1.Revocation
+	(*GetHeldSuspensionsRequest)(nil),  // 4: hush.v1.GetHeldSuspensionsRequest
+	(*GetHeldSuspensionsResponse)(nil), // 5: hush.v1.GetHeldSuspensionsResponse
+	(*MemberStanding)(nil),             // 6: hush.v1.MemberStanding
+	(*PublishKeysRequest)(nil),         // 7: hush.v1.PublishKeysRequest
+	(*PublishKeysResponse)(nil),        // 8: hush.v1.PublishKeysResponse
+	(*CertifyRequest)(nil),             // 9: hush.v1.CertifyRequest
+	(*CertifyResponse)(nil),            // 10: hush.v1.CertifyResponse
+	(*JoinResult)(nil),                 // 11: hush.v1.JoinResult
+	(*WatchSuspensionsRequest)(nil),    // 12: hush.v1.WatchSuspensionsRequest
+	(*WatchSuspensionsResponse)(nil),   // 13: hush.v1.WatchSuspensionsResponse
+	(*Signed)(nil),                     // 14: hush.v1.Signed
 }
 var file_hush_v1_moderation_proto_depIdxs = []int32{
-	5,  // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
-	2,  // 1: hush.v1.SuspensionList.revocations:type_name -> hush.v1.Revocation
-	13, // 2: hush.v1.GetHeldSuspensionsResponse.list:type_name -> hush.v1.Signed
-	13, // 3: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
-	10, // 4: hush.v1.CertifyResponse.results:type_name -> hush.v1.JoinResult
-	13, // 5: hush.v1.JoinResult.certificate:type_name -> hush.v1.Signed
-	13, // 6: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
-	13, // 7: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
-	3,  // 8: hush.v1.EntrySuspensions.GetHeldSuspensions:input_type -> hush.v1.GetHeldSuspensionsRequest
-	6,  // 9: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
-	8,  // 10: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
-	11, // 11: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
-	4,  // 12: hush.v1.EntrySuspensions.GetHeldSuspensions:output_type -> hush.v1.GetHeldSuspensionsResponse
-	7,  // 13: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
-	9,  // 14: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
-	12, // 15: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6,  // 0: hush.v1.SuspensionList.standings:type_name -> hush.v1.MemberStanding
+	3,  // 1: hush.v1.SuspensionList.revocations:type_name -> hush.v1.Revocation
+	14, // 2: hush.v1.SuspensionList.contact:type_name -> hush.v1.Signed
+	14, // 3: hush.v1.GetHeldSuspensionsResponse.list:type_name -> hush.v1.Signed
+	14, // 4: hush.v1.PublishKeysRequest.keys:type_name -> hush.v1.Signed
+	11, // 5: hush.v1.CertifyResponse.results:type_name -> hush.v1.JoinResult
+	14, // 6: hush.v1.JoinResult.certificate:type_name -> hush.v1.Signed
+	14, // 7: hush.v1.WatchSuspensionsRequest.held_list:type_name -> hush.v1.Signed
+	14, // 8: hush.v1.WatchSuspensionsResponse.list:type_name -> hush.v1.Signed
+	4,  // 9: hush.v1.EntrySuspensions.GetHeldSuspensions:input_type -> hush.v1.GetHeldSuspensionsRequest
+	7,  // 10: hush.v1.ModerationDirectory.PublishKeys:input_type -> hush.v1.PublishKeysRequest
+	9,  // 11: hush.v1.ModerationMembers.Certify:input_type -> hush.v1.CertifyRequest
+	12, // 12: hush.v1.ModerationMembers.WatchSuspensions:input_type -> hush.v1.WatchSuspensionsRequest
+	5,  // 13: hush.v1.EntrySuspensions.GetHeldSuspensions:output_type -> hush.v1.GetHeldSuspensionsResponse
+	8,  // 14: hush.v1.ModerationDirectory.PublishKeys:output_type -> hush.v1.PublishKeysResponse
+	10, // 15: hush.v1.ModerationMembers.Certify:output_type -> hush.v1.CertifyResponse
+	13, // 16: hush.v1.ModerationMembers.WatchSuspensions:output_type -> hush.v1.WatchSuspensionsResponse
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_moderation_proto_init() }
@@ -804,7 +893,7 @@ func file_hush_v1_moderation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_moderation_proto_rawDesc), len(file_hush_v1_moderation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -46,6 +46,7 @@ type ModerationCommand struct {
 	//	*ModerationCommand_AddModerator_
 	//	*ModerationCommand_RevokeModerator
 	//	*ModerationCommand_Audit
+	//	*ModerationCommand_SetContact
 	//	*ModerationCommand_RunTimers_
 	Command       isModerationCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
@@ -243,6 +244,15 @@ func (x *ModerationCommand) GetAudit() *AuditEntry {
 	return nil
 }
 
+func (x *ModerationCommand) GetSetContact() string {
+	if x != nil {
+		if x, ok := x.Command.(*ModerationCommand_SetContact); ok {
+			return x.SetContact
+		}
+	}
+	return ""
+}
+
 func (x *ModerationCommand) GetRunTimers() *ModerationCommand_RunTimers {
 	if x != nil {
 		if x, ok := x.Command.(*ModerationCommand_RunTimers_); ok {
@@ -314,6 +324,10 @@ type ModerationCommand_Audit struct {
 	Audit *AuditEntry `protobuf:"bytes,23,opt,name=audit,proto3,oneof"`
 }
 
+type ModerationCommand_SetContact struct {
+	SetContact string `protobuf:"bytes,24,opt,name=set_contact,json=setContact,proto3,oneof"`
+}
+
 type ModerationCommand_RunTimers_ struct {
 	RunTimers *ModerationCommand_RunTimers `protobuf:"bytes,40,opt,name=run_timers,json=runTimers,proto3,oneof"`
 }
@@ -345,6 +359,8 @@ func (*ModerationCommand_AddModerator_) isModerationCommand_Command() {}
 func (*ModerationCommand_RevokeModerator) isModerationCommand_Command() {}
 
 func (*ModerationCommand_Audit) isModerationCommand_Command() {}
+
+func (*ModerationCommand_SetContact) isModerationCommand_Command() {}
 
 func (*ModerationCommand_RunTimers_) isModerationCommand_Command() {}
 
@@ -1478,7 +1494,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\x9f\x10\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xc2\x10\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1500,7 +1516,9 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\rrevoke_invite\x18\x14 \x01(\tH\x00R\frevokeInvite\x12N\n" +
 	"\radd_moderator\x18\x15 \x01(\v2'.hush.v1.ModerationCommand.AddModeratorH\x00R\faddModerator\x12+\n" +
 	"\x10revoke_moderator\x18\x16 \x01(\tH\x00R\x0frevokeModerator\x12+\n" +
-	"\x05audit\x18\x17 \x01(\v2\x13.hush.v1.AuditEntryH\x00R\x05audit\x12E\n" +
+	"\x05audit\x18\x17 \x01(\v2\x13.hush.v1.AuditEntryH\x00R\x05audit\x12!\n" +
+	"\vset_contact\x18\x18 \x01(\tH\x00R\n" +
+	"setContact\x12E\n" +
 	"\n" +
 	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x1a\v\n" +
 	"\tRunTimers\x1a_\n" +
@@ -1699,6 +1717,7 @@ func file_hush_v1_moderation_state_proto_init() {
 		(*ModerationCommand_AddModerator_)(nil),
 		(*ModerationCommand_RevokeModerator)(nil),
 		(*ModerationCommand_Audit)(nil),
+		(*ModerationCommand_SetContact)(nil),
 		(*ModerationCommand_RunTimers_)(nil),
 	}
 	type x struct{}

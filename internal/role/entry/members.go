@@ -70,7 +70,7 @@ func (s *Shard) registerMember(conn *connection, hello *hushpb.Hello) error {
 		conn.sendFrames(&hushpb.ServerFrame{SlotAllowance: allowance})
 		sentAllowance = allowance
 	}
-	sendWarning(conn, nil, s.state.GetSuspensions().FindStanding(conn.member))
+	sendWarning(conn, new(entrystate.SuspensionList), s.state.GetSuspensions())
 	if cause := s.checkMember(conn.member); cause != nil {
 		conn.closeWithRefusal(cause)
 	}
@@ -88,10 +88,8 @@ func (s *Shard) checkMember(member entrystate.MemberKey) *refusal {
 		return errWrongShard
 	case !s.isServing.Load():
 		return errNotServing
-	case s.state.GetSuspensions().FindStanding(member).GetSuspended():
-		return errSuspended
 	default:
-		return nil
+		return s.state.GetSuspensions().FindRefusal(member)
 	}
 }
 

@@ -22,5 +22,4 @@ var (
 	errInvalidHello = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "the certificate or the signature in Hello is invalid")
 	errInvalidSlots = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "a submission needs a positive round and 1 to 16 whole slots")
 	errInvalidTag   = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "a tag signature is invalid")
-	errSuspended    = entrystate.NewRefusal(hushpb.Refusal_REASON_SUSPENDED, "a moderator has suspended the member")
 )

@@ -54,17 +54,16 @@ func (s *Shard) enforceSuspensions(ctx context.Context) {
 		previous := enforced
 		enforced = s.state.GetSuspensions()
 		for _, conn := range s.members.listConnections() {
-			standing := enforced.FindStanding(conn.member)
-			sendWarning(conn, previous.FindStanding(conn.member), standing)
-			if standing.GetSuspended() {
-				conn.closeWithRefusal(errSuspended)
+			sendWarning(conn, previous, enforced)
+			if cause := enforced.FindRefusal(conn.member); cause != nil {
+				conn.closeWithRefusal(cause)
 			}
 		}
 	}
 }
 
-func sendWarning(conn *connection, previous, current *hushpb.MemberStanding) {
-	if current.GetWarnedUnixMs() > previous.GetWarnedUnixMs() {
-		conn.sendFrames(&hushpb.ServerFrame{WarnedUnixMs: current.WarnedUnixMs})
+func sendWarning(conn *connection, previous, current *entrystate.SuspensionList) {
+	if standing := current.FindStanding(conn.member); standing.GetWarnedUnixMs() > previous.FindStanding(conn.member).GetWarnedUnixMs() {
+		conn.sendFrames(&hushpb.ServerFrame{WarnedUnixMs: standing.WarnedUnixMs, Warning: &hushpb.Sanction{Reason: standing.WarningReason, Contact: current.Contact}})
 	}
 }

@@ -18,7 +18,10 @@ import (
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
 
-const defaultInviteLifetimeSeconds = 7 * 24 * 60 * 60
+const (
+	defaultInviteLifetimeSeconds = 7 * 24 * 60 * 60
+	maxContactSize               = 200
+)
 
 var (
 	moderatorNamePattern = regexp.MustCompile(`^[\pL\pN._-]{1,64}$`)
@@ -96,6 +99,14 @@ func (c *console) RevokeModerator(ctx context.Context, request *hushpb.RevokeMod
 		return nil, err
 	}
 	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeModerator{RevokeModerator: normalizeIdentifier(request.Name)}})
+}
+
+func (c *console) SetContact(ctx context.Context, request *hushpb.SetContactRequest) (*emptypb.Empty, error) {
+	text := strings.Join(strings.Fields(request.Text), " ")
+	if err := cmp.Or(requireAdministrator(ctx), checkLimit("contact size in bytes", len(text), maxContactSize)); err != nil {
+		return nil, err
+	}
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_SetContact{SetContact: text}})
 }
 
 func (c *console) ListModerators(ctx context.Context, _ *emptypb.Empty) (*hushpb.ListModeratorsResponse, error) {

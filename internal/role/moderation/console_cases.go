@@ -8,6 +8,7 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
 
@@ -52,7 +53,8 @@ func (c *console) GetCase(ctx context.Context, request *hushpb.GetCaseRequest) (
 }
 
 func (c *console) TakeAction(ctx context.Context, request *hushpb.TakeActionRequest) (*emptypb.Empty, error) {
-	if err := cmp.Or(checkLimit("case count", len(request.CaseIds), maxPageSize), checkLimit("note size in bytes", len(request.Note), maxTextSize)); err != nil {
+	if err := cmp.Or(checkLimit("case count", len(request.CaseIds), maxPageSize), checkLimit("note size in bytes", len(request.Note), maxTextSize),
+		checkLimit("reason", int(request.Reason), int(reportwire.CategoryThreat))); err != nil {
 		return nil, err
 	}
 	request.Member = normalizeIdentifier(request.Member)

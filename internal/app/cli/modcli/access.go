@@ -132,3 +132,10 @@ func listModerators(i invocation) error {
 	}
 	return cli.PrintTable(i.command, rows, "NAME\tSENIOR\tMEMBER", func(row map[string]any) []any { return []any{row["name"], row["is_senior"], row["member"]} })
 }
+
+func newContactCommand() *cobra.Command {
+	return newConsoleCommand("contact TEXT", "Set whom warned and suspended members can ask, as the administrator",
+		`contact "moderators@example.org" --dir network`, func(i invocation) error {
+			return i.confirmChange(i.SetContact(i.ctx, &hushpb.SetContactRequest{Text: i.arguments[0]}))
+		})
+}

@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/safetext"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 )
 
 func newQueueCommand() *cobra.Command {
@@ -108,7 +109,15 @@ func newActionCommands() (commands []*cobra.Command) {
 		{hushpb.Action_ACTION_ESCALATE, "escalate CASE...", "Refer cases to a senior moderator", `escalate "$CASE_ID"`},
 	} {
 		request := &hushpb.TakeActionRequest{Action: definition.action}
+		var reasonName string
 		command := newConsoleCommand(definition.use, definition.short, definition.example, func(i invocation) error {
+			if reasonName != "" {
+				reason, err := reportwire.ParseCategory(reasonName)
+				if err != nil {
+					return fmt.Errorf("--reason: %w", err)
+				}
+				request.Reason = uint32(reason)
+			}
 			if request.Action == hushpb.Action_ACTION_REINSTATE {
 				request.Member = i.arguments[0]
 			} else {
@@ -122,6 +131,7 @@ func newActionCommands() (commands []*cobra.Command) {
 		command.Flags().StringVar(&request.Note, "note", "", "a note for the audit log")
 		if definition.action == hushpb.Action_ACTION_WARN || definition.action == hushpb.Action_ACTION_SUSPEND {
 			command.Flags().StringVar(&request.Member, "member", "", "act on this `fingerprint`, without a case")
+			command.Flags().StringVar(&reasonName, "reason", "", "tell the member why: threat, harassment or spam. Omit it if that would point to the reporter")
 		}
 		commands = append(commands, command)
 	}

@@ -43,7 +43,7 @@ func NewCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("dir", "credential")
 	command.AddCommand(newUICommand(), newStatusCommand(), newQueueCommand(), newCasesCommand(), newShowCommand(), newSuspendedCommand())
 	command.AddCommand(newActionCommands()...)
-	command.AddCommand(newAuditCommand(), newIntakeCommand(), newVerifyCommand(), newCheckProofCommand(), newInviteCommand(), newModeratorCommand())
+	command.AddCommand(newAuditCommand(), newIntakeCommand(), newVerifyCommand(), newCheckProofCommand(), newInviteCommand(), newModeratorCommand(), newContactCommand())
 	return command
 }
 

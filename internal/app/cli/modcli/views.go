@@ -140,8 +140,13 @@ type auditView struct {
 	Target    string    `json:"target"`
 	Member    string    `json:"member"`
 	Note      string    `json:"note"`
+	Reason    string    `json:"reason,omitempty"`
 }
 
 func presentAuditEntry(entry *hushpb.AuditEntry) auditView {
-	return auditView{entry.Sequence, convertTime(entry.UnixMs), entry.Moderator, entry.Action, entry.Target, entry.Member, entry.Note}
+	var reason string
+	if entry.Reason != 0 {
+		reason = reportwire.Category(entry.Reason).String()
+	}
+	return auditView{entry.Sequence, convertTime(entry.UnixMs), entry.Moderator, entry.Action, entry.Target, entry.Member, entry.Note, reason}
 }

@@ -42,6 +42,7 @@ func New(console hushpb.ModerationConsoleClient) http.Handler {
 		"listInvites":     forwardCall(console.ListInvites),
 		"addModerator":    forwardCall(console.AddModerator),
 		"revokeModerator": forwardCall(console.RevokeModerator),
+		"setContact":      forwardCall(console.SetContact),
 		"listModerators":  forwardCall(console.ListModerators),
 	} {
 		routes.Handle("POST /api/"+name, method)

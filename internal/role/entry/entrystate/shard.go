@@ -108,8 +108,10 @@ type Submission struct {
 
 // SuspensionList is immutable.
 type SuspensionList struct {
-	Signed    *hushpb.Signed
-	Version   uint64
+	Signed  *hushpb.Signed
+	Version uint64
+	// Contact is the signed ModerationContact, or nil.
+	Contact   *hushpb.Signed
 	standings map[string]*hushpb.MemberStanding
 }
 
@@ -234,7 +236,7 @@ func (s *Shard) updateSuspensions(signed *hushpb.Signed) error {
 	if err != nil || list.Version <= s.suspensions.Version {
 		return err
 	}
-	s.suspensions = &SuspensionList{signed, list.Version, make(map[string]*hushpb.MemberStanding, len(list.Standings))}
+	s.suspensions = &SuspensionList{signed, list.Version, list.Contact, make(map[string]*hushpb.MemberStanding, len(list.Standings))}
 	for _, standing := range list.Standings {
 		s.suspensions.standings[string(standing.MemberKey)] = standing
 	}

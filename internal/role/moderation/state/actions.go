@@ -44,7 +44,7 @@ func (t *transaction) actOnMember(request *hushpb.TakeActionRequest) error {
 	case t.command.Version >= 2 && !t.command.Moderator.GetSenior() && t.hasSeniorRuling(t.getStanding(request.Member), t.listRulings(request.Member)):
 		return status.Errorf(codes.PermissionDenied, "a senior moderator has ruled on member %s: only a senior moderator can change that ruling", request.Member)
 	}
-	t.applySanction(request.Action, request.Member)
+	t.applySanction(request, request.Member)
 	t.auditAction(request, "", request.Member)
 	return nil
 }
@@ -81,14 +81,14 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 		// Once for each sender: the time of a warning must not reveal the number of cases.
 		if !isSanctioned[sender] {
 			isSanctioned[sender] = true
-			t.applySanction(request.Action, sender)
+			t.applySanction(request, sender)
 		}
 	}
 	return nil
 }
 
 func (t *transaction) auditAction(request *hushpb.TakeActionRequest, caseID, member string) (sequence uint64) {
-	return t.appendAudit(&hushpb.AuditEntry{Action: formatAction(request.Action), Target: caseID, Member: member, Note: request.Note})
+	return t.appendAudit(&hushpb.AuditEntry{Action: formatAction(request.Action), Target: caseID, Member: member, Note: request.Note, Reason: request.Reason})
 }
 
 // formatAction returns the name of action in the audit log.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -26,8 +28,7 @@ func (v *View) ListInvites(request *hushpb.ListInvitesRequest, page *hushpb.Page
 	query := parseQuery(request.Query)
 	invites, token := readPage(v, inviteTimeTable.buildKey(), page, func(id []byte) *hushpb.Invite {
 		invite := decode[hushpb.Invite](v, v.getBytes(inviteTable.buildKey(id)))
-		isActive := !invite.Revoked && nowUnixMs < invite.ExpiresUnixMs && invite.UseCount < invite.UseLimit
-		if request.Active && !isActive || !query.matchInvite(invite) {
+		if request.Active && !invite.IsActive(nowUnixMs) || !query.matchInvite(invite) {
 			return nil
 		}
 		return invite
@@ -89,7 +90,7 @@ func (v *View) getStanding(fingerprint string) *hushpb.MemberStanding {
 
 // BuildSuspensionList returns the list whose version is Totals.SuspensionVersion.
 func (v *View) BuildSuspensionList() *hushpb.SuspensionList {
-	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion, Revocations: v.listRevocations(v.Totals.SuspensionVersion)}
+	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion, Revocations: v.listRevocations(v.Totals.SuspensionVersion), Contact: v.getSignedContact()}
 	list.LastAdmissionUnixMs = v.Totals.ListedAdmissionUnixMs
 	for _, value := range v.scanPrefix(standingTable.buildKey()) {
 		standing := decode[hushpb.MemberStanding](v, value)
@@ -115,7 +116,10 @@ func (v *View) FindLostStandings(list *hushpb.SuspensionList) *hushpb.Suspension
 			lost.Revocations = append(lost.Revocations, revocation)
 		}
 	}
-	if len(lost.Standings)+len(lost.Revocations) == 0 && list.Version <= v.Totals.SuspensionVersion && list.LastAdmissionUnixMs <= v.Totals.LastAdmissionUnixMs {
+	if v.decodeContact(list.Contact).ChangedUnixMs > v.decodeContact(v.getSignedContact()).ChangedUnixMs {
+		lost.Contact = list.Contact
+	}
+	if len(lost.Standings)+len(lost.Revocations) == 0 && lost.Contact == nil && list.Version <= v.Totals.SuspensionVersion && list.LastAdmissionUnixMs <= v.Totals.LastAdmissionUnixMs {
 		return nil
 	}
 	return lost
@@ -128,28 +132,37 @@ func (t *transaction) mergeStandings(list *hushpb.SuspensionList) {
 	}
 	t.Totals.SuspensionVersion = max(t.Totals.SuspensionVersion, lost.Version) + 1
 	t.restoreRevocations(lost.Revocations)
+	if lost.Contact != nil {
+		t.putMessage(contactTable.buildKey(), lost.Contact)
+	}
 	t.revokeUncountedInvites(lost.LastAdmissionUnixMs)
 	for _, other := range lost.Standings {
 		t.restoreMember(other.MemberKey)
 		t.updateStanding(formatFingerprint(other.MemberKey), func(standing *hushpb.MemberStanding) {
 			if other.ChangedUnixMs > standing.ChangedUnixMs {
-				standing.Suspended, standing.ChangedUnixMs = other.Suspended, other.ChangedUnixMs
+				standing.Suspended, standing.ChangedUnixMs, standing.SuspensionReason = other.Suspended, other.ChangedUnixMs, other.SuspensionReason
 			}
-			standing.WarnedUnixMs = max(standing.WarnedUnixMs, other.WarnedUnixMs)
+			if other.WarnedUnixMs > standing.WarnedUnixMs {
+				standing.WarnedUnixMs, standing.WarningReason = other.WarnedUnixMs, other.WarningReason
+			}
 		})
 	}
 }
 
-// applySanction applies the part of action that concerns a known member.
-func (t *transaction) applySanction(action hushpb.Action, fingerprint string) {
-	switch action {
+// applySanction applies the part of request that concerns a known member.
+func (t *transaction) applySanction(request *hushpb.TakeActionRequest, fingerprint string) {
+	switch request.Action {
 	case hushpb.Action_ACTION_WARN:
 		t.updateStanding(fingerprint, func(standing *hushpb.MemberStanding) {
-			standing.WarnedUnixMs = max(t.command.UnixMs, standing.WarnedUnixMs+1)
+			standing.WarnedUnixMs, standing.WarningReason = max(t.command.UnixMs, standing.WarnedUnixMs+1), request.Reason
 		})
 	case hushpb.Action_ACTION_SUSPEND, hushpb.Action_ACTION_REINSTATE:
 		t.updateStanding(fingerprint, func(standing *hushpb.MemberStanding) {
-			standing.Suspended = action == hushpb.Action_ACTION_SUSPEND
+			if standing.Suspended = request.Action == hushpb.Action_ACTION_SUSPEND; standing.Suspended {
+				standing.SuspensionReason = cmp.Or(request.Reason, standing.SuspensionReason)
+			} else {
+				standing.SuspensionReason = 0
+			}
 			standing.ChangedUnixMs = max(t.command.UnixMs, standing.ChangedUnixMs+1)
 		})
 	}

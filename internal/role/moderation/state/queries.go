@@ -27,6 +27,7 @@ func (v *View) Summarize(viewer *hushpb.Moderator, nowUnixMs uint64) *hushpb.Con
 		OpenCount:      counts[stateOpen],
 		ClosedCount:    counts[stateClosed],
 		MemberCount:    v.Totals.MemberCount,
+		Contact:        v.decodeContact(v.getSignedContact()).Text,
 	}
 	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen} {
 		for range v.scanRange(buildTimePrefix(state, 0), buildTimePrefix(state, nowUnixMs)) {

@@ -29,6 +29,7 @@ const (
 	holderTable      table = 'P' // fingerprint -> priority key
 	standingTable    table = 'S' // fingerprint -> MemberStanding
 	moderatorTable   table = 'O' // token hash -> Moderator
+	contactTable     table = 'C' // () -> signed ModerationContact
 	revocationTable  table = 'X' // digest -> Revocation
 	auditTable       table = 'L' // ^sequence -> AuditEntry
 	memberAuditTable table = 'N' // fingerprint, 0, sequence -> ()

@@ -1,4 +1,4 @@
-// Moderator credentials.
+// The administrator's settings: moderator credentials, and the contact for sanctioned members.
 
 import { confirmAction, openFormDialog, renderButton, renderCheckbox, renderCopyableCode, renderField } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
@@ -6,7 +6,7 @@ import { openDialog } from '../shared/page.js';
 import { renderFingerprint } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { renderTable } from './pager.js';
-import { applyChange } from './store.js';
+import { applyChange, state } from './store.js';
 /** @import { Moderator } from './api.js' */
 /** @import { View } from './store.js' */
 
@@ -18,7 +18,7 @@ export const moderatorsView = {
   title: 'Moderators',
   icon: 'group',
   loadData: async () => ({ moderators } = await callMethod('listModerators', {})),
-  renderControls: () => renderButton('Add moderator', addModerator, { class: 'button primary' }),
+  renderControls: () => [renderButton('Contact for members', editContact), renderButton('Add moderator', addModerator, { class: 'button primary' })],
   renderContent: () => renderTable('Moderator credentials', ['Name', 'Role', 'Own member ID', 'Action'], moderators?.map(({ name, senior, member }) => [
     name, name, senior ? 'Senior moderator' : 'Moderator', member ? renderFingerprint(member) : 'Not a member',
     renderButton('Revoke', () => confirmRevocation(name), { class: 'button small danger' }),
@@ -37,6 +37,12 @@ function confirmRevocation(name) {
  */
 export function showSecret(title, instruction, code) {
   return openDialog(title, () => [html.p({}, `Copy it now: it is shown only once. ${instruction}`), renderCopyableCode('Code', code)]);
+}
+
+async function editContact() {
+  await openFormDialog('Contact for members', { submitLabel: 'Save', onSubmit: (values) => applyChange('setContact', { text: values.getText('text') }) },
+    renderField('Whom to ask', { name: 'text', defaultValue: state.summary?.contact, autofocus: true },
+      'Warned and suspended members see it. Give an email address, a phone number or an office: a suspended member cannot use Hush.'));
 }
 
 async function addModerator() {

@@ -3,10 +3,11 @@
 import { openFormDialog, renderButton, renderCheckbox, renderDefinitions, renderField } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { showToast } from '../shared/page.js';
+import { renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { renderReportedText } from './evidence.js';
 import { formatUses, isInviteActive, renderInviteName } from './invites.js';
-import { formatAction, renderCaseBadges, renderSender } from './labels.js';
+import { formatAction, reasonLabels, renderCaseBadges, renderSender } from './labels.js';
 import { applyChange, state } from './store.js';
 /** @import { FormValues } from '../shared/controls.js' */
 /** @import { Case, Invite } from './api.js' */
@@ -48,6 +49,15 @@ export function renderActionButton(action, target) {
   return renderButton(formatAction(action), () => openActionDialog(action, target), { key: action, class: action === 'suspend' ? 'button danger' : 'button' });
 }
 
+/** The reporter's category is not preselected: it could tell the sender which message was reported. */
+function renderReasonField() {
+  return html.label({ class: 'field' },
+    html.span({}, 'Reason that the member sees'),
+    html.select({ name: 'reason' }, Object.entries(reasonLabels).map(([value, label]) => html.option({ value }, label))),
+    html.small({}, 'Keep the general reason if a specific one would point to one message, and so to its reporter. ',
+      state.summary?.contact ? ['They are told to ask: ', renderText(state.summary.contact)] : 'The administrator has set no contact, so they are told to ask whoever invited them.'));
+}
+
 /**
  * @param {Action} action
  * @param {Target} target
@@ -61,6 +71,7 @@ async function openActionDialog(action, { member, invite, caseId, otherCases = [
     return applyChange('takeAction', {
       action: `ACTION_${action.toUpperCase()}`,
       note: values.getText('note'),
+      reason: Number(values.getText('reason')),
       ...(caseId ? { case_ids: [caseId, ...values.getAll('case').map(String)] } : { member }),
     });
   };
@@ -69,6 +80,7 @@ async function openActionDialog(action, { member, invite, caseId, otherCases = [
   const result = await openFormDialog(label, { submitLabel: label, isDestructive: action === 'suspend', onSubmit },
     html.p({}, consequences[action]),
     renderDefinitions([['Sender', renderSender({ sender: member })]]),
+    (action === 'warn' || action === 'suspend') && renderReasonField(),
     renderField('Note (optional)', { name: 'note', rows: 2, autofocus: true }, 'It goes into the audit log. Members never see it.'),
     action === 'suspend' && invite && isInviteActive(invite) && renderCheckbox(['Also revoke the invite that admitted them: ', renderInviteName(invite)], { name: 'revoke' },
       `${formatUses(invite)} used. Until it is revoked, they can join again as a new member.`),
@@ -76,6 +88,6 @@ async function openActionDialog(action, { member, invite, caseId, otherCases = [
       html.legend({}, 'Also apply to these cases'),
       html.div({}, renderButton('Select all', selectAll, { class: 'link-button' })),
       // The whole text is shown, so that a harmless first line cannot hide a threat.
-      candidates.map((other) => renderCheckbox([renderCaseBadges(other), renderReportedText(other.message)], { name: 'case', value: other.id }))));
+      candidates.map((other) => renderCheckbox([html.span({ class: 'row' }, renderCaseBadges(other)), renderReportedText(other.message)], { name: 'case', value: other.id }))));
   if (result) showToast('Done, and recorded in the audit log.');
 }

@@ -9,7 +9,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /** @typedef {{name: string, member: string, senior: boolean}} Moderator */
 /**
  * @typedef {{
- *   moderator: Moderator, now_unix_ms: Uint64, intake_unix_ms: Uint64,
+ *   moderator: Moderator, now_unix_ms: Uint64, intake_unix_ms: Uint64, contact: string,
  *   escalated_count: Uint64, open_count: Uint64, closed_count: Uint64, overdue_count: Uint64, member_count: Uint64,
  * }} Summary
  */
@@ -24,7 +24,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /** @typedef {{suspended: boolean, changed_unix_ms: Uint64, warned_unix_ms: Uint64} | null} Standing */
 /** @typedef {{franking_key: Bytes, root: Bytes, signature: Bytes}} Commitment */
 /** @typedef {{first_case: Case, unresolved_count: Uint64, standing: Standing}} SenderGroup */
-/** @typedef {{sequence: Uint64, unix_ms: Uint64, moderator: string, action: string, target: string, member: string, note: string}} AuditEntry */
+/** @typedef {{sequence: Uint64, unix_ms: Uint64, moderator: string, action: string, target: string, member: string, note: string, reason: number}} AuditEntry */
 /** @typedef {{case: Case, commitments: Commitment[], standing: Standing, history: AuditEntry[], invite: Invite | null, senior_ruling: boolean}} CaseDetail */
 /** @typedef {{member: string, standing: Standing, suspension: AuditEntry | null, invite: Invite | null, senior_ruling: boolean}} SuspendedMember */
 /** @typedef {{sender?: string, state?: string, overdue?: boolean, query?: string}} CaseFilter */
@@ -44,7 +44,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   listQueue: [Page, Paged & {groups: SenderGroup[]}],
  *   listCases: [CaseFilter & {page: Page}, Paged & {cases: Case[]}],
  *   getCase: [{id: string}, CaseDetail],
- *   takeAction: [{action: string, case_ids?: string[], member?: string, note: string}, {}],
+ *   takeAction: [{action: string, case_ids?: string[], member?: string, note: string, reason: number}, {}],
  *   listSuspended: [{page: Page, member_prefix?: string}, Paged & {members: SuspendedMember[]}],
  *   listAudit: [Page, Paged & {entries: AuditEntry[]}],
  *   getIntakeChart: [{interval_minutes: number, interval_count: number}, {intervals: IntakeInterval[]}],
@@ -53,6 +53,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   listInvites: [Page & {query?: string, active: boolean}, Paged & {invites: Invite[]}],
  *   addModerator: [Moderator, {credential: string}],
  *   revokeModerator: [{name: string}, {}],
+ *   setContact: [{text: string}, {}],
  *   listModerators: [{}, {moderators: Moderator[]}],
  * }} Methods
  */

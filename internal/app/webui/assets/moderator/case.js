@@ -10,7 +10,7 @@ import { canActOnCase, isSenior, renderActionButton } from './actions.js';
 import { callMethod } from './api.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
 import { renderAdmittingInvite } from './invites.js';
-import { formatAction, formatCount, formatTimeDistance, isClosed, kindLabels, renderCaseBadges, renderExcerpt, renderSender, renderStanding } from './labels.js';
+import { formatAction, formatCount, formatTimeDistance, isClosed, kindLabels, reasonLabels, renderCaseBadges, renderExcerpt, renderSender, renderStanding } from './labels.js';
 import { Pager } from './pager.js';
 import { Resource } from './resource.js';
 import { navigateTo, replaceRoute, state } from './store.js';
@@ -91,9 +91,10 @@ export function renderSelectedCase(rows) {
  * @param {AuditEntry} entry
  * @param {Case} selected
  */
-function renderHistoryEntry({ action, moderator, unix_ms, note, target }, selected) {
+function renderHistoryEntry({ action, moderator, unix_ms, note, target, reason }, selected) {
   const scope = target && target !== selected.id ? ' (in another case)' : '';
-  return html.li({}, html.small({}, `${formatAction(action)}${scope} · ${moderator} · ${formatTime(Number(unix_ms))}`), renderText(note));
+  const reasonText = reason > 1 ? ` · ${reasonLabels[reason]}` : '';
+  return html.li({}, html.small({}, `${formatAction(action)}${scope}${reasonText} · ${moderator} · ${formatTime(Number(unix_ms))}`), renderText(note));
 }
 
 /**

@@ -11,6 +11,8 @@ import { getCurrentTime, openView } from './store.js';
 
 /** @type {Record<number, [string, Tone]>} By reportwire.Category. */
 const categories = { 1: ['Other', 'neutral'], 2: ['Spam', 'neutral'], 3: ['Harassment', 'warning'], 4: ['Threat', 'danger'] };
+/** @type {Record<number, string>} By TakeActionRequest.reason. */
+export const reasonLabels = { 0: 'Breaking this network’s rules', 2: 'Spam', 3: 'Harassment', 4: 'Threats' };
 /** By reportwire.Resolution. */
 const resolutionLabels = ['', 'Dismissed', 'Closed with a warning', 'Closed with a suspension'];
 /** By franking.ContentKind. */
