@@ -34,6 +34,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | Entry | Subject |
 | --- | --- |
 | [report-intake](report-intake.md) | Reassembling and answering reports under a flood |
+| [report-priority](report-priority.md) | An anonymous budget for the queue, reopening dismissed cases, and verdicts after a rollback |
 | [joins](joins.md) | Certifying 3 million members with exact use limits |
 | [moderation-rollback](moderation-rollback.md) | Correct verdicts after a rollback or the loss of every disk |
 

@@ -37,6 +37,10 @@ func TestFilingOpensInAnyFragmentOrder(t *testing.T) {
 		network := moderationtest.NewNetwork(rapid.IntRange(256, 4096).Draw(t, "bodySize"))
 		report := bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, rapid.IntRange(0, franking.MaxReportSize).Draw(t, "reportSize"))
 		filing := Filing{Secret: Secret{1}, Category: CategoryThreat, Report: report}
+		proof := make([]byte, rapid.SampledFrom([]int{0, 1, 144, MaxAttachmentsSize - 6}).Draw(t, "proofSize"))
+		if len(proof) > 0 {
+			filing.Attachments = hushpb.Marshal(&hushpb.ReportAttachments{Token: &hushpb.PriorityToken{Proof: proof}})
+		}
 		writes, err := filing.Seal(network, testRecipient)
 		if err != nil {
 			t.Fatal(err)
@@ -49,6 +53,9 @@ func TestFilingOpensInAnyFragmentOrder(t *testing.T) {
 		opened := openWrites(network, rapid.Permutation(writes).Draw(t, "order"))
 		if opened == nil || !bytes.Equal(opened.Report, report) || opened.Category != CategoryThreat || opened.AnswerSecret != filing.Secret.DeriveAnswerSecret() {
 			t.Fatalf("a report of %d bytes opened as %+v", len(report), opened)
+		}
+		if actual := opened.Attachments.GetToken().GetProof(); !bytes.Equal(actual, proof) {
+			t.Fatalf("the attached proof has %d bytes, expected %d", len(actual), len(proof))
 		}
 	})
 }
@@ -150,6 +157,7 @@ func FuzzReassemble(f *testing.F) {
 
 func FuzzParsePlaintext(f *testing.F) {
 	f.Add(append(make([]byte, categoryOffset), "\x01\x00\x03abc\x00"...))
+	f.Add(append(make([]byte, categoryOffset), "\x01\x00\x01a\x00\x04\x1a\x02\x08\x01"...))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
 		if opened := parsePlaintext(plaintext); opened != nil && (!opened.Category.IsValid() || !bytes.HasPrefix(plaintext[plaintextHeaderSize:], opened.Report)) {
 			t.Fatalf("Open = %+v", opened)

@@ -12,6 +12,9 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
 	"hushmarket.example/hush/internal/base/parallel"
+	"hushmarket.example/hush/internal/crypto/ratelimit"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role/moderation/moderationtest"
 	"hushmarket.example/hush/internal/testutil"
@@ -22,7 +25,7 @@ const floodReportsPerSecond = 2000
 // BenchmarkIntake drains a backlog through three replicas in this process, from the mailbox's stream
 // to the stored answers. Run it with -benchtime 50000x.
 func BenchmarkIntake(b *testing.B) {
-	for _, kind := range []string{"genuine", "replayed", "forged", "altered"} {
+	for _, kind := range []string{"genuine", "prioritized", "replayed", "forged", "altered"} {
 		b.Run(kind, func(b *testing.B) { measureIntake(b, false, kind) })
 	}
 }
@@ -41,7 +44,7 @@ func measureIntake(b *testing.B, isPaced bool, kinds ...string) {
 	original, reports, expected := buildReport(n.chain), make([][]byte, b.N), make([]franking.Verdict, b.N)
 	parallel.RunTasks(b.N, func(index int) {
 		switch kinds[index%len(kinds)] {
-		case "genuine":
+		case "genuine", "prioritized":
 			reports[index], expected[index] = buildReport(n.chain), franking.VerdictVerified
 		case "replayed":
 			reports[index], expected[index] = original, franking.VerdictVerified
@@ -51,7 +54,16 @@ func measureIntake(b *testing.B, isPaced bool, kinds ...string) {
 			reports[index], expected[index] = bytes.Replace(original, []byte("original"), []byte("modified"), 1), franking.VerdictRejected
 		}
 	})
-	sealed := n.sealReports(reports...)
+	recipient, issuer, sealed := n.waitForDirectory(), ratelimit.NewIssuer(n.IdentityKeys[directory.Moderation].Seed()), make([]sealedReport, b.N)
+	parallel.RunTasks(b.N, func(index int) {
+		attachments := new(hushpb.ReportAttachments)
+		if kinds[index%len(kinds)] == "prioritized" {
+			holder, scope := ratelimit.NewHolder(reports[index]), reportwire.TokenScope{Category: reportwire.CategoryThreat}
+			attachments.Token = &hushpb.PriorityToken{Proof: testutil.RequireValue(
+				holder.CreateToken(recipient.PriorityKey, issuer.IssueCredential(holder.EncodeKey()), scope.Encode(n.Network), reports[index]))}
+		}
+		sealed[index] = n.sealReport(recipient, reports[index], attachments)
+	})
 
 	startCPUSeconds := readCPUSeconds()
 	b.ResetTimer()

@@ -138,15 +138,19 @@ type sealedReport struct {
 func (n *fakeNetwork) sealReports(reports ...[]byte) []sealedReport {
 	recipient, sealed := n.waitForDirectory(), make([]sealedReport, len(reports))
 	parallel.RunTasks(len(reports), func(index int) {
-		filing := reportwire.Filing{Secret: reportwire.NewSecret(), Category: reportwire.CategoryThreat, Report: reports[index]}
-		writes := testutil.RequireValue(filing.Seal(n.Network, recipient))
-		record := &hushpb.ReportRecord{Address: writes[0].Address[:]}
-		for _, write := range writes {
-			record.Bodies = append(record.Bodies, write.Body)
-		}
-		sealed[index] = sealedReport{filing, record}
+		sealed[index] = n.sealReport(recipient, reports[index], new(hushpb.ReportAttachments))
 	})
 	return sealed
+}
+
+func (n *fakeNetwork) sealReport(recipient *directory.Directory, report []byte, attachments *hushpb.ReportAttachments) sealedReport {
+	filing := reportwire.Filing{Secret: reportwire.NewSecret(), Category: reportwire.CategoryThreat, Report: report, Attachments: hushpb.Marshal(attachments)}
+	writes := testutil.RequireValue(filing.Seal(n.Network, recipient))
+	record := &hushpb.ReportRecord{Address: writes[0].Address[:]}
+	for _, write := range writes {
+		record.Bodies = append(record.Bodies, write.Body)
+	}
+	return sealedReport{filing, record}
 }
 
 // waitForAnswer returns the answer at index of a report's answer address.

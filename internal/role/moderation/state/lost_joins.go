@@ -21,7 +21,6 @@ func (v *View) isAdmissionTimeDue(nowUnixMs uint64) bool {
 
 func (t *transaction) publishAdmissionTime() {
 	if t.isAdmissionTimeDue(t.command.UnixMs) {
-		t.Totals.ListedAdmissionUnixMs = t.Totals.LastAdmissionUnixMs
 		t.advanceListVersion()
 	}
 }

@@ -180,4 +180,5 @@ func (t *transaction) updateStanding(fingerprint string, update func(*hushpb.Mem
 
 func (t *transaction) advanceListVersion() {
 	t.Totals.SuspensionVersion = max(t.command.UnixMs, t.Totals.SuspensionVersion+1)
+	t.Totals.ListedAdmissionUnixMs = t.Totals.LastAdmissionUnixMs
 }

@@ -262,7 +262,7 @@ export const english = {
   reportExplanations: {
     queued: 'Keep Hush running until the report is sent.',
     submitted: 'The network signed for your report. It is waiting to be checked.',
-    verified: 'The message is proven genuine. A moderator will now review it.',
+    verified: 'The message is proven genuine. You will see the moderators’ decision here.',
     overdue: 'The moderators missed the due date. Save the proof and show it to your organization.',
     resolved: 'A moderator closed the case.',
     rejected: 'Moderation answered that the evidence is not valid. Anyone can check that answer with the proof.',

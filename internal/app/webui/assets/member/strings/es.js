@@ -263,7 +263,7 @@ export const spanish = {
   reportExplanations: {
     queued: 'Mantén Hush abierto hasta que se envíe la denuncia.',
     submitted: 'La red firmó la recepción de tu denuncia. Está pendiente de comprobación.',
-    verified: 'Se comprobó que el mensaje es auténtico. Ahora lo revisará la moderación.',
+    verified: 'Se comprobó que el mensaje es auténtico. Aquí verás la decisión de la moderación.',
     overdue: 'La moderación no respondió a tiempo. Guarda el comprobante y muéstralo a tu organización.',
     resolved: 'La moderación cerró el caso.',
     rejected: 'La moderación respondió que la prueba no es válida. Cualquiera puede revisar esa respuesta con el comprobante.',
