@@ -59,6 +59,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [groups](groups.md) | Agreement, removal and names in groups of 1,000 |
 | [session-timing](session-timing.md) | When a client submits, and when it fails over |
 | [web-pages](web-pages.md) | Two live pages without a framework |
+| [console-safety](console-safety.md) | Keeping the console on the right member and the right text |
 
 ## Performance
 
