@@ -19,8 +19,12 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// callTimeout outlasts a leader election, and a search of all cases.
-const callTimeout = 8 * time.Second
+const (
+	// callTimeout outlasts a leader election.
+	callTimeout = 8 * time.Second
+	// searchTimeout outlasts a scan of all cases.
+	searchTimeout = 30 * time.Second
+)
 
 // New returns the handler for webui.Listen.
 func New(console hushpb.ModerationConsoleClient) http.Handler {
@@ -45,7 +49,15 @@ func New(console hushpb.ModerationConsoleClient) http.Handler {
 		"setContact":      forwardCall(console.SetContact),
 		"listModerators":  forwardCall(console.ListModerators),
 	} {
-		routes.Handle("POST /api/"+name, method)
+		timeout := callTimeout
+		if name == "listCases" {
+			timeout = searchTimeout
+		}
+		routes.HandleFunc("POST /api/"+name, func(writer http.ResponseWriter, request *http.Request) {
+			ctx, cancel := context.WithTimeout(request.Context(), timeout)
+			defer cancel()
+			method.ServeHTTP(writer, request.WithContext(ctx))
+		})
 	}
 	return routes
 }
@@ -63,9 +75,7 @@ func forwardCall[Request, Response proto.Message](call func(context.Context, Req
 
 func newMethod(call func(context.Context, *http.Request) (proto.Message, error)) webui.Method {
 	return func(request *http.Request) (any, error) {
-		ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
-		defer cancel()
-		response, err := call(ctx, request)
+		response, err := call(request.Context(), request)
 		if refusal, isStatus := status.FromError(err); !isStatus {
 			return nil, err
 		} else if err != nil {

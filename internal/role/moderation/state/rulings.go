@@ -28,11 +28,15 @@ func (v *View) listRulings(member string) (rulings []*hushpb.AuditEntry) {
 	prefix := buildMemberAuditPrefix(member)
 	for key := range v.scanPrefix(prefix) {
 		entry := v.getAuditEntry(binary.BigEndian.Uint64(key[len(prefix):]))
-		if slices.Contains([]string{auditDismiss, auditWarn, auditSuspend, auditReinstate}, entry.Action) {
+		if isRuling(entry) {
 			rulings = append(rulings, entry)
 		}
 	}
 	return rulings
+}
+
+func isRuling(entry *hushpb.AuditEntry) bool {
+	return slices.Contains([]string{auditDismiss, auditWarn, auditSuspend, auditReinstate}, entry.Action)
 }
 
 func (v *View) getAuditEntry(sequence uint64) *hushpb.AuditEntry {
@@ -60,6 +64,21 @@ func (v *View) hasSeniorRuling(standing *hushpb.MemberStanding, rulings []*hushp
 			return true
 		}
 	}
+	return v.includesSenior(rulings)
+}
+
+// wasClosedBySenior reports whether a senior moderator has ruled on an earlier review of c.
+func (v *View) wasClosedBySenior(c *hushpb.Case) bool {
+	var rulings []*hushpb.AuditEntry
+	for _, sequence := range c.AuditSequences {
+		if entry := v.getAuditEntry(sequence); isRuling(entry) {
+			rulings = append(rulings, entry)
+		}
+	}
+	return len(rulings) > 0 && v.includesSenior(rulings)
+}
+
+func (v *View) includesSenior(rulings []*hushpb.AuditEntry) bool {
 	// Entries of version 1 do not record the role.
 	isSenior := map[string]bool{AdministratorName: true}
 	for _, moderator := range v.ListModerators() {

@@ -51,6 +51,10 @@ func TestJuniorCannotUndoSeniorRuling(t *testing.T) {
 	m.expectCode(codes.OK, buildCaseAction(senior, dismiss, 4))
 	m.expectCode(codes.PermissionDenied, buildMemberAction(junior, suspend, 2))
 	m.expectCode(codes.PermissionDenied, buildMemberAction(junior, warn, 2))
+	// A higher category reopens the case, but the message is the one on which the senior ruled.
+	m.expectCode(codes.OK, buildFileCommand(m.buildReport(4, 2, 1, reportwire.CategoryThreat, "text")))
+	m.expectCode(codes.PermissionDenied, buildCaseAction(junior, suspend, 4))
+	m.expectCode(codes.OK, buildCaseAction(junior, escalate, 4))
 
 	// After a rollback, only the entry's list holds this suspension.
 	list := &hushpb.SuspensionList{Version: m.nowUnixMs, Standings: []*hushpb.MemberStanding{{MemberKey: hashNumber(3), Suspended: true, ChangedUnixMs: m.nowUnixMs}}}
