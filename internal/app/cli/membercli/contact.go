@@ -134,8 +134,8 @@ func listLinks(i *invocation) error {
 	if err != nil {
 		return err
 	}
-	return cli.PrintTable(i.command, links, "ID\tCREATED\tFOR GROUP\tSINGLE USE\tREQUESTS\tLABEL", func(link client.Link) []any {
-		return []any{link.ID, cli.FormatTime(link.CreatedAt), link.GroupID != "", link.IsSingleUse, link.RequestCount, link.Label}
+	return cli.PrintTable(i.command, links, "ID\tCREATED\tFOR GROUP\tSINGLE USE\tREQUESTS\tPAUSED\tLABEL", func(link client.Link) []any {
+		return []any{link.ID, cli.FormatTime(link.CreatedAt), link.GroupID != "", link.IsSingleUse, link.RequestCount, link.IsPaused, link.Label}
 	})
 }
 

@@ -30,7 +30,8 @@ type invocation struct {
 	arguments []string
 	caller    caller
 	// goOnline starts the client, once. It is nil if the client runs already.
-	goOnline func()
+	goOnline          func()
+	hasWrittenNotices bool
 }
 
 // caller is what an action needs from the user's own process.
@@ -53,7 +54,11 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 	var cancel context.CancelFunc
 	i.ctx, cancel = context.WithTimeout(ctx, getTimeout(i.command))
 	defer cancel()
-	switch err := run(i); {
+	err := explainDamage(run(i))
+	if !i.hasWrittenNotices {
+		writeNotices(i.command.ErrOrStderr(), listCopyNotices(i.Client))
+	}
+	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		status := i.GetStatus()
 		return fmt.Errorf("timed out after %v; the connection is %s\n%s",

@@ -125,7 +125,10 @@ func readConversation(i *invocation, conversation client.Conversation) error {
 	if err != nil {
 		return err
 	}
-	writeNotices(i.command.ErrOrStderr(), notices)
+	i.writeNotices(i.command.ErrOrStderr(), notices)
+	if err := i.writeGaps(i.command.ErrOrStderr(), conversation); err != nil {
+		return err
+	}
 	limit, _ := i.command.Flags().GetInt("last")
 	messages, err := i.ListMessages(conversation.ID, client.Page{Limit: limit})
 	// Marking starts disappearing-message timers, so it must not cover a message that was not printed.
@@ -201,6 +204,9 @@ func (i *invocation) printMessages(messages []client.Message, err error) error {
 			author := "from " + safetext.Escape(cmp.Or(message.SenderName, message.Sender))
 			if message.Direction == client.Outgoing {
 				author = fmt.Sprintf("you (%s)", message.State)
+			}
+			if message.IsFromOtherCopy {
+				author = "from another copy of your profile"
 			}
 			if message.ReplyTo != "" {
 				author = "reply to " + message.ReplyTo + "  " + author

@@ -24,9 +24,14 @@ const backupPassphraseVariable = "HUSH_BACKUP_PASSPHRASE"
 
 var noticeTexts = map[client.NoticeKind]string{
 	client.NoticeMissedMessages: "You were offline for longer than messages are kept. Unread messages from before this time are lost.",
-	client.NoticeUndecryptable:  "A contact's message could not be decrypted after a restore. Ask them to send it again.",
-	client.NoticeRollback:       "the servers were restored from a backup of this time; later messages are sent again when their authors are online, unless they deleted them",
-	client.NoticeWarning:        "A moderator warned you.",
+	client.NoticeUndecryptable:  "A contact's message could not be decrypted, and they no longer have it. 'hush read' marks the gap.",
+	client.NoticeAwaitingResend: "A contact's message could not be decrypted. It appears once they are online.",
+	client.NoticeRestored: "This profile was restored from a backup of that time. Later messages, contacts, groups, blocks and revocations are recovered " +
+		"as far as the network (30 days) and your contacts still have them. Disappearing messages and unsent changes to groups are not.",
+	client.NoticeOutdated:  "Another copy of this profile was in use, or this one was restored from copied files. Hush recovers what it can. Use only one copy. " + stolenProfileHint,
+	client.NoticeOtherCopy: "Another copy of this profile is in use. Stop one of the two, and do not use it again. " + stolenProfileHint,
+	client.NoticeRollback:  "the servers were restored from a backup of this time; later messages are sent again when their authors are online, unless they deleted them",
+	client.NoticeWarning:   "A moderator warned you.",
 }
 
 func getHome(command *cobra.Command) (string, error) {
@@ -55,7 +60,7 @@ func openProfile(options client.Options) (*client.Client, error) {
 	} else if errors.Is(err, client.ErrNoProfile) {
 		err = fmt.Errorf("%w: run 'hush join CODE --name NAME'", err)
 	}
-	return member, err
+	return member, explainDamage(err)
 }
 
 // createProfile asks for a new passphrase, calls create, and prints the profile.
@@ -74,6 +79,11 @@ func createProfile(command *cobra.Command, create func(client.Options) (*client.
 	}
 	profile := member.GetProfile()
 	return errors.Join(member.Close(), cli.Print(command, profile, func(output io.Writer) {
+		if !profile.RestoredFrom.IsZero() {
+			fmt.Fprintf(output, "You are %s, member %s.\nBackup of %s: %s\n%s\n",
+				safetext.Escape(profile.Name), profile.Member, cli.FormatTime(profile.RestoredFrom), noticeTexts[client.NoticeRestored], confirmHint)
+			return
+		}
 		fmt.Fprintf(output, "You are %s, member %s.\nNext: 'hush ui' serves your page, and 'hush contact link' prints a link to give to others.\n",
 			safetext.Escape(profile.Name), profile.Member)
 	}))
@@ -95,7 +105,7 @@ func newJoinCommand() *cobra.Command {
 				if errors.Is(err, client.ErrExists) {
 					err = fmt.Errorf("%w\npass --home with another directory for a second profile", err)
 				} else if errors.Is(err, client.ErrWrongPassphrase) {
-					err = fmt.Errorf("%w\nan earlier join set this directory's passphrase: use it, or pass --home with another directory", err)
+					err = fmt.Errorf("%w\nthis directory already holds a profile: pass --home with another directory", err)
 				}
 				return member, err
 			})
@@ -109,7 +119,7 @@ func newJoinCommand() *cobra.Command {
 }
 
 func newProfileCommand() *cobra.Command {
-	command := newParentCommand("profile", "Show, rename, back up or restore your profile",
+	command := newParentCommand("profile", "Show, rename, back up or restore your profile, or change its passphrase",
 		action{use: "show", short: "Show your fingerprint, the connection and any notices", example: "profile show", run: showProfile},
 		action{
 			use: "rename NAME", short: "Change the display name that others see", example: "profile rename Steward", addFlags: addWaitFlag,
@@ -118,6 +128,10 @@ func newProfileCommand() *cobra.Command {
 		action{
 			use: "dismiss NOTICE", short: "Dismiss a notice", example: "profile dismiss \"$NOTICE_ID\"",
 			run: func(i *invocation) error { return i.confirmChange(i.DismissNotice(i.arguments[0]), "Dismissed.") },
+		},
+		action{
+			use: "confirm", short: "After a restore, use the backup's links and display name again", example: "profile confirm", addFlags: addWaitFlag,
+			run: func(i *invocation) error { return i.confirmSent(i.ConfirmRestore(), "Confirmed.") },
 		},
 		action{use: "boost DURATION", short: "Make the running client send and read faster for a fixed time", example: "profile boost 1m", run: boostClient},
 		action{
@@ -133,7 +147,7 @@ func newProfileCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1), RunE: restoreBackup,
 	}
 	cli.AddJSONFlag(restore)
-	command.AddCommand(restore)
+	command.AddCommand(restore, newPassphraseCommand())
 	return command
 }
 
@@ -149,8 +163,16 @@ func showProfile(i *invocation) error {
 	}{i.GetProfile(), i.GetStatus(), notices}
 	return cli.Print(i.command, view, func(output io.Writer) {
 		fmt.Fprintf(output, "Name\t%s\nMember\t%s\nConnection\t%s\nUnsent\t%d\n", safetext.Escape(view.Name), view.Member, formatConnection(view.Status), view.Status.OutboxSize)
-		writeNotices(output, notices)
+		i.writeNotices(output, notices)
 	})
+}
+
+// writeNotices also repeats the hint of an unconfirmed restore.
+func (i *invocation) writeNotices(output io.Writer, notices []client.Notice) {
+	i.hasWrittenNotices = true
+	if writeNotices(output, notices); !i.GetProfile().RestoredFrom.IsZero() {
+		fmt.Fprintln(output, confirmHint)
+	}
 }
 
 func writeNotices(output io.Writer, notices []client.Notice) {
@@ -198,6 +220,10 @@ func restoreBackup(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	return createProfile(command, func(options client.Options) (*client.Client, error) {
-		return client.Restore(options, backup, passphrase)
+		member, err := client.Restore(options, backup, passphrase)
+		if errors.Is(err, client.ErrExists) {
+			err = fmt.Errorf("%w\npass --home with another directory", err)
+		}
+		return member, err
 	})
 }

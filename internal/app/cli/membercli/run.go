@@ -3,6 +3,7 @@ package membercli
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +35,10 @@ func newRunCommand() *cobra.Command {
 			}
 			member.SetBackground(isBackground)
 			command.PrintErrln("Running. Press Ctrl-C to stop.")
-			return errors.Join(RunAgent(command.Context(), home, member), member.Close())
+			var printer sync.WaitGroup
+			defer printer.Wait()
+			printer.Go(func() { followCopyNotices(command.Context(), command.ErrOrStderr(), member) })
+			return errors.Join(explainDamage(RunAgent(command.Context(), home, member)), member.Close())
 		},
 	}
 	command.Flags().BoolVar(&isBackground, "background", false, "use far less data; messages take a minute or more")

@@ -33,6 +33,8 @@ var errorCodes = []struct {
 	{session.ErrJoinRefused, "invite_refused"},
 	{client.ErrWrongPassphrase, "wrong_passphrase"},
 	{client.ErrNoProfile, "no_profile"},
+	{client.ErrDamagedProfile, "damaged_profile"},
+	{client.ErrDamagedBackup, "damaged_backup"},
 	{client.ErrLocked, "in_use"},
 	{client.ErrNotFound, "not_found"},
 	{client.ErrExists, "exists"},
@@ -65,6 +67,7 @@ func New(home string, member *client.Client) *API {
 	a.addMethod("join", decodeArguments(a.joinNetwork))
 	a.addMethod("unlock", decodeArguments(a.unlockProfile))
 	a.addMethod("restore", a.restoreProfile)
+	a.addMethod("changePassphrase", decodeArguments(a.changePassphrase))
 	for name, method := range memberMethods {
 		a.addMethod(name, decodeArguments(func(ctx context.Context, arguments call) (any, error) {
 			if arguments.ctx, arguments.Client = ctx, a.member.Load(); arguments.Client == nil {

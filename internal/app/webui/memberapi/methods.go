@@ -48,6 +48,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"setBackground":  func(c call) (any, error) { c.SetBackground(c.IsEnabled); return nil, nil },
 	"boost":          func(c call) (any, error) { c.Boost(boostDuration); return nil, nil },
 	"createBackup":   createBackup,
+	"confirmRestore": func(c call) (any, error) { return nil, c.ConfirmRestore() },
 
 	"createLink":            func(c call) (any, error) { return c.CreateLink(c.LinkOptions) },
 	"revokeLink":            func(c call) (any, error) { return nil, c.RevokeLink(c.ID) },

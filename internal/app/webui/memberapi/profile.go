@@ -33,9 +33,10 @@ type preferences struct {
 }
 
 type credentials struct {
-	Passphrase string `json:"passphrase"`
-	InviteCode string `json:"invite_code"`
-	Name       string `json:"name"`
+	Passphrase    string `json:"passphrase"`
+	NewPassphrase string `json:"new_passphrase"`
+	InviteCode    string `json:"invite_code"`
+	Name          string `json:"name"`
 }
 
 // WaitMember returns the client once the profile is open, or nil if ctx ends first.
@@ -89,6 +90,10 @@ func (a *API) openProfile(passphrase string, open func(client.Options) (*client.
 
 func (a *API) unlockProfile(_ context.Context, given credentials) (any, error) {
 	return nil, a.openProfile(given.Passphrase, client.Open)
+}
+
+func (a *API) changePassphrase(_ context.Context, given credentials) (any, error) {
+	return nil, client.ChangePassphrase(client.Options{Directory: a.home, Passphrase: given.Passphrase}, given.NewPassphrase)
 }
 
 func (a *API) joinNetwork(ctx context.Context, given credentials) (any, error) {

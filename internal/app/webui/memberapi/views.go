@@ -38,6 +38,7 @@ type history struct {
 	Messages   []messageView `json:"messages"`
 	HasEarlier bool          `json:"has_earlier"`
 	HasLater   bool          `json:"has_later"`
+	Gaps       []client.Gap  `json:"gaps"`
 }
 
 // loadList stores the result of list in target, as a slice that is never null in JSON.
@@ -87,6 +88,9 @@ func getHistory(c call) (any, error) {
 func (c call) loadWindow(anchorID string) (view history, err error) {
 	messages, err := c.ListMessages(c.ConversationID, client.Page{BeforeID: anchorID, Limit: pageSize + 1})
 	if err != nil {
+		return view, err
+	}
+	if view.Gaps, err = c.ListGaps(c.ConversationID); err != nil {
 		return view, err
 	}
 	if view.HasEarlier = len(messages) > pageSize; view.HasEarlier {

@@ -15,9 +15,9 @@ import { postJSON } from '../shared/rpc.js';
  */
 /**
  * @typedef {{
- *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'retrying' | 'delivered' | 'failed' | 'cancelled',
+ *   id: string, conversation_id: string, kind: MessageKind, direction: 'in' | 'out', state: 'queued' | 'saved' | 'retrying' | 'delivered' | 'failed' | 'cancelled' | 'held',
  *   sender: string, sender_name: string, text: string, time: string, reply_to?: string, quoted?: Message, is_unread?: boolean, timer_seconds?: number,
- *   is_cancelling?: boolean,
+ *   is_cancelling?: boolean, is_from_other_copy?: boolean,
  * }} Message
  */
 /**
@@ -29,9 +29,9 @@ import { postJSON } from '../shared/rpc.js';
  * }} Conversation
  */
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[]}} Request */
-/** @typedef {{id: string, kind: 'missed_messages' | 'rollback' | 'undecryptable' | 'warning', conversation_id?: string, time: string}} Notice */
+/** @typedef {{id: string, kind: 'missed_messages' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string}} Notice */
 /** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
-/** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number}} Link */
+/** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number, is_paused?: boolean}} Link */
 /** @typedef {{sender: string, kind: MessageKind, name?: string, text: string, time: string, reportable_until: string}} ReportPreview */
 /**
  * @typedef {{
@@ -42,11 +42,12 @@ import { postJSON } from '../shared/rpc.js';
 /** @typedef {{member: string, display_name: string, is_admin: boolean, is_self: boolean, is_blocked: boolean}} GroupMember */
 /**
  * @typedef {{
- *   profile: {member: string, name: string}, conversations: Conversation[], requests: Request[], request_count: number,
+ *   profile: {member: string, name: string, restored_from?: string}, conversations: Conversation[], requests: Request[], request_count: number,
  *   notices: Notice[], links: Link[], reports: Report[], blocked: string[],
  * }} Overview
  */
-/** @typedef {{messages: Message[], has_earlier: boolean, has_later: boolean}} History */
+/** @typedef {{kind: 'awaiting_resend' | 'lost' | 'restored', start: string, end: string}} Gap */
+/** @typedef {{messages: Message[], gaps: Gap[], has_earlier: boolean, has_later: boolean}} History */
 /** @typedef {{safety_number?: string, members?: GroupMember[], names: Message[]}} Details */
 /** @typedef {{kind: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
 
@@ -61,6 +62,8 @@ import { postJSON } from '../shared/rpc.js';
  *   setPreferences: [Preferences, null],
  *   join: [{invite_code: string, name: string, passphrase: string}, null],
  *   unlock: [{passphrase: string}, null],
+ *   changePassphrase: [{passphrase: string, new_passphrase: string}, null],
+ *   confirmRestore: [{}, null],
  *   getOverview: [{}, Overview],
  *   setDisplayName: [{name: string}, null],
  *   dismissNotice: [ById, null],

@@ -5,6 +5,7 @@ import { html } from '../shared/dom.js';
 import { formatTime, sharedStrings } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
 import { getConversationName } from './names.js';
+import { renderRestoreBanner } from './recovery.js';
 import { findConversation, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
@@ -13,7 +14,7 @@ import { strings } from './strings/index.js';
 export function renderBanners() {
   return html.div({ class: 'banners', role: 'status', 'aria-atomic': 'false' },
     state.isDisconnected ? renderBanner('danger', sharedStrings.disconnected) : state.status && renderStatusBanner(state.status),
-    state.overview.notices.map(renderNotice));
+    state.overview.notices.map(renderNotice), renderRestoreBanner());
 }
 
 /** @param {Status} status */
@@ -31,6 +32,6 @@ function renderStatusBanner(status) {
 
 /** @param {Notice} notice */
 function renderNotice({ id, kind, time, conversation_id }) {
-  const subject = kind === 'undecryptable' ? isolateText(getConversationName(findConversation(conversation_id))) : formatTime(time, 'date');
+  const subject = conversation_id ? isolateText(getConversationName(findConversation(conversation_id))) : formatTime(time);
   return renderBanner('warning', strings.notices[kind](subject), renderButton(strings.dismiss, () => applyChange('dismissNotice', { id }), { class: 'button small' }));
 }

@@ -7,6 +7,7 @@ import { formatDuration, formatTime, isSameDay } from '../shared/locale.js';
 import { renderPage } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
 import { getColorClass, getSenderName } from './names.js';
+import { renderGaps } from './recovery.js';
 import { isReported, openReportDialog } from './reports.js';
 import { isScrolledToNewest } from './scroll.js';
 import { getDraft } from './state.js';
@@ -16,7 +17,7 @@ import { strings } from './strings/index.js';
 /** @import { Chat } from './state.js' */
 
 const loadMarginPixels = 800;
-const stateIcons = /** @type {const} */ ({ queued: 'clock', saved: 'check', retrying: 'clock', cancelled: 'close', delivered: 'doubleCheck', failed: 'alert' });
+const stateIcons = /** @type {const} */ ({ queued: 'clock', saved: 'check', retrying: 'clock', cancelled: 'close', held: 'alert', delivered: 'doubleCheck', failed: 'alert' });
 
 /**
  * @param {Chat} chat
@@ -38,15 +39,17 @@ export function renderHistory(chat, conversation) {
     const startsDay = !previous || !isSameDay(previous.time, message.time);
     const isFirstUnread = message.id === chat.firstUnreadId;
     return [
+      ...renderGaps(chat.history, index),
       startsDay && html.li({ key: `day-${message.id}`, class: 'divider' }, isSameDay(message.time, Date.now()) ? strings.today : formatTime(message.time, 'date')),
       isFirstUnread && html.li({ key: 'unread', class: 'divider unread' }, strings.newMessages),
       renderMessage(chat, conversation, message, { startsRun: startsDay || isFirstUnread || previous.sender !== message.sender, isActive: message.id === activeId }),
     ];
   });
+  rows.push(...renderGaps(chat.history, messages.length));
   const emptyText = conversation.is_admin && conversation.member_count === 1 ? strings.emptyGroup : strings.noMessages;
   return html.div({ class: 'history-frame' },
     html.div({ class: 'history', 'data-has-later': has_later, onscroll },
-      messages.length ? html.ol({ 'aria-label': strings.messageList, onkeydown: moveFocus }, rows) : html.div({ class: 'empty' }, renderIcon('shield'), emptyText)),
+      rows.length ? html.ol({ 'aria-label': strings.messageList, onkeydown: moveFocus }, rows) : html.div({ class: 'empty' }, renderIcon('shield'), emptyText)),
     renderIconButton('down', strings.jumpToNewest, () => openConversation(chat.id, ''), { class: 'icon-button jump' }));
 }
 
@@ -104,14 +107,15 @@ function renderMessage(chat, conversation, message, { startsRun, isActive }) {
 
 /** @param {Message['state']} state */
 function isUnsent(state) {
-  return state === 'failed' || state === 'cancelled';
+  return state === 'failed' || state === 'cancelled' || state === 'held';
 }
 
 /** @param {Message} message */
-function renderMetadata({ id, direction, state, is_cancelling, time, timer_seconds }) {
+function renderMetadata({ id, direction, state, is_cancelling, is_from_other_copy, time, timer_seconds }) {
   return html.p({ class: 'metadata' },
     direction === 'in' && isReported(id) && html.span({ class: 'reported' }, renderIcon('flag'), strings.reported),
     timer_seconds ? html.span({}, renderIcon('clock', strings.disappearingMessages), formatDuration(timer_seconds)) : null,
+    is_from_other_copy && html.span({}, strings.fromOtherCopy),
     html.time({ datetime: time }, formatTime(time, 'time')),
     direction === 'out' && html.span({ title: strings.messageStateHints[state] }, renderIcon(stateIcons[state]), is_cancelling ? strings.cancelling : strings.messageStates[state]),
     isUnsent(state) && renderButton(strings.retry, () => applyChange('retryMessage', { id }), { class: 'link-button' }));

@@ -29,6 +29,7 @@ function renderLink(link) {
   return html.li({ key: link.id, class: 'card stack compact' },
     html.div({ class: 'row' },
       html.h2({ class: 'grow truncate' }, link.group_id ? [strings.groupLink, ': ', renderText(getConversationName(findConversation(link.group_id)))] : strings.contactLink),
+      link.is_paused && renderBadge(strings.linkPaused),
       renderBadge(link.is_single_use ? strings.singleUse : strings.reusable)),
     link.label && html.p({}, renderText(link.label)),
     html.small({}, `${formatTime(link.created_at)} · ${strings.requestCount(link.request_count)}`),

@@ -11,6 +11,7 @@ import { areNotificationsEnabled } from './events.js';
 import { readNewPassphrase, renderLanguageSelect, renderNameForm, renderNewPassphraseFields } from './fields.js';
 import { renderPane } from './layout.js';
 import { getConversationName } from './names.js';
+import { openPassphraseDialog } from './recovery.js';
 import { state } from './state.js';
 import { applyChange, savePreferences } from './store.js';
 import { strings } from './strings/index.js';
@@ -27,7 +28,8 @@ export function renderSettings() {
         renderLanguageSelect(),
         renderSelect(strings.theme, session?.preferences.theme || 'system', Object.entries(strings.themes), (theme) => savePreferences({ theme }))),
       'Notification' in window && renderSwitch(strings.notifications, areNotificationsEnabled(), setNotifications, strings.notificationsHint)),
-    renderSection(strings.backup, html.p({}, strings.backupHint), html.div({}, renderButton(strings.saveBackup, openBackupDialog))),
+    renderSection(strings.backup, html.p({}, strings.backupHint),
+      html.div({ class: 'row wrap' }, renderButton(strings.saveBackup, openBackupDialog), renderButton(strings.changePassphrase, openPassphraseDialog))),
     renderSection(strings.speedAndData,
       html.p({}, strings.coverTrafficHint),
       renderSwitch(strings.dataSaver, status?.is_background, (is_enabled) => callMethod('setBackground', { is_enabled }), strings.dataSaverHint),

@@ -66,9 +66,10 @@ function renderRestore() {
 function renderUnlock(session) {
   /** @param {FormValues} values */
   const onSubmit = (values) => callMethod('unlock', { passphrase: values.getText('passphrase') }).then(loadSession, (error) => {
-    if (!(error instanceof CallError) || error.code !== 'no_profile') throw error;
-    session.phase = 'new'; // A failed join left an empty store.
-    showToast(strings.joinUnfinished);
+    if (!(error instanceof CallError) || !['no_profile', 'damaged_profile'].includes(error.code)) throw error;
+    session.phase = 'new'; // The store is damaged, or an older program left it empty.
+    isRestoring = error.code === 'damaged_profile';
+    showToast(isRestoring ? strings.errors.damaged_profile : strings.joinUnfinished);
   });
   return [
     html.h1({ tabindex: -1 }, strings.unlockTitle),

@@ -1,0 +1,100 @@
+package membercli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
+)
+
+const (
+	newPassphraseVariable = "HUSH_NEW_PASSPHRASE"
+
+	stolenProfileHint = "If that copy is not yours, someone has your keys: ask a moderator to suspend this member, and join again with a new invite."
+	confirmHint       = "Your links are paused, and your name is not repeated to anyone. Check 'hush contact links' and 'hush profile show'\n" +
+		"after going online, and then run 'hush profile confirm'. Messages that were unsent are held: 'hush message retry ID' sends one."
+)
+
+var gapTexts = map[client.GapKind]string{
+	client.GapAwaitingResend: "messages could not be decrypted; they appear once the contact is online",
+	client.GapLost:           "messages could not be decrypted, and the contact no longer has them",
+	client.GapRestored:       "messages may be missing after a restore; those that the contact or the network still has are recovered",
+}
+
+func (i *invocation) writeGaps(output io.Writer, conversation client.Conversation) error {
+	gaps, err := i.ListGaps(conversation.ID)
+	for _, gap := range gaps {
+		fmt.Fprintf(output, "Gap, %s to %s: %s.\n", cli.FormatTime(gap.Start), cli.FormatTime(gap.End), gapTexts[gap.Kind])
+	}
+	return err
+}
+
+// listCopyNotices returns the notices that another copy of the profile has caused.
+func listCopyNotices(member *client.Client) []client.Notice {
+	notices, _ := member.ListNotices() // A stopped client fails the command itself.
+	return slices.DeleteFunc(notices, func(notice client.Notice) bool {
+		return notice.Kind != client.NoticeOtherCopy && notice.Kind != client.NoticeOutdated
+	})
+}
+
+// followCopyNotices prints each such notice as it arises, until ctx ends.
+func followCopyNotices(ctx context.Context, output io.Writer, member *client.Client) {
+	printed := map[client.Notice]bool{}
+	for ctx.Err() == nil {
+		events, unsubscribe := member.Subscribe(1024)
+		stop := context.AfterFunc(ctx, unsubscribe)
+		for event, isOpen := (client.Event{Kind: client.EventNotices}), true; isOpen; event, isOpen = <-events {
+			if event.Kind == client.EventNotices {
+				notices := listCopyNotices(member)
+				writeNotices(output, slices.DeleteFunc(slices.Clone(notices), func(notice client.Notice) bool { return printed[notice] }))
+				clear(printed)
+				for _, notice := range notices {
+					printed[notice] = true
+				}
+			}
+		}
+		stop()
+		if _, err := member.ListNotices(); err != nil {
+			return
+		}
+	}
+}
+
+// explainDamage adds the next step to client.ErrDamagedProfile.
+func explainDamage(err error) error {
+	if errors.Is(err, client.ErrDamagedProfile) {
+		return fmt.Errorf("%w\nrun 'hush profile restore FILE' with a backup; it keeps the damaged files in a subdirectory", err)
+	}
+	return err
+}
+
+func newPassphraseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "passphrase", Short: "Change the profile's passphrase (new one: prompt or " + newPassphraseVariable + ")", Example: "  hush profile passphrase",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			home, err := getHome(command)
+			if err != nil {
+				return err
+			}
+			options, err := readProfileOptions(home)
+			if err != nil {
+				return err
+			}
+			passphrase, err := cli.ReadPassphrase(newPassphraseVariable, "Choose a new passphrase", true)
+			if err != nil {
+				return err
+			}
+			return (&invocation{command: command}).confirmChange(explainDamage(client.ChangePassphrase(options, passphrase)),
+				"Changed. Backups and earlier copies of this profile keep their passphrases.")
+		},
+	}
+	cli.AddJSONFlag(command)
+	return command
+}
