@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/deniable"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 )
 
@@ -54,11 +55,11 @@ func (c *Client) appendRequestMACs(encoded []byte, authorKey deniable.KeyPair, h
 	return deniable.AppendMAC(deniable.AppendMAC(encoded, authorKey, header.MemberKey, context), c.getMemberKeyPair(), header.MemberKey, context)
 }
 
-func (c *Client) verifyRequestMACs(envelope *receivedEnvelope, plaintext []byte, link *linkRecord, memberKey, authorKey [32]byte) bool {
+func (c *Client) verifyRequestMACs(plaintext []byte, link *linkRecord, member group.Member) bool {
 	context := deriveContext(labelRequestContext, link.SealingKey.Public[:], link.GroupID[:])
-	inner, hasMemberKey := deniable.VerifyMAC(plaintext, memberKey, c.getMemberKeyPair(), context)
-	_, hasAuthorKey := deniable.VerifyMAC(inner, authorKey, c.getMemberKeyPair(), context)
-	return hasMemberKey && hasAuthorKey || c.precedesProofs(envelope)
+	inner, hasMemberKey := deniable.VerifyMAC(plaintext, member.MemberKey, c.getMemberKeyPair(), context)
+	_, hasAuthorKey := deniable.VerifyMAC(inner, member.AuthorKey, c.getMemberKeyPair(), context)
+	return hasMemberKey && hasAuthorKey
 }
 
 func (c *Client) appendWelcomeMAC(encoded []byte, memberKey [32]byte, welcomeKey channel.Key) []byte {

@@ -172,11 +172,12 @@ func TestAbsencePastRetention(t *testing.T) {
 	alice.sendText(id, "29 days old")
 	s.runUntilIdle()
 	s.skipTime(29 * 24 * time.Hour)
+	s.runRound()
+	expectEqual(t, "Alice's deduplication entries", len(alice.listKeys(tableReceived.buildKey())), 0)
 	bob.isOffline = false
 	s.runUntilIdle()
 	s.expectTexts(bob, id, "29 days old")
 	expectEqual(t, "Alice's notice count", len(testutil.RequireValue(alice.ListNotices())), 0)
-	expectEqual(t, "Alice's deduplication entries", len(alice.listKeys(tableReceived.buildKey())), 0)
 	notice := testutil.RequireValue(bob.ListNotices())[0]
 	expectEqual(t, "notice", notice.Kind, NoticeMissedMessages)
 	testutil.PanicOnError(bob.DismissNotice(notice.ID))

@@ -48,8 +48,9 @@ func TestUnreportableContentIsNeverShown(t *testing.T) {
 			}
 			sender.sendText(id, "abuse")
 			sender.sendText(groupID, "abuse")
-			testutil.PanicOnError(sender.SetDisplayName("abuse"))
 			testutil.PanicOnError(sender.RenameGroup(groupID, "abuse"))
+			s.runRounds(2) // Posts wait for the announcement of a new name.
+			testutil.PanicOnError(sender.SetDisplayName("abuse"))
 			testutil.RequireValue(sender.AcceptRequest(testutil.RequireValue(sender.ListRequests())[0].ID, ""))
 			testutil.RequireValue(stranger.AddContact(testutil.RequireValue(victim.CreateLink(LinkOptions{})).Code, "", "abuse"))
 			testutil.RequireValue(stranger.JoinGroup(testutil.RequireValue(victim.CreateLink(LinkOptions{GroupID: ownGroupID})).Code, "", "abuse"))

@@ -2,21 +2,28 @@ package client
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
+	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
-	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
-// Joining takes four envelopes, in the order of this file: the request on the link's channel, the
-// admin's change on the group's channel, a welcome for each new member, and one snapshot for them all.
+// Joining takes four envelopes: the request on the link's channel, the admin's change on the group's
+// channel, a welcome for each new member, and one snapshot for them all. This file is the requester's
+// side, and group_request.go the admin's.
 
-// joiningRecord is the state of a member that has requested to join.
+const (
+	labelWelcomeKey = "hush/v1/group/welcome-key\x00"
+	// maxJoiningCount bounds the requests to one group whose answers a member awaits.
+	maxJoiningCount = 8
+)
+
+// joiningRecord is a request that awaits its answer. All of a member's requests to a group have one author key.
 type joiningRecord struct {
 	AdminKey   [32]byte
 	WelcomeKey channel.Key
@@ -32,8 +39,30 @@ func (j *joiningRecord) getWatch() watch {
 	return watch{channelSnapshot, j.SnapshotKey}
 }
 
+// listJoinings returns a new slice, oldest first.
+func (g *groupRecord) listJoinings() []*joiningRecord {
+	if g.Joining == nil {
+		return nil
+	}
+	return append(slices.Clip(g.EarlierJoinings), g.Joining)
+}
+
+func (g *groupRecord) setJoinings(joinings []*joiningRecord) {
+	if g.Joining, g.EarlierJoinings = nil, nil; len(joinings) > 0 {
+		last := len(joinings) - 1
+		g.Joining, g.EarlierJoinings = joinings[last], joinings[max(len(joinings)-maxJoiningCount, 0):last]
+	}
+}
+
+// findJoining returns the request that awaits an envelope on the channel with key.
+func (g *groupRecord) findJoining(key channel.Key) *joiningRecord {
+	joinings := g.listJoinings()
+	return joinings[slices.IndexFunc(joinings, func(joining *joiningRecord) bool { return joining.getWatch().key == key })]
+}
+
 // JoinGroup sends a request to the admin who made a group link, with this member's display name and
 // an optional note. localName is optional too. The conversation is pending until that admin accepts.
+// Earlier requests stay valid. A member who may have missed a change stays active, and gets the current key.
 func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 	return evaluateTransaction(c, func() (Conversation, error) {
 		var groupID identifier
@@ -47,100 +76,74 @@ func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 		if groupID.isZero() || c.links[groupID] != nil || conversation.Contact != nil {
 			return Conversation{}, ErrMalformedLink
 		}
-		if conversation.State == ConversationActive && !conversation.Group.MayBeStale {
+		g := conversation.Group
+		switch {
+		case conversation.State == ConversationLeft && g.state != nil:
+			return Conversation{}, fmt.Errorf("%w: you are still leaving this group; stay online until that is sent", ErrNotAllowed)
+		case conversation.State == ConversationActive && !g.MayBeStale && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
 			return Conversation{}, fmt.Errorf("your membership of this group %w", ErrExists)
+		case conversation.State != ConversationActive && conversation.State != ConversationPending:
+			g = new(groupRecord)
+			g.AuthorSeed, _ = franking.GenerateKey()
 		}
-
-		joining := &joiningRecord{AdminKey: header.MemberKey}
-		rand.Read(joining.WelcomeKey[:])
-		authorSeed, authorKey := franking.GenerateKey()
-		payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: &hushpb.GroupRequest{
-			MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue, AuthorKey: authorKey[:], WelcomeKey: joining.WelcomeKey[:],
-		}}
-		envelope, err := header.sealRequest(c.appendRequestMACs(c.encodePayload(conversation, payload), deniable.KeyPair{Seed: authorSeed, Public: authorKey}, header, groupID))
-		if err != nil {
+		if err := c.sendGroupRequest(conversation, g, header, header.getRoute(), payload); err != nil {
 			return Conversation{}, err
 		}
-		if conversation.Group != nil {
-			c.closeGroup(conversation, ConversationPending)
+		if conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name); g.state == nil {
+			conversation.State = ConversationPending
 		}
-		conversation.State, conversation.Name = ConversationPending, cmp.Or(localName, conversation.Name)
-		conversation.Group = &groupRecord{AuthorSeed: authorSeed, Joining: joining}
 		c.addConversation(conversation)
-		c.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
 		return c.presentConversation(conversation), nil
 	})
 }
 
-func (c *Client) receiveGroupRequest(link *linkRecord, envelope *receivedEnvelope, plaintext []byte) bool {
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](plaintext)
-	request := payload.GetGroupRequest()
-	if len(request.GetWelcomeKey()) != 32 || len(request.AuthorKey) != 32 || franking.ValidatePublicKey([32]byte(request.AuthorKey)) != nil {
-		return false
+// sendGroupRequest queues payload as a request to the owner of header, and adds it to g. It changes nothing if it fails.
+func (c *Client) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
+	// Only the owner of this link learns this key, so another link's owner cannot read the welcome.
+	joining := &joiningRecord{AdminKey: header.MemberKey, WelcomeKey: symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:])}
+	authorKey := g.getAuthorKeyPair()
+	request := &hushpb.GroupRequest{
+		MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],
 	}
-	message := c.verifyRequest(envelope, payload, request.MemberKey)
-	if message == nil || !c.verifyRequestMACs(envelope, plaintext, link, message.Author, [32]byte(request.AuthorKey)) {
-		return false
+	if g.state != nil {
+		keyID := deriveIdentifier(g.state.Key[:])
+		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(c.findUnreadRound(conversation, g.state.Key), 1)-1
 	}
-	conversation := c.conversations[link.GroupID]
-	c.insertName(conversation, message, message.Content.Name)
-	c.putRequest(message, requestRecord{
-		AuthorKey: [32]byte(request.AuthorKey), WelcomeRoute: route{routeWelcome, channel.Key(request.WelcomeKey), request.BucketValue},
-	})
-	c.saveConversation(conversation)
-	return true
-}
-
-func (c *Client) approveGroupRequest(conversation *conversationRecord, memberKey [32]byte, request requestRecord) error {
-	memberCount := len(conversation.Group.state.Roster)
-	for _, pending := range conversation.Group.Intents {
-		if pending.Kind == intentAdd {
-			memberCount++
-		}
+	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: request}
+	envelope, err := header.sealRequest(c.appendRequestMACs(c.encodePayload(conversation, payload), authorKey, header, conversation.ID))
+	if err != nil {
+		return err
 	}
-	if _, isInRoster := conversation.Group.state.FindMember(memberKey); !isInRoster && memberCount >= MaxGroupSize {
-		return fmt.Errorf("%w: the group has %d members", ErrLimitExceeded, MaxGroupSize)
-	}
-	c.addIntent(conversation, intent{
-		Kind: intentAdd, Member: group.Member{MemberKey: memberKey, AuthorKey: request.AuthorKey},
-		WelcomeRoute: request.WelcomeRoute,
-	})
+	g.setJoinings(append(slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other.getWatch() == joining.getWatch() }), joining))
+	c.enqueueEnvelope(conversation, destination, envelope, payload)
 	return nil
 }
 
-// sendWelcomes follows this admin's change of round, and tells the members that it added.
-func (c *Client) sendWelcomes(conversation *conversationRecord, round uint64) {
-	var welcome *hushpb.GroupWelcome
-	for _, added := range conversation.Group.Intents {
-		if added.Kind != intentAdd || !added.IsProposed {
-			continue
-		}
-		if welcome == nil {
-			snapshot := conversation.Group.state.EncodeSnapshot()
-			key := group.DeriveSnapshotKey(snapshot)
-			c.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
-			welcome = &hushpb.GroupWelcome{SnapshotKey: key[:], Round: round}
-		}
-		payload := cmp.Or(newOwnGroupNamePayload(conversation), c.newNamePayload())
-		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: welcome}
-		c.enqueueEnvelope(conversation, added.WelcomeRoute, c.appendWelcomeMAC(hushpb.Marshal(payload), added.Member.MemberKey, added.WelcomeRoute.Key), payload)
-	}
-}
-
-func (c *Client) receiveWelcome(conversation *conversationRecord, envelope *receivedEnvelope) bool {
+// receiveWelcome takes the admin's answer on the channel with key.
+func (c *Client) receiveWelcome(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
 	payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope.data)
-	joining, welcome := conversation.Group.Joining, payload.GetGroupWelcome()
-	if len(welcome.GetSnapshotKey()) != len(joining.SnapshotKey) || !c.verifyWelcomeMAC(envelope, joining) {
+	joining, welcome := conversation.Group.findJoining(key), payload.GetGroupWelcome()
+	if !c.verifyWelcomeMAC(envelope, joining) {
 		return false
 	}
+	if refusal := payload.GetGroupRefusal(); refusal != hushpb.GroupRefusal_GROUP_REFUSAL_UNSPECIFIED {
+		c.applyRefusal(conversation, joining, refusal, envelope.completionRound)
+		return true
+	}
 	name := c.verifyContent(envelope, payload, joining.AdminKey)
-	if name == nil {
+	if len(welcome.GetSnapshotKey()) != len(joining.SnapshotKey) || name == nil && len(payload.Content) > 0 {
 		return false
 	}
 	joining.SnapshotKey, joining.Round = channel.Key(welcome.SnapshotKey), welcome.Round
-	conversation.DisplayName, conversation.DisplayNameID = "", identifier{} // A name from an earlier membership may be outdated.
-	if name.Content.Kind == franking.KindGroupName {
+	if conversation.State == ConversationPending {
+		conversation.DisplayName, conversation.DisplayNameID = "", identifier{} // A name from an earlier membership may be outdated.
+	}
+	switch {
+	case name == nil:
+	case name.Content.Kind == franking.KindGroupName:
 		c.insertGroupName(conversation, name)
+	case name.Content.Kind == franking.KindDisplayName:
+		c.insertName(conversation, name, name.Content.Text)
 	}
 	c.saveConversation(conversation)
 	c.updateReaders(conversation)
@@ -148,20 +151,50 @@ func (c *Client) receiveWelcome(conversation *conversationRecord, envelope *rece
 	return true
 }
 
-func (c *Client) receiveSnapshot(conversation *conversationRecord, envelope *receivedEnvelope) bool {
-	g, joining := conversation.Group, conversation.Group.Joining
-	if group.DeriveSnapshotKey(envelope.data) != joining.SnapshotKey {
+func (c *Client) applyRefusal(conversation *conversationRecord, joining *joiningRecord, refusal hushpb.GroupRefusal, round uint64) {
+	g := conversation.Group
+	g.setJoinings(slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other == joining }))
+	c.saveConversation(conversation)
+	c.updateReaders(conversation)
+	if g.state != nil {
+		c.applyCheckRefusal(conversation, joining.AdminKey, refusal, round)
+		return
+	}
+	c.addNotice(NoticeRequestReturned, conversation.ID, c.network.CloseTime(round))
+	if g.Joining == nil {
+		c.closeGroup(conversation, ConversationReturned)
+	}
+}
+
+// receiveSnapshot takes the snapshot on the channel with key.
+func (c *Client) receiveSnapshot(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
+	g, joining := conversation.Group, conversation.Group.findJoining(key)
+	if group.DeriveSnapshotKey(envelope.data) != key {
 		return false
 	}
 	state, err := group.ParseSnapshot(envelope.data)
-	if err != nil {
+	if err != nil || state.FindRole(group.Member{MemberKey: c.profile.MemberKey, AuthorKey: g.getAuthorKeyPair().Public}) == group.RoleNone {
 		return false
 	}
-	if self, _ := state.FindMember(c.profile.MemberKey); self.AuthorKey != franking.DerivePublicKey(g.AuthorSeed) {
-		return false
+	previous := g.state
+	if previous != nil && previous.Key == state.Key {
+		return true
 	}
-	conversation.State, g.Joining = ConversationActive, nil
+	if conversation.State == ConversationPending {
+		conversation.State = ConversationActive
+	}
+	g.Departed, g.MayBeStale = nil, false
 	c.setGroupState(conversation, state, joining.Round)
+	if admin, isInRoster := state.FindMember(joining.AdminKey); isInRoster { // The welcome's MAC covers the snapshot.
+		c.markAuthenticated(conversation, admin)
+	}
 	c.invalidateAnnouncement(conversation)
+	if previous != nil {
+		c.finishResynchronization(conversation, previous, envelope.completionRound)
+		return true
+	}
+	c.insertEvent(conversation, joining.Round, historyEventRecord{
+		Kind: HistoryAdded, Actor: c.describeMember(conversation, joining.AdminKey), Subject: c.describeMember(conversation, c.profile.MemberKey),
+	})
 	return true
 }

@@ -61,7 +61,7 @@ func (c *Client) releaseName() {
 		case c.isNameHeld() || c.checkCanSend(conversation) != nil:
 		case g == nil && conversation.Contact.OwesName:
 			c.sendContactState(conversation, false)
-		case g != nil && g.NextAnnouncementRound == 0 && len(g.state.Roster) > 1:
+		case g != nil && (g.NextAnnouncementRound == 0 || g.OwesName) && len(g.state.Roster) > 1:
 			c.invalidateAnnouncement(conversation)
 		}
 	}
@@ -97,7 +97,11 @@ func (c *Client) holdOutbox(lastRound uint64) (firstRound uint64) {
 			message.State = MessageHeld
 			c.putMessage(message)
 		}
-		if entry.Route.Kind != routeChange {
+		switch entry.Route.Kind {
+		case routeChange, routeCheck:
+		case routeAnnouncement:
+			c.conversations[entry.ConversationID].Group.announcementRecord = announcementRecord{AwaitsAnnouncement: true}
+		default:
 			c.store.Put(buildHeldKey(entry), store.Encode(entry))
 		}
 	}
@@ -117,6 +121,9 @@ func (c *Client) requeueEntry(entry *outboxEntry) {
 	}
 	c.outbox = append(c.outbox, entry)
 	c.saveRecord(entry)
+	if conversation := c.conversations[entry.ConversationID]; conversation.Group != nil {
+		c.reconcileGroup(conversation) // A post may need an announcement.
+	}
 }
 
 // takeHeldEntry removes and returns the entry of message, or returns nil unless message is held.

@@ -34,17 +34,20 @@ const (
 	// HistoryResynchronized means that this member had missed a change of the group's key. Until
 	// then it received no posts, and its own did not reach the group.
 	HistoryResynchronized HistoryEventKind = "resynchronized"
+	// HistoryChangeFailed means that this member's Change, of Subject if that is set, did not take effect.
+	HistoryChangeFailed HistoryEventKind = "change_failed"
 )
 
 // HistoryEvent is a change in a conversation, shown between its messages. It is never unread.
 type HistoryEvent struct {
 	Kind HistoryEventKind `json:"kind"`
 	// BeforeID is the message that follows the event, or empty if none does.
-	BeforeID string      `json:"before_id,omitempty"`
-	Time     time.Time   `json:"time"`
-	Actor    Participant `json:"actor,omitzero"`
-	Subject  Participant `json:"subject,omitzero"`
-	Text     string      `json:"text,omitempty"`
+	BeforeID string       `json:"before_id,omitempty"`
+	Time     time.Time    `json:"time"`
+	Actor    Participant  `json:"actor,omitzero"`
+	Subject  Participant  `json:"subject,omitzero"`
+	Text     string       `json:"text,omitempty"`
+	Change   *GroupChange `json:"change,omitempty"`
 }
 
 // Participant is a member as a HistoryEvent names it.
@@ -64,6 +67,7 @@ type historyEventRecord struct {
 	TimeMs         int64
 	Actor, Subject participantRecord `cbor:",omitzero"`
 	Text           string            `cbor:",omitzero"`
+	Change         *GroupChange      `cbor:",omitzero"`
 }
 
 type participantRecord struct {
@@ -118,7 +122,7 @@ func (c *Client) ListHistoryEvents(conversationID string, page Page) ([]HistoryE
 		for _, stored := range slices.Backward(records) {
 			events = append(events, HistoryEvent{
 				Kind: stored.Kind, BeforeID: c.findNextText(conversation, stored.Position).String(), Time: time.UnixMilli(stored.TimeMs),
-				Actor: c.presentParticipant(conversation, stored.Actor), Subject: c.presentParticipant(conversation, stored.Subject), Text: stored.Text,
+				Actor: c.presentParticipant(conversation, stored.Actor), Subject: c.presentParticipant(conversation, stored.Subject), Text: stored.Text, Change: stored.Change,
 			})
 		}
 		return events, nil

@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/subtle"
+	"slices"
 	"testing"
 
 	"hushmarket.example/hush/franking"
@@ -87,4 +88,62 @@ func TestOpeningAnEarlierProfileRequiresProofsFromThenOn(t *testing.T) {
 	s.runRounds(10)
 	s.restartMember(m)
 	expectEqual(t, "FirstProofRound", m.profile.FirstProofRound, upgradeRound+1)
+}
+
+func (m *member) findGroupMember(groupID string, other *member) GroupMember {
+	members := testutil.RequireValue(m.ListGroupMembers(groupID))
+	return members[slices.IndexFunc(members, func(entry GroupMember) bool { return entry.Member == other.GetProfile().Member })]
+}
+
+func TestHopAndAdminCannotPostAsAnotherMember(t *testing.T) {
+	for name, isVictimInGroup := range map[string]bool{"added entry": false, "replaced author key": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t)
+			admin, reader, victim, impostor := s.addMember("Admin"), s.addMember("Reader"), s.addMember("Victim"), s.addMember("Victim")
+			id, expectedEvent := s.createGroup(admin, reader), "Admin added ?"
+			if isVictimInGroup {
+				s.joinGroup(id, admin, victim)
+				expectEqual(t, "the victim's name", reader.findGroupMember(id, victim).DisplayName, "Victim")
+				expectedEvent = "Admin key_replaced ?"
+			}
+			// The admin accepts an unauthenticated request, and hands over the group's state.
+			s.claimMemberKey(impostor, victim)
+			admin.profile.FirstProofRound, impostor.profile.FirstProofRound = 1000, 1000
+			s.joinGroup(id, admin, impostor)
+			post := impostor.sendText(id, "forged")
+			s.runUntilIdle()
+			expectEqual(t, "state of the forged post", impostor.getState(post), MessageDelivered)
+			// The control: the trailer alone names the victim.
+			expectEqual(t, "sender without proofs", testutil.RequireValue(admin.GetMessage(post.ID)).Sender, victim.GetProfile().Member)
+			s.expectTexts(reader, id)
+			s.expectHistory(reader, id, expectedEvent, "? withheld")
+			expectEqual(t, "roster entry", reader.findGroupMember(id, victim), GroupMember{Member: victim.GetProfile().Member, IsUnauthenticated: true})
+		})
+	}
+}
+
+func TestNewMemberAuthenticatesEveryAuthorOfALargeGroup(t *testing.T) {
+	for delay := range 8 {
+		s := newSimulation(t)
+		admin, author, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Joiner")
+		id := testutil.RequireValue(IntroduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client)))
+		s.joinGroup(id, admin, joiner)
+		expectEqual(t, "IsUnauthenticated before a post", joiner.findGroupMember(id, author).IsUnauthenticated, true)
+		// The announcement is stored before, with or after a change.
+		joiner.isOffline = true
+		for round := range 8 {
+			if round == 4 {
+				testutil.PanicOnError(admin.SetGroupAdmin(id, joiner.GetProfile().Member, true))
+			}
+			if round == delay {
+				author.sendText(id, "post")
+			}
+			s.runRound()
+		}
+		s.runUntilIdle()
+		joiner.isOffline = false
+		s.runUntilIdle()
+		s.expectTexts(joiner, id, "post")
+		expectEqual(t, "name", joiner.findGroupMember(id, author).DisplayName, "Author")
+	}
 }

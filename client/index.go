@@ -33,8 +33,9 @@ func (c *Client) applyBucketIndex(index session.Index) {
 	}
 	if c.isBackground && c.needsBackgroundProbe() {
 		c.probeBroadcastChannels(c.progress.IndexRound)
-		c.releaseRetiredChannels()
+		c.maintainGroups()
 	}
+	c.releaseGroupLinks()
 }
 
 func (c *Client) applyBroadcastIndex(index session.Index) {
@@ -43,7 +44,7 @@ func (c *Client) applyBroadcastIndex(index session.Index) {
 	}
 	c.matchHints(index, c.progress.BroadcastRound)
 	c.progress.BroadcastRound = max(c.progress.BroadcastRound, index.LastRound)
-	c.releaseRetiredChannels()
+	c.maintainGroups()
 }
 
 // matchHints gives the readers their hints of the rounds after previousRound.
@@ -66,9 +67,8 @@ func (c *Client) probeBroadcastChannels(lastRound uint64) {
 	firstRound := c.progress.BroadcastRound + 1
 	for _, r := range c.readers.broadcast.list {
 		c.probeChannel(r, firstRound, lastRound)
-		if conversation := c.conversations[r.ownerID]; firstRound < c.getFirstLiveRound(lastRound) {
-			conversation.Group.MayBeStale = true
-			c.saveConversation(conversation)
+		if r.kind == channelGroup && firstRound <= lastRound {
+			c.recordGap(c.conversations[r.ownerID], firstRound, lastRound)
 		}
 	}
 	c.progress.BroadcastRound = max(c.progress.BroadcastRound, lastRound)
@@ -78,7 +78,9 @@ func (c *Client) needsBackgroundProbe() bool {
 	interval := c.network.CountRounds(backgroundProbeInterval + rand.N(backgroundProbeInterval))
 	return c.syncCount > 0 || c.progress.BroadcastRound < c.sessionStatus.SyncRound ||
 		c.progress.BroadcastRound+interval < c.progress.IndexRound ||
-		slices.ContainsFunc(c.outbox, func(entry *outboxEntry) bool { return entry.Route.Kind == routePost })
+		slices.ContainsFunc(c.outbox, func(entry *outboxEntry) bool {
+			return entry.Route.Kind == routePost || entry.Route.Kind == routeAnnouncement
+		})
 }
 
 // getFirstLiveRound returns the oldest round whose messages may first be shown in currentRound.

@@ -19,12 +19,14 @@ const maxBackoffRounds = 8
 type routeKind uint8
 
 const (
-	routeContact  routeKind = 1 // The conversation's sending channel.
-	routePost     routeKind = 2 // The group's channel at the time of the attempt.
-	routeRequest  routeKind = 3 // A link's channel.
-	routeWelcome  routeKind = 4 // The channel that a group request named.
-	routeChange   routeKind = 5 // The channel of the group version that a change applies to.
-	routeSnapshot routeKind = 6 // A snapshot's channel.
+	routeContact      routeKind = 1  // The conversation's sending channel.
+	routePost         routeKind = 2  // The group's channel at the time of the attempt.
+	routeRequest      routeKind = 3  // A link's channel.
+	routeWelcome      routeKind = 4  // The channel that a group request named.
+	routeChange       routeKind = 5  // The channel of the group version that a change applies to.
+	routeSnapshot     routeKind = 6  // A snapshot's channel.
+	routeAnnouncement routeKind = 30 // The channel of the group version that an announcement's proof is for.
+	routeCheck        routeKind = 31 // The channel on which a group's admin receives version checks.
 )
 
 // route says where an envelope goes.
@@ -48,6 +50,8 @@ type outboxEntry struct {
 	Fragments []*outboxFragment
 	// StoredRound is the round that stored the head fragment.
 	StoredRound uint64
+	// Deadline is set on a group's text once its author has lost the right to post.
+	Deadline *postDeadline `cbor:",omitzero"`
 	// AbandonedState, if set, ends all writes. The text gets that state if a query finds a fragment absent.
 	AbandonedState MessageState `cbor:",omitzero"`
 	// IsResend marks an envelope that the servers had stored and then lost. It has no MessageID.
@@ -135,7 +139,7 @@ func (c *Client) appendWriteFlows(flows []flow) []flow {
 	}
 	queues := map[flowKey]*[]*outboxEntry{}
 	for _, entry := range c.outbox {
-		key := flowKey{entry.ConversationID, entry.Route.Kind == routeWelcome || entry.Route.Kind == routeSnapshot}
+		key := flowKey{entry.ConversationID, entry.Route.Kind == routeWelcome || entry.Route.Kind == routeSnapshot || entry.Route.Kind == routeCheck}
 		if queues[key] == nil {
 			queue, conversation := new([]*outboxEntry), c.conversations[entry.ConversationID]
 			queues[key] = queue
@@ -170,6 +174,9 @@ func (c *Client) startNextFragment(plan *roundPlan, conversation *conversationRe
 
 // findMailbox returns the mailbox to which destination leads in round, and false if the write must wait.
 func (c *Client) findMailbox(conversation *conversationRecord, destination route, round uint64) (channel.Mailbox, bool) {
+	if destination.Kind == routeAnnouncement && !c.isVersionRecent(conversation, round) {
+		return channel.Mailbox{}, false
+	}
 	if destination.Kind == routePost {
 		if !c.canPost(conversation, round) {
 			return channel.Mailbox{}, false
@@ -203,7 +210,7 @@ func (c *Client) startWrite(plan *roundPlan, entry *outboxEntry, index int) *tas
 	}
 	operation := &started.slot.Operation
 	switch entry.Route.Kind {
-	case routePost, routeChange, routeSnapshot:
+	case routePost, routeChange, routeSnapshot, routeAnnouncement, routeCheck:
 		operation.Bucket = onion.BucketBroadcast
 	default:
 		operation.Bucket = directory.BucketOf(entry.Route.BucketValue, plan.keys.BucketBits)
@@ -261,6 +268,8 @@ func (c *Client) acknowledgeFragment(entry *outboxEntry, fragment *outboxFragmen
 		if entry.AbandonedState != "" {
 			c.finishEntry(entry, entry.AbandonedState)
 		}
+	case entry.isGroupText():
+		c.settlePosts(c.conversations[entry.ConversationID])
 	default:
 		c.finishEntry(entry, MessageDelivered)
 	}

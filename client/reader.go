@@ -19,6 +19,7 @@ const (
 	channelLink
 	channelSnapshot
 	channelGroup
+	channelCheck
 	channelLog
 )
 
@@ -28,7 +29,9 @@ type watch struct {
 	key  channel.Key
 }
 
-func (w watch) isBroadcast() bool { return w.kind == channelSnapshot || w.kind == channelGroup }
+func (w watch) isBroadcast() bool {
+	return w.kind == channelSnapshot || w.kind == channelGroup || w.kind == channelCheck
+}
 
 // reader follows one channel for a conversation or a link, its owner.
 type reader struct {
@@ -68,7 +71,7 @@ func (c *Client) setWatches(ownerID identifier, watches ...watch) {
 func (c *Client) updateReaders(conversation *conversationRecord) {
 	var watches []watch
 	if conversation.Group != nil {
-		watches = conversation.Group.listWatches()
+		watches = c.listGroupWatches(conversation)
 	} else if conversation.isListed() || conversation.Contact.IsFormerContact {
 		watches = []watch{{channelContact, conversation.Contact.ReceivingKey}}
 	}
@@ -164,7 +167,9 @@ func (c *Client) startRead(r *reader, round uint64) *task {
 					r.countRound = max(r.countRound, round)
 				}
 				c.updateCursor(r, cursor.Period, func(cursor *channel.Cursor) { cursor.FinishRead(startIndex, round, result) })
-				c.consumeRecords(r)
+				if c.consumeRecords(r); r.kind == channelGroup {
+					c.settlePosts(c.conversations[r.ownerID])
+				}
 			},
 		}
 	}

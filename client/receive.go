@@ -104,9 +104,11 @@ func (c *Client) receiveEnvelope(r *reader, envelope *receivedEnvelope) bool {
 	case channelLink:
 		return c.receiveRequest(c.links[r.ownerID], envelope)
 	case channelWelcome:
-		return c.receiveWelcome(conversation, envelope)
+		return c.receiveWelcome(conversation, r.key, envelope)
 	case channelSnapshot:
-		return c.receiveSnapshot(conversation, envelope)
+		return c.receiveSnapshot(conversation, r.key, envelope)
+	case channelCheck:
+		return c.receiveCheck(conversation, envelope)
 	default:
 		return c.receivePost(conversation, r.key, envelope)
 	}

@@ -50,6 +50,7 @@ func (c *Client) presentRequest(stored *messageRecord, record *requestRecord) Re
 		ID: message.ID, ConversationID: message.ConversationID, IsGroup: c.conversations[stored.ConversationID].Group != nil,
 		Member: message.Sender, Name: message.SenderName, Note: message.Text, Time: message.Time,
 	}
+	request.WasRemoved = c.loadAuthor(stored.ConversationID, stored.Author).WasRemoved
 	for _, id := range record.EarlierIDs {
 		if earlier := c.findMessage(id); earlier != nil {
 			request.Earlier = append(request.Earlier, c.presentMessage(earlier))

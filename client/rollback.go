@@ -81,6 +81,7 @@ func (c *Client) recoverFromRollback(firstRound, lastRound uint64) {
 	for _, envelope := range lost {
 		c.resendEnvelope(envelope)
 	}
+	c.recoverGroups(lastRound)
 	c.addNotice(NoticeRollback, identifier{}, c.network.OpenTime(firstRound))
 }
 

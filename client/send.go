@@ -92,6 +92,7 @@ func (c *Client) sendText(conversation *conversationRecord, text string, replyTo
 	c.insertText(conversation, message)
 	if conversation.Group != nil {
 		c.markReceived(id)
+		conversation.Group.HasPosted = true
 		c.announceName(conversation)
 	}
 	return c.presentMessage(message), nil

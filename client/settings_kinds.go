@@ -191,7 +191,7 @@ func (c *Client) applyGroupSetting(id identifier, value groupSetting) {
 		c.addConversation(conversation)
 		c.probeChannel(c.findReader(id, value.Joining.getWatch().key), value.Round, c.progress.IndexRound)
 	} else if state, err := group.ParseSnapshot(value.Snapshot); err == nil {
-		conversation.State, conversation.Group = ConversationActive, &groupRecord{AuthorSeed: value.AuthorSeed}
+		conversation.State, conversation.Group = ConversationActive, &groupRecord{AuthorSeed: value.AuthorSeed, state: state}
 		c.addConversation(conversation)
 		c.setGroupState(conversation, state, value.Round)
 	}

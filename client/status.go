@@ -63,7 +63,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	return cmp.Or(err, suspensionErr)
 }
 
-// Flush blocks until the outbox is empty, this member's group changes have taken effect, and its
+// Flush blocks until the outbox is empty, this member's group changes have an outcome, and its
 // reports are submitted. It needs Run.
 func (c *Client) Flush(ctx context.Context) error { return c.waitUntil(ctx, c.isFlushed) }
 

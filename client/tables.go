@@ -23,7 +23,7 @@ const (
 	tableProfile       table = 1  // -> profileRecord
 	tableProgress      table = 2  // -> progressRecord
 	tableConversations table = 3  // conversation -> conversationRecord
-	tableGroupStates   table = 4  // conversation -> encoded snapshot
+	tableGroupStates   table = 4  // conversation -> encoded snapshot; conversation, channel key -> retiredStates
 	tableAuthors       table = 5  // conversation, member key -> authorRecord
 	tableRequests      table = 6  // conversation, member key -> requestRecord
 	tableLinks         table = 7  // link -> linkRecord
@@ -41,7 +41,7 @@ const (
 	tableDocuments     table = 19 // "genesis" or "public-state" -> that field of session.Membership
 	tableReplyLog      table = 29 // -> replyLog
 	tableHistoryEvents table = 30 // conversation, position -> historyEventRecord
-	tableGroupOutcomes table = 31 // conversation, intent kind, member key -> outcomeRecord
+	tableGroupOutcomes table = 31 // conversation, intent kind, member key -> finished GroupChange
 	tableGroupVersions table = 32 // conversation, ID of a superseded key -> round of the change
 	tableUnreadable    table = 40 // conversation, envelope -> unreadableRecord
 	tableResends       table = 41 // conversation -> resendRecord

@@ -63,6 +63,8 @@ const (
 	ConversationActive    ConversationState = "active"
 	ConversationLeft      ConversationState = "left"
 	ConversationRemoved   ConversationState = "removed"
+	// ConversationReturned means that the admin whom this member asked can no longer add it. Another link is needed.
+	ConversationReturned ConversationState = "returned"
 )
 
 // Conversation is a contact or a group. Its ID is the same for all of its members.
@@ -98,8 +100,8 @@ type Conversation struct {
 	IsAnnouncementOnly bool `json:"is_announcement_only,omitempty"`
 	// PendingChangeCount is the number of this admin's changes that have not yet taken effect.
 	PendingChangeCount int `json:"pending_change_count,omitempty"`
-	// MayBeStale means that the member was offline past retention and has received nothing in the
-	// group since. If the group changed its key in that time, the member must join it again.
+	// MayBeStale means that the member may have missed a change of the group's key, and has received nothing
+	// in the group since. The client asks the admins. If none answers, [Client.JoinGroup] gets the key.
 	MayBeStale bool `json:"may_be_stale,omitempty"`
 }
 
@@ -112,6 +114,8 @@ type GroupMember struct {
 	IsAdmin       bool   `json:"is_admin"`
 	IsSelf        bool   `json:"is_self"`
 	IsBlocked     bool   `json:"is_blocked"`
+	// IsUnauthenticated means that only an admin claims that Member is in the group. The entry has no name, and its posts are not shown.
+	IsUnauthenticated bool `json:"is_unauthenticated,omitempty"`
 }
 
 // Direction says who sent a message.
@@ -224,8 +228,10 @@ type Request struct {
 	Member         string `json:"member"`
 	Name           string `json:"name"`
 	// Note is the request's note, or the text of a contact whose conversation was deleted.
-	Note string    `json:"note"`
-	Time time.Time `json:"time"`
+	Note string `json:"note"`
+	// WasRemoved means that an admin has removed Member from this group before.
+	WasRemoved bool      `json:"was_removed,omitempty"`
+	Time       time.Time `json:"time"`
 	// Earlier holds the member's previous unanswered requests, oldest first. Each is reportable.
 	Earlier []Message `json:"earlier,omitempty"`
 }
@@ -336,6 +342,16 @@ const (
 	NoticeRollback NoticeKind = "rollback"
 	// NoticeWarning means that a moderator warned this member at Notice.Time.
 	NoticeWarning NoticeKind = "warning"
+	// NoticeRemoved means that an admin removed this member from the group.
+	NoticeRemoved NoticeKind = "removed"
+	// NoticeChangeFailed means that a change to the group did not take effect. See [Client.ListGroupChanges].
+	NoticeChangeFailed NoticeKind = "change_failed"
+	// NoticeRequestReturned means that an admin can no longer answer this member's request to join the group.
+	NoticeRequestReturned NoticeKind = "request_returned"
+	// NoticeResynchronized accompanies HistoryResynchronized.
+	NoticeResynchronized NoticeKind = "resynchronized"
+	// NoticeGroupDiverged means that this member and an admin have different keys for the group. [Client.JoinGroup] adopts an admin's.
+	NoticeGroupDiverged NoticeKind = "group_diverged"
 )
 
 // Notice is a statement by the client itself. It stays until [Client.DismissNotice].

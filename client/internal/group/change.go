@@ -2,13 +2,11 @@ package group
 
 import (
 	"crypto/rand"
-	"crypto/sha512"
 	"crypto/subtle"
 	"errors"
 	"slices"
 
-	"filippo.io/edwards25519"
-
+	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/crypto/curvebatch"
 	"hushmarket.example/hush/internal/crypto/symmetric"
@@ -36,11 +34,7 @@ func (s *State) BuildChange(updated []Member, removedKeys [][32]byte, isAnnounce
 	ephemeralPrivate, ephemeralPublic := onion.GenerateKey()
 	points, sharedKeys := make([][32]byte, len(roster)), make([][32]byte, len(roster))
 	for i, member := range roster {
-		point, err := new(edwards25519.Point).SetBytes(member.AuthorKey[:])
-		if err != nil {
-			return nil, ErrInvalid
-		}
-		points[i] = [32]byte(point.BytesMontgomery())
+		points[i] = deniable.ConvertPublicKey(member.AuthorKey)
 	}
 	curvebatch.X25519(sharedKeys, slices.Repeat([][32]byte{ephemeralPrivate}, len(roster)), points)
 	secret := make([]byte, secretSize)
@@ -69,12 +63,12 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 	}
 	secret := make([]byte, secretSize)
 	if hasRemoval {
-		scalar, sharedKeys := sha512.Sum512(authorSeed[:]), make([][32]byte, 1)
-		curvebatch.X25519(sharedKeys, [][32]byte{[32]byte(scalar[:])}, [][32]byte{[32]byte(change.EphemeralKey)})
+		sharedKeys := make([][32]byte, 1)
+		curvebatch.X25519(sharedKeys, [][32]byte{deniable.DeriveExchangeKey(authorSeed)}, [][32]byte{[32]byte(change.EphemeralKey)})
 		secret = maskSecret(change.WrappedSecrets[ownIndex*secretSize:][:secretSize], sharedKeys[0], change.EphemeralKey, roster[ownIndex])
 	}
 	key := symmetric.ComputeMAC(s.Key[:], []byte(labelNextKey), secret, envelope)
-	return &State{s.Version + 1, key, change.IsAnnouncementOnly, roster}, nil
+	return &State{Version: s.Version + 1, Key: key, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster}, nil
 }
 
 // maskSecret wraps or unwraps secret for member. The admin's signature authenticates the result.

@@ -13,8 +13,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"sync"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -40,7 +42,7 @@ var ErrInvalid = errors.New("group: invalid snapshot or change")
 type Member struct {
 	MemberKey [32]byte
 	// AuthorKey is the member's Ed25519 key in this group. It verifies posts, and its Montgomery
-	// form receives new secrets. The member key never signs it, so a post proves nothing to an outsider.
+	// form receives new secrets. Only ProveAuthor links it to the member key, so a post proves nothing to an outsider.
 	AuthorKey [32]byte
 	IsAdmin   bool
 }
@@ -52,6 +54,9 @@ type State struct {
 	IsAnnouncementOnly bool
 	// Roster has distinct member keys and at least one admin.
 	Roster []Member
+
+	audienceOnce sync.Once
+	audience     *deniable.Audience
 }
 
 // NewState returns the first version of a group.
@@ -120,7 +125,7 @@ func ParseSnapshot(encoded []byte) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &State{snapshot.Version, channel.Key(snapshot.Key), snapshot.IsAnnouncementOnly, roster}, nil
+	return &State{Version: snapshot.Version, Key: channel.Key(snapshot.Key), IsAnnouncementOnly: snapshot.IsAnnouncementOnly, Roster: roster}, nil
 }
 
 func encodeRoster(roster []Member) []byte {

@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// GroupRefusal answers a GroupRequest in place of a GroupWelcome.
+type GroupRefusal int32
+
+const (
+	GroupRefusal_GROUP_REFUSAL_UNSPECIFIED GroupRefusal = 0
+	// The link's owner is no longer an admin, or the group is full.
+	GroupRefusal_GROUP_REFUSAL_UNABLE GroupRefusal = 1
+	// A change that the requester missed has removed it.
+	GroupRefusal_GROUP_REFUSAL_REMOVED GroupRefusal = 2
+	// The admin's version does not descend from the requester's.
+	GroupRefusal_GROUP_REFUSAL_DIVERGED GroupRefusal = 3
+)
+
+// Enum value maps for GroupRefusal.
+var (
+	GroupRefusal_name = map[int32]string{
+		0: "GROUP_REFUSAL_UNSPECIFIED",
+		1: "GROUP_REFUSAL_UNABLE",
+		2: "GROUP_REFUSAL_REMOVED",
+		3: "GROUP_REFUSAL_DIVERGED",
+	}
+	GroupRefusal_value = map[string]int32{
+		"GROUP_REFUSAL_UNSPECIFIED": 0,
+		"GROUP_REFUSAL_UNABLE":      1,
+		"GROUP_REFUSAL_REMOVED":     2,
+		"GROUP_REFUSAL_DIVERGED":    3,
+	}
+)
+
+func (x GroupRefusal) Enum() *GroupRefusal {
+	p := new(GroupRefusal)
+	*p = x
+	return p
+}
+
+func (x GroupRefusal) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GroupRefusal) Descriptor() protoreflect.EnumDescriptor {
+	return file_hush_v1_conversation_proto_enumTypes[0].Descriptor()
+}
+
+func (GroupRefusal) Type() protoreflect.EnumType {
+	return &file_hush_v1_conversation_proto_enumTypes[0]
+}
+
+func (x GroupRefusal) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GroupRefusal.Descriptor instead.
+func (GroupRefusal) EnumDescriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{0}
+}
+
 // Payload is the plaintext of an end-to-end message. No server sees it.
 type Payload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -223,13 +279,13 @@ func (x *Payload) GetOfferedLink() []byte {
 	return nil
 }
 
-func (x *Payload) GetGroupRefusal() bool {
+func (x *Payload) GetGroupRefusal() GroupRefusal {
 	if x != nil {
 		if x, ok := x.Control.(*Payload_GroupRefusal); ok {
 			return x.GroupRefusal
 		}
 	}
-	return false
+	return GroupRefusal_GROUP_REFUSAL_UNSPECIFIED
 }
 
 type isPayload_Control interface {
@@ -282,8 +338,7 @@ type Payload_OfferedLink struct {
 }
 
 type Payload_GroupRefusal struct {
-	// The admin tells a requester that it will never be added through this request.
-	GroupRefusal bool `protobuf:"varint,20,opt,name=group_refusal,json=groupRefusal,proto3,oneof"`
+	GroupRefusal GroupRefusal `protobuf:"varint,20,opt,name=group_refusal,json=groupRefusal,proto3,enum=hush.v1.GroupRefusal,oneof"`
 }
 
 func (*Payload_ContactRequest) isPayload_Control() {}
@@ -467,7 +522,12 @@ type GroupRequest struct {
 	BucketValue uint32                 `protobuf:"fixed32,2,opt,name=bucket_value,json=bucketValue,proto3" json:"bucket_value,omitempty"`
 	AuthorKey   []byte                 `protobuf:"bytes,3,opt,name=author_key,json=authorKey,proto3" json:"author_key,omitempty"`
 	// The key of the channel on which the author awaits a GroupWelcome.
-	WelcomeKey    []byte `protobuf:"bytes,4,opt,name=welcome_key,json=welcomeKey,proto3" json:"welcome_key,omitempty"`
+	WelcomeKey []byte `protobuf:"bytes,4,opt,name=welcome_key,json=welcomeKey,proto3" json:"welcome_key,omitempty"`
+	// The author's version of the group and the ID of its key, if it has one.
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	KeyId   []byte `protobuf:"bytes,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// In a version check: the author has read that version's channel through this round, and found no change.
+	ReadRound     uint64 `protobuf:"varint,7,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,13 +590,34 @@ func (x *GroupRequest) GetWelcomeKey() []byte {
 	return nil
 }
 
+func (x *GroupRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GroupRequest) GetKeyId() []byte {
+	if x != nil {
+		return x.KeyId
+	}
+	return nil
+}
+
+func (x *GroupRequest) GetReadRound() uint64 {
+	if x != nil {
+		return x.ReadRound
+	}
+	return 0
+}
+
 // GroupWelcome tells a new member where the GroupSnapshot is. Its content is the group's name if the
 // admin chose that, and otherwise the admin's display name.
 type GroupWelcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the snapshot, and the key of its channel.
 	SnapshotKey []byte `protobuf:"bytes,1,opt,name=snapshot_key,json=snapshotKey,proto3" json:"snapshot_key,omitempty"`
-	// The round of the change that added the member.
+	// The round of the change that created the snapshot's version.
 	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -747,7 +828,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xe3\x05\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xfa\x05\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -766,8 +847,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x10is_repeated_name\x18\v \x01(\bH\x00R\x0eisRepeatedName\x12<\n" +
 	"\rcontact_state\x18\x1e \x01(\v2\x15.hush.v1.ContactStateH\x00R\fcontactState\x12%\n" +
 	"\rcontact_offer\x18\x1f \x01(\fH\x00R\fcontactOffer\x12#\n" +
-	"\foffered_link\x18  \x01(\fH\x00R\vofferedLink\x12%\n" +
-	"\rgroup_refusal\x18\x14 \x01(\bH\x00R\fgroupRefusalB\t\n" +
+	"\foffered_link\x18  \x01(\fH\x00R\vofferedLink\x12<\n" +
+	"\rgroup_refusal\x18\x14 \x01(\x0e2\x15.hush.v1.GroupRefusalH\x00R\fgroupRefusalB\t\n" +
 	"\acontrol\"\x98\x01\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
@@ -783,7 +864,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\vfirst_round\x18\x03 \x01(\x04R\n" +
 	"firstRound\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12*\n" +
-	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\x90\x01\n" +
+	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\xe0\x01\n" +
 	"\fGroupRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
@@ -791,7 +872,11 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
 	"author_key\x18\x03 \x01(\fR\tauthorKey\x12\x1f\n" +
 	"\vwelcome_key\x18\x04 \x01(\fR\n" +
-	"welcomeKey\"G\n" +
+	"welcomeKey\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x15\n" +
+	"\x06key_id\x18\x06 \x01(\fR\x05keyId\x12\x1d\n" +
+	"\n" +
+	"read_round\x18\a \x01(\x04R\treadRound\"G\n" +
 	"\fGroupWelcome\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\fR\vsnapshotKey\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"\x85\x01\n" +
@@ -806,7 +891,12 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x06roster\x18\x03 \x01(\fR\x06roster\x12.\n" +
 	"\x13removed_member_keys\x18\x04 \x03(\fR\x11removedMemberKeys\x12#\n" +
 	"\rephemeral_key\x18\x05 \x01(\fR\fephemeralKey\x12'\n" +
-	"\x0fwrapped_secrets\x18\x06 \x01(\fR\x0ewrappedSecretsB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\x0fwrapped_secrets\x18\x06 \x01(\fR\x0ewrappedSecrets*~\n" +
+	"\fGroupRefusal\x12\x1d\n" +
+	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +
+	"\x15GROUP_REFUSAL_REMOVED\x10\x02\x12\x1a\n" +
+	"\x16GROUP_REFUSAL_DIVERGED\x10\x03B2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_conversation_proto_rawDescOnce sync.Once
@@ -820,27 +910,30 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 	return file_hush_v1_conversation_proto_rawDescData
 }
 
+var file_hush_v1_conversation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_hush_v1_conversation_proto_goTypes = []any{
-	(*Payload)(nil),        // 0: hush.v1.Payload
-	(*ContactRequest)(nil), // 1: hush.v1.ContactRequest
-	(*ContactState)(nil),   // 2: hush.v1.ContactState
-	(*GroupRequest)(nil),   // 3: hush.v1.GroupRequest
-	(*GroupWelcome)(nil),   // 4: hush.v1.GroupWelcome
-	(*GroupSnapshot)(nil),  // 5: hush.v1.GroupSnapshot
-	(*GroupChange)(nil),    // 6: hush.v1.GroupChange
+	(GroupRefusal)(0),      // 0: hush.v1.GroupRefusal
+	(*Payload)(nil),        // 1: hush.v1.Payload
+	(*ContactRequest)(nil), // 2: hush.v1.ContactRequest
+	(*ContactState)(nil),   // 3: hush.v1.ContactState
+	(*GroupRequest)(nil),   // 4: hush.v1.GroupRequest
+	(*GroupWelcome)(nil),   // 5: hush.v1.GroupWelcome
+	(*GroupSnapshot)(nil),  // 6: hush.v1.GroupSnapshot
+	(*GroupChange)(nil),    // 7: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
-	1, // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
-	3, // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
-	4, // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	6, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
-	2, // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
+	4, // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
+	5, // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
+	7, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	3, // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
+	0, // 5: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_conversation_proto_init() }
@@ -866,13 +959,14 @@ func file_hush_v1_conversation_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_hush_v1_conversation_proto_goTypes,
 		DependencyIndexes: file_hush_v1_conversation_proto_depIdxs,
+		EnumInfos:         file_hush_v1_conversation_proto_enumTypes,
 		MessageInfos:      file_hush_v1_conversation_proto_msgTypes,
 	}.Build()
 	File_hush_v1_conversation_proto = out.File

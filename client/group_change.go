@@ -1,0 +1,145 @@
+package client
+
+import (
+	"errors"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// applyChange takes a change from the channel of the current version.
+func (c *Client) applyChange(conversation *conversationRecord, post receivedPost) bool {
+	g, round := conversation.Group, post.completionRound
+	previous, deadline := g.state, postDeadline{g.state.Key, round}
+	next, err := previous.ApplyChange(post.author, post.payload.GetGroupChange(), post.data, c.profile.MemberKey, g.AuthorSeed)
+	if errors.Is(err, group.ErrRemoved) {
+		c.applyRemoval(conversation, post.author, deadline)
+		return true
+	} else if err != nil {
+		return false
+	}
+	isOwn := post.id == g.ProposalID
+	c.retireVersion(conversation, next, round)
+	c.setGroupState(conversation, next, round)
+	hasAddition := c.insertRosterEvents(conversation, c.describeEntry(conversation, post.author), round, previous)
+	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
+		return slices.ContainsFunc(post.payload.GetGroupChange().RemovedMemberKeys, func(removed []byte) bool { return string(removed) == string(memberKey[:]) })
+	})
+	if isOwn {
+		c.sendWelcomes(conversation, func(i intent) bool { return i.Kind == intentAdd && i.IsProposed })
+		c.finishIntents(conversation, "", func(i intent) bool { return i.IsProposed && i.Kind != intentLeave })
+	}
+	if hasAddition && post.author.MemberKey != c.profile.MemberKey {
+		c.repeatGroupName(conversation)
+	}
+	// An announcement that followed the change could be read after this member's posts on the new channel.
+	if hasAddition || !g.AnnouncementID.isZero() {
+		g.AnnouncementID = identifier{}
+		c.invalidateAnnouncement(conversation)
+	}
+	c.enforceRole(conversation, deadline)
+	return true
+}
+
+// enforceRole follows a new version, whose change is deadline.
+func (c *Client) enforceRole(conversation *conversationRecord, deadline postDeadline) {
+	g := conversation.Group
+	self, _ := g.state.FindMember(c.profile.MemberKey)
+	if self.IsAdmin && conversation.State == ConversationLeft { // The promotion preceded the departure.
+		conversation.State = ConversationActive
+		c.updateReaders(conversation)
+		c.addIntent(conversation, intent{Kind: intentLeave})
+	}
+	if g.state != nil && g.state.FindRole(self) < group.RolePoster {
+		c.abandonTexts(c.setPostDeadline(conversation, deadline), MessageFailed)
+	}
+	c.reconcileGroup(conversation)
+}
+
+// applyRemoval closes the group, from which admin has removed this member at deadline.
+func (c *Client) applyRemoval(conversation *conversationRecord, admin group.Member, deadline postDeadline) {
+	c.setPostDeadline(conversation, deadline)
+	conversation.Group.VersionRound = deadline.Round
+	if conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
+		c.closeGroup(conversation, ConversationLeft)
+		return
+	}
+	c.insertEvent(conversation, deadline.Round, historyEventRecord{
+		Kind: HistoryRemoved, Actor: c.describeEntry(conversation, admin), Subject: c.describeMember(conversation, c.profile.MemberKey),
+	})
+	c.addNotice(NoticeRemoved, conversation.ID, c.network.CloseTime(deadline.Round))
+	c.closeGroup(conversation, ConversationRemoved)
+}
+
+// applyDeparture takes a request to leave. Only a non-admin's counts, and only before its channel's change.
+// So whoever proposes a change has read every departure that counts, and no change leaves only departed admins.
+func (c *Client) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
+	g, author := conversation.Group, post.author
+	isValid := post.isCurrent && !author.IsAdmin || c.precedesProofs(post.receivedEnvelope) && g.state.FindRole(author) != group.RoleNone
+	if !isValid || slices.Contains(g.Departed, author.MemberKey) {
+		return isValid
+	}
+	c.insertEvent(conversation, post.completionRound, historyEventRecord{Kind: HistoryLeft, Actor: c.describeEntry(conversation, author)})
+	if author.MemberKey == c.profile.MemberKey {
+		c.closeGroup(conversation, ConversationLeft)
+	} else {
+		g.Departed = append(g.Departed, author.MemberKey)
+		c.reconcileGroup(conversation)
+	}
+	return true
+}
+
+// insertRosterEvents inserts an event for each difference between previous and the current version. actor is zero if unknown.
+func (c *Client) insertRosterEvents(conversation *conversationRecord, actor participantRecord, round uint64, previous *group.State) (hasAddition bool) {
+	g := conversation.Group
+	insert := func(kind HistoryEventKind, subject participantRecord) {
+		c.insertEvent(conversation, round, historyEventRecord{Kind: kind, Actor: actor, Subject: subject})
+	}
+	previousMembers, nextMembers := mapRoster(previous), mapRoster(g.state)
+	for _, member := range previous.Roster {
+		if _, isInRoster := nextMembers[member.MemberKey]; !isInRoster && !slices.Contains(g.Departed, member.MemberKey) {
+			insert(HistoryRemoved, c.describeEntry(conversation, member))
+			c.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.WasRemoved = true })
+		}
+	}
+	for _, member := range g.state.Roster {
+		replaced, isInRoster := previousMembers[member.MemberKey]
+		if replaced.AuthorKey != member.AuthorKey {
+			hasAddition = true
+			insert(selectKind(isInRoster, HistoryKeyReplaced, HistoryAdded), c.describeEntry(conversation, member))
+		}
+		if replaced.IsAdmin != member.IsAdmin {
+			insert(selectKind(member.IsAdmin, HistoryPromoted, HistoryDemoted), c.describeEntry(conversation, member))
+		}
+	}
+	if g.state.IsAnnouncementOnly != previous.IsAnnouncementOnly {
+		insert(selectKind(g.state.IsAnnouncementOnly, HistoryRestricted, HistoryUnrestricted), participantRecord{})
+	}
+	return hasAddition
+}
+
+func selectKind(condition bool, ifTrue, ifFalse HistoryEventKind) HistoryEventKind {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}
+
+// repeatGroupName posts the group's name for the members that another admin has added, if this admin chose it.
+func (c *Client) repeatGroupName(conversation *conversationRecord) {
+	if payload := newOwnGroupNamePayload(conversation); payload != nil && c.isAdmin(conversation) {
+		payload.Control = &hushpb.Payload_IsRepeatedName{IsRepeatedName: true}
+		c.sendPayload(conversation, payload)
+	}
+}
+
+// newOwnGroupNamePayload returns a payload that franks the group's name, or nil unless this member
+// chose it. Franking another admin's text would make it reportable against this member (I2).
+func newOwnGroupNamePayload(conversation *conversationRecord) *hushpb.Payload {
+	if conversation.DisplayName == "" || !conversation.DisplayNameID.isZero() {
+		return nil
+	}
+	return newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: conversation.DisplayName})
+}

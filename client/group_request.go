@@ -1,0 +1,151 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// groupRequest is a well-formed request to a group's admin.
+type groupRequest struct {
+	*hushpb.GroupRequest
+	payload      *hushpb.Payload
+	member       group.Member
+	welcomeRoute route
+	// isAuthenticated means that the requester holds both keys of member.
+	isAuthenticated bool
+}
+
+// parseGroupRequest returns nil if plaintext, which arrived through link, is malformed.
+func (c *Client) parseGroupRequest(link *linkRecord, plaintext []byte) *groupRequest {
+	payload, _ := hushpb.Unmarshal[hushpb.Payload](plaintext)
+	request := payload.GetGroupRequest()
+	if len(request.GetWelcomeKey()) != 32 || len(request.MemberKey) != 32 || len(request.AuthorKey) != 32 || franking.ValidatePublicKey([32]byte(request.AuthorKey)) != nil {
+		return nil
+	}
+	member := group.Member{MemberKey: [32]byte(request.MemberKey), AuthorKey: [32]byte(request.AuthorKey)}
+	welcomeRoute := route{routeWelcome, channel.Key(request.WelcomeKey), request.BucketValue}
+	return &groupRequest{request, payload, member, welcomeRoute, c.verifyRequestMACs(plaintext, link, member)}
+}
+
+func (c *Client) receiveGroupRequest(link *linkRecord, envelope *receivedEnvelope, plaintext []byte) bool {
+	conversation, request := c.conversations[link.GroupID], c.parseGroupRequest(link, plaintext)
+	if conversation == nil || request == nil || !request.isAuthenticated && !c.precedesProofs(envelope) {
+		return false
+	}
+	if g := conversation.Group; request.isAuthenticated && c.isAdmin(conversation) {
+		if slices.ContainsFunc(g.Intents, func(i intent) bool { return i.Kind == intentAdd && i.Member == request.member }) {
+			return true // The requester awaits the welcome for its earlier request too.
+		}
+		if g.state.FindRole(request.member) != group.RoleNone {
+			c.welcomeAgain(conversation, request)
+			return true
+		}
+	}
+	message := c.verifyRequest(envelope, request.payload, request.MemberKey)
+	if message == nil {
+		return false
+	}
+	if request.isAuthenticated {
+		c.markAuthenticated(conversation, request.member)
+	}
+	c.insertName(conversation, message, message.Content.Name)
+	c.putRequest(message, requestRecord{AuthorKey: request.member.AuthorKey, WelcomeRoute: request.welcomeRoute})
+	c.saveConversation(conversation)
+	if !c.isAdmin(conversation) {
+		c.returnRequests(conversation)
+	}
+	return true
+}
+
+func (c *Client) approveGroupRequest(conversation *conversationRecord, memberKey [32]byte, request requestRecord) error {
+	if err := c.checkCanAdminister(conversation); err != nil {
+		return err
+	}
+	memberCount := len(conversation.Group.state.Roster)
+	for _, pending := range conversation.Group.Intents {
+		if pending.Kind == intentAdd {
+			memberCount++
+		}
+	}
+	if !conversation.Group.hasMember(memberKey) && memberCount >= MaxGroupSize {
+		return fmt.Errorf("%w: the group has %d members", ErrLimitExceeded, MaxGroupSize)
+	}
+	c.addIntent(conversation, intent{
+		Kind: intentAdd, Member: group.Member{MemberKey: memberKey, AuthorKey: request.AuthorKey},
+		WelcomeRoute: request.WelcomeRoute,
+	})
+	return nil
+}
+
+// sendWelcomes sends the current version to the members of the intents that match.
+func (c *Client) sendWelcomes(conversation *conversationRecord, isMatch func(intent) bool) {
+	g := conversation.Group
+	var welcome *hushpb.GroupWelcome
+	for _, added := range g.Intents {
+		if !isMatch(added) {
+			continue
+		}
+		if welcome == nil {
+			snapshot := g.state.EncodeSnapshot()
+			key := group.DeriveSnapshotKey(snapshot)
+			c.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
+			welcome = &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound}
+		}
+		payload := cmp.Or(newOwnGroupNamePayload(conversation), c.newAnnouncementPayload())
+		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: welcome}
+		c.sendAnswer(conversation, added.Member.MemberKey, added.WelcomeRoute, payload)
+	}
+}
+
+func (c *Client) sendAnswer(conversation *conversationRecord, memberKey [32]byte, destination route, payload *hushpb.Payload) {
+	c.enqueueEnvelope(conversation, destination, c.appendWelcomeMAC(c.encodePayload(conversation, payload), memberKey, destination.Key), payload)
+	c.saveRecord(conversation)
+}
+
+// sendRefusal sends nothing if the outbox is full, since others decide how many requests there are.
+func (c *Client) sendRefusal(conversation *conversationRecord, memberKey [32]byte, destination route, refusal hushpb.GroupRefusal) {
+	if c.checkOutboxSpace() == nil && !c.isBlocked(memberKey) {
+		c.sendAnswer(conversation, memberKey, destination, &hushpb.Payload{Control: &hushpb.Payload_GroupRefusal{GroupRefusal: refusal}})
+	}
+}
+
+// returnRequests tells the unanswered requesters that this member is no longer an admin.
+func (c *Client) returnRequests(conversation *conversationRecord) {
+	prefix := tableRequests.buildKey(conversation.ID[:])
+	for _, request := range listValues[requestRecord](c, prefix) {
+		if message := c.findMessage(request.MessageID); message != nil && !c.isBlocked(message.Author) {
+			c.sendRefusal(conversation, message.Author, request.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+			c.insertEvent(conversation, c.getCurrentRound(), historyEventRecord{Kind: HistoryRequestReturned, Subject: c.describeMember(conversation, message.Author)})
+		}
+	}
+	c.deleteRequests(prefix)
+}
+
+// releaseGroupLinks revokes the links to groups that this member no longer administers, once their earlier requests are read.
+func (c *Client) releaseGroupLinks() {
+	for _, link := range c.links {
+		conversation := c.conversations[link.GroupID]
+		if link.GroupID.isZero() || conversation != nil && c.isAdmin(conversation) {
+			continue
+		}
+		r := c.findReader(link.ID, c.buildLinkHeader(link).deriveChannelKey())
+		if conversation == nil || c.isPaused(r) || c.progress.IndexRound >= conversation.Group.VersionRound && !r.hasPendingRecord(conversation.Group.VersionRound) {
+			c.revokeLink(link)
+		}
+	}
+}
+
+func (c *Client) hasGroupLink(conversation *conversationRecord) bool {
+	for _, link := range c.links {
+		if link.GroupID == conversation.ID {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/deniable"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// A member who was not reading when a change was stored, and lost or expired, stays on a channel that
+// looks quiet. So it sends a few admins a version check: a request that names its key. An admin answers
+// only if that key is superseded, and then welcomes the member again.
+
+const (
+	// minCheckInterval is the least time between the checks of a member who posts.
+	minCheckInterval = 10 * time.Minute
+	// quietCheckInterval is the time without another member's post after which any member checks.
+	quietCheckInterval = 72 * time.Hour
+	// checkedAdminCount is the most admins that get one check.
+	checkedAdminCount = 3
+)
+
+type splitRecord struct {
+	// GapRound is the newest round whose broadcast index this member did not follow, or 0.
+	GapRound uint64
+	// HeardRound is the round of the newest change or post by another member, and CheckRound that of the newest check.
+	HeardRound, CheckRound uint64
+	// HasPosted and IsCheckDue are cleared by a check.
+	HasPosted, IsCheckDue bool
+	MayBeStale            bool
+}
+
+func buildVersionKey(conversation *conversationRecord, keyID identifier) []byte {
+	return tableGroupVersions.buildKey(conversation.ID[:], keyID[:])
+}
+
+// deriveCheckLink returns the link on which this member, as an admin, receives checks. Its sealing key is the author key.
+func deriveCheckLink(conversation *conversationRecord) *linkRecord {
+	key := conversation.Group.getAuthorKeyPair()
+	return &linkRecord{GroupID: conversation.ID, SealingKey: ratchet.KeyPair{Private: deniable.DeriveExchangeKey(key.Seed), Public: deniable.ConvertPublicKey(key.Public)}}
+}
+
+// recordGap notes that the member did not follow the broadcast index from firstRound to lastRound.
+func (c *Client) recordGap(conversation *conversationRecord, firstRound, lastRound uint64) {
+	g := conversation.Group
+	g.GapRound = max(g.GapRound, lastRound)
+	c.saveRecord(conversation)
+	if firstRound < c.getFirstLiveRound(lastRound) {
+		g.MayBeStale, g.IsCheckDue = true, true
+		c.saveConversation(conversation)
+	}
+}
+
+// recoverGroups follows a rollback that ended at lastRound, and may have lost a change or an announcement.
+func (c *Client) recoverGroups(lastRound uint64) {
+	for _, conversation := range c.conversations {
+		if g := conversation.Group; g != nil && g.state != nil {
+			g.GapRound, g.IsCheckDue = max(g.GapRound, lastRound), true
+			c.invalidateAnnouncement(conversation)
+		}
+	}
+}
+
+func (c *Client) isCheckDue(g *groupRecord) bool {
+	round := c.progress.BroadcastRound
+	return g.IsCheckDue || round >= max(g.CheckRound, g.HeardRound)+c.network.CountRounds(quietCheckInterval) ||
+		g.HasPosted && g.GapRound > g.CheckRound && (g.CheckRound == 0 || round >= g.CheckRound+c.network.CountRounds(minCheckInterval))
+}
+
+// checkVersion sends a version check if one is due.
+func (c *Client) checkVersion(conversation *conversationRecord) {
+	g := conversation.Group
+	if conversation.State != ConversationActive || !c.isCheckDue(g) || !c.hasReadChannel(conversation, g.state.Key, g.GapRound) || c.hasEntry(conversation, routeCheck) {
+		return
+	}
+	g.CheckRound, g.HasPosted, g.IsCheckDue = max(c.progress.BroadcastRound, g.GapRound), false, false
+	admins := slices.DeleteFunc(g.listMembers(), func(member group.Member) bool { return !member.IsAdmin || member.MemberKey == c.profile.MemberKey })
+	rand.Shuffle(len(admins), func(i, j int) { admins[i], admins[j] = admins[j], admins[i] })
+	for _, admin := range admins[:min(len(admins), checkedAdminCount)] {
+		header := linkHeader{MemberKey: admin.MemberKey, SealingKey: deniable.ConvertPublicKey(admin.AuthorKey)}
+		// It fails only for a key of small order, which no roster has.
+		_ = c.sendGroupRequest(conversation, g, header, route{Kind: routeCheck, Key: header.deriveChannelKey()}, new(hushpb.Payload))
+	}
+	c.saveRecord(conversation)
+	c.updateReaders(conversation)
+}
+
+func (c *Client) receiveCheck(conversation *conversationRecord, envelope *receivedEnvelope) bool {
+	link := deriveCheckLink(conversation)
+	plaintext, err := link.openRequest(envelope.data)
+	request := c.parseGroupRequest(link, plaintext)
+	if err != nil || request == nil || !request.isAuthenticated || len(request.KeyId) != len(identifier{}) {
+		return false
+	}
+	var changeRound uint64
+	switch state, keyID := conversation.Group.state, identifier(request.KeyId); {
+	case c.loadValue(buildVersionKey(conversation, keyID), &changeRound):
+		if request.ReadRound >= changeRound {
+			c.welcomeAgain(conversation, request)
+		}
+	case keyID != deriveIdentifier(state.Key[:]) && request.Version <= state.Version && state.FindRole(request.member) != group.RoleNone:
+		// The two have applied different changes, so only the admins can say which version the group continues with.
+		c.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
+	}
+	return true
+}
+
+// welcomeAgain sends the current version to an authenticated requester, unless it has that.
+func (c *Client) welcomeAgain(conversation *conversationRecord, request *groupRequest) {
+	g := conversation.Group
+	switch keyID := deriveIdentifier(g.state.Key[:]); {
+	case string(request.KeyId) == string(keyID[:]):
+	case g.state.FindRole(request.member) != group.RoleNone:
+		c.addIntent(conversation, intent{Kind: intentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute})
+	default:
+		c.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED)
+	}
+}
+
+// sendRepeatedWelcomes waits until this admin knows the current roster, and has sent its previous snapshot and answers.
+func (c *Client) sendRepeatedWelcomes(conversation *conversationRecord) {
+	g := conversation.Group
+	if !g.hasIntent(intentWelcome) || g.hasIntent(intentRemove) || !c.isVersionRecent(conversation, max(c.getCurrentRound(), c.progress.FilledRound)) ||
+		c.hasEntry(conversation, routeSnapshot) || c.hasEntry(conversation, routeWelcome) {
+		return
+	}
+	c.sendWelcomes(conversation, func(i intent) bool { return i.Kind == intentWelcome && g.state.FindRole(i.Member) != group.RoleNone })
+	c.finishIntents(conversation, "", func(i intent) bool { return i.Kind == intentWelcome })
+}
+
+// applyCheckRefusal takes the answer of round, by the member with adminKey, to a request of a member of the group.
+func (c *Client) applyCheckRefusal(conversation *conversationRecord, adminKey [32]byte, refusal hushpb.GroupRefusal, round uint64) {
+	g := conversation.Group
+	switch admin, _ := g.state.FindMember(adminKey); {
+	case !admin.IsAdmin:
+	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED:
+		c.applyRemoval(conversation, admin, postDeadline{Key: g.state.Key, Round: round})
+	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED:
+		g.MayBeStale = true
+		c.addNotice(NoticeGroupDiverged, conversation.ID, c.network.CloseTime(round))
+	}
+}
+
+// finishResynchronization tells the member that it had stayed on previous until round.
+func (c *Client) finishResynchronization(conversation *conversationRecord, previous *group.State, round uint64) {
+	c.insertEvent(conversation, round, historyEventRecord{Kind: HistoryResynchronized})
+	c.addNotice(NoticeResynchronized, conversation.ID, c.network.CloseTime(round))
+	c.insertRosterEvents(conversation, participantRecord{}, round, previous)
+	c.enforceRole(conversation, postDeadline{Key: previous.Key})
+}

@@ -1,0 +1,99 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// loseChange runs change while absent is offline, and then deletes the mailbox that holds it.
+func (s *simulation) loseChange(groupID string, absent *member, change func() error) {
+	absent.isOffline = true
+	testutil.PanicOnError(change())
+	s.runUntilIdle()
+	delete(s.mailboxes, channel.Mailbox{Key: absent.getGroup(groupID).state.Key, Period: channel.FindPeriod(s.network, s.round, true)}.DeriveAddress())
+	s.skipTime(24 * time.Hour)
+	absent.isOffline = false
+}
+
+func TestSplitMemberIsResynchronized(t *testing.T) {
+	for name, act := range map[string]func(s *simulation, admin, absent *member, id string){
+		"by a post":  func(_ *simulation, _, absent *member, id string) { absent.sendText(id, "lost") },
+		"by silence": func(s *simulation, _, _ *member, _ string) { s.skipTime(quietCheckInterval) },
+		"by a link": func(s *simulation, admin, absent *member, id string) {
+			s.runRound()
+			testutil.RequireValue(absent.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 1, "Admin", "Absent", "Removed")
+			admin, absent, removed := s.members[0], s.members[1], s.members[2]
+			s.loseChange(id, absent, func() error { return admin.RemoveGroupMember(id, removed.GetProfile().Member) })
+			admin.sendText(id, "missed")
+			act(s, admin, absent, id)
+			s.runRounds(2)
+			s.runUntilIdle()
+			s.expectHistory(absent, id, "resynchronized", "removed Removed", "Admin: missed")
+			expectEqual(t, "notice", absent.hasNoticeKind(NoticeResynchronized), true)
+			absent.sendText(id, "back")
+			s.runUntilIdle()
+			s.expectTexts(admin, id, "missed", "back")
+			expectEqual(t, "request count", admin.countRequests(), 0)
+		})
+	}
+}
+
+func TestSplitMemberLearnsOfItsRemoval(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Absent")
+	admin, absent := s.members[0], s.members[1]
+	s.loseChange(id, absent, func() error { return admin.RemoveGroupMember(id, absent.GetProfile().Member) })
+	absent.sendText(id, "lost")
+	s.runUntilIdle()
+	expectEqual(t, "state", absent.findConversation(id).State, ConversationRemoved)
+}
+
+func TestDivergedAdminIsToldAndCanRejoin(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "Admin", "Absent")
+	admin, absent := s.members[0], s.members[1]
+	s.loseChange(id, absent, func() error { return admin.SetAnnouncementOnly(id, true) })
+	testutil.PanicOnError(absent.SetAnnouncementOnly(id, false))
+	s.runUntilIdle()
+	absent.sendText(id, "lost")
+	s.runUntilIdle()
+	expectEqual(t, "notice", absent.hasNoticeKind(NoticeGroupDiverged), true)
+	s.joinGroup(id, admin, absent)
+	absent.sendText(id, "back")
+	s.runUntilIdle()
+	s.expectTexts(admin, id, "back")
+}
+
+func TestCheckOfACurrentMemberIsNotAnswered(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
+	admin, m := s.members[0], s.members[1]
+	admin.isOffline = true
+	s.skipTime(time.Hour)
+	m.sendText(id, "post")
+	s.runUntilIdle()
+	expectEqual(t, "a check awaits its answer", m.getGroup(id).Joining != nil, true)
+	// The admin reads the check only after it has superseded the key.
+	m.isOffline, admin.isOffline = true, false
+	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
+	s.runUntilIdle()
+	m.isOffline = false
+	s.runUntilIdle()
+	s.expectHistory(m, id, "Member: post", "Admin restricted")
+}
+
+func TestAdminProposesALostChangeAgain(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
+	admin := s.members[0]
+	s.skipTime(24 * time.Hour)
+	s.runUntilIdle()
+	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
+	s.runUntil(func() bool { return len(admin.outbox) == 0 })
+	clear(s.mailboxes)
+	s.runUntilIdle()
+	expectEqual(t, "outcome", admin.describeOutcome(id, ChangeSetAnnouncementOnly), "applied")
+}
