@@ -39,6 +39,8 @@ type unreadableRecord struct {
 	ID              identifier
 	Head            headRecord
 	CompletionRound uint64
+	// RequestRound is that of the first request since the envelope was read, or 0.
+	RequestRound uint64
 }
 
 // resendRecord exists while a conversation has unreadable envelopes, or lacks history.
@@ -88,7 +90,7 @@ func (c *Client) recordUnreadable(conversation *conversationRecord, envelope *re
 	}
 	head := envelope.head
 	head.Fragment = channel.Fragment{}
-	c.store.Put(key, store.Encode(unreadableRecord{envelope.id, head, envelope.completionRound}))
+	c.store.Put(key, store.Encode(unreadableRecord{ID: envelope.id, Head: head, CompletionRound: envelope.completionRound}))
 	resend.UnreadableCount++
 	c.saveConversation(conversation)
 }
@@ -150,7 +152,13 @@ func (c *Client) sendResendRequest(conversation *conversationRecord, resend *res
 		if c.isExpired(unreadable.Head.Round) {
 			c.settleUnreadable(resend, unreadable.ID[:])
 			c.recordLoss(conversation, unreadable.Head.Round)
-		} else if len(request.EnvelopeIds) < maxResendIDCount {
+			continue
+		}
+		if unreadable.RequestRound == 0 {
+			unreadable.RequestRound = round
+			c.store.Put(tableUnreadable.buildKey(conversation.ID[:], unreadable.ID[:]), store.Encode(unreadable))
+		}
+		if len(request.EnvelopeIds) < maxResendIDCount {
 			request.EnvelopeIds = append(request.EnvelopeIds, unreadable.ID[:])
 		}
 	}
@@ -219,7 +227,7 @@ func (c *Client) receiveResendAnswer(conversation *conversationRecord, envelope 
 	previous := *resend
 	for _, text := range answer.Texts {
 		if unreadable := c.settleUnreadable(resend, text.Id); unreadable != nil {
-			c.applyResentText(conversation, unreadable, text.Payload)
+			c.applyResentText(conversation, unreadable, text.Payload, envelope.completionRound)
 		}
 	}
 	for _, id := range answer.EmptyIds {
@@ -239,10 +247,11 @@ func (c *Client) receiveResendAnswer(conversation *conversationRecord, envelope 
 	return true
 }
 
-func (c *Client) applyResentText(conversation *conversationRecord, unreadable *unreadableRecord, payload *hushpb.Payload) {
+func (c *Client) applyResentText(conversation *conversationRecord, unreadable *unreadableRecord, payload *hushpb.Payload, answerRound uint64) {
 	var message *messageRecord
 	if isTextPayload(payload) {
 		envelope := &receivedEnvelope{id: unreadable.ID, head: unreadable.Head, completionRound: unreadable.CompletionRound}
+		envelope.announcementRound = c.findResendAnnouncementRound(conversation, unreadable, answerRound)
 		message = c.verifyContent(envelope, payload, conversation.Contact.MemberKey)
 	}
 	if message == nil || c.isReceived(message.ID) {

@@ -6,14 +6,24 @@ import (
 )
 
 // A message is reportable from the round of its head, but its sender chooses when the recipient learns of it:
-// by the last fragment, by a hint, or by a request or snapshot that points at earlier records. A hint counts
-// only within its record's period of at most a day, and the others only within maxAnnouncementDelay.
-// Together they stay within the two days by which directory.ReportWindow exceeds the 30 days.
+// by the last fragment, by a hint, by a request or snapshot that points at earlier records, or by the answer to
+// a resend request. A hint counts only within its record's period of at most a day, and the others together only
+// within maxAnnouncementDelay. That fits the two days by which directory.ReportWindow exceeds the 30 days.
 const maxAnnouncementDelay = 24 * time.Hour
 
 // getFirstTimelyRound returns the oldest round of a head that a record of announcementRound may lead to.
 func (c *Client) getFirstTimelyRound(announcementRound uint64) uint64 {
 	return announcementRound - min(announcementRound, c.network.CountRounds(maxAnnouncementDelay))
+}
+
+// findResendAnnouncementRound adds the time that the contact took to answer in answerRound, unless this
+// member's own restore made the envelope unreadable.
+func (c *Client) findResendAnnouncementRound(conversation *conversationRecord, unreadable *unreadableRecord, answerRound uint64) uint64 {
+	round := max(unreadable.CompletionRound, conversation.OpenedRound)
+	if unreadable.Head.Round <= c.profile.RestoredRound || unreadable.RequestRound == 0 {
+		return round
+	}
+	return round + answerRound - min(answerRound, unreadable.RequestRound)
 }
 
 // renewStaleFragments takes an entry whose fragments are all stored. It has those written again

@@ -109,6 +109,29 @@ func TestWithheldSnapshotCannotRevealOldPosts(t *testing.T) {
 	s.expectTexts(victim, groupID, "hello")
 }
 
+func TestWithheldResendCannotShortenTheWindow(t *testing.T) {
+	for delay, expectedNotices := range map[time.Duration]string{23 * time.Hour: "", almostMessageLifetime: string(NoticeUndecryptable)} {
+		s, victim, sender, id := newContactPair(t)
+		files := sender.copyItems()
+		expected := s.exchangeTexts(id, "text ", 4, sender, victim)
+		sender.isOffline, victim.isOffline = true, true
+		sender = s.openFileCopy(files)
+		sender.sendText(id, "threat")
+		s.runUntilIdle()
+		sender.isOffline, victim.isOffline = true, false
+		s.runRounds(10)
+		s.skipTime(delay)
+		sender.isOffline = false
+		s.runRounds(2)
+		s.runUntilIdle()
+		if expectedNotices == "" {
+			expected = append(expected, "threat")
+		}
+		s.expectTexts(victim, id, expected...)
+		expectEqual(t, "notices", victim.formatNotices(), expectedNotices)
+	}
+}
+
 func TestReplyCannotShowAnOldTextAgain(t *testing.T) {
 	s, victim, sender, id := newContactPair(t)
 	threat, own := sender.sendText(id, "threat"), victim.sendText(id, "own")
