@@ -25,6 +25,8 @@ var targets = map[string]struct {
 	"sha512-avx512": {64, sha512Variant.generateCompressBlocks},
 	"aes-avx512":    {64, func() { generateAESKernels("AVX512") }},
 	"aes-aesni":     {16, func() { generateAESKernels("AESNI") }},
+	"xorpir-gfni":   {64, generateMultiplyTileGFNI},
+	"xorpir-avx2":   {32, generateSumTileAVX2},
 }
 
 // avx512Pattern matches what avo emits without warning although only AVX-512 has it:
