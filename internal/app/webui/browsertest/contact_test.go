@@ -29,6 +29,9 @@ func TestRequestsAndTimers(t *testing.T) {
 	page.submitDialog("Send report")
 	page.waitForText("dialog .past-request", "Reported")
 	page.submitDialog("Close")
+	page.clickControls("Reports", "Report again", "Threat")
+	page.submitDialog("Send report")
+	page.waitUntil("hasText('main h2', 'Threat') && hasText('main h2', 'Something else')")
 
 	testutil.RequireValue(tenant.AddContact(link, "", "From 4B"))
 	page.clickControls("Requests", "Accept")

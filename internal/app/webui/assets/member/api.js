@@ -35,7 +35,7 @@ import { postJSON } from '../shared/rpc.js';
 /** @typedef {{sender: string, kind: MessageKind, name?: string, text: string, time: string, reportable_until: string}} ReportPreview */
 /**
  * @typedef {{
- *   id: string, category: Category, state: 'queued' | 'submitted' | 'verified' | 'overdue' | 'resolved' | 'rejected' | 'expired',
+ *   id: string, message_id?: string, category: Category, state: 'queued' | 'submitted' | 'verified' | 'overdue' | 'resolved' | 'rejected' | 'expired',
  *   verdict: string, resolution?: 'dismissed' | 'warned' | 'suspended', created_at: string, due_at?: string, preview?: ReportPreview,
  * }} Report
  */

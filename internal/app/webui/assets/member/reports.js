@@ -17,6 +17,16 @@ import { strings } from './strings/index.js';
 /** @type {Record<Report['state'], Tone>} */
 const stateTones = { queued: 'neutral', submitted: 'neutral', verified: 'warning', overdue: 'danger', resolved: 'success', rejected: 'danger', expired: 'danger' };
 
+/** @type {Report['category'][]} The most urgent is first. */
+const categories = ['threat', 'harassment', 'spam', 'other'];
+
+/** @param {Report['category'][]} choices The last is the default. */
+function renderCategories(choices) {
+  return html.fieldset({ class: 'categories' },
+    html.legend({}, strings.category),
+    choices.map((value) => renderCheckbox(strings.categories[value], { type: 'radio', name: 'category', value, defaultChecked: value === choices.at(-1) })));
+}
+
 /** @param {string} messageId */
 export function isReported(messageId) {
   return state.overview.reports.some(({ id }) => id === messageId);
@@ -44,11 +54,18 @@ export async function openReportDialog(id) {
         [strings.kind, strings.kinds[preview.kind]],
       ]),
       html.small({}, `${strings.reportPrivacy} ${describeDeadline(formatTime(preview.reportable_until, 'date'))}`)),
-    html.fieldset({ class: 'categories' },
-      html.legend({}, strings.category),
-      Object.entries(strings.categories).map(([value, label]) => renderCheckbox(label, { type: 'radio', name: 'category', value, defaultChecked: value === 'other' }))),
+    renderCategories(categories),
     !state.overview.blocked.includes(preview.sender) && renderCheckbox(strings.alsoBlock, { name: 'block' }, strings.blockHint));
   if (report) showToast(strings.reportQueued);
+}
+
+/** @param {Report} report A message's newest report can be repeated in a higher category, and a rejected one also in its own. */
+function renderRepeatButton({ id, message_id, category, state: reportState }) {
+  const choices = categories.slice(0, categories.indexOf(category) + (reportState === 'rejected' ? 1 : 0));
+  /** @param {FormValues} values */
+  const onSubmit = (values) => applyChange('submitReport', { id, evidence: '', category: values.getText('category') });
+  const openDialog = () => openFormDialog(strings.reportAgain, { submitLabel: strings.sendReport, isDestructive: true, onSubmit }, renderCategories(choices));
+  return id === message_id && reportState !== 'expired' && choices.length > 0 && renderButton(strings.reportAgain, openDialog);
 }
 
 export function renderReports() {
@@ -76,5 +93,5 @@ function renderReport(report) {
       [strings.reportedAt, formatTime(report.created_at)],
       [strings.dueAt, !resolution && due_at && formatTime(due_at)],
     ]),
-    report.state !== 'queued' && html.div({}, renderButton(strings.saveProof, saveProof)));
+    report.state !== 'queued' && html.div({ class: 'row' }, renderButton(strings.saveProof, saveProof), renderRepeatButton(report)));
 }

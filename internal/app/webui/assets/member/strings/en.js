@@ -244,6 +244,7 @@ export const english = {
     other: 'Something else',
   },
   alsoBlock: 'Also block the sender',
+  reportAgain: 'Report again',
   sendReport: 'Send report',
   reportQueued: 'Your report is on its way. Follow it in Reports.',
   reportResolved: 'A moderator has decided one of your reports.',

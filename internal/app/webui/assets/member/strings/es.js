@@ -245,6 +245,7 @@ export const spanish = {
     other: 'Otro motivo',
   },
   alsoBlock: 'Bloquear también al remitente',
+  reportAgain: 'Denunciar de nuevo',
   sendReport: 'Enviar denuncia',
   reportQueued: 'Tu denuncia va en camino. Síguela en Denuncias.',
   reportResolved: 'La moderación resolvió una de tus denuncias.',
