@@ -45,6 +45,9 @@ type contactRecord struct {
 	AwaitsProof, OwesProof bool
 	// FirstRound is the round before which this member wrote nothing while pending, and PeerFirstRound the same for the contact.
 	FirstRound, PeerFirstRound uint64 `cbor:",omitzero"`
+	// FirstShownRound is the oldest round whose texts could be shown when this member began to read the channel.
+	// ProbedRound is the newest FirstRound of the contact from which this member has probed.
+	FirstShownRound, ProbedRound uint64 `cbor:",omitzero"`
 	// IsFormerContact is set once this member has deleted the contact. The channel is then read in every state.
 	IsFormerContact bool `cbor:",omitzero"`
 	// OwesName is set once a ContactState has lacked the name because of a restore.
@@ -70,19 +73,25 @@ func (c *Client) AddContact(link, localName, note string) (Conversation, error) 
 	})
 }
 
-func (c *Client) requestContact(link, localName, note string) (*conversationRecord, error) {
-	var body contactLinkBody
-	header, err := c.parseLink(textcode.ContactLink, link, &body)
-	if err != nil {
-		return nil, err
+// resolveContactLink returns the conversation with the link's owner. A new one is dismissed, and not added.
+func (c *Client) resolveContactLink(link string) (conversation *conversationRecord, header linkHeader, body contactLinkBody, err error) {
+	if header, err = c.parseLink(textcode.ContactLink, link, &body); err != nil {
+		return nil, header, body, err
 	}
-	conversation, err := c.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue)
-	if err != nil {
-		return nil, ErrMalformedLink
+	if conversation, err = c.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue); err != nil {
+		return nil, header, body, ErrMalformedLink
 	}
 	conversation.State, conversation.Contact.AwaitsProof = conversationDismissed, true
 	if conversation = cmp.Or(c.conversations[conversation.ID], conversation); conversation.Contact == nil {
-		return nil, ErrMalformedLink
+		return nil, header, body, ErrMalformedLink
+	}
+	return conversation, header, body, nil
+}
+
+func (c *Client) requestContact(link, localName, note string) (*conversationRecord, error) {
+	conversation, header, body, err := c.resolveContactLink(link)
+	if err != nil {
+		return nil, err
 	}
 	payload, payloadErr := c.newRequestPayload(note)
 	localName, nameErr := c.normalizeLocalName(localName, conversation.ID)
@@ -118,9 +127,10 @@ func (c *Client) requestContact(link, localName, note string) (*conversationReco
 	}
 
 	*conversation.Contact, conversation.Name = contact, cmp.Or(localName, conversation.Name)
-	var request requestRecord
-	if requestKey := tableRequests.buildKey(conversation.ID[:], contact.MemberKey[:]); c.loadValue(requestKey, &request) {
-		c.deleteRequests(requestKey)
+	c.conversations[conversation.ID] = conversation
+	conversation.markOpened(c.getCurrentRound())
+	c.prepareContactChannel(conversation)
+	if request := c.takeContactRequest(conversation); request != nil && request.OfferedLink == "" {
 		c.acceptContact(conversation, request.FirstRound)
 	} else {
 		// Until an answer, this member writes to the daily mailboxes, which the contact probes on accepting.
@@ -131,6 +141,7 @@ func (c *Client) requestContact(link, localName, note string) (*conversationReco
 	}
 	c.addConversation(conversation)
 	c.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
+	c.insertNote(conversation, c.network.RoundAt(c.getNetworkTime()), c.profile.MemberKey, note, identifier{})
 	return conversation, nil
 }
 
@@ -167,7 +178,7 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 	payload, _ := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
 	request := payload.GetContactRequest()
 	message := c.verifyRequest(envelope, payload, request.GetMemberKey())
-	if message == nil || !c.verifyContactMAC(envelope, decryption.Plaintext, message.Author, parties.Peer) {
+	if message == nil || link.Offer != nil && link.Offer.MemberKey != message.Author || !c.verifyContactMAC(envelope, decryption.Plaintext, message.Author, parties.Peer) {
 		return false
 	}
 	conversation, err := c.newContactConversation(message.Author, parties.Peer, request.BucketValue)
@@ -175,7 +186,7 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 		return false
 	}
 	if existing := c.conversations[conversation.ID]; existing == nil {
-		conversation.State = ConversationRequested
+		conversation.State = conversationDismissed
 		c.addConversation(conversation)
 	} else if conversation = existing; conversation.Contact == nil {
 		return false
@@ -186,18 +197,18 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 	conversation.Contact.Sessions = conversation.Contact.Sessions.Prepend(decryption.Sessions[0])
 	conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = false, true
 	c.applyContactRequest(conversation, message, request, envelope.completionRound)
+	if conversation.State == ConversationRequested && c.findOfferLink(message.Author) != nil {
+		c.acceptContact(conversation, c.takeContactRequest(conversation).FirstRound) // This member asked first.
+	}
 	return true
 }
 
 func (c *Client) applyContactRequest(conversation *conversationRecord, message *messageRecord, request *hushpb.ContactRequest, round uint64) {
-	contact := conversation.Contact
-	contact.BucketValue = request.BucketValue
-	firstRound := max(request.FirstRound, c.getFirstTimelyRound(round))
-	// The contact's channel has yielded nothing yet, and no earlier request awaits an answer.
-	if contact.PeerSequence == 0 && (conversation.OpenedRound == 0 || conversation.State == conversationDismissed) {
-		conversation.OpenedRound, contact.PeerFirstRound = round, request.FirstRound
+	contact, firstRound := conversation.Contact, max(request.FirstRound, c.getFirstTimelyRound(round))
+	if contact.BucketValue = request.BucketValue; conversation.markOpened(round) {
+		contact.PeerFirstRound = request.FirstRound
 	}
-	c.insertName(conversation, message, message.Content.Name)
+	c.insertRequest(conversation, message)
 	c.applyPeerTimer(conversation, request.TimerSeconds, message.Round, message.Sequence)
 	c.saveConversation(conversation)
 	if conversation.isListed() { // We have already added or accepted this member.
@@ -211,6 +222,7 @@ func (c *Client) applyContactRequest(conversation *conversationRecord, message *
 
 // acceptContact answers a request, and reads what the requester has sent since firstRound.
 func (c *Client) acceptContact(conversation *conversationRecord, firstRound uint64) {
+	c.prepareContactChannel(conversation)
 	c.activateContact(conversation, firstRound)
 	c.sendStatePayload(conversation, c.newContactState(conversation, true, conversation.Contact.IsPeerTimerStale))
 }
@@ -301,13 +313,14 @@ func (c *Client) applyContactPayload(conversation *conversationRecord, payload *
 		c.insertName(conversation, message, message.Content.Text)
 	}
 	if message != nil && conversation.State == ConversationPending {
-		if state.GetFirstRound() != 0 {
-			conversation.OpenedRound = cmp.Or(conversation.OpenedRound, message.Round)
-		}
-		c.activateContact(conversation, max(cmp.Or(state.GetFirstRound(), math.MaxUint64), c.getFirstTimelyRound(message.Round)))
+		c.activateContact(conversation, math.MaxUint64)
 	}
 	if state != nil {
-		c.applyContactState(conversation, state, payload.Sequence)
+		round := c.getCurrentRound()
+		if message != nil {
+			round = message.Round
+		}
+		c.applyContactState(conversation, state, payload.Sequence, round)
 	}
 }
 

@@ -160,7 +160,7 @@ func TestDeletedContactArrivesAsRequest(t *testing.T) {
 }
 
 func TestGoodLinkFollowsFailedRequest(t *testing.T) {
-	for _, cause := range []string{"declined"} {
+	for _, cause := range []string{"declined", "used", "revoked"} {
 		for _, isReversed := range []bool{false, true} {
 			t.Run(fmt.Sprint(cause, " reversed=", isReversed), func(t *testing.T) {
 				s := newSimulation(t)
@@ -174,11 +174,14 @@ func TestGoodLinkFollowsFailedRequest(t *testing.T) {
 					testutil.PanicOnError(alice.RevokeLink(link.ID))
 				}
 				id := testutil.RequireValue(bob.AddContact(link.Code, "Ali", "")).ID
-				bob.sendText(id, "early")
+				old := bob.sendText(id, "over a day before the good link")
 				s.runUntilIdle()
 				if cause == "declined" {
 					testutil.PanicOnError(alice.DeclineRequest(s.getOnlyRequest(alice).ID))
 				}
+				s.skipTime(30 * time.Hour)
+				bob.sendText(id, "early")
+				s.runUntilIdle()
 				s.skipTime(12 * time.Hour)
 				if isReversed {
 					testutil.RequireValue(alice.AddContact(bob.createContactLink().Code, "", ""))
@@ -189,6 +192,7 @@ func TestGoodLinkFollowsFailedRequest(t *testing.T) {
 				bob.sendText(id, "late")
 				s.runUntilIdle()
 				s.expectTexts(alice, id, "early", "late")
+				expectEqual(t, "state of the text that was not shown", bob.getState(old), MessageFailed)
 				expectEqual(t, "state", bob.findConversation("Ali").State, ConversationActive)
 				s.expectNoNotices()
 			})
@@ -235,4 +239,32 @@ func TestAddingAContactAgainKeepsTheConversation(t *testing.T) {
 	s.expectTexts(alice, id, "after a revoked link")
 	expectEqual(t, "state", bob.findConversation(id).State, ConversationActive)
 	s.expectNoNotices()
+}
+
+func TestNoteStaysInTheHistory(t *testing.T) {
+	s := newSimulation(t)
+	alice, bob := s.addMember("Alice"), s.addMember("Bob")
+	id := testutil.RequireValue(bob.AddContact(alice.createContactLink().Code, "", "from 4B")).ID
+	bob.sendText(id, "early")
+	s.acceptRequests(alice)
+	for _, m := range s.members {
+		s.expectHistory(m, id, "Bob requested from 4B", "Bob: early")
+	}
+	note := testutil.RequireValue(alice.ListHistoryEvents(id, Page{}))[0]
+	expectEqual(t, "reported text", testutil.RequireValue(alice.PreviewReport(note.MessageID)).Text, "from 4B")
+}
+
+func TestTextThatExpiredBeforeAcceptanceFails(t *testing.T) {
+	s := newSimulation(t)
+	alice, bob := s.addMember("Alice"), s.addMember("Bob")
+	id := testutil.RequireValue(bob.AddContact(alice.createContactLink().Code, "", "")).ID
+	var sent []Message
+	for _, text := range []string{"expired", "shown"} {
+		sent = append(sent, bob.sendText(id, text))
+		s.runUntilIdle()
+		s.skipTime(20 * 24 * time.Hour)
+	}
+	s.acceptRequests(alice)
+	s.expectTexts(alice, id, "shown")
+	expectEqual(t, "states", [2]MessageState{bob.getState(sent[0]), bob.getState(sent[1])}, [2]MessageState{MessageFailed, MessageDelivered})
 }

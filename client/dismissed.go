@@ -18,6 +18,15 @@ func (r *conversationRecord) isListed() bool {
 	return r.State != ConversationRequested && r.State != conversationDismissed
 }
 
+// markOpened precedes a request of round, and reports whether that opens a channel that was neither read nor requested.
+func (r *conversationRecord) markOpened(round uint64) bool {
+	isOpening := r.State == conversationDismissed && !r.Contact.IsFormerContact
+	if isOpening {
+		r.OpenedRound = round
+	}
+	return isOpening
+}
+
 // dismissContact hides a direct conversation, and keeps its messages.
 func (c *Client) dismissContact(conversation *conversationRecord) {
 	if conversation.isListed() {

@@ -88,6 +88,8 @@ func (c *Client) receivePost(conversation *conversationRecord, key channel.Key, 
 		return post.isCurrent && envelope.head.Fragment.IsChannelBound && c.applyChange(conversation, post)
 	case payload.GetGroupLeave():
 		return c.applyDeparture(conversation, post)
+	case payload.GetContactOffer() != nil && author.MemberKey != c.profile.MemberKey && post.role != group.RoleNone:
+		return c.receiveOffer(conversation, author.MemberKey, payload.GetContactOffer(), envelope)
 	case len(payload.Content) == 0 || payload.GetIsRepeatedName() && conversation.DisplayName != "":
 	case conversation.State != ConversationActive || post.role == group.RoleNone || c.wasBlocked(author.MemberKey, envelope.head.Round):
 	case !isAuthenticated:

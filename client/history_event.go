@@ -34,6 +34,12 @@ const (
 	// HistoryResynchronized means that this member had missed a change of the group's key. Until
 	// then it received no posts, and its own did not reach the group.
 	HistoryResynchronized HistoryEventKind = "resynchronized"
+	// HistoryRequested means that Actor asked for this direct conversation with the note Text.
+	HistoryRequested HistoryEventKind = "requested"
+	// HistoryTimerAgreed means that Actor's change made new messages disappear after TimerSeconds.
+	HistoryTimerAgreed HistoryEventKind = "timer_agreed"
+	// HistoryTimerEnded means that Actor changed an agreed timer, so messages from Time on are kept.
+	HistoryTimerEnded HistoryEventKind = "timer_ended"
 	// HistoryChangeFailed means that this member's Change, of Subject if that is set, did not take effect.
 	HistoryChangeFailed HistoryEventKind = "change_failed"
 )
@@ -42,12 +48,15 @@ const (
 type HistoryEvent struct {
 	Kind HistoryEventKind `json:"kind"`
 	// BeforeID is the message that follows the event, or empty if none does.
-	BeforeID string       `json:"before_id,omitempty"`
-	Time     time.Time    `json:"time"`
-	Actor    Participant  `json:"actor,omitzero"`
-	Subject  Participant  `json:"subject,omitzero"`
-	Text     string       `json:"text,omitempty"`
-	Change   *GroupChange `json:"change,omitempty"`
+	BeforeID string      `json:"before_id,omitempty"`
+	Time     time.Time   `json:"time"`
+	Actor    Participant `json:"actor,omitzero"`
+	Subject  Participant `json:"subject,omitzero"`
+	Text     string      `json:"text,omitempty"`
+	// MessageID reports the Text of an incoming request.
+	MessageID    string       `json:"message_id,omitempty"`
+	TimerSeconds uint32       `json:"timer_seconds,omitempty"`
+	Change       *GroupChange `json:"change,omitempty"`
 }
 
 // Participant is a member as a HistoryEvent names it.
@@ -67,6 +76,8 @@ type historyEventRecord struct {
 	TimeMs         int64
 	Actor, Subject participantRecord `cbor:",omitzero"`
 	Text           string            `cbor:",omitzero"`
+	MessageID      identifier        `cbor:",omitzero"`
+	TimerSeconds   uint32            `cbor:",omitzero"`
 	Change         *GroupChange      `cbor:",omitzero"`
 }
 
@@ -123,6 +134,7 @@ func (c *Client) ListHistoryEvents(conversationID string, page Page) ([]HistoryE
 			events = append(events, HistoryEvent{
 				Kind: stored.Kind, BeforeID: c.findNextText(conversation, stored.Position).String(), Time: time.UnixMilli(stored.TimeMs),
 				Actor: c.presentParticipant(conversation, stored.Actor), Subject: c.presentParticipant(conversation, stored.Subject), Text: stored.Text, Change: stored.Change,
+				MessageID: stored.MessageID.String(), TimerSeconds: stored.TimerSeconds,
 			})
 		}
 		return events, nil

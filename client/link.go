@@ -10,6 +10,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
@@ -80,6 +81,8 @@ type linkRecord struct {
 	SealingKey, PreKey ratchet.KeyPair
 	CreatedMs          int64
 	RequestCount       int
+	// Offer is set if only one member may use the link.
+	Offer *offerRecord `cbor:",omitempty"`
 	// IsPaused is set until ConfirmRestore. IsRevoked is set while a link that another copy has revoked is still being read.
 	IsPaused, IsRevoked bool `cbor:",omitzero"`
 }
@@ -93,29 +96,37 @@ func (r *linkRecord) openRequest(sealed []byte) ([]byte, error) {
 // CreateLink returns a new contact link, or a new invitation to a group in which this member is an
 // admin. Requests arrive at this member, who must accept each.
 func (c *Client) CreateLink(options LinkOptions) (Link, error) {
-	return evaluateTransaction(c, func() (_ Link, err error) {
-		if len(c.links) >= MaxLinkCount {
-			return Link{}, fmt.Errorf("%w: the profile has %d links; revoke one first", ErrLimitExceeded, len(c.links))
+	return evaluateTransaction(c, func() (Link, error) {
+		link, err := c.addLink(options)
+		if err != nil {
+			return Link{}, err
 		}
-		if options.Label != "" {
-			if options.Label, err = normalizeName(options.Label); err != nil {
-				return Link{}, err
-			}
-		}
-		if options.GroupID != "" {
-			if _, err := c.getAdministeredGroup(options.GroupID); err != nil {
-				return Link{}, err
-			}
-		}
-		link := &linkRecord{
-			ID: generateIdentifier(), GroupID: parseIdentifier(options.GroupID), Label: options.Label, IsSingleUse: options.IsSingleUse,
-			SealingKey: ratchet.GenerateKeyPair(), PreKey: ratchet.GenerateKeyPair(), CreatedMs: c.getNetworkTime().UnixMilli(),
-		}
-		c.watchLink(link)
-		c.saveRecord(link)
-		c.emitEvent(Event{Kind: EventLinks})
 		return c.presentLink(link), nil
 	})
+}
+
+func (c *Client) addLink(options LinkOptions) (_ *linkRecord, err error) {
+	if len(c.links) >= MaxLinkCount {
+		return nil, fmt.Errorf("%w: the profile has %d links; revoke one first", ErrLimitExceeded, len(c.links))
+	}
+	if options.Label != "" {
+		if options.Label, err = normalizeName(options.Label); err != nil {
+			return nil, err
+		}
+	}
+	if options.GroupID != "" {
+		if _, err := c.getAdministeredGroup(options.GroupID); err != nil {
+			return nil, err
+		}
+	}
+	link := &linkRecord{
+		ID: generateIdentifier(), GroupID: parseIdentifier(options.GroupID), Label: options.Label, IsSingleUse: options.IsSingleUse,
+		SealingKey: ratchet.GenerateKeyPair(), PreKey: ratchet.GenerateKeyPair(), CreatedMs: c.getNetworkTime().UnixMilli(),
+	}
+	c.watchLink(link)
+	c.saveRecord(link)
+	c.emitEvent(Event{Kind: EventLinks})
+	return link, nil
 }
 
 // ListLinks returns the unrevoked links, oldest first.
@@ -160,15 +171,27 @@ func (c *Client) buildLinkHeader(link *linkRecord) linkHeader {
 	return linkHeader{[4]byte(c.network.ID[:]), c.profile.MemberKey, c.profile.BucketValue, link.SealingKey.Public}
 }
 
-func (c *Client) presentLink(link *linkRecord) Link {
-	kind, body := textcode.GroupLink, link.GroupID[:]
-	if link.GroupID.isZero() {
-		kind, body = textcode.ContactLink, slices.Concat(c.profile.Identity.Public[:], link.PreKey.Public[:])
-	}
+// encodeLink returns the payload of the link's text code.
+func (c *Client) encodeLink(link *linkRecord) []byte {
 	header, _ := binary.Append(nil, binary.BigEndian, c.buildLinkHeader(link)) // A fixed-size value always encodes.
-	return Link{
-		ID: link.ID.String(), Code: textcode.Encode(kind, linkVersion, append(header, body...)),
+	if link.GroupID.isZero() {
+		return slices.Concat(header, c.profile.Identity.Public[:], link.PreKey.Public[:])
+	}
+	return append(header, link.GroupID[:]...)
+}
+
+func (c *Client) presentLink(link *linkRecord) Link {
+	kind := textcode.GroupLink
+	if link.GroupID.isZero() {
+		kind = textcode.ContactLink
+	}
+	presented := Link{
+		ID: link.ID.String(), Code: textcode.Encode(kind, linkVersion, c.encodeLink(link)),
 		LinkOptions: LinkOptions{link.GroupID.String(), link.Label, link.IsSingleUse},
 		CreatedAt:   time.UnixMilli(link.CreatedMs), RequestCount: link.RequestCount, IsPaused: link.IsPaused,
 	}
+	if link.Offer != nil {
+		presented.Member, presented.MemberName = franking.FormatFingerprint(link.Offer.MemberKey), link.Offer.Name
+	}
+	return presented
 }

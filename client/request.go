@@ -21,6 +21,8 @@ type requestRecord struct {
 	EarlierIDs []identifier `cbor:",omitempty"`
 	// FirstRound is that of a contact request.
 	FirstRound uint64
+	// OfferedLink is set if the request came through a group. Accepting then uses that link.
+	OfferedLink string `cbor:",omitzero"`
 	// AuthorKey and WelcomeRoute are those of a group request.
 	AuthorKey    [32]byte
 	WelcomeRoute route
@@ -72,6 +74,8 @@ func (c *Client) AcceptRequest(requestID, localName string) (Conversation, error
 			err = fmt.Errorf("%w: the requester is blocked", ErrNotAllowed)
 		case conversation.Group != nil:
 			err = c.approveGroupRequest(conversation, message.Author, request)
+		case request.OfferedLink != "":
+			_, err = c.requestContact(request.OfferedLink, localName, "")
 		default:
 			if localName, err = c.normalizeLocalName(localName, conversation.ID); err == nil {
 				conversation.Name = localName
@@ -126,6 +130,29 @@ func (c *Client) putRequest(message *messageRecord, request requestRecord) {
 	request.MessageID = message.ID
 	c.store.Put(buildRequestKey(message), store.Encode(request))
 	c.requestCount++
+}
+
+// takeContactRequest deletes and returns the contact's unanswered request, or returns nil.
+func (c *Client) takeContactRequest(conversation *conversationRecord) *requestRecord {
+	key, request := tableRequests.buildKey(conversation.ID[:], conversation.Contact.MemberKey[:]), new(requestRecord)
+	if !c.loadValue(key, request) {
+		return nil
+	}
+	c.deleteRequests(key)
+	return request
+}
+
+// insertRequest stores a contact request, and shows its note in the history.
+func (c *Client) insertRequest(conversation *conversationRecord, message *messageRecord) {
+	c.insertName(conversation, message, message.Content.Name)
+	c.insertNote(conversation, message.Round, message.Author, message.Content.Text, message.ID)
+}
+
+// insertNote takes the ID that reports an incoming note in messageID.
+func (c *Client) insertNote(conversation *conversationRecord, round uint64, author [32]byte, note string, messageID identifier) {
+	if note != "" {
+		c.insertEvent(conversation, round, historyEventRecord{Kind: HistoryRequested, Actor: c.describeMember(conversation, author), Text: note, MessageID: messageID})
+	}
 }
 
 func (c *Client) deleteRequests(prefix []byte) {

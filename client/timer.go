@@ -65,6 +65,7 @@ func (c *Client) SetTimer(conversationID string, timer time.Duration) error {
 		c.sendTimer(conversation)
 		if contact.OwnTimerSeconds != previousSeconds {
 			contact.recordOwnChange(previousSeconds, getSequenceRound(conversation.Sequence), c.getFirstLiveRound(c.progress.IndexRound))
+			c.insertTimerEvent(conversation, getSequenceRound(conversation.Sequence), c.profile.MemberKey, previousSeconds, contact.PeerTimerSeconds)
 		}
 		c.saveConversation(conversation)
 		return nil
@@ -83,10 +84,27 @@ func (c *Client) applyPeerTimer(conversation *conversationRecord, seconds uint32
 	}
 	contact.TimerSequence, contact.IsPeerTimerStale = sequence, false
 	c.saveConversation(conversation)
-	if seconds != contact.PeerTimerSeconds {
+	if previousSeconds := contact.PeerTimerSeconds; seconds != previousSeconds {
 		contact.PeerTimerSeconds, contact.PeerTimerRound = seconds, min(round, c.getCurrentRound()+1)
 		c.cancelTimers(conversation, round)
+		c.insertTimerEvent(conversation, contact.PeerTimerRound, contact.MemberKey, previousSeconds, contact.OwnTimerSeconds)
 	}
+}
+
+// insertTimerEvent follows author's change from previousSeconds, if that began or ended an agreement with the other's timer.
+func (c *Client) insertTimerEvent(conversation *conversationRecord, round uint64, author [32]byte, previousSeconds, otherSeconds uint32) {
+	event, contact := historyEventRecord{Actor: c.describeMember(conversation, author)}, conversation.Contact
+	switch {
+	case otherSeconds == 0 || conversation.State == conversationDismissed:
+		return
+	case previousSeconds == otherSeconds:
+		event.Kind = HistoryTimerEnded
+	case contact.OwnTimerSeconds == contact.PeerTimerSeconds:
+		event.Kind, event.TimerSeconds = HistoryTimerAgreed, otherSeconds
+	default:
+		return
+	}
+	c.insertEvent(conversation, round, event)
 }
 
 // cancelTimers removes the timer from this member's texts that the contact keeps, because it changed its timer in round.

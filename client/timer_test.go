@@ -92,5 +92,8 @@ func TestTimerChangeNamesItsAuthor(t *testing.T) {
 		testutil.PanicOnError(alice.SetTimer(id, timer))
 		s.runUntilIdle()
 		expectEqual(t, "changes", [2]Direction{alice.findConversation(id).TimerChange, bob.findConversation(id).TimerChange}, [2]Direction{Outgoing, Incoming})
+		for _, m := range s.members {
+			s.expectHistory(m, id, "Bob timer_agreed", "Alice timer_ended")
+		}
 	}
 }

@@ -216,6 +216,9 @@ type Link struct {
 	LinkOptions
 	CreatedAt    time.Time `json:"created_at"`
 	RequestCount int       `json:"request_count"`
+	// Member and MemberName describe the only member who can use a link from [Client.RequestGroupContact].
+	Member     string `json:"member,omitempty"`
+	MemberName string `json:"member_name,omitempty"`
 	// IsPaused means that requests stay in the mailbox until [Client.ConfirmRestore].
 	IsPaused bool `json:"is_paused,omitempty"`
 }

@@ -16,6 +16,7 @@ import (
 
 const (
 	labelMAC = "hush/v1/pairwise-mac\x00"
+	labelKey = "hush/v1/pairwise-key\x00"
 	macSize  = 16
 	// macFieldNumber is that of Payload.pairwise_macs.
 	macFieldNumber = 15
@@ -61,12 +62,20 @@ func VerifyMAC(authenticated []byte, sender [32]byte, recipient KeyPair, context
 	return authenticated[:size], ok && hmac.Equal(authenticated[size:], slices.Concat(macHeader, mac))
 }
 
+// DeriveKey returns a key for context that only own and peer can compute. It fails if peer is not a valid key.
+func DeriveKey(own KeyPair, peer, context [32]byte) ([32]byte, bool) {
+	secret, ok := computeSecret(own.Seed, peer)
+	return symmetric.ComputeMAC(secret, []byte(labelKey), context[:]), ok
+}
+
 func computeMAC(ownSeed, peerKey [32]byte, parts ...[]byte) ([]byte, bool) {
+	secret, ok := computeSecret(ownSeed, peerKey)
+	mac := symmetric.ComputeMAC(secret, append([][]byte{[]byte(labelMAC)}, parts...)...)
+	return mac[:macSize], ok
+}
+
+func computeSecret(ownSeed, peerKey [32]byte) ([]byte, bool) {
 	privateKey, publicKey := DeriveExchangeKey(ownSeed), ConvertPublicKey(peerKey)
 	secret, err := curve25519.X25519(privateKey[:], publicKey[:])
-	if err != nil { // peerKey is invalid, or has small order.
-		return nil, false
-	}
-	mac := symmetric.ComputeMAC(secret, append([][]byte{[]byte(labelMAC)}, parts...)...)
-	return mac[:macSize], true
+	return secret, err == nil // It fails if peerKey is invalid, or has small order.
 }
