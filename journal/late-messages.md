@@ -22,13 +22,14 @@ hide that, but it would also hide an onion that a hop dropped.
 ## The sender chose the window
 
 The window runs from the head's round, which the trailer binds, so it cannot start at arrival. By withholding the last fragment, a
-sender delivered a new message that was reportable for 10 minutes. The first guess was that this was the only such path. There were five more:
+sender delivered a new message that was reportable for 10 minutes. The first guess was that this was the only such path. There were six more:
 
 | Path | Rule |
 | --- | --- |
 | A request whose `first_round` points at month-old texts | Texts count from a day before the request |
 | The same from an existing contact, whose old texts had no hints | The probe starts a day before the request |
 | An admin withholds a new member's snapshot | Posts count from a day before the snapshot |
+| An envelope does not decrypt, and its sender answers the resend request a month later | The wait counts toward the day. A later answer gives the notice of a lost message |
 | A reply quotes an old text. Refusing empty replies was not enough: a space does as well | The quotation shows only a link after a day |
 | A repeated name with a high sequence number replaces newer evidence | The later round stays |
 
