@@ -81,7 +81,8 @@ type profileRecord struct {
 	BlockHistory   blockHistory `cbor:",omitempty"`
 	WarnedUnixMs   uint64
 	// IsSuspended holds from the entry's refusal until the session is online again.
-	IsSuspended bool `cbor:",omitzero"`
+	IsSuspended bool     `cbor:",omitzero"`
+	Suspension  Sanction `cbor:",omitzero"`
 	// FirstProofRound is the round from which peers must prove their member keys. It is 0 until a
 	// profile from before such proofs is first opened.
 	FirstProofRound uint64

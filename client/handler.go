@@ -1,8 +1,6 @@
 package client
 
 import (
-	"time"
-
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -99,11 +97,7 @@ func (h sessionHandler) HandleStatus(status session.Status) error {
 			}
 		}
 		h.applySuspension(status.State)
-		if status.WarnedUnixMs > h.profile.WarnedUnixMs {
-			h.profile.WarnedUnixMs = status.WarnedUnixMs
-			h.saveRecord(&h.profile)
-			h.addNotice(NoticeWarning, identifier{}, time.UnixMilli(int64(status.WarnedUnixMs)))
-		}
+		h.recordSanctions(status)
 		return nil
 	})
 }

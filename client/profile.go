@@ -91,8 +91,14 @@ func (c *Client) DismissNotice(noticeID string) error {
 
 // addNotice replaces any notice of the same kind and conversation, which bounds their number.
 func (c *Client) addNotice(kind NoticeKind, conversationID identifier, at time.Time) {
-	id := deriveNoticeID(kind, conversationID)
-	c.store.Put(tableNotices.buildKey(id[:]), store.Encode(Notice{id.String(), kind, conversationID.String(), at}))
+	c.putNotice(conversationID, Notice{Kind: kind, Time: at})
+}
+
+// putNotice sets the IDs of notice.
+func (c *Client) putNotice(conversationID identifier, notice Notice) {
+	id := deriveNoticeID(notice.Kind, conversationID)
+	notice.ID, notice.ConversationID = id.String(), conversationID.String()
+	c.store.Put(tableNotices.buildKey(id[:]), store.Encode(notice))
 	c.saveRecord(&c.progress)
 	c.emitEvent(Event{Kind: EventNotices})
 }

@@ -86,7 +86,7 @@ func (c *Client) computeStatus() Status {
 	status := Status{
 		State: c.sessionStatus.State.String(), Cause: c.sessionStatus.Cause, CompletedReadCount: c.readCount, OutboxSize: len(c.outbox),
 		IsBackground: c.isBackground, IsBoosted: c.sessionStatus.IsBoosted, IsOverloaded: c.sessionStatus.IsOverloaded,
-		IsStalled: c.sessionStatus.IsStalled, IsSuspended: c.profile.IsSuspended,
+		IsStalled: c.sessionStatus.IsStalled, IsSuspended: c.profile.IsSuspended, Suspension: c.profile.Suspension,
 	}
 	for _, r := range c.readers.pending {
 		for _, cursor := range r.cursors {

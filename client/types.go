@@ -363,6 +363,8 @@ type Notice struct {
 	Kind           NoticeKind `json:"kind"`
 	ConversationID string     `json:"conversation_id,omitempty"`
 	Time           time.Time  `json:"time"`
+	// Warning explains NoticeWarning.
+	Warning Sanction `json:"warning,omitzero"`
 }
 
 // Status describes the connection and the work that remains.
@@ -388,6 +390,8 @@ type Status struct {
 	IsStalled bool `json:"is_stalled"`
 	// IsSuspended holds from the state "suspended" until the next state "online", also across restarts.
 	IsSuspended bool `json:"is_suspended"`
+	// Suspension explains IsSuspended.
+	Suspension Sanction `json:"suspension,omitzero"`
 }
 
 // Traffic counts bytes on the wire, TLS included.
