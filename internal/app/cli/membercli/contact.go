@@ -30,6 +30,17 @@ func newContactCommand() *cobra.Command {
 			run: func(i *invocation) error { return sendRequest(i, i.AddContact) },
 		},
 		action{
+			use: "ask GROUP MEMBER", short: "Ask a member of one of your groups to be your contact", example: "contact ask \"Building 4\" \"$FINGERPRINT\" --note \"About the lease\" --wait",
+			addFlags: func(flags *pflag.FlagSet) {
+				addNoteFlag(flags)
+				addWaitFlag(flags)
+			},
+			run: withConversation(func(i *invocation, group client.Conversation) error {
+				_, err := i.RequestGroupContact(group.ID, i.arguments[1], i.getString("note"))
+				return i.confirmSent(err, "Requested. The chat appears once they accept; until then 'hush contact links' lists the request.")
+			}),
+		},
+		action{
 			use: "requests", short: "List unanswered contact requests", example: "contact requests", addFlags: addOfflineFlag,
 			run: func(i *invocation) error { return listRequests(i, client.Conversation{}) },
 		},
@@ -109,8 +120,10 @@ func addLocalNameFlags(flags *pflag.FlagSet) {
 	addWaitFlag(flags)
 }
 
+func addNoteFlag(flags *pflag.FlagSet) { flags.String("note", "", "a note to send with the request") }
+
 func addRequestFlags(flags *pflag.FlagSet) {
-	flags.String("note", "", "a note to send with the request")
+	addNoteFlag(flags)
 	addLocalNameFlags(flags)
 }
 
@@ -135,6 +148,9 @@ func listLinks(i *invocation) error {
 		return err
 	}
 	return cli.PrintTable(i.command, links, "ID\tCREATED\tFOR GROUP\tSINGLE USE\tREQUESTS\tPAUSED\tLABEL", func(link client.Link) []any {
+		if link.Member != "" {
+			link.Label = "request to " + link.Member
+		}
 		return []any{link.ID, cli.FormatTime(link.CreatedAt), link.GroupID != "", link.IsSingleUse, link.RequestCount, link.IsPaused, link.Label}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -22,7 +23,7 @@ func TestRequestsAndTimers(t *testing.T) {
 	page.checkScreen("earlier-request")
 	page.clickControls("Decline")
 	page.waitForText("main", "No requests are waiting")
-	page.clickControls("Declined and blocked requests")
+	page.clickControls("Reports", "Declined and blocked requests")
 	page.waitUntil("hasText('dialog', 'A threat') && hasText('dialog', 'A greeting')")
 	page.checkScreen("dismissed-requests")
 	page.clickControls("Report")
@@ -45,4 +46,27 @@ func TestRequestsAndTimers(t *testing.T) {
 	page.waitForText("main header", "5 minutes")
 	testutil.PanicOnError(tenant.SetTimer(conversationID, 0))
 	page.waitForText("main .banner", "Your contact turned off disappearing messages. New messages are kept.")
+}
+
+func TestAskingGroupMemberForChat(t *testing.T) {
+	_, console := startNetwork(t)
+	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
+	groupID := testutil.RequireValue(client.IntroduceGroup("Building 4", steward, []*client.Client{tenant}))
+	testutil.RequireValue(tenant.Send(groupID, "Hello"))
+	runMember(t, func() *client.Client { return tenant })
+	page := openMemberTab(t, t.TempDir(), steward)
+	page.openChat("Building 4")
+	page.openDetails()
+	page.clickControls("Tenant", "Ask for a direct chat")
+	page.fillField("Note", "About the lease")
+	page.checkScreen("ask-for-chat")
+	page.submitDialog("Send request")
+	var requests []client.Request
+	nodetest.WaitUntil(t, "the tenant has the request", func() bool {
+		requests = testutil.RequireValue(tenant.ListRequests())
+		return len(requests) == 1
+	})
+	testutil.RequireValue(tenant.AcceptRequest(requests[0].ID, ""))
+	page.clickControls("Open direct chat")
+	page.waitUntil("hasText('main h1', 'Tenant') && !document.querySelector('dialog[open]')")
 }

@@ -56,6 +56,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"sendRequest":           sendRequest,
 	"acceptRequest":         func(c call) (any, error) { return c.AcceptRequest(c.ID, "") },
 	"declineRequest":        func(c call) (any, error) { return nil, c.DeclineRequest(c.ID) },
+	"requestGroupContact":   func(c call) (any, error) { return c.RequestGroupContact(c.ConversationID, c.Member, c.Text) },
 	"listDismissedRequests": func(c call) (any, error) { return c.ListDismissedRequests() },
 
 	"getHistory":          getHistory,

@@ -31,7 +31,7 @@ import { postJSON } from '../shared/rpc.js';
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[]}} Request */
 /** @typedef {{id: string, kind: 'missed_messages' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string}} Notice */
 /** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
-/** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number, is_paused?: boolean}} Link */
+/** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number, member?: string, member_name?: string, is_paused?: boolean}} Link */
 /** @typedef {{sender: string, kind: MessageKind, name?: string, text: string, time: string, reportable_until: string}} ReportPreview */
 /**
  * @typedef {{
@@ -76,6 +76,7 @@ import { postJSON } from '../shared/rpc.js';
  *   sendRequest: [{link: string, name: string, text: string}, Conversation],
  *   acceptRequest: [ById, Conversation],
  *   declineRequest: [ById, null],
+ *   requestGroupContact: [InConversation & {member: string, text: string}, Link],
  *   listDismissedRequests: [{}, Message[]],
  *   getHistory: [InConversation & {anchor_ids: string[]}, History],
  *   searchMessages: [{text: string}, Message[]],

@@ -7,6 +7,7 @@ import { openDialog, renderPage } from '../shared/page.js';
 import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
+import { renderDirectChatButton } from './direct-chat.js';
 import { renderNameForm } from './fields.js';
 import { matchesQuery, renderAvatar } from './names.js';
 import { isReported, openReportDialog } from './reports.js';
@@ -110,6 +111,7 @@ function renderMember(group, { member, display_name, is_admin, is_self, is_block
           renderButton(is_admin ? strings.removeAdmin : strings.makeAdmin, toggleAdmin, { class: 'button small' }),
           renderButton(strings.removeMember, removeMember, { class: 'button small danger' }),
         ],
+        !is_blocked && renderDirectChatButton(group.id, member),
         renderBlockButton(member, 'button small')))));
 }
 

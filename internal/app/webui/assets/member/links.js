@@ -5,7 +5,7 @@ import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
 import { openDialog } from '../shared/page.js';
-import { renderText } from '../shared/text.js';
+import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
 import { callMethod, nameAttributes } from './api.js';
 import { renderPane } from './layout.js';
 import { getConversationName } from './names.js';
@@ -26,6 +26,12 @@ export function renderLinks() {
 /** @param {Link} link */
 function renderLink(link) {
   const revokeLink = () => confirmAction(strings.revoke, strings.revokeHint, () => applyChange('revokeLink', { id: link.id }));
+  if (link.member) {
+    return html.li({ key: link.id, class: 'card stack compact' },
+      html.h2({ class: 'truncate' }, strings.chatRequestTo(isolateText(link.member_name || strings.unnamedMember))),
+      html.small({}, `${formatTime(link.created_at)} · `, renderFingerprint(link.member)),
+      html.div({ class: 'row' }, renderButton(strings.revoke, revokeLink, { class: 'button danger' })));
+  }
   return html.li({ key: link.id, class: 'card stack compact' },
     html.div({ class: 'row' },
       html.h2({ class: 'grow truncate' }, link.group_id ? [strings.groupLink, ': ', renderText(getConversationName(findConversation(link.group_id)))] : strings.contactLink),

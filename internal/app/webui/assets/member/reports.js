@@ -8,6 +8,7 @@ import { showToast } from '../shared/page.js';
 import { renderEncodedText, renderEvidence, renderFingerprint, renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { renderPane } from './layout.js';
+import { renderDismissedRequestsButton } from './requests.js';
 import { state } from './state.js';
 import { applyChange, openView } from './store.js';
 import { strings } from './strings/index.js';
@@ -74,7 +75,8 @@ export function renderReports() {
   const hasOpenCase = reports.some((report) => report.state === 'verified' || report.state === 'overdue');
   return renderPane(strings.reports, hasOpenCase && renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),
     html.p({ class: 'hint' }, strings.reportsHint),
-    reports.length ? html.ul({ class: 'stack' }, reports.map(renderReport)) : html.div({ class: 'empty' }, renderIcon('flag'), strings.noReports));
+    reports.length ? html.ul({ class: 'stack' }, reports.map(renderReport)) : html.div({ class: 'empty' }, renderIcon('flag'), strings.noReports),
+    renderDismissedRequestsButton());
 }
 
 /** @param {Report} report */

@@ -215,6 +215,11 @@ export const english = {
   deleteChatHint: 'This erases the chat’s messages from this device, and you can no longer report them. If a contact writes again, it arrives as a request, unless you block them.',
   block: 'Block',
   unblock: 'Unblock',
+  askForChat: 'Ask for a direct chat',
+  openDirectChat: 'Open direct chat',
+  askForChatHint: 'The others in the group cannot see whom you ask, or your note. The chat appears once they accept.',
+  chatRequested: 'Request queued. Until they accept, it is under My links.',
+  chatRequestTo: (/** @type {string} */ name) => `Request to ${name}`,
   blocked: 'Blocked',
   blockHint: 'You stop seeing their messages, requests and group posts. They are not told.',
 

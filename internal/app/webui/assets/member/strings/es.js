@@ -216,6 +216,11 @@ export const spanish = {
   deleteChatHint: 'Esto borra los mensajes del chat de este dispositivo y ya no podrás denunciarlos. Si un contacto vuelve a escribir, llega como solicitud, a menos que lo bloquees.',
   block: 'Bloquear',
   unblock: 'Desbloquear',
+  askForChat: 'Pedir un chat directo',
+  openDirectChat: 'Abrir el chat directo',
+  askForChatHint: 'El resto del grupo no ve a quién se lo pides ni tu nota. El chat aparece cuando acepte.',
+  chatRequested: 'Solicitud en cola. Hasta que acepte, está en Mis enlaces.',
+  chatRequestTo: (name) => `Solicitud a ${name}`,
   blocked: 'Bloqueado',
   blockHint: 'Dejarás de ver sus mensajes, solicitudes y publicaciones en grupos. No se le avisará.',
 
