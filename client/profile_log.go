@@ -93,7 +93,8 @@ func (c *Client) findDay(round uint64) uint64 {
 	return round / max(c.network.CountRounds(24*time.Hour), 1)
 }
 
-// appendLogFlow adds the writes of the log. The member's own messages precede them, except during a replay.
+// appendLogFlow adds the writes of the log. The member's own messages precede them, except during a
+// replay, and for the first entry of a run: only that entry tells an older copy that the run has sent anything.
 func (c *Client) appendLogFlow(flows []flow, round uint64) []flow {
 	log := &c.recovery.log
 	if log.reader == nil {
@@ -110,7 +111,7 @@ func (c *Client) appendLogFlow(flows []flow, round uint64) []flow {
 	if log.write == nil {
 		return flows
 	}
-	return append(flows, flow{c.profile.Replay == nil, 0, &log.servedRound, c.startLogWrite})
+	return append(flows, flow{c.profile.Replay == nil && log.storedRound != 0, 0, &log.servedRound, c.startLogWrite})
 }
 
 func (c *Client) buildLogEntry(round uint64) {

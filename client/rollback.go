@@ -67,6 +67,7 @@ func (c *Client) recoverFromRollback(firstRound, lastRound uint64) {
 		for _, fragment := range entry.Fragments {
 			if fragment.IsStored && isLost(fragment.StoredRound) {
 				fragment.IsStored = false // AttemptRound remains, so a query precedes a write to another mailbox.
+				c.markRetrying(entry, fragment)
 				c.saveRecord(entry)
 			}
 		}

@@ -33,6 +33,7 @@ func (c *Client) renewStaleFragments(entry *outboxEntry) (hasStaleFragment bool)
 	for _, fragment := range entry.Fragments {
 		if fragment.StoredRound < firstRound {
 			fragment.IsStored, fragment.AttemptRound, hasStaleFragment = false, 0, true
+			c.markRetrying(entry, fragment)
 		}
 	}
 	return hasStaleFragment
