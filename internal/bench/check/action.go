@@ -15,7 +15,7 @@ const never = time.Duration(math.MaxInt64)
 const actionStageCount = 4
 
 // lossNotices are the kinds of notice that tell a member of lost messages.
-var lossNotices = []string{"missed_messages", "undecryptable"}
+var lossNotices = []string{"missed_messages", "undecryptable", "restored", "outdated", "rollback", "resynchronized", "group_diverged"}
 
 // action has the time of each history.Stage.
 type action struct {

@@ -227,7 +227,7 @@ func (r *actionRun) selectBackupSteps() (writeBackup, restoreBackup func(context
 				if err != nil {
 					return nil, err
 				}
-				return restored, nil // CONFIRM
+				return restored, restored.ConfirmRestore()
 			})
 		})
 	}

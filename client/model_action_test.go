@@ -1,0 +1,307 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// modelWorld starts with all members in one group, whose admins are the first two.
+type modelWorld struct {
+	*simulation
+	oracle     *modelOracle
+	transcript []string
+	// profileCopies and serverCopyRound are what a restore and a rollback return to.
+	profileCopies     map[*member]modelProfileCopy
+	serverCopyRound   uint64
+	isLossy, isOutage bool
+	// linkCodes holds each member's newest contact link, which may be used or revoked.
+	linkCodes map[*member]string
+}
+
+type modelProfileCopy struct {
+	items      []backupItem
+	wasRunning bool
+}
+
+func newModelWorld(areContacts bool) *modelWorld {
+	w := &modelWorld{simulation: newSimulation(modelTester{}), profileCopies: map[*member]modelProfileCopy{}, linkCodes: map[*member]string{}}
+	w.oracle = newModelOracle(w.simulation)
+	for index := range modelMemberCount {
+		added := w.addMember(string(rune('A' + index)))
+		for _, other := range w.members[:index] {
+			if areContacts {
+				w.oracle.recordChat(other, added, w.connectContacts(other, added))
+			}
+		}
+	}
+	w.oracle.groupID = w.createGroup(w.members[0], w.members[1:]...)
+	testutil.PanicOnError(w.members[0].SetGroupAdmin(w.oracle.groupID, w.members[1].GetProfile().Member, true))
+	w.runUntilIdle()
+	for _, m := range w.members {
+		w.copyProfile(m, false)
+	}
+	w.runUntilIdle()
+	w.serverCopyRound, w.transcript = w.round, nil
+	random := rand.New(rand.NewPCG(0, 0))
+	w.chooseFault = func(*member) fault {
+		switch {
+		case w.isOutage:
+			return faultAborted
+		case w.isLossy:
+			return []fault{faultNone, faultNone, faultRefused, faultAborted, faultRepliesLost, faultRepliesDelayed}[random.IntN(6)]
+		}
+		return faultNone
+	}
+	return w
+}
+
+// recordCall adds a line to the transcript, and reports whether err is nil. A client may refuse any call.
+func (w *modelWorld) recordCall(err error, format string, arguments ...any) bool {
+	if err != nil && !errors.Is(err, ErrNotAllowed) && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExists) {
+		reportModelViolation("error", "%s: %v", fmt.Sprintf(format, arguments...), err)
+	}
+	if err == nil {
+		w.transcript = append(w.transcript, fmt.Sprintf("round %d: ", w.round)+fmt.Sprintf(format, arguments...))
+	}
+	return err == nil
+}
+
+func (w *modelWorld) applyAction(action modelAction) {
+	actor, target, o := w.members[action.actor], w.members[action.target], w.oracle
+	chatID, fingerprint := o.chatIDs[modelPair{actor, target}], target.GetProfile().Member
+	switch action.kind {
+	case "run":
+		roundCount := []int{1, 1, 2, 3, 6}[action.parameter%5]
+		w.recordCall(nil, "run %d rounds", roundCount)
+		w.advanceRounds(roundCount)
+	case "settle":
+		w.settleMembers()
+	case "settleAll":
+		w.settleAllMembers()
+	case "skip":
+		duration := []time.Duration{90 * time.Second, 11 * time.Minute, 25 * time.Hour}[action.parameter%3]
+		w.recordCall(nil, "skip %v", duration)
+		w.skipTime(duration)
+	case "toggleOffline":
+		actor.isOffline = !actor.isOffline
+		w.recordCall(nil, "%v is offline: %t", getModelName(actor), actor.isOffline)
+	case "crash":
+		w.recordCall(nil, "%v crashes", getModelName(actor))
+		w.restartMember(actor)
+	case "outage":
+		roundCount := []int{5, 60}[action.parameter%2]
+		w.recordCall(nil, "%d rounds abort", roundCount)
+		w.isOutage = true
+		w.advanceRounds(roundCount)
+		w.isOutage = false
+	case "toggleLoss":
+		w.isLossy = !w.isLossy
+		w.recordCall(nil, "the network loses submissions and replies: %t", w.isLossy)
+
+	case "send":
+		w.sendMessage(actor, chatID, action.parameter)
+	case "post":
+		w.sendMessage(actor, o.groupID, action.parameter)
+
+	case "toggleBlock":
+		isBlocked := !isModelBlocking(actor, target)
+		w.recordCall(actor.SetBlocked(fingerprint, isBlocked), "%v blocks %v: %t", getModelName(actor), getModelName(target), isBlocked)
+		o.blocks[modelPair{actor, target}] = &modelBlock{isBlocked: isBlocked}
+	case "deleteChat":
+		if w.recordCall(actor.DeleteConversation(chatID), "%v deletes the chat with %v", getModelName(actor), getModelName(target)) {
+			o.recordDeletion(actor, chatID)
+		}
+	case "addContact":
+		w.addContact(actor, target, action.parameter%2 == 0, action.parameter%3 != 0)
+	case "answerRequests":
+		w.answerRequests(actor, action.parameter%4 != 0)
+	case "revokeLinks":
+		for _, link := range testutil.RequireValue(actor.ListLinks()) {
+			w.recordCall(actor.RevokeLink(link.ID), "%v revokes a link", getModelName(actor))
+		}
+	case "setTimer": // A run lasts less than either timer.
+		timer := []time.Duration{0, MaxTimer, MaxTimer, MaxTimer / 2}[action.parameter%4]
+		w.recordCall(actor.SetTimer(chatID, timer), "%v sets the timer with %v to %v", getModelName(actor), getModelName(target), timer)
+
+	case "remove":
+		if w.recordCall(actor.RemoveGroupMember(o.groupID, fingerprint), "%v removes %v", getModelName(actor), getModelName(target)) {
+			o.recordRemoval(actor, target)
+		}
+	case "leave":
+		if w.recordCall(actor.LeaveGroup(o.groupID), "%v leaves", getModelName(actor)) {
+			o.recordMembershipChange(actor)
+		}
+	case "join":
+		w.requestMembership(actor, target, action.parameter%2 == 0, 1+action.parameter%3/2)
+	case "toggleAdmin":
+		isAdmin := !findModelConversation(target, o.groupID).IsAdmin
+		w.recordCall(actor.SetGroupAdmin(o.groupID, fingerprint, isAdmin), "%v makes %v an admin: %t", getModelName(actor), getModelName(target), isAdmin)
+	case "toggleAnnouncement":
+		isOn := !findModelConversation(actor, o.groupID).IsAnnouncementOnly
+		if w.recordCall(actor.SetAnnouncementOnly(o.groupID, isOn), "%v sets announcements only: %t", getModelName(actor), isOn) {
+			o.hasGroupChanged = true
+		}
+
+	case "copyProfile":
+		w.copyProfile(actor, action.parameter%2 == 0)
+	case "restoreBackup", "restoreFiles":
+		w.recordCall(nil, "%v: %s", getModelName(actor), action.kind)
+		w.restoreProfile(actor, action.kind == "restoreBackup")
+		o.recordRestore(actor, action.kind == "restoreBackup" || !w.profileCopies[actor].wasRunning)
+	case "confirmRestore":
+		w.recordCall(actor.ConfirmRestore(), "%v confirms a restore", getModelName(actor))
+	case "copyServers":
+		w.recordCall(nil, "the servers are copied")
+		w.serverCopyRound = w.round
+	case "rollBackServers":
+		w.recordCall(nil, "the servers return to round %d", w.serverCopyRound)
+		w.rollBackServers(w.serverCopyRound)
+		o.recordRollback(w.serverCopyRound)
+	default:
+		panic("unknown action " + action.kind)
+	}
+	o.observeMembers()
+}
+
+func (w *modelWorld) advanceRounds(roundCount int) {
+	for _, m := range w.members {
+		m.trace.Stored = w.oracle.recordAcknowledgement
+	}
+	for range roundCount {
+		w.runRound()
+		w.oracle.observeMembers()
+		w.oracle.checkDeadlines()
+	}
+}
+
+// settleMembers runs a healthy network until the online members are idle, and then checks them.
+func (w *modelWorld) settleMembers() {
+	const requiredIdleRounds, maxRoundCount = 4, 1500
+	w.recordCall(nil, "settle")
+	wasLossy := w.isLossy
+	w.isLossy = false
+	for idleCount, roundCount := 0, 0; idleCount < requiredIdleRounds; roundCount++ {
+		if roundCount == maxRoundCount {
+			reportModelViolation("never_idle", "the members are busy after %d rounds", roundCount)
+		}
+		if w.advanceRounds(1); w.isIdle() {
+			idleCount++
+		} else {
+			idleCount = 0
+		}
+	}
+	w.isLossy = wasLossy
+	w.oracle.checkSettledMembers()
+}
+
+func (w *modelWorld) settleAllMembers() {
+	w.recordCall(nil, "everyone is online")
+	for _, m := range w.members {
+		m.isOffline = false
+	}
+	w.settleMembers()
+}
+
+// finishRun ends every block and accepts every request. Then each conversation must carry new messages.
+func (w *modelWorld) finishRun() {
+	w.settleAllMembers()
+	w.recordCall(nil, "final check: no blocks, all requests accepted, a message in each conversation")
+	for _, m := range w.members {
+		w.recordCall(m.ConfirmRestore(), "%v confirms a restore", getModelName(m))
+		for _, blocked := range testutil.RequireValue(m.ListBlocked()) {
+			testutil.PanicOnError(m.SetBlocked(blocked, false))
+		}
+	}
+	clear(w.oracle.blocks)
+	w.oracle.observeMembers()
+	acceptAllRequests := func() {
+		w.settleMembers()
+		for _, m := range w.members {
+			w.answerRequests(m, true)
+		}
+		w.settleMembers()
+	}
+	acceptAllRequests()
+	transcriptLength := len(w.transcript)
+	for _, m := range w.members {
+		for _, conversation := range testutil.RequireValue(m.ListConversations()) {
+			w.sendMessage(m, conversation.ID, 0)
+		}
+	}
+	w.transcript = w.transcript[:transcriptLength]
+	acceptAllRequests()
+	for _, m := range w.members {
+		for _, conversation := range testutil.RequireValue(m.ListConversations()) {
+			w.expectReportable(m, conversation.ID)
+		}
+	}
+}
+
+// sendMessage sends a unique text of 1, 2 or 8 fragments.
+func (w *modelWorld) sendMessage(author *member, conversationID string, parameter int) {
+	label := fmt.Sprintf("m%d", len(w.oracle.messages))
+	text := label + strings.Repeat(" ", []int{0, 0, 0, 500, 3300}[parameter%5])
+	sent, err := author.Send(conversationID, text)
+	if w.recordCall(err, "%v sends %s (%d bytes) to %s", getModelName(author), label, len(text), w.oracle.describeConversation(author, conversationID)) {
+		w.oracle.recordSend(author, sent)
+	}
+}
+
+func (w *modelWorld) addContact(requester, owner *member, isSingleUse, isNewLink bool) {
+	description := "the same link"
+	if isNewLink || w.linkCodes[owner] == "" {
+		w.linkCodes[owner] = testutil.RequireValue(owner.CreateLink(LinkOptions{IsSingleUse: isSingleUse})).Code
+		description = fmt.Sprintf("a new link (single use: %t)", isSingleUse)
+	}
+	conversation, err := requester.AddContact(w.linkCodes[owner], "", "")
+	if w.recordCall(err, "%v adds %v with %s", getModelName(requester), getModelName(owner), description) {
+		w.oracle.recordChat(requester, owner, conversation.ID)
+	}
+}
+
+func (w *modelWorld) requestMembership(joiner, admin *member, isSingleUse bool, pasteCount int) {
+	link, err := admin.CreateLink(LinkOptions{GroupID: w.oracle.groupID, IsSingleUse: isSingleUse})
+	for ; err == nil && pasteCount > 0; pasteCount-- {
+		if w.recordCall(getError(joiner.JoinGroup(link.Code, "", "")), "%v asks %v to join (single use: %t)", getModelName(joiner), getModelName(admin), isSingleUse) {
+			w.oracle.recordMembershipChange(joiner)
+		}
+	}
+}
+
+func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
+	for _, request := range testutil.RequireValue(m.ListRequests()) {
+		if isAccepted {
+			w.recordCall(getError(m.AcceptRequest(request.ID, "")), "%v accepts %s (group: %t)", getModelName(m), request.Name, request.IsGroup)
+		} else if w.recordCall(m.DeclineRequest(request.ID), "%v declines %s (group: %t)", getModelName(m), request.Name, request.IsGroup) && !request.IsGroup {
+			w.oracle.recordDeletion(m, request.ConversationID)
+		}
+	}
+}
+
+func (w *modelWorld) copyProfile(m *member, isRunning bool) {
+	w.recordCall(nil, "%v copies its profile (running: %t)", getModelName(m), isRunning)
+	if w.profileCopies[m] = (modelProfileCopy{m.takeBackup(), isRunning}); !isRunning {
+		w.restartMember(m)
+	}
+}
+
+// restoreProfile replaces the member's store with its copy.
+func (w *modelWorld) restoreProfile(m *member, isBackup bool) {
+	m.backend, m.delayedOutcome = store.NewMemory(), nil
+	m.Client = testutil.RequireValue(newClient(w.buildOptions(m), m.backend, func(c *Client, shared *session.Shared) error {
+		if isBackup {
+			return c.runTransaction(func() error { return c.importBackup(w.profileCopies[m].items, shared) })
+		}
+		for _, item := range w.profileCopies[m].items {
+			m.backend.Put(item.Key, item.Value)
+		}
+		return loadClient(c, shared)
+	}))
+}

@@ -1,0 +1,447 @@
+package client
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// The oracle checks this rule: a message marked delivered is shown to each running recipient who is entitled
+// to it and has not blocked its author, or one of the two is told that it was not. It reads the clients only
+// through their exported methods, events and trace, and derives entitlement from the schedule.
+
+// modelDeadlineRounds is the promised number. It is not imported, so that a change to the client's shows.
+const modelDeadlineRounds = 3
+
+// modelLossNotices are the kinds of notice that tell a member of lost messages.
+var modelLossNotices = []NoticeKind{"missed_messages", "undecryptable", "restored", "outdated", "rollback", "resynchronized", "group_diverged"}
+
+type modelPair struct{ first, second *member }
+
+type modelMessage struct {
+	id, label, text, conversationID string
+	author                          *member
+	// state, round and tag are the last ones that the author saw.
+	state MessageState
+	round uint64
+	tag   []byte
+	// savedRoundCount is the number of rounds that the running author has seen MessageSaved while the mailbox lacked a fragment.
+	savedRoundCount int
+	// storedRounds has the round of each fragment that the mailbox has acknowledged and still holds, and otherwise 0.
+	storedRounds []uint64
+	// isAbandoned means that the author has deleted the message, or restored a profile that may lack it.
+	isAbandoned bool
+	// isExposed means that a profile or the servers lost data after the message was sent. No notice excuses the loss of any other.
+	isExposed bool
+	// isMissingAtAuthor means that the author's restored profile lacks the message, and has not said so.
+	isMissingAtAuthor bool
+	deliveries        map[*member]*modelDelivery
+}
+
+// modelDelivery is the relation of a message to one member other than its author.
+type modelDelivery struct {
+	// isOwed means that the member is entitled to the message, and that nobody was told of its loss.
+	isOwed bool
+	// isShown means that the member's current history must hold the message. wasShown stays true.
+	isShown, wasShown bool
+	// blockedRoundCount counts the rounds since the message was delivered, if the member has blocked
+	// the author ever since it was sent. It is negative otherwise.
+	blockedRoundCount int
+	// forbiddenCause, if not empty, says why the member must never see the message.
+	forbiddenCause string
+}
+
+// modelBlock is a member's last choice. isSettled means that the member has been online and idle since.
+type modelBlock struct{ isBlocked, isSettled bool }
+
+type modelOracle struct {
+	blocks   map[modelPair]*modelBlock
+	network  *simulation
+	chatIDs  map[modelPair]string
+	groupID  string
+	messages []*modelMessage
+	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone.
+	isChanging map[*member]bool
+	// removals holds each admin and the member whom it was allowed to remove, until either outcome is seen.
+	removals                     map[modelPair]bool
+	hasGroupChanged, hasLostData bool
+}
+
+func newModelOracle(network *simulation) *modelOracle {
+	return &modelOracle{network: network, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{}, isChanging: map[*member]bool{}, removals: map[modelPair]bool{}}
+}
+
+func getModelName(m *member) string { return m.GetProfile().Name }
+
+func isModelBlocking(m, other *member) bool {
+	return slices.Contains(testutil.RequireValue(m.ListBlocked()), other.GetProfile().Member)
+}
+
+// findModelConversation returns the zero value if the member's list lacks the conversation.
+func findModelConversation(m *member, id string) Conversation {
+	conversation, _ := m.FindConversation(id)
+	return conversation
+}
+
+// listModelRoster returns the fingerprints that m sees in the group, with a suffix for an admin.
+func listModelRoster(m *member, groupID string) (roster []string) {
+	entries, _ := m.ListGroupMembers(groupID) // A member outside the group sees none.
+	for _, entry := range entries {
+		roster = append(roster, entry.Member+map[bool]string{true: " (admin)"}[entry.IsAdmin])
+	}
+	slices.Sort(roster)
+	return roster
+}
+
+func (o *modelOracle) isInRoster(viewer, m *member) bool {
+	return slices.ContainsFunc(listModelRoster(viewer, o.groupID), func(entry string) bool { return strings.HasPrefix(entry, m.GetProfile().Member) })
+}
+
+func (o *modelOracle) describeConversation(m *member, conversationID string) string {
+	for _, other := range o.network.members {
+		if conversationID != "" && o.chatIDs[modelPair{m, other}] == conversationID {
+			return getModelName(other)
+		}
+	}
+	return map[bool]string{true: "the group", false: "no conversation"}[conversationID == o.groupID]
+}
+
+func (o *modelOracle) recordChat(first, second *member, conversationID string) {
+	o.chatIDs[modelPair{first, second}], o.chatIDs[modelPair{second, first}] = conversationID, conversationID
+}
+
+func (o *modelOracle) recordSend(author *member, sent Message) {
+	conversationID, text := sent.ConversationID, sent.Text
+	message := &modelMessage{id: sent.ID, label: strings.TrimSpace(text), text: text, conversationID: conversationID, author: author, deliveries: map[*member]*modelDelivery{}}
+	o.messages = append(o.messages, message)
+	for _, m := range o.network.members {
+		delivery := new(modelDelivery)
+		switch {
+		case m == author:
+			continue
+		case conversationID == o.groupID:
+			delivery.isOwed = !o.isChanging[m] && o.isInRoster(author, m) && o.isInRoster(m, m)
+		case conversationID == o.chatIDs[modelPair{author, m}]:
+			delivery.isOwed = true
+		default:
+			delivery.forbiddenCause = "it is for another member"
+		}
+		message.deliveries[m] = delivery
+	}
+}
+
+// recordDeletion follows a deleted chat or a declined request. The member gives up all that was sent until now.
+func (o *modelOracle) recordDeletion(m *member, conversationID string) {
+	for _, message := range o.messages {
+		if delivery := message.deliveries[m]; message.conversationID == conversationID && delivery != nil {
+			delivery.isOwed, delivery.isShown = false, false
+		} else if message.conversationID == conversationID && message.author == m {
+			message.isAbandoned, message.isMissingAtAuthor = true, false
+		}
+	}
+}
+
+// recordRemoval keeps the removed member's entitlement to the posts that are already delivered.
+func (o *modelOracle) recordRemoval(admin, removed *member) {
+	o.isChanging[removed], o.removals[modelPair{admin, removed}], o.hasGroupChanged = true, true, true
+	for _, message := range o.messages {
+		if delivery := message.deliveries[removed]; delivery != nil && message.conversationID == o.groupID && message.state != MessageDelivered {
+			delivery.isOwed = false
+		}
+	}
+}
+
+// recordMembershipChange follows the member's own departure or request to join.
+func (o *modelOracle) recordMembershipChange(m *member) {
+	o.isChanging[m], o.hasGroupChanged = true, true
+	for _, other := range o.network.members {
+		delete(o.removals, modelPair{other, m})
+	}
+	for _, message := range o.messages {
+		if delivery := message.deliveries[m]; delivery != nil && message.conversationID == o.groupID {
+			delivery.isOwed = false
+		}
+	}
+}
+
+// recordRestore owes the member again whatever its restored history lacks. A client cannot detect files that
+// were copied during its last run, so only with isDetectable must it say that it lacks its own messages.
+func (o *modelOracle) recordRestore(m *member, isDetectable bool) {
+	o.hasLostData = true
+	for _, other := range o.network.members {
+		if block := o.blocks[modelPair{m, other}]; block != nil && !block.isSettled {
+			delete(o.blocks, modelPair{m, other})
+		}
+		delete(o.removals, modelPair{m, other})
+	}
+	for _, message := range o.messages {
+		history, _ := m.ListMessages(message.conversationID, Page{}) // The profile may lack the conversation.
+		isInHistory := slices.ContainsFunc(history, func(shown Message) bool { return shown.Text == message.text })
+		delivery := message.deliveries[m]
+		if message.isExposed = true; delivery == nil {
+			message.isMissingAtAuthor = isDetectable && !isInHistory && (message.isMissingAtAuthor || !message.isAbandoned && message.state == MessageDelivered)
+			message.isAbandoned = true
+			continue
+		}
+		delivery.isOwed = delivery.isOwed || delivery.isShown
+		delivery.isShown, delivery.blockedRoundCount, delivery.forbiddenCause = isInHistory, -1, ""
+	}
+}
+
+func (o *modelOracle) recordRollback(lastKeptRound uint64) {
+	o.hasLostData = true
+	clear(o.removals)
+	clear(o.blocks)
+	for _, message := range o.messages {
+		message.isExposed = true
+		for index, round := range message.storedRounds {
+			if round > lastKeptRound {
+				message.storedRounds[index] = 0
+			}
+		}
+	}
+}
+
+func (o *modelOracle) recordAcknowledgement(stored Attempt) {
+	for _, message := range o.messages {
+		if message.id == stored.MessageID {
+			message.storedRounds = append(message.storedRounds, make([]uint64, stored.FragmentCount-len(message.storedRounds))...)
+			message.storedRounds[stored.FragmentIndex] = stored.Round
+		}
+	}
+}
+
+// observeMembers reads and dismisses what each client has shown since the previous call.
+func (o *modelOracle) observeMembers() {
+	for _, m := range o.network.members {
+		events := m.events
+		m.events = nil
+		for _, event := range events {
+			if event.Message != nil {
+				o.observeMessage(m, event)
+			}
+		}
+		for _, notice := range testutil.RequireValue(m.ListNotices()) {
+			o.observeNotice(m, notice)
+			testutil.PanicOnError(m.DismissNotice(notice.ID))
+		}
+		o.observeBlocks(m)
+	}
+}
+
+func (o *modelOracle) observeMessage(m *member, event Event) {
+	index := slices.IndexFunc(o.messages, func(message *modelMessage) bool { return message.text == event.Message.Text })
+	if index < 0 {
+		reportModelViolation("unknown_message", "%s sees %.20q, which nobody sent", getModelName(m), event.Message.Text)
+	}
+	message := o.messages[index]
+	delivery := message.deliveries[m]
+	switch {
+	case event.Message.Sender != message.author.GetProfile().Member || event.Message.ConversationID != message.conversationID:
+		reportModelViolation("wrong_author", "%s sees %s with another author or conversation", getModelName(m), message.label)
+	case delivery == nil:
+		message.state, message.round, message.tag, message.isMissingAtAuthor = event.Message.State, event.Message.Round, event.Message.Tag, false
+	case event.Kind != EventMessageReceived:
+	case delivery.forbiddenCause != "":
+		reportModelViolation("forbidden_read", "%s sees %s, although %s", getModelName(m), message.label, delivery.forbiddenCause)
+	case delivery.isShown:
+		reportModelViolation("duplicate_read", "%s sees %s twice", getModelName(m), message.label)
+	default:
+		delivery.isShown, delivery.wasShown = true, true
+	}
+}
+
+// observeNotice excuses only messages that were sent before the notice, in the conversation that it names.
+func (o *modelOracle) observeNotice(m *member, notice Notice) {
+	if notice.ConversationID == o.groupID {
+		for _, other := range o.network.members {
+			delete(o.removals, modelPair{m, other})
+		}
+	}
+	if notice.Kind == "other_copy" {
+		reportModelViolation("false_warning", "%s is warned of another copy, but only one has run at a time", getModelName(m))
+	}
+	if !slices.Contains(modelLossNotices, notice.Kind) {
+		return
+	}
+	if !o.hasLostData {
+		reportModelViolation("false_warning", "%s has the notice %s about %s, but no profile or server lost data", getModelName(m), notice.Kind, o.describeConversation(m, notice.ConversationID))
+	}
+	for _, message := range o.messages {
+		if !message.isExposed || notice.ConversationID != "" && notice.ConversationID != message.conversationID {
+			continue
+		}
+		message.isMissingAtAuthor = message.isMissingAtAuthor && m != message.author
+		for recipient, delivery := range message.deliveries {
+			if m == recipient || m == message.author {
+				delivery.isOwed = false
+			}
+		}
+	}
+}
+
+func (o *modelOracle) observeBlocks(m *member) {
+	blocked := testutil.RequireValue(m.ListBlocked())
+	for _, message := range o.messages {
+		switch delivery := message.deliveries[m]; {
+		case delivery == nil:
+		case len(blocked) > 0 && slices.Contains(blocked, message.author.GetProfile().Member):
+			delivery.isOwed = false
+		default:
+			delivery.blockedRoundCount = -1
+		}
+	}
+}
+
+// checkDeadlines runs once after each round.
+func (o *modelOracle) checkDeadlines() {
+	for _, message := range o.messages {
+		if isStored := len(message.storedRounds) > 0 && !slices.Contains(message.storedRounds, 0); isStored || message.state != MessageSaved || message.isAbandoned {
+			message.savedRoundCount = 0
+		} else if !message.author.isOffline {
+			if message.savedRoundCount++; message.savedRoundCount > modelDeadlineRounds+1 { // The first is the receipt's round.
+				reportModelViolation("missed_deadline", "%s is saved, and not in the mailbox, after %d rounds", message.label, modelDeadlineRounds+1)
+			}
+		}
+		for _, delivery := range message.deliveries {
+			if message.state == MessageDelivered && delivery.blockedRoundCount >= 0 {
+				if delivery.blockedRoundCount++; delivery.blockedRoundCount > 1 {
+					delivery.forbiddenCause = "it was sent and delivered during a block"
+				}
+			}
+		}
+	}
+}
+
+// checkSettledMembers requires that the online members have nothing left to send or to read.
+func (o *modelOracle) checkSettledMembers() {
+	for _, message := range o.messages {
+		if !message.author.isOffline {
+			o.checkMessage(message)
+		}
+	}
+	for _, m := range o.network.members {
+		o.checkHistories(m)
+	}
+	for pair, block := range o.blocks {
+		if block.isSettled = block.isSettled || !pair.first.isOffline; !pair.first.isOffline && isModelBlocking(pair.first, pair.second) != block.isBlocked {
+			reportModelViolation("undone_block", "%s chose %t for its block of %s", getModelName(pair.first), block.isBlocked, getModelName(pair.second))
+		}
+	}
+	if !slices.ContainsFunc(o.network.members, func(m *member) bool { return m.isOffline }) {
+		o.checkGroup()
+		o.checkTimers()
+		clear(o.isChanging)
+	}
+}
+
+func (o *modelOracle) checkMessage(message *modelMessage) {
+	isPost := message.conversationID == o.groupID
+	switch {
+	case message.isMissingAtAuthor && !o.hasGap(message.author, message) && !slices.ContainsFunc(o.network.members, func(m *member) bool { return m.isOffline }):
+		reportModelViolation("silent_restore", "the restored profile of %s lacks its own %s, and does not say so", getModelName(message.author), message.label)
+	case message.isAbandoned:
+	case !message.state.IsFinal():
+		reportModelViolation("unfinished_message", "%s is %s", message.label, message.state)
+	case message.state == MessageFailed && !o.hasLostData && (!isPost || !o.hasGroupChanged):
+		reportModelViolation("needless_failure", "%s failed, although its author may send it", message.label)
+	}
+	for m, delivery := range message.deliveries {
+		if message.state == MessageFailed && delivery.wasShown && !o.hasLostData {
+			reportModelViolation("false_failure", "%s failed, but %s saw it", message.label, getModelName(m))
+		}
+		if message.state != MessageDelivered || !delivery.isOwed || delivery.isShown || m.isOffline || !isPost && o.isAwaitingAcceptance(message, m) {
+			continue
+		}
+		// While its author has it, only a loss of data may turn a message into a gap.
+		if !message.isExposed && !message.isAbandoned || !o.hasGap(m, message) {
+			reportModelViolation("silent_loss", "%s from %s to %s is delivered, but %s does not see it, and neither was told",
+				message.label, getModelName(message.author), o.describeConversation(message.author, message.conversationID), getModelName(m))
+		}
+	}
+}
+
+// hasGap reports whether m's history is marked as incomplete at the time of message.
+func (o *modelOracle) hasGap(m *member, message *modelMessage) bool {
+	gaps, _ := m.ListGaps(message.conversationID) // The profile may lack the conversation.
+	storedAt := o.network.network.CloseTime(message.round)
+	return slices.ContainsFunc(gaps, func(gap Gap) bool { return !storedAt.Before(gap.Start) && !storedAt.After(gap.End) })
+}
+
+// isAwaitingAcceptance reports whether the recipient sees an unanswered request, or the author sees that it is not accepted.
+func (o *modelOracle) isAwaitingAcceptance(message *modelMessage, recipient *member) bool {
+	isListed := slices.ContainsFunc(testutil.RequireValue(recipient.ListRequests()), func(request Request) bool { return request.ConversationID == message.conversationID })
+	authorState := findModelConversation(message.author, message.conversationID).State
+	return isListed || authorState != ConversationActive && findModelConversation(recipient, message.conversationID).State != ConversationActive
+}
+
+// checkHistories requires that each history holds what was shown, once, in each author's order, with the author's tag.
+func (o *modelOracle) checkHistories(m *member) {
+	type authorKey struct {
+		conversationID string
+		author         *member
+	}
+	histories, lastIndexes := map[string][]Message{}, map[authorKey]int{}
+	for _, message := range o.messages {
+		delivery := message.deliveries[m]
+		if delivery == nil || !delivery.isShown {
+			continue
+		}
+		if histories[message.conversationID] == nil {
+			histories[message.conversationID], _ = m.ListMessages(message.conversationID, Page{}) // A missing conversation is reported below.
+		}
+		history, key := histories[message.conversationID], authorKey{message.conversationID, message.author}
+		isMatch := func(shown Message) bool { return shown.Text == message.text }
+		switch index := slices.IndexFunc(history, isMatch); {
+		case index < 0:
+			reportModelViolation("vanished_message", "%s saw %s, but its history lacks it", getModelName(m), message.label)
+		case slices.ContainsFunc(history[index+1:], isMatch):
+			reportModelViolation("duplicate_read", "%s has %s twice", getModelName(m), message.label)
+		case index < lastIndexes[key]:
+			reportModelViolation("wrong_order", "%s has %s before its author's earlier %.4s", getModelName(m), message.label, history[lastIndexes[key]].Text)
+		case message.state == MessageDelivered && !o.hasLostData && !bytes.Equal(history[index].Tag, message.tag):
+			reportModelViolation("second_tag", "%s has %s with another tag than its author", getModelName(m), message.label)
+		default:
+			lastIndexes[key] = index
+		}
+	}
+}
+
+// checkGroup requires that those who see themselves in the group agree on who is in it, and have an admin.
+func (o *modelOracle) checkGroup() {
+	for _, viewer := range o.network.members {
+		roster := listModelRoster(viewer, o.groupID)
+		if len(roster) == 0 || findModelConversation(viewer, o.groupID).MayBeStale {
+			continue
+		}
+		if !slices.ContainsFunc(roster, func(entry string) bool { return strings.HasSuffix(entry, "(admin)") }) {
+			reportModelViolation("no_admin", "%s sees no admin", getModelName(viewer))
+		}
+		for _, m := range o.network.members {
+			isListed, ownRoster := o.isInRoster(viewer, m), listModelRoster(m, o.groupID)
+			switch {
+			case findModelConversation(m, o.groupID).MayBeStale: // The member is told to join again.
+			case isListed && len(ownRoster) == 0 && !o.hasLostData:
+				reportModelViolation("false_member", "%s lists %s, whose state is %s", getModelName(viewer), getModelName(m), findModelConversation(m, o.groupID).State)
+			case len(ownRoster) > 0 && !slices.Equal(roster, ownRoster):
+				reportModelViolation("split_group", "%s sees %.12q, and %s sees %.12q", getModelName(viewer), roster, getModelName(m), ownRoster)
+			case isListed && o.removals[modelPair{viewer, m}]:
+				reportModelViolation("false_removal", "%s removed %s, who is still a member, and was not told", getModelName(viewer), getModelName(m))
+			}
+		}
+	}
+	clear(o.removals)
+}
+
+// checkTimers requires that a member who is promised disappearing messages has a contact who applies that timer.
+func (o *modelOracle) checkTimers() {
+	for pair, id := range o.chatIDs {
+		own, peer := findModelConversation(pair.first, id), findModelConversation(pair.second, id)
+		isPromised := own.CanSend && own.OwnTimerSeconds != 0 && own.OwnTimerSeconds == own.PeerTimerSeconds
+		if isPromised && peer.State == ConversationActive && !peer.IsBlocked && (peer.OwnTimerSeconds != own.OwnTimerSeconds || peer.PeerTimerSeconds != own.OwnTimerSeconds) {
+			reportModelViolation("false_timer", "%s sees an agreed timer, but %s has %d and %d s", getModelName(pair.first), getModelName(pair.second), peer.OwnTimerSeconds, peer.PeerTimerSeconds)
+		}
+	}
+}

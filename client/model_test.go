@@ -1,0 +1,144 @@
+package client
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The model test runs seeded schedules of members' actions and faults on the simulation.
+//
+//	model_test.go         draws a schedule, runs it, and minimizes it after a violation
+//	model_action_test.go  applies each kind of action
+//	model_oracle_test.go  decides what each member must and must not see, from the exported API alone
+
+var (
+	modelSeedCount = flag.Uint64("model-seeds", 10, "number of schedules for each mix of actions in TestModel")
+	modelFirstSeed = flag.Uint64("model-first-seed", 1, "seed of the first schedule in TestModel")
+	modelMinimize  = flag.Bool("model-minimize", true, "remove the actions that a violation in TestModel does not need")
+)
+
+const (
+	modelMemberCount = 4
+	modelActionCount = 60
+)
+
+// modelAction is applicable in any state, possibly without effect, so every subsequence of a schedule is a schedule.
+type modelAction struct {
+	kind          string
+	actor, target int
+	// parameter selects a size, a duration or a variant.
+	parameter int
+}
+
+// modelMixes gives the weight of each kind of action.
+var modelMixes = func() map[string]map[string]int {
+	timing := map[string]int{"run": 16, "settle": 4, "settleAll": 4, "skip": 1, "toggleOffline": 6, "crash": 2}
+	contacts := map[string]int{"toggleBlock": 5, "deleteChat": 4, "addContact": 5, "answerRequests": 6, "revokeLinks": 1, "setTimer": 3}
+	faults := map[string]int{"outage": 3, "toggleLoss": 4}
+	restores := map[string]int{"copyProfile": 4, "restoreBackup": 2, "restoreFiles": 2, "confirmRestore": 2}
+	rollbacks := map[string]int{"copyServers": 3, "rollBackServers": 3}
+	send, post := map[string]int{"send": 20}, map[string]int{"post": 20}
+	mergeWeights := func(parts ...map[string]int) map[string]int {
+		weights := map[string]int{}
+		for _, part := range append(parts, timing) {
+			for kind, weight := range part {
+				weights[kind] = weight
+			}
+		}
+		return weights
+	}
+	return map[string]map[string]int{
+		"faults":    mergeWeights(send, post, faults),
+		"contacts":  mergeWeights(send, contacts),
+		"restores":  mergeWeights(send, post, restores),
+		"recovery":  mergeWeights(send, contacts, restores),
+		"rollbacks": mergeWeights(send, post, rollbacks),
+	}
+}()
+
+func drawModelSchedule(seed uint64, weights map[string]int) (schedule []modelAction) {
+	var kinds []string
+	for kind, weight := range weights {
+		kinds = append(kinds, slices.Repeat([]string{kind}, weight)...)
+	}
+	slices.Sort(kinds)
+	random := rand.New(rand.NewPCG(seed, 0))
+	// Half of the schedules have only two actors, whose actions then conflict more often.
+	actorCount := []int{2, modelMemberCount}[seed%2]
+	for range modelActionCount {
+		actor := random.IntN(actorCount)
+		schedule = append(schedule, modelAction{kinds[random.IntN(len(kinds))], actor, (actor + 1 + random.IntN(actorCount-1)) % actorCount, random.IntN(60)})
+	}
+	return schedule
+}
+
+// modelViolation ends a run through a panic.
+type modelViolation struct{ kind, description string }
+
+// modelTester turns a failure of the simulation into a violation.
+type modelTester struct{}
+
+func (modelTester) Helper() {}
+
+func (modelTester) Fatalf(format string, arguments ...any) {
+	reportModelViolation("simulation", format, arguments...)
+}
+
+func reportModelViolation(kind, format string, arguments ...any) {
+	panic(&modelViolation{kind, fmt.Sprintf(format, arguments...)})
+}
+
+// runModelSchedule returns the first violation, or nil.
+func runModelSchedule(areContacts bool, schedule []modelAction) (transcript []string, violation *modelViolation) {
+	w := newModelWorld(areContacts)
+	defer func() {
+		recovered := recover()
+		if violation, _ = recovered.(*modelViolation); recovered != nil && violation == nil {
+			panic(fmt.Sprintf("%v, after\n%s", recovered, strings.Join(w.transcript, "\n")))
+		}
+		transcript = w.transcript
+	}()
+	for _, action := range schedule {
+		w.applyAction(action)
+	}
+	w.finishRun()
+	return nil, nil
+}
+
+// minimizeModelSchedule removes ever shorter spans while a violation of the given kind remains. Keys and
+// retry delays are not seeded, so the result may keep actions that the violation does not need.
+func minimizeModelSchedule(areContacts bool, schedule []modelAction, transcript []string, violation *modelViolation) ([]string, *modelViolation) {
+	for _, length := range []int{16, 8, 4, 2, 1, 1} {
+		for end := len(schedule); end > 0; end -= length {
+			shorter := slices.Concat(schedule[:max(end-length, 0)], schedule[end:])
+			if shorterTranscript, found := runModelSchedule(areContacts, shorter); found != nil && found.kind == violation.kind {
+				schedule, transcript, violation = shorter, shorterTranscript, found
+			}
+		}
+	}
+	return transcript, violation
+}
+
+func TestModel(t *testing.T) {
+	t.Parallel()
+	for name, weights := range modelMixes {
+		for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
+			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
+				t.Parallel()
+				schedule, areContacts := drawModelSchedule(seed, weights), weights["addContact"] == 0 || seed/2%2 == 0
+				transcript, violation := runModelSchedule(areContacts, schedule)
+				if violation == nil {
+					return
+				}
+				if *modelMinimize {
+					transcript, violation = minimizeModelSchedule(areContacts, schedule, transcript, violation)
+				}
+				t.Fatalf("%s: %s\nthe members start as contacts: %t\n%s", violation.kind, violation.description, areContacts, strings.Join(transcript, "\n"))
+			})
+		}
+	}
+}
