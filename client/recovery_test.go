@@ -378,3 +378,22 @@ func FuzzResend(f *testing.F) {
 		s.expectTexts(bob, id)
 	})
 }
+
+func TestChangeDuringReplayWins(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	testutil.PanicOnError(bob.SetDisplayName("Earlier"))
+	s.runUntilIdle()
+	bob.isOffline = true
+	bob = s.restoreItems(backup)
+	s.alterSlot = func(m *member, slot *session.Slot) {
+		if m == bob && slot.Operation.Kind == onion.OperationWrite {
+			*slot = session.Slot{}
+		}
+	}
+	s.runUntil(func() bool { return bob.recovery.settings[settingName.buildKey()].IsUnapplied })
+	testutil.PanicOnError(bob.SetDisplayName("Later"))
+	s.alterSlot = nil
+	s.runUntilIdle()
+	expectEqual(t, "names", bob.GetProfile().Name+alice.findConversation(id).DisplayName, "LaterLater")
+}

@@ -31,9 +31,22 @@ type settingRecord struct {
 	LoggedRound uint64
 	// IsUnapplied is set from the time that another copy's change is read until the profile reflects it.
 	IsUnapplied bool
+	// OwnValue is the profile's value meanwhile, or nil if it has none. A change to that cancels the other copy's.
+	OwnValue []byte `cbor:",omitempty"`
 }
 
 func (r *settingRecord) getKey() []byte { return tableSettings.buildKey([]byte(r.Setting.Key)) }
+
+// getOwnValue returns what the profile held at the last comparison, or nil.
+func (r *settingRecord) getOwnValue() []byte {
+	if r.IsUnapplied {
+		return r.OwnValue
+	}
+	if r.Setting.IsDeleted {
+		return nil
+	}
+	return r.Setting.Value
+}
 
 func (c *Client) loadSettings() {
 	c.recovery.settings, c.recovery.unloggedKeys = map[string]*settingRecord{}, map[string]bool{}
@@ -74,13 +87,13 @@ func (c *Client) compareSettings(nowMs int64, appliedKeys map[string]bool) {
 		previous := c.recovery.settings[key]
 		if previous == nil {
 			c.putSetting(&settingRecord{Setting: setting{Key: key, Value: value, ChangedMs: nowMs}})
-		} else if !previous.IsUnapplied && (previous.Setting.IsDeleted || !bytes.Equal(previous.Setting.Value, value)) {
+		} else if !bytes.Equal(previous.getOwnValue(), value) {
 			previous.Setting.Value, previous.Setting.IsDeleted = value, false
 			c.recordChange(previous, nowMs, appliedKeys[key])
 		}
 	}
 	for key, previous := range c.recovery.settings {
-		if current[key] == nil && !previous.IsUnapplied && !previous.Setting.IsDeleted {
+		if current[key] == nil && previous.getOwnValue() != nil {
 			previous.Setting.Value, previous.Setting.IsDeleted = nil, true
 			c.recordChange(previous, nowMs, appliedKeys[key])
 		}
@@ -88,7 +101,7 @@ func (c *Client) compareSettings(nowMs int64, appliedKeys map[string]bool) {
 }
 
 func (c *Client) recordChange(changed *settingRecord, nowMs int64, isApplied bool) {
-	if !isApplied {
+	if changed.IsUnapplied, changed.OwnValue = false, nil; !isApplied {
 		changed.Setting.ChangedMs, changed.LoggedRound = max(nowMs, changed.Setting.ChangedMs+1), 0
 	}
 	c.putSetting(changed)
@@ -126,10 +139,13 @@ func (c *Client) mergeSettings(others []setting) {
 		if other.Key == "" || own != nil && own.Setting.ChangedMs > other.ChangedMs {
 			continue
 		}
-		if own != nil && other.IsDeleted {
-			other.Value = own.Setting.Value
+		merged := &settingRecord{Setting: other, LoggedRound: max(c.getCurrentRound(), 1), IsUnapplied: true}
+		if own != nil {
+			if merged.OwnValue = own.getOwnValue(); other.IsDeleted {
+				merged.Setting.Value = own.Setting.Value
+			}
 		}
-		c.putSetting(&settingRecord{Setting: other, LoggedRound: max(c.getCurrentRound(), 1), IsUnapplied: true})
+		c.putSetting(merged)
 	}
 }
 
@@ -144,7 +160,7 @@ func (c *Client) applySettings(firstRound uint64) {
 	}
 	for key := range appliedKeys {
 		stored := c.recovery.settings[key]
-		if stored.IsUnapplied = false; stored.Setting.IsDeleted {
+		if stored.IsUnapplied, stored.OwnValue = false, nil; stored.Setting.IsDeleted {
 			stored.Setting.Value = nil
 		}
 		c.putSetting(stored)

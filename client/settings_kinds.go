@@ -92,12 +92,12 @@ func (c *Client) collectGroupSetting(settings map[string][]byte, conversation *c
 	key, value := settingGroup.buildKey(conversation.ID[:], seedID[:]), groupSetting{
 		AuthorSeed: g.AuthorSeed, Name: conversation.Name, DisplayName: conversation.DisplayName, Round: c.progress.BroadcastRound, Joining: g.Joining,
 	}
-	if stored := c.recovery.settings[key]; stored != nil && !stored.Setting.IsDeleted {
+	if stored := c.recovery.settings[key]; stored != nil && stored.getOwnValue() != nil {
 		if stored.LoggedRound != 0 && !stored.IsUnapplied && len(stored.Setting.Value) > len(encodedTrue) {
 			stored.Setting.Value = encodedTrue
 			c.putSetting(stored)
 		}
-		settings[key] = stored.Setting.Value
+		settings[key] = stored.getOwnValue()
 		return
 	}
 	if g.state != nil && len(g.state.Roster) > 1 { // The membership is older than the log.
