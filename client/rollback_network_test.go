@@ -46,7 +46,9 @@ func TestEveryServerIsRestoredFromOneBackup(t *testing.T) {
 		go func() { stopped <- reader.Run(runCtx) }()
 		testutil.RequireNoError(t, reader.Sync(ctx))
 		stop()
-		<-stopped
+		if err := <-stopped; !errors.Is(err, context.Canceled) {
+			t.Fatalf("Run returned %v, expected context.Canceled", err)
+		}
 		for _, id := range conversationIDs {
 			var texts []string
 			for _, message := range testutil.RequireValue(reader.ListMessages(id, client.Page{})) {

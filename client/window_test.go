@@ -55,7 +55,7 @@ func TestInterruptedMessageIsRenewed(t *testing.T) {
 		s.runUntilIdle()
 		s.expectTexts(bob, id, message.Text)
 		sent, received := testutil.RequireValue(alice.GetMessage(message.ID)), testutil.RequireValue(bob.GetMessage(message.ID))
-		expectEqual(t, "state, round and tag", fmt.Sprint(sent.State, sent.Round, sent.Tag), fmt.Sprint(MessageDelivered, received.Round, received.Tag))
+		expectEqual(t, "state, round and tag", fmt.Sprintf("%s %d %x", sent.State, sent.Round, sent.Tag), fmt.Sprintf("delivered %d %x", received.Round, received.Tag))
 		expectEqual(t, "the window starts after the interruption", received.Round > resumeRound, true)
 	}
 }
