@@ -92,7 +92,7 @@ func (i *invocation) syncUnlessOffline() error {
 	}
 	err := i.Sync(i.connectClient())
 	if errors.Is(err, client.ErrSuspended) {
-		i.command.PrintErrln("A moderator has suspended this account, so nothing new arrives.")
+		i.command.PrintErrln("A moderator has suspended this account, so nothing new arrives.", formatSanction(i.GetStatus().Suspension))
 		return nil
 	}
 	return err

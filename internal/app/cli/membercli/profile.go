@@ -163,6 +163,9 @@ func showProfile(i *invocation) error {
 	}{i.GetProfile(), i.GetStatus(), notices}
 	return cli.Print(i.command, view, func(output io.Writer) {
 		fmt.Fprintf(output, "Name\t%s\nMember\t%s\nConnection\t%s\nUnsent\t%d\n", safetext.Escape(view.Name), view.Member, formatConnection(view.Status), view.Status.OutboxSize)
+		if view.Status.IsSuspended {
+			fmt.Fprintln(output, "A moderator has suspended this account.", formatSanction(view.Status.Suspension))
+		}
 		i.writeNotices(output, notices)
 	})
 }
@@ -177,7 +180,11 @@ func (i *invocation) writeNotices(output io.Writer, notices []client.Notice) {
 
 func writeNotices(output io.Writer, notices []client.Notice) {
 	for _, notice := range notices {
-		fmt.Fprintf(output, "Notice, %s: %s ('hush profile dismiss %s')\n", cli.FormatTime(notice.Time), noticeTexts[notice.Kind], notice.ID)
+		text := noticeTexts[notice.Kind]
+		if notice.Kind == client.NoticeWarning {
+			text += " " + formatSanction(notice.Warning)
+		}
+		fmt.Fprintf(output, "Notice, %s: %s ('hush profile dismiss %s')\n", cli.FormatTime(notice.Time), text, notice.ID)
 	}
 }
 

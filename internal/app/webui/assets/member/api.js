@@ -10,7 +10,7 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   state: 'connecting' | 'online' | 'offline' | 'suspended', is_catching_up: boolean, pending_index_rounds: number,
  *   completed_read_count: number, pending_read_count: number, is_background: boolean, is_boosted: boolean, is_overloaded: boolean,
- *   is_stalled: boolean, is_suspended: boolean,
+ *   is_stalled: boolean, is_suspended: boolean, suspension?: Sanction,
  * }} Status
  */
 /**
@@ -29,7 +29,8 @@ import { postJSON } from '../shared/rpc.js';
  * }} Conversation
  */
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[]}} Request */
-/** @typedef {{id: string, kind: 'missed_messages' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string}} Notice */
+/** @typedef {{id: string, kind: 'missed_messages' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string, warning?: Sanction}} Notice */
+/** @typedef {{reason?: 'threat' | 'harassment' | 'spam', contact?: string}} Sanction */
 /** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
 /** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number, member?: string, member_name?: string, is_paused?: boolean}} Link */
 /** @typedef {{sender: string, kind: MessageKind, name?: string, text: string, time: string, reportable_until: string}} ReportPreview */

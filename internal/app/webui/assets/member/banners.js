@@ -9,7 +9,7 @@ import { renderRestoreBanner } from './recovery.js';
 import { findConversation, state } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { Notice, Status } from './api.js' */
+/** @import { Notice, Sanction, Status } from './api.js' */
 
 export function renderBanners() {
   return html.div({ class: 'banners', role: 'status', 'aria-atomic': 'false' },
@@ -19,7 +19,7 @@ export function renderBanners() {
 
 /** @param {Status} status */
 function renderStatusBanner(status) {
-  if (status.state === 'suspended') return renderBanner('danger', strings.suspendedBanner);
+  if (status.state === 'suspended') return renderBanner('danger', `${strings.suspendedBanner} ${formatSanction(status.suspension)}`);
   if (status.state === 'offline') return renderBanner('warning', strings.offlineBanner);
   if (status.is_stalled) return renderBanner('warning', strings.stalledBanner);
   if (status.is_catching_up) {
@@ -31,7 +31,13 @@ function renderStatusBanner(status) {
 }
 
 /** @param {Notice} notice */
-function renderNotice({ id, kind, time, conversation_id }) {
+function renderNotice({ id, kind, time, conversation_id, warning }) {
   const subject = conversation_id ? isolateText(getConversationName(findConversation(conversation_id))) : formatTime(time);
-  return renderBanner('warning', strings.notices[kind](subject), renderButton(strings.dismiss, () => applyChange('dismissNotice', { id }), { class: 'button small' }));
+  const explanation = kind === 'warning' ? ` ${formatSanction(warning)}` : '';
+  return renderBanner('warning', strings.notices[kind](subject) + explanation, renderButton(strings.dismiss, () => applyChange('dismissNotice', { id }), { class: 'button small' }));
+}
+
+/** @param {Sanction} sanction */
+function formatSanction({ reason, contact } = {}) {
+  return `${strings.sanctionReasons[reason ?? 'general']} ${contact ? strings.askContact(isolateText(contact)) : strings.askInviter}`;
 }
