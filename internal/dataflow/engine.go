@@ -93,9 +93,16 @@ func NewEngine(nodeName string, operator directory.Operator, store *directory.St
 			Help: "Fetch attempts after the first, caused by a failed, suspected or slow node.",
 		}),
 	}
-	server.RegisterBulkHandler(engine.serveFetch, operator-1, operator, operator+1)
+	callers := []directory.Operator{operator - 1, operator, operator + 1}
+	if operator == directory.Mailbox {
+		callers = append(callers, directory.Entry) // For the Segments stage.
+	}
+	server.RegisterBulkHandler(engine.serveFetch, callers...)
 	return engine
 }
+
+// GetNetwork returns the network whose rounds the engine runs.
+func (e *Engine) GetNetwork() *directory.Network { return e.store.Network }
 
 // RegisterStage sets the handler of a stage. Call it before the node serves.
 func (e *Engine) RegisterStage(stage hushpb.Stage, handler Handler) {
@@ -193,7 +200,7 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error
 		round.runningCount--
 		round.lastUsed = time.Now()
 		// An aborted round has no replies: its reply tasks fail with ABORTED.
-		round.hasReplied = round.hasReplied || task.Stage >= Results && (started.err == nil || status.Code(started.err) == codes.Aborted)
+		round.hasReplied = round.hasReplied || task.Stage >= Results && task.Stage <= Wrap && (started.err == nil || status.Code(started.err) == codes.Aborted)
 		if started.err != nil {
 			delete(round.executions, task)
 			return

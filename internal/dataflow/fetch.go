@@ -3,6 +3,7 @@ package dataflow
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type source struct {
 	selector *hushpb.Selector
 	// isGated means that the node is probed only if the part is a straggler.
 	isGated bool
+	// preferredNames overrides the task's order of nodes, if it holds one of them.
+	preferredNames []string
 }
 
 // Fetch returns one part of a task's output, from any node that can run the task.
@@ -34,10 +37,11 @@ func (e *Engine) Fetch(ctx context.Context, plan *hushpb.RoundPlan, task Task, s
 }
 
 // FetchAll fetches the same part of several tasks concurrently, and returns them in the order of tasks.
-func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []Task, selector *hushpb.Selector) ([]Part, error) {
+// It asks the nodes in preferredNames first, for the tasks that they can run.
+func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []Task, selector *hushpb.Selector, preferredNames ...string) ([]Part, error) {
 	sources, collectors := make([]source, len(tasks)), make([]collector, len(tasks))
 	for index, task := range tasks {
-		sources[index] = source{task, selector, true}
+		sources[index] = source{task, selector, true, preferredNames}
 	}
 	err := e.fetchParts(ctx, plan, sources, e.store.Network.Parameters.MaxRoundSize, func(index int) sink { return &collectors[index] })
 	parts := make([]Part, len(tasks))
@@ -90,6 +94,11 @@ func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source s
 	nodeNames := task.listNodes(e.store.Topology(task.Operator), plan, e.nodeName)
 	if task.Stage == Results {
 		nodeNames = e.preferStager(plan, nodeNames)
+	}
+	for _, name := range source.preferredNames {
+		if slices.Contains(nodeNames, name) {
+			nodeNames = transport.PreferNode(nodeNames, name)
+		}
 	}
 	winner, err := transport.Hedge(ctx, e.pool, nodeNames, gate, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
 		if hasStarted.Swap(true) {

@@ -56,7 +56,7 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 	if err != nil {
 		return err
 	}
-	if caller == directory.Mailbox {
+	if caller == directory.Mailbox && task.Stage == Peel {
 		e.recordStager(request.Plan, nodeName)
 	}
 	return writeStripe(response, part, int(request.Stripe), int(request.StripeCount))

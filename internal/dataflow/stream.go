@@ -34,7 +34,7 @@ func (t Task) listSources(partitionCount uint32) []source {
 		if t.Stage == Unshuffle {
 			task = Task{t.Operator + 1, Wrap, (t.Partition + partitionCount - index) % partitionCount}
 		}
-		sources[index] = source{task, &hushpb.Selector{Index: index}, index > 0}
+		sources[index] = source{task: task, selector: &hushpb.Selector{Index: index}, isGated: index > 0}
 	}
 	return sources
 }

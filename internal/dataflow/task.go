@@ -122,6 +122,8 @@ func (a *AddressPartitions) Contains(partition int) bool { return a[partition/8]
 // findConsumer returns the only operator that may fetch the task's output.
 func (t Task) findConsumer() directory.Operator {
 	switch {
+	case t.Stage == Segments:
+		return directory.Entry
 	case t.Stage == Shuffle, t.Stage == Peel && t.Operator == directory.Exit:
 		return t.Operator + 1
 	case t.Stage == Results, t.Stage == Wrap && t.Operator != directory.Entry:
@@ -138,8 +140,10 @@ func (t Task) existsIn(plan *hushpb.RoundPlan) bool {
 		return false
 	}
 	switch t.Stage {
-	case Results:
+	case Results, Rows:
 		return true
+	case Segments:
+		return t.Partition < CountPublishers(plan)
 	case Shuffle, Unshuffle:
 		return t.Partition < plan.PartitionCount
 	default:
@@ -150,7 +154,10 @@ func (t Task) existsIn(plan *hushpb.RoundPlan) bool {
 // listNodes returns the nodes that can run a task, in order of preference. Every node computes the
 // same order, so that a reply task normally runs where its forward task left its state.
 func (t Task) listNodes(topology *directory.Topology, plan *hushpb.RoundPlan, callerName string) []string {
-	if t.Stage == Results {
+	if t.Stage == Segments {
+		return listPublisherNodes(topology, t.Partition)
+	}
+	if t.Stage == Results || t.Stage == Rows {
 		return transport.RotateNodes(topology.FindShard(t.Partition).GetReplicas(), int(plan.Round%(1<<30)))
 	}
 	if t.Operator == directory.Entry && t.Stage != Shuffle && t.Stage != Unshuffle {

@@ -188,8 +188,10 @@ type WatchDecisionsResponse struct {
 	// Signed Indexes from the previous decided round + 1 to this round, by bucket number.
 	Indexes        []*Signed `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	BroadcastIndex *Signed   `protobuf:"bytes,3,opt,name=broadcast_index,json=broadcastIndex,proto3" json:"broadcast_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The key of the round's rows. Set only if the round committed.
+	RoundKey      []byte `protobuf:"bytes,4,opt,name=round_key,json=roundKey,proto3" json:"round_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchDecisionsResponse) Reset() {
@@ -239,6 +241,13 @@ func (x *WatchDecisionsResponse) GetIndexes() []*Signed {
 func (x *WatchDecisionsResponse) GetBroadcastIndex() *Signed {
 	if x != nil {
 		return x.BroadcastIndex
+	}
+	return nil
+}
+
+func (x *WatchDecisionsResponse) GetRoundKey() []byte {
+	if x != nil {
+		return x.RoundKey
 	}
 	return nil
 }
@@ -841,11 +850,12 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\x15WatchDecisionsRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\x12!\n" +
-	"\fwith_indexes\x18\x02 \x01(\bR\vwithIndexes\"\xaa\x01\n" +
+	"\fwith_indexes\x18\x02 \x01(\bR\vwithIndexes\"\xc7\x01\n" +
 	"\x16WatchDecisionsResponse\x12+\n" +
 	"\bdecision\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bdecision\x12)\n" +
 	"\aindexes\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\aindexes\x128\n" +
-	"\x0fbroadcast_index\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\x0ebroadcastIndex\")\n" +
+	"\x0fbroadcast_index\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\x0ebroadcastIndex\x12\x1b\n" +
+	"\tround_key\x18\x04 \x01(\fR\broundKey\")\n" +
 	"\x11AbortRoundRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\"\x14\n" +
 	"\x12AbortRoundResponse\"x\n" +

@@ -39,6 +39,10 @@ const (
 	Stage_STAGE_UNSHUFFLE Stage = 5
 	// Add this hop's reply layer. Element i of part s is the reply to element i of STAGE_PEEL's input part s.
 	Stage_STAGE_WRAP Stage = 6
+	// Mailbox: one shard's rows for live reads. The partition is the shard number; part p goes to STAGE_SEGMENTS p.
+	Stage_STAGE_ROWS Stage = 7
+	// Mailbox: one publisher's segments, for the entry. Selector.index and count give a range of them. Element: LiveSegment.
+	Stage_STAGE_SEGMENTS Stage = 8
 )
 
 // Enum value maps for Stage.
@@ -51,6 +55,8 @@ var (
 		4: "STAGE_RESULTS",
 		5: "STAGE_UNSHUFFLE",
 		6: "STAGE_WRAP",
+		7: "STAGE_ROWS",
+		8: "STAGE_SEGMENTS",
 	}
 	Stage_value = map[string]int32{
 		"STAGE_UNSPECIFIED": 0,
@@ -60,6 +66,8 @@ var (
 		"STAGE_RESULTS":     4,
 		"STAGE_UNSHUFFLE":   5,
 		"STAGE_WRAP":        6,
+		"STAGE_ROWS":        7,
+		"STAGE_SEGMENTS":    8,
 	}
 )
 
@@ -341,6 +349,7 @@ type Selector struct {
 	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// A bitmap of virtual address partitions.
 	AddressPartitions []byte `protobuf:"bytes,2,opt,name=address_partitions,json=addressPartitions,proto3" json:"address_partitions,omitempty"`
+	Count             uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -387,6 +396,13 @@ func (x *Selector) GetAddressPartitions() []byte {
 		return x.AddressPartitions
 	}
 	return nil
+}
+
+func (x *Selector) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
 }
 
 // FetchResponse is the header of a chunk. On the wire, a varint length precedes it, and the elements follow it.
@@ -564,10 +580,11 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\x12-\n" +
 	"\bselector\x18\x04 \x01(\v2\x11.hush.v1.SelectorR\bselector\x12\x16\n" +
 	"\x06stripe\x18\x05 \x01(\rR\x06stripe\x12!\n" +
-	"\fstripe_count\x18\x06 \x01(\rR\vstripeCount\"O\n" +
+	"\fstripe_count\x18\x06 \x01(\rR\vstripeCount\"e\n" +
 	"\bSelector\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
-	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\"r\n" +
+	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"r\n" +
 	"\rFetchResponse\x12\x18\n" +
 	"\aoverdue\x18\x01 \x01(\bR\aoverdue\x12-\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x11.hush.v1.ManifestR\bmanifest\x12\x18\n" +
@@ -579,7 +596,7 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\foutput_count\x18\x03 \x01(\rR\voutputCount\x12#\n" +
 	"\rdropped_count\x18\x04 \x01(\rR\fdroppedCount\x12-\n" +
 	"\bupstream\x18\x05 \x01(\v2\x11.hush.v1.ManifestR\bupstream\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest*\x8b\x01\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest*\xaf\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTAGE_SEALED\x10\x01\x12\x0e\n" +
@@ -589,7 +606,10 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\rSTAGE_RESULTS\x10\x04\x12\x13\n" +
 	"\x0fSTAGE_UNSHUFFLE\x10\x05\x12\x0e\n" +
 	"\n" +
-	"STAGE_WRAP\x10\x06B2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"STAGE_WRAP\x10\x06\x12\x0e\n" +
+	"\n" +
+	"STAGE_ROWS\x10\a\x12\x12\n" +
+	"\x0eSTAGE_SEGMENTS\x10\bB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_round_proto_rawDescOnce sync.Once
