@@ -115,6 +115,8 @@ func TestSuspendedMemberCannotQueueMessages(t *testing.T) {
 	s.restartMember(alice)
 	alice.setSessionState(session.StateConnecting)
 	expectError(t, getError(alice.Send(id, "while suspended")), ErrSuspended)
+	groupLink := testutil.RequireValue(bob.CreateLink(LinkOptions{GroupID: testutil.RequireValue(bob.CreateGroup("Tenants")).ID}))
+	expectError(t, getError(alice.JoinGroup(groupLink.Code, "", "note")), ErrSuspended)
 	expectEqual(t, "CanSend", alice.findConversation(id).CanSend, false)
 	alice.setSessionState(session.StateOnline)
 	alice.sendText(id, "reinstated")

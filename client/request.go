@@ -162,6 +162,9 @@ func (c *Client) deleteRequests(prefix []byte) {
 
 // newRequestPayload returns a payload that franks this member's name and note.
 func (c *Client) newRequestPayload(note string) (*hushpb.Payload, error) {
+	if c.profile.IsSuspended {
+		return nil, ErrSuspended
+	}
 	if err := cmp.Or(checkTextSize(note), c.checkOutboxSpace()); err != nil {
 		return nil, err
 	}
