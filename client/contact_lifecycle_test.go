@@ -201,20 +201,26 @@ func TestGoodLinkFollowsFailedRequest(t *testing.T) {
 }
 
 func TestDeletedPendingConversationCausesNoNotice(t *testing.T) {
-	s := newSimulation(t)
-	alice, bob := s.addMember("Alice"), s.addMember("Bob")
-	link := alice.createContactLink()
-	testutil.PanicOnError(alice.RevokeLink(link.ID))
-	id := testutil.RequireValue(bob.AddContact(link.Code, "", "")).ID
-	bob.sendText(id, "deleted")
-	s.runUntilIdle()
-	s.runRounds(2)
-	testutil.PanicOnError(bob.DeleteConversation(id))
-	s.connectContacts(alice, bob)
-	bob.sendText(id, "kept")
-	s.runUntilIdle()
-	s.expectTexts(alice, id, "kept")
-	s.expectNoNotices()
+	for _, isReversed := range []bool{false, true} {
+		s := newSimulation(t)
+		alice, bob := s.addMember("Alice"), s.addMember("Bob")
+		link := alice.createContactLink()
+		testutil.PanicOnError(alice.RevokeLink(link.ID))
+		id := testutil.RequireValue(bob.AddContact(link.Code, "", "")).ID
+		bob.sendText(id, "deleted")
+		s.runUntilIdle()
+		s.runRounds(2)
+		testutil.PanicOnError(bob.DeleteConversation(id))
+		if isReversed {
+			s.connectContacts(bob, alice)
+		} else {
+			s.connectContacts(alice, bob)
+		}
+		bob.sendText(id, "kept")
+		s.runUntilIdle()
+		s.expectTexts(alice, id, "kept")
+		s.expectNoNotices()
+	}
 }
 
 func TestAddingARequesterAcceptsTheRequest(t *testing.T) {

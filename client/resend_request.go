@@ -234,7 +234,8 @@ func (c *Client) receiveResendAnswer(conversation *conversationRecord, envelope 
 		c.settleUnreadable(resend, id)
 	}
 	for _, id := range answer.LostIds {
-		if unreadable := c.settleUnreadable(resend, id); unreadable != nil {
+		// A text from before the conversation opened, which its author has deleted, was never due to be shown.
+		if unreadable := c.settleUnreadable(resend, id); unreadable != nil && unreadable.Head.Round > conversation.OpenedRound {
 			c.recordLoss(conversation, unreadable.Head.Round)
 		}
 	}
