@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/live"
 )
 
 // Numbers fixed by the protocol.
@@ -29,6 +30,10 @@ const (
 	MaxClientFrameSize = 128 << 10
 	// MaxServerFrameSize bounds an encoded ServerFrame.
 	MaxServerFrameSize = 4 << 20
+	// MaxLiveClientFrameSize bounds an encoded LiveClientFrame.
+	MaxLiveClientFrameSize = 4 << 10
+	// MaxLiveServerFrameSize bounds an encoded LiveServerFrame.
+	MaxLiveServerFrameSize = 1 << 20
 	// MaxIndexDelayRounds bounds Submission.index_delay_ms.
 	MaxIndexDelayRounds = 16
 
@@ -62,26 +67,35 @@ func Dial(ctx context.Context, address string, entryKey ed25519.PublicKey) (*Con
 // NewClient runs the member's side of the handshake. It accepts only a node certified by entryKey,
 // the entry's identity key. It closes raw on failure.
 func NewClient(ctx context.Context, raw net.Conn, entryKey ed25519.PublicKey) (*Conn, error) {
-	return runHandshake(ctx, tls.Client(raw, configureLink(transport.NewClientTLSConfig(entryKey, ""))), MaxServerFrameSize)
+	return newClient(ctx, raw, entryKey, Protocol, MaxServerFrameSize)
 }
 
-// NewServer runs the entry's side of the handshake. It closes raw on failure.
+// NewLiveClient is NewClient for a live connection, whose frames are LiveClientFrame and LiveServerFrame.
+// The handshake with a node that has no front fails.
+func NewLiveClient(ctx context.Context, raw net.Conn, entryKey ed25519.PublicKey) (*Conn, error) {
+	return newClient(ctx, raw, entryKey, live.Protocol, MaxLiveServerFrameSize)
+}
+
+func newClient(ctx context.Context, raw net.Conn, entryKey ed25519.PublicKey, protocol string, readLimit int) (*Conn, error) {
+	return runHandshake(ctx, tls.Client, raw, transport.NewClientTLSConfig(entryKey, ""), readLimit, protocol)
+}
+
+// NewServer runs the entry's side of the handshake, for either kind of connection. It closes raw on failure.
 func NewServer(ctx context.Context, raw net.Conn, certificate tls.Certificate) (*Conn, error) {
-	return runHandshake(ctx, tls.Server(raw, configureLink(transport.NewPublicTLSConfig(certificate))), MaxClientFrameSize)
+	return runHandshake(ctx, tls.Server, raw, transport.NewPublicTLSConfig(certificate), MaxClientFrameSize, Protocol, live.Protocol)
 }
 
-func configureLink(config *tls.Config) *tls.Config {
-	config.NextProtos = []string{Protocol}
+// IsLive reports whether the handshake chose live.Protocol.
+func (c *Conn) IsLive() bool { return c.stream.ConnectionState().NegotiatedProtocol == live.Protocol }
+
+func runHandshake(ctx context.Context, secure func(net.Conn, *tls.Config) *tls.Conn, raw net.Conn, config *tls.Config, readLimit int, protocols ...string) (*Conn, error) {
+	config.NextProtos = protocols
 	// crypto/tls makes one system call per record, and would start with records of one TCP segment.
 	config.DynamicRecordSizingDisabled = true
-	return config
-}
-
-func runHandshake(ctx context.Context, stream *tls.Conn, readLimit int) (*Conn, error) {
-	conn := &Conn{stream: stream, ReadLimit: readLimit}
-	err := stream.HandshakeContext(ctx)
-	if err == nil && stream.ConnectionState().NegotiatedProtocol != Protocol {
-		err = fmt.Errorf("peer does not support protocol %s", Protocol)
+	conn := &Conn{stream: secure(raw, config), ReadLimit: readLimit}
+	err := conn.stream.HandshakeContext(ctx)
+	if err == nil && !slices.Contains(protocols, conn.stream.ConnectionState().NegotiatedProtocol) {
+		err = fmt.Errorf("peer does not support protocol %s", protocols[0])
 	}
 	if err != nil {
 		conn.Close()
