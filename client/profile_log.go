@@ -27,6 +27,9 @@ const (
 	logHeaderSize = 1 + 8
 	// maxLogEntrySize is the size at which an entry takes no further setting.
 	maxLogEntrySize = 4 << 10
+	// logActivityInterval bounds the time for which direct texts can follow the newest entry. Files that
+	// were copied during a run learn from the next entry that they lack them.
+	logActivityInterval = 10 * time.Minute
 )
 
 // logOwnerID owns the log's reader.
@@ -60,6 +63,8 @@ type profileLog struct {
 	runID  identifier
 	// needsEntry makes the next entry due even if no setting has changed.
 	needsEntry bool
+	// hasSentText is set by a direct text, until the next entry.
+	hasSentText bool
 	// firstRound is the round of this run's first entry, once that has been read back.
 	firstRound uint64
 	// write is the entry that is being written, or nil. After a crash, a new entry repeats its settings.
@@ -105,7 +110,8 @@ func (c *Client) appendLogFlow(flows []flow, round uint64) []flow {
 		c.saveRecord(&c.profile)
 		c.refreshSettings()
 	}
-	if log.write == nil && (log.needsEntry || len(c.recovery.unloggedKeys) > 0) {
+	isActivityDue := log.hasSentText && round >= log.storedRound+c.network.CountRounds(logActivityInterval)
+	if log.write == nil && (log.needsEntry || isActivityDue || len(c.recovery.unloggedKeys) > 0) {
 		c.buildLogEntry(round)
 	}
 	if log.write == nil {
@@ -126,7 +132,7 @@ func (c *Client) buildLogEntry(round uint64) {
 	key := c.profile.LogKey.advanceTo(c.findDay(round))
 	envelope := slices.Concat([]byte{logVersion}, encodeUint64(key.Day), make([]byte, symmetric.Overhead), store.Encode(entry))
 	symmetric.Seal(key.Key, envelope[:logHeaderSize], envelope[logHeaderSize:])
-	log.needsEntry = false
+	log.needsEntry, log.hasSentText = false, false
 	putTransient(c, buildScopedKey(logOwnerID, deriveIdentifier(envelope)), round, true)
 	log.write = &logWrite{settings: entry.Settings, unsent: channel.Split(envelope, c.network.OnionLayout.RecordBodySize, true)}
 }

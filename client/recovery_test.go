@@ -397,3 +397,19 @@ func TestChangeDuringReplayWins(t *testing.T) {
 	s.runUntilIdle()
 	expectEqual(t, "names", bob.GetProfile().Name+alice.findConversation(id).DisplayName, "LaterLater")
 }
+
+func TestFilesCopiedDuringARunAreNoticed(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	bob.takeBackup()
+	s.runUntilIdle()
+	files := bob.copyItems()
+	s.exchangeTexts(id, "text ", 1, bob)
+	s.skipTime(logActivityInterval)
+	s.runRounds(4)
+	bob.isOffline = true
+	bob = s.openFileCopy(files)
+	s.runRounds(2)
+	s.runUntilIdle()
+	expectEqual(t, "notices", bob.formatNotices(), "outdated")
+	s.expectSameHistory(id, bob, alice)
+}

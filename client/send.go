@@ -80,7 +80,7 @@ func (c *Client) sendText(conversation *conversationRecord, text string, replyTo
 	}
 	var seed []byte
 	if conversation.Contact != nil {
-		seed = payload.Seed
+		seed, c.recovery.log.hasSentText = payload.Seed, true
 		copy(seed[seedNonceSize:], c.computeSeedMAC(conversation, payload))
 	}
 	entry, id := c.sendPayload(conversation, payload)

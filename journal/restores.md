@@ -43,6 +43,8 @@ miss a request that arrives and is answered within the round.
 A fixed log key would give a thief the keys of groups that the member has since left. The key is a daily hash chain instead. A profile
 from before the log starts the chain at zeros, so that its old backups can read it, and so has no such protection.
 
+The seeded model test then showed that files copied during a run noticed nothing. An entry now also follows direct texts, at most every 10 minutes.
+
 Deleted conversations are not replayed: members restore backups to get them back.
 
 ## Not done
