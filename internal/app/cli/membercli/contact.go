@@ -193,6 +193,9 @@ func listRequests(i *invocation, group client.Conversation) error {
 		requests = rows
 	}
 	return cli.PrintTable(i.command, requests, "ID\tMEMBER\tNAME\tNOTE", func(request client.Request) []any {
+		if request.WasRemoved {
+			request.Member += " (removed before)"
+		}
 		return []any{request.ID, request.Member, request.Name, request.Note}
 	})
 }

@@ -38,41 +38,48 @@ func newGroupCommand() *cobra.Command {
 		},
 		action{
 			use: "accept ID", short: "Add a requester to the group", example: "group accept \"$REQUEST_ID\" --wait", addFlags: addWaitFlag,
-			run: func(i *invocation) error {
-				group, err := i.AcceptRequest(i.arguments[0], "")
-				return confirmConversation(i, group, err, "Accepted into")
-			},
+			run: acceptGroupRequest,
+		},
+		action{
+			use: "accept-all GROUP", short: "Accept all requests that have arrived, except those of removed members", example: "group accept-all \"Building 4\" --wait",
+			addFlags: addWaitFlag, run: withConversation(acceptAllGroupRequests),
+		},
+		action{
+			use: "log GROUP", short: "List a group's joins, removals, renames and failed changes", example: "group log \"Building 4\"",
+			addFlags: addOfflineFlag, run: withSyncedConversation(listGroupEvents),
 		},
 		newDeclineAction("group"),
 		action{use: "members GROUP", short: "List a group's members", example: "group members \"Building 4\"", addFlags: addOfflineFlag, run: withSyncedConversation(listGroupMembers)},
 		action{
 			use: "remove GROUP MEMBER", short: "Remove a member and change the group's key", example: "group remove \"Building 4\" \"$FINGERPRINT\" --wait", addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				return i.confirmSent(i.RemoveGroupMember(group.ID, i.resolveMember(i.arguments[1])), "Removed.")
+				member := i.resolveMember(i.arguments[1])
+				return i.confirmGroupChange(i.RemoveGroupMember(group.ID, member), group, client.ChangeRemove, member, "Removed.")
 			}),
 		},
 		action{
 			use: "admin GROUP MEMBER", short: "Make a member an admin", example: "group admin \"Building 4\" \"$FINGERPRINT\"", addFlags: addToggleFlags,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				return i.confirmSent(i.SetGroupAdmin(group.ID, i.resolveMember(i.arguments[1]), !i.getBool("undo")), "Saved.")
+				member := i.resolveMember(i.arguments[1])
+				return i.confirmGroupChange(i.SetGroupAdmin(group.ID, member, !i.getBool("undo")), group, client.ChangeSetAdmin, member, "Saved.")
 			}),
 		},
 		action{
 			use: "announce-only GROUP", short: "Let only admins post", example: "group announce-only \"Building 4\"", addFlags: addToggleFlags,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				return i.confirmSent(i.SetAnnouncementOnly(group.ID, !i.getBool("undo")), "Saved.")
+				return i.confirmGroupChange(i.SetAnnouncementOnly(group.ID, !i.getBool("undo")), group, client.ChangeSetAnnouncementOnly, "", "Saved.")
 			}),
 		},
 		action{
 			use: "rename GROUP NAME", short: "Change the name that all members see", example: "group rename \"Building 4\" \"Buildings 4 and 5\"", addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				return i.confirmSent(i.RenameGroup(group.ID, i.arguments[1]), "Renamed.")
+				return i.confirmGroupChange(i.RenameGroup(group.ID, i.arguments[1]), group, client.ChangeRename, "", "Renamed.")
 			}),
 		},
 		action{
 			use: "leave GROUP", short: "Leave a group; its history stays", example: "group leave \"Building 4\" --wait", addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				return i.confirmSent(i.LeaveGroup(group.ID), "Left.")
+				return i.confirmGroupChange(i.LeaveGroup(group.ID), group, client.ChangeLeave, "", "Left.")
 			}),
 		},
 	)
@@ -84,6 +91,9 @@ func listGroupMembers(i *invocation, group client.Conversation) error {
 		return err
 	}
 	return cli.PrintTable(i.command, members, "MEMBER\tADMIN\tNAME", func(member client.GroupMember) []any {
+		if member.IsUnauthenticated {
+			member.Member += " (unconfirmed)"
+		}
 		return []any{member.Member, member.IsAdmin, member.DisplayName}
 	})
 }

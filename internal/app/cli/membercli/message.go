@@ -131,8 +131,16 @@ func readConversation(i *invocation, conversation client.Conversation) error {
 	}
 	limit, _ := i.command.Flags().GetInt("last")
 	messages, err := i.ListMessages(conversation.ID, client.Page{Limit: limit})
+	if err != nil {
+		return err
+	}
+	var eventPage client.Page
+	if limit > 0 && len(messages) == limit {
+		eventPage.AfterID = messages[0].ID
+	}
+	events, err := i.ListHistoryEvents(conversation.ID, eventPage)
 	// Marking starts disappearing-message timers, so it must not cover a message that was not printed.
-	if err := i.printMessages(messages, err); err != nil || len(messages) == 0 || countUnread(messages) < conversation.UnreadCount {
+	if err := i.printMessages(messages, err, events...); err != nil || len(messages) == 0 || countUnread(messages) < conversation.UnreadCount {
 		return err
 	}
 	return i.MarkRead(conversation.ID, messages[len(messages)-1].ID)
@@ -189,7 +197,7 @@ type messageView struct {
 	TextBase64 []byte `json:"text_base64,omitempty"`
 }
 
-func (i *invocation) printMessages(messages []client.Message, err error) error {
+func (i *invocation) printMessages(messages []client.Message, err error, events ...client.HistoryEvent) error {
 	if err != nil {
 		return err
 	}
@@ -201,7 +209,9 @@ func (i *invocation) printMessages(messages []client.Message, err error) error {
 	}
 	return cli.Print(i.command, views, func(output io.Writer) {
 		for _, message := range messages {
-			author := "from " + safetext.Escape(cmp.Or(message.SenderName, message.Sender))
+			events = writeEvents(output, events, message.ID)
+			// Members choose their own names, so the fingerprint comes first.
+			author := message.Sender + "  from " + safetext.Escape(cmp.Or(message.SenderName, message.Sender))
 			if message.Direction == client.Outgoing {
 				author = fmt.Sprintf("you (%s)", message.State)
 			}
@@ -213,5 +223,6 @@ func (i *invocation) printMessages(messages []client.Message, err error) error {
 			}
 			fmt.Fprintf(output, "%s  %s  %s\n%s%s\n", cli.FormatTime(message.Time), message.ID, author, textIndent, safetext.RenderLines(message.Text, textIndent))
 		}
+		writeEvents(output, events, "")
 	})
 }

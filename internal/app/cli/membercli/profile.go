@@ -23,9 +23,14 @@ import (
 const backupPassphraseVariable = "HUSH_BACKUP_PASSPHRASE"
 
 var noticeTexts = map[client.NoticeKind]string{
-	client.NoticeMissedMessages: "You were offline for longer than messages are kept. Unread messages from before this time are lost.",
-	client.NoticeUndecryptable:  "A contact's message could not be decrypted, and they no longer have it. 'hush read' marks the gap.",
-	client.NoticeAwaitingResend: "A contact's message could not be decrypted. It appears once they are online.",
+	client.NoticeRemoved:         "An admin removed you from a group. 'hush chat list' shows which.",
+	client.NoticeChangeFailed:    "A change that you made to a group did not take effect. 'hush group log' says why.",
+	client.NoticeRequestReturned: "The admin whom you asked can no longer add you to a group. Ask another admin for a link.",
+	client.NoticeResynchronized:  "You had missed a change of a group's key, and have it now. Posts may be missing, and your latest ones did not reach the group. 'hush read' marks where.",
+	client.NoticeGroupDiverged:   "You and an admin of a group have different keys, so you miss each other's posts. To take theirs, run 'hush group join' with a link from them.",
+	client.NoticeMissedMessages:  "You were offline for longer than messages are kept. Unread messages from before this time are lost.",
+	client.NoticeUndecryptable:   "A contact's message could not be decrypted, and they no longer have it. 'hush read' marks the gap.",
+	client.NoticeAwaitingResend:  "A contact's message could not be decrypted. It appears once they are online.",
 	client.NoticeRestored: "This profile was restored from a backup of that time. Later messages, contacts, groups, blocks and revocations are recovered " +
 		"as far as the network (30 days) and your contacts still have them. Disappearing messages and unsent changes to groups are not.",
 	client.NoticeOutdated:  "Another copy of this profile was in use, or this one was restored from copied files. Hush recovers what it can. Use only one copy. " + stolenProfileHint,

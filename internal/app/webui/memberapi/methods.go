@@ -2,6 +2,7 @@ package memberapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"encodeQRCode":          encodeQRCode,
 	"sendRequest":           sendRequest,
 	"acceptRequest":         func(c call) (any, error) { return c.AcceptRequest(c.ID, "") },
+	"acceptRequests":        acceptRequests,
 	"declineRequest":        func(c call) (any, error) { return nil, c.DeclineRequest(c.ID) },
 	"requestGroupContact":   func(c call) (any, error) { return c.RequestGroupContact(c.ConversationID, c.Member, c.Text) },
 	"listDismissedRequests": func(c call) (any, error) { return c.ListDismissedRequests() },
@@ -88,6 +90,14 @@ var memberMethods = map[string]func(call) (any, error){
 	"submitReport":   submitReport,
 	"refreshReports": refreshReports,
 	"getReportProof": func(c call) (any, error) { return c.GetReportProof(c.ID) },
+}
+
+func acceptRequests(c call) (_ any, err error) {
+	for _, id := range c.MessageIDs {
+		_, acceptErr := c.AcceptRequest(id, "")
+		err = cmp.Or(err, acceptErr)
+	}
+	return nil, err
 }
 
 func createBackup(c call) (any, error) {

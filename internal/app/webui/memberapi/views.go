@@ -10,6 +10,9 @@ import (
 // pageSize is the most messages on each side of an anchor, the most search results, and the most requests listed.
 const pageSize = 100
 
+// maxEventCount is the most events in a history's window. It covers a change of a whole roster.
+const maxEventCount = 2 * client.MaxGroupSize
+
 type conversationView struct {
 	client.Conversation
 	LastMessage   *client.Message `json:"last_message,omitempty"`
@@ -35,10 +38,11 @@ type messageView struct {
 
 // history is a window of a conversation. Its size does not depend on the length of the conversation.
 type history struct {
-	Messages   []messageView `json:"messages"`
-	HasEarlier bool          `json:"has_earlier"`
-	HasLater   bool          `json:"has_later"`
-	Gaps       []client.Gap  `json:"gaps"`
+	Messages   []messageView         `json:"messages"`
+	HasEarlier bool                  `json:"has_earlier"`
+	HasLater   bool                  `json:"has_later"`
+	Gaps       []client.Gap          `json:"gaps"`
+	Events     []client.HistoryEvent `json:"events"`
 }
 
 // loadList stores the result of list in target, as a slice that is never null in JSON.
@@ -93,8 +97,9 @@ func (c call) loadWindow(anchorID string) (view history, err error) {
 	if view.Gaps, err = c.ListGaps(c.ConversationID); err != nil {
 		return view, err
 	}
+	eventPage := client.Page{Limit: maxEventCount}
 	if view.HasEarlier = len(messages) > pageSize; view.HasEarlier {
-		messages = messages[1:]
+		eventPage.AfterID, messages = messages[0].ID, messages[1:]
 	}
 	if anchorID != "" {
 		anchor, anchorErr := c.GetMessage(anchorID)
@@ -102,8 +107,13 @@ func (c call) loadWindow(anchorID string) (view history, err error) {
 		if err = errors.Join(anchorErr, err); err != nil {
 			return view, err
 		}
-		view.HasLater = len(later) > pageSize
+		if view.HasLater = len(later) > pageSize; view.HasLater {
+			eventPage.BeforeID = later[pageSize].ID
+		}
 		messages = slices.Concat(messages, []client.Message{anchor}, later[:min(len(later), pageSize)])
+	}
+	if view.Events, err = c.ListHistoryEvents(c.ConversationID, eventPage); err != nil {
+		return view, err
 	}
 	view.Messages = make([]messageView, len(messages))
 	for index, message := range messages {
@@ -129,6 +139,7 @@ func getDetails(c call) (any, error) {
 	view := struct {
 		SafetyNumber string               `json:"safety_number,omitempty"`
 		Members      []client.GroupMember `json:"members,omitempty"`
+		Changes      []client.GroupChange `json:"changes,omitempty"`
 		Names        []client.Message     `json:"names"`
 	}{}
 	conversation, err := c.FindConversation(c.ConversationID)
@@ -143,7 +154,9 @@ func getDetails(c call) (any, error) {
 	if !conversation.IsGroup {
 		view.SafetyNumber, err = c.GetSafetyNumber(conversation.ID)
 	} else if conversation.State == client.ConversationActive {
-		view.Members, err = c.ListGroupMembers(conversation.ID)
+		if view.Members, err = c.ListGroupMembers(conversation.ID); err == nil {
+			view.Changes, err = c.ListGroupChanges(conversation.ID)
+		}
 	}
 	return view, err
 }

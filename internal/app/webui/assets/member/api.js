@@ -22,14 +22,14 @@ import { postJSON } from '../shared/rpc.js';
  */
 /**
  * @typedef {{
- *   id: string, is_group: boolean, state: 'pending' | 'requested' | 'active' | 'left' | 'removed', name: string, display_name: string,
+ *   id: string, is_group: boolean, state: 'pending' | 'requested' | 'active' | 'left' | 'removed' | 'returned', name: string, display_name: string,
  *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number,
  *   member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
  *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean,
  * }} Conversation
  */
-/** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[]}} Request */
-/** @typedef {{id: string, kind: 'missed_messages' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string, warning?: Sanction}} Notice */
+/** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[], was_removed?: boolean}} Request */
+/** @typedef {{id: string, kind: GroupNoticeKind | 'missed_messages' | 'rollback' | 'undecryptable' | 'awaiting_resend' | 'restored' | 'outdated' | 'other_copy' | 'warning', conversation_id?: string, time: string, warning?: Sanction}} Notice */
 /** @typedef {{reason?: 'threat' | 'harassment' | 'spam', contact?: string}} Sanction */
 /** @typedef {{group_id?: string, label?: string, is_single_use: boolean}} LinkOptions */
 /** @typedef {LinkOptions & {id: string, code: string, created_at: string, request_count: number, member?: string, member_name?: string, is_paused?: boolean}} Link */
@@ -40,7 +40,22 @@ import { postJSON } from '../shared/rpc.js';
  *   verdict: string, resolution?: 'dismissed' | 'warned' | 'suspended', created_at: string, due_at?: string, preview?: ReportPreview,
  * }} Report
  */
-/** @typedef {{member: string, display_name: string, is_admin: boolean, is_self: boolean, is_blocked: boolean}} GroupMember */
+/** @typedef {{member: string, display_name: string, is_admin: boolean, is_self: boolean, is_blocked: boolean, is_unauthenticated?: boolean}} GroupMember */
+/** @typedef {'removed' | 'change_failed' | 'request_returned' | 'resynchronized' | 'group_diverged'} GroupNoticeKind */
+/**
+ * @typedef {{
+ *   kind: 'add' | 'remove' | 'set_admin' | 'set_announcement_only' | 'rename' | 'leave', is_enabled?: boolean,
+ *   state: 'pending' | 'applied' | 'failed', cause?: 'not_admin' | 'only_admin' | 'not_member' | 'group_full',
+ * }} GroupChange
+ */
+/** @typedef {{member: string, name: string, is_self?: boolean, is_unauthenticated?: boolean}} Participant */
+/**
+ * @typedef {{
+ *   kind: 'renamed' | 'group_renamed' | 'added' | 'key_replaced' | 'removed' | 'left' | 'promoted' | 'demoted' | 'restricted' | 'unrestricted' |
+ *     'withheld' | 'request_returned' | 'resynchronized' | 'change_failed' | 'requested' | 'timer_agreed' | 'timer_ended',
+ *   before_id?: string, actor?: Participant, subject?: Participant, text?: string, timer_seconds?: number, change?: GroupChange,
+ * }} HistoryEvent
+ */
 /**
  * @typedef {{
  *   profile: {member: string, name: string, restored_from?: string}, conversations: Conversation[], requests: Request[], request_count: number,
@@ -48,8 +63,8 @@ import { postJSON } from '../shared/rpc.js';
  * }} Overview
  */
 /** @typedef {{kind: 'awaiting_resend' | 'lost' | 'restored', start: string, end: string}} Gap */
-/** @typedef {{messages: Message[], gaps: Gap[], has_earlier: boolean, has_later: boolean}} History */
-/** @typedef {{safety_number?: string, members?: GroupMember[], names: Message[]}} Details */
+/** @typedef {{messages: Message[], events: HistoryEvent[], gaps: Gap[], has_earlier: boolean, has_later: boolean}} History */
+/** @typedef {{safety_number?: string, members?: GroupMember[], changes?: GroupChange[], names: Message[]}} Details */
 /** @typedef {{kind: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
 
 /** @typedef {{id: string}} ById */
@@ -76,6 +91,7 @@ import { postJSON } from '../shared/rpc.js';
  *   encodeQRCode: [{link: string}, {size: number, path: string}],
  *   sendRequest: [{link: string, name: string, text: string}, Conversation],
  *   acceptRequest: [ById, Conversation],
+ *   acceptRequests: [{message_ids: string[]}, null],
  *   declineRequest: [ById, null],
  *   requestGroupContact: [InConversation & {member: string, text: string}, Link],
  *   listDismissedRequests: [{}, Message[]],

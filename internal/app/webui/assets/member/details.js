@@ -4,17 +4,17 @@ import { confirmAction, renderBadge, renderBanner, renderButton, renderField, re
 import { getInputValue, html } from '../shared/dom.js';
 import { formatDuration } from '../shared/locale.js';
 import { openDialog, renderPage } from '../shared/page.js';
-import { isolateText, renderFingerprint, renderText } from '../shared/text.js';
+import { renderFingerprint, renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
 import { renderDirectChatButton } from './direct-chat.js';
 import { renderNameForm } from './fields.js';
-import { matchesQuery, renderAvatar } from './names.js';
+import { describeMember, matchesQuery, renderAvatar, renderShortId } from './names.js';
 import { isReported, openReportDialog } from './reports.js';
 import { findConversation } from './state.js';
 import { applyChange } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { Conversation, GroupMember, Message } from './api.js' */
+/** @import { Conversation, GroupChange, GroupMember, Message } from './api.js' */
 /** @import { Chat } from './state.js' */
 
 const timerOptionsSeconds = [0, 300, 3600, 86400, 604800, 2419200];
@@ -34,7 +34,7 @@ export async function openDetailsDialog(chat) {
       html.section({ class: 'stack' },
         renderNameForm(strings.nickname, { defaultValue: conversation.name }, (name) => applyChange('setLocalName', { conversation_id, name })),
         renderSwitch(strings.pinChat, conversation.is_pinned, (is_enabled) => applyChange('setPinned', { conversation_id, is_enabled }))),
-      conversation.is_admin && renderAdminSection(conversation),
+      conversation.is_admin && renderAdminSection(conversation, details.changes ?? []),
       details.members && renderMembers(conversation, details.members),
       details.safety_number && renderContactSections(conversation, details.safety_number),
       details.names.length > 0 && html.details({}, html.summary({}, strings.reportName), html.ul({ class: 'stack compact' }, details.names.toReversed().map(renderName))),
@@ -63,11 +63,15 @@ function renderContactSections({ id: conversation_id, can_send, is_verified, own
   ];
 }
 
-/** @param {Conversation} group */
-function renderAdminSection({ id: conversation_id, display_name, is_announcement_only, pending_change_count }) {
+/**
+ * @param {Conversation} group
+ * @param {GroupChange[]} changes
+ */
+function renderAdminSection({ id: conversation_id, display_name, is_announcement_only, pending_change_count }, changes) {
+  const pending = changes.find(({ kind, state }) => kind === 'set_announcement_only' && state === 'pending');
   return html.section({ class: 'stack' },
     renderNameForm(strings.groupName, { defaultValue: display_name, required: true }, (name) => applyChange('renameGroup', { conversation_id, name })),
-    renderSwitch(strings.announcementsOnly, is_announcement_only,
+    renderSwitch(strings.announcementsOnly, pending ? pending.is_enabled : is_announcement_only,
       (is_enabled) => applyChange('setAnnouncementOnly', { conversation_id, is_enabled }), strings.readOnlyCauses.active),
     pending_change_count ? renderBanner('neutral', strings.applyingChanges) : null);
 }
@@ -94,18 +98,19 @@ function renderMembers(group, members) {
  * @param {Conversation} group
  * @param {GroupMember} groupMember
  */
-function renderMember(group, { member, display_name, is_admin, is_self, is_blocked }) {
-  const name = display_name || strings.unnamedMember;
+function renderMember(group, { member, display_name, is_admin, is_self, is_blocked, is_unauthenticated }) {
+  const name = is_unauthenticated ? strings.unconfirmedMember : display_name || strings.unnamedMember;
   const target = { conversation_id: group.id, member };
   const toggleAdmin = () => applyChange('setGroupAdmin', { ...target, is_enabled: !is_admin });
-  const removeMember = () => confirmAction(strings.removeMember, strings.removeMemberHint(isolateText(name)), () => applyChange('removeGroupMember', target));
+  const removeMember = () => confirmAction(strings.removeMember, strings.removeMemberHint(describeMember(name, member)), () => applyChange('removeGroupMember', target));
   return html.li({ key: member }, html.details({ class: 'member' },
     html.summary({ class: 'row' },
       renderAvatar(member, name),
-      html.span({ class: 'grow truncate' }, renderText(name)),
+      html.span({ class: 'grow' }, html.span({ class: 'truncate' }, renderText(name)), renderShortId(member)),
       is_self && renderBadge(strings.you), is_admin && renderBadge(strings.admin, 'success'), is_blocked && renderBadge(strings.blocked, 'danger')),
     html.div({ class: 'stack compact' },
       renderFingerprint(member),
+      is_unauthenticated && html.small({}, strings.unconfirmedMemberHint),
       !is_self && html.div({ class: 'row wrap' },
         group.is_admin && [
           renderButton(is_admin ? strings.removeAdmin : strings.makeAdmin, toggleAdmin, { class: 'button small' }),
@@ -116,11 +121,11 @@ function renderMember(group, { member, display_name, is_admin, is_self, is_block
 }
 
 /** @param {Message} name A display name, a group name or a request. */
-function renderName({ id, kind, sender_name, text }) {
+function renderName({ id, kind, sender, sender_name, text }) {
   return html.li({ key: id, class: 'row' },
     html.div({ class: 'grow' },
       html.span({ class: 'truncate' }, kind === 'contact_request' && [renderText(sender_name), text && ': '], renderText(text)),
-      html.small({}, strings.kinds[kind])),
+      html.small({}, strings.kinds[kind], ' · ', renderShortId(sender))),
     isReported(id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(id), { class: 'button small danger' }));
 }
 

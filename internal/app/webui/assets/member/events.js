@@ -5,8 +5,8 @@ import { announceText, renderPage, showToast } from '../shared/page.js';
 import { CallError, postRequest, readLines, waitMilliseconds } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
 import { callMethod } from './api.js';
-import { getSenderName } from './names.js';
-import { state } from './state.js';
+import { describeMember, getSenderName } from './names.js';
+import { findConversation, state } from './state.js';
 import { applyPreferences, refreshState } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { ClientEvent } from './api.js' */
@@ -48,7 +48,7 @@ async function handleEvents(events) {
   await refreshState();
   const message = events.findLast(({ kind }) => kind === 'message_received')?.message;
   if (message) {
-    const sender = isolateText(getSenderName(message));
+    const sender = findConversation(message.conversation_id)?.is_group ? describeMember(getSenderName(message), message.sender) : isolateText(getSenderName(message));
     announceText(message.conversation_id === state.chat?.id ? `${sender}: ${isolateText(message.text)}` : strings.messageFrom(sender));
     showNotification(strings.newMessage);
   } else if (state.overview.request_count > previousRequestCount) {

@@ -6,11 +6,12 @@ import { renderIcon } from '../shared/icons.js';
 import { formatDuration, formatTime, isSameDay } from '../shared/locale.js';
 import { renderPage } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
-import { getColorClass, getSenderName } from './names.js';
+import { renderEvents } from './history_events.js';
+import { getColorClass, getSenderName, renderAuthor } from './names.js';
 import { renderGaps } from './recovery.js';
 import { isReported, openReportDialog } from './reports.js';
 import { isScrolledToNewest } from './scroll.js';
-import { getDraft } from './state.js';
+import { findConversation, getDraft } from './state.js';
 import { applyChange, markVisibleRead, openConversation, refreshState } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, Message } from './api.js' */
@@ -24,7 +25,7 @@ const stateIcons = /** @type {const} */ ({ queued: 'clock', saved: 'check', retr
  * @param {Conversation} conversation
  */
 export function renderHistory(chat, conversation) {
-  const { messages, has_earlier, has_later } = chat.history;
+  const { messages, events, has_earlier, has_later } = chat.history;
   const activeId = (messages.find(({ id }) => id === chat.activeMessageId) ?? messages.at(-1))?.id;
   /** @param {Event} event */
   const onscroll = (event) => {
@@ -38,14 +39,17 @@ export function renderHistory(chat, conversation) {
     const previous = messages[index - 1];
     const startsDay = !previous || !isSameDay(previous.time, message.time);
     const isFirstUnread = message.id === chat.firstUnreadId;
+    const eventRows = renderEvents(conversation, events, message.id);
+    const startsRun = startsDay || isFirstUnread || eventRows.length > 0 || previous.sender !== message.sender;
     return [
       ...renderGaps(chat.history, index),
+      ...eventRows,
       startsDay && html.li({ key: `day-${message.id}`, class: 'divider' }, isSameDay(message.time, Date.now()) ? strings.today : formatTime(message.time, 'date')),
       isFirstUnread && html.li({ key: 'unread', class: 'divider unread' }, strings.newMessages),
-      renderMessage(chat, conversation, message, { startsRun: startsDay || isFirstUnread || previous.sender !== message.sender, isActive: message.id === activeId }),
+      renderMessage(chat, conversation, message, { startsRun, isActive: message.id === activeId }),
     ];
   });
-  rows.push(...renderGaps(chat.history, messages.length));
+  rows.push(...renderGaps(chat.history, messages.length), ...renderEvents(conversation, events, undefined));
   const emptyText = conversation.is_admin && conversation.member_count === 1 ? strings.emptyGroup : strings.noMessages;
   return html.div({ class: 'history-frame' },
     html.div({ class: 'history', 'data-has-later': has_later, onscroll },
@@ -89,8 +93,7 @@ function renderMessage(chat, conversation, message, { startsRun, isActive }) {
   },
   html.div({ class: 'bubble' },
     conversation.is_group && direction === 'in' && startsRun
-      // Members choose their own names, so the start of the fingerprint accompanies each.
-      ? html.p({ class: `author ${getColorClass(sender)}` }, html.strong({ class: 'truncate' }, renderText(getSenderName(message))), html.code({ title: strings.memberId }, sender.slice(0, 8)))
+      ? html.p({ class: `author ${getColorClass(sender)}` }, renderAuthor(message, true))
       : html.p({ class: 'visually-hidden' }, renderText(getSenderName(message))),
     quoted
       ? renderButton(renderQuote(quoted), () => openConversation(chat.id, quoted.id), { class: 'quote', tabindex })
@@ -123,5 +126,6 @@ function renderMetadata({ id, direction, state, is_cancelling, is_from_other_cop
 
 /** @param {Message} message */
 export function renderQuote(message) {
-  return [html.strong({ class: 'truncate' }, renderText(getSenderName(message))), html.span({ class: 'truncate' }, message.text ? renderText(message.text) : strings.quoteWithheld)];
+  const author = renderAuthor(message, findConversation(message.conversation_id)?.is_group);
+  return [html.span({ class: 'author' }, author), html.span({ class: 'truncate' }, message.text ? renderText(message.text) : strings.quoteWithheld)];
 }

@@ -2,19 +2,45 @@
 
 import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
+import { isolateText, renderText } from '../shared/text.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, Message } from './api.js' */
 
 const colorCount = 6;
+/** Nobody can search for a key that matches this many characters (80 bits) of another's fingerprint. */
+const shortIdLength = 16;
 
 /** @param {Conversation | undefined} conversation */
 export function getConversationName(conversation) {
-  return conversation?.name || conversation?.display_name || (conversation?.is_group ? strings.unnamedGroup : strings.unnamedContact);
+  return conversation?.name || conversation?.display_name || (conversation?.is_group ? `${strings.unnamedGroup} ${conversation.id.slice(0, 4)}` : strings.unnamedContact);
 }
 
 /** @param {Message} message */
 export function getSenderName(message) {
   return message.direction === 'out' ? strings.you : message.sender_name || strings.unnamedMember;
+}
+
+/** @param {string} member A fingerprint. */
+export function renderShortId(member) {
+  return html.code({ class: 'short-id', title: strings.memberId }, member.slice(0, shortIdLength));
+}
+
+/**
+ * Members choose their own names, so in a group the start of the fingerprint accompanies each.
+ * @param {Message} message
+ * @param {boolean | undefined} isGroup
+ */
+export function renderAuthor(message, isGroup) {
+  return [html.strong({ class: 'truncate' }, renderText(getSenderName(message))), isGroup && message.direction === 'in' && renderShortId(message.sender)];
+}
+
+/**
+ * The plain text form of renderAuthor.
+ * @param {string} name
+ * @param {string} member
+ */
+export function describeMember(name, member) {
+  return `${isolateText(name)} (${member.slice(0, shortIdLength)})`;
 }
 
 /** @param {string} identifier A fingerprint or a conversation ID. */

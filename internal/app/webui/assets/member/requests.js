@@ -1,6 +1,6 @@
 // Unanswered requests to become a contact, or to join a group.
 
-import { renderBadge, renderButton } from '../shared/controls.js';
+import { renderBadge, renderBanner, renderButton } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
@@ -20,9 +20,27 @@ export function renderRequests() {
   const { requests, request_count } = state.overview;
   return renderPane(strings.requests, null,
     html.p({ class: 'hint' }, strings.requestsHint),
+    renderAcceptAllButtons(requests),
     requests.length ? html.ul({ class: 'stack' }, requests.map(renderRequest)) : html.div({ class: 'empty' }, renderIcon('inbox'), strings.noRequests),
     request_count > requests.length && html.p({ class: 'hint' }, strings.moreRequests(request_count - requests.length)),
     renderDismissedRequestsButton());
+}
+
+/** @param {Request[]} requests */
+function renderAcceptAllButtons(requests) {
+  const eligible = requests.filter(({ is_group, was_removed }) => is_group && !was_removed);
+  return [...new Set(eligible.map(({ conversation_id }) => conversation_id))].map((groupId) => {
+    const ids = eligible.filter(({ conversation_id }) => conversation_id === groupId).map(({ id }) => id);
+    const label = strings.acceptAll(ids.length, isolateText(getConversationName(findConversation(groupId))));
+    return ids.length > 1 && html.div({ key: groupId, class: 'row' }, renderButton(label, () => applyChange('acceptRequests', { message_ids: ids })));
+  });
+}
+
+/** @param {string} groupId */
+function renderRemovalWarning(groupId) {
+  const links = state.overview.links.filter(({ group_id }) => group_id === groupId);
+  const revokeLinks = () => Promise.all(links.map(({ id }) => applyChange('revokeLink', { id })));
+  return renderBanner('warning', strings.requesterWasRemoved, links.length > 0 && renderButton(strings.revokeGroupLinks, revokeLinks, { class: 'button small' }));
 }
 
 export function renderDismissedRequestsButton() {
@@ -48,7 +66,7 @@ function renderPastRequest({ id, sender, sender_name, text, time }) {
 }
 
 /** @param {Request} request */
-function renderRequest({ id, conversation_id, is_group, member, name, note, time, earlier }) {
+function renderRequest({ id, conversation_id, is_group, member, name, note, time, earlier, was_removed }) {
   const acceptRequest = async () => {
     const conversation = await applyChange('acceptRequest', { id });
     if (state.overview.request_count === 0) await openConversation(conversation.id);
@@ -58,6 +76,7 @@ function renderRequest({ id, conversation_id, is_group, member, name, note, time
     html.div({ class: 'row' },
       renderAvatar(member, name),
       html.div({ class: 'grow' }, html.h2({ class: 'truncate' }, renderText(name || strings.unnamedMember)), html.small({}, `${purpose} · ${formatTime(time)}`))),
+    was_removed && renderRemovalWarning(conversation_id),
     note && html.p({ class: 'evidence' }, renderText(note)),
     html.small({}, `${strings.memberId}: `, renderFingerprint(member)),
     html.div({ class: 'row wrap' },

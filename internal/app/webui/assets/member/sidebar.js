@@ -10,7 +10,7 @@ import { renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { describeConversation } from './conversation.js';
 import { renderStartOptions } from './home.js';
-import { getConversationName, getSenderName, matchesQuery, renderConversationAvatar } from './names.js';
+import { getConversationName, getSenderName, matchesQuery, renderConversationAvatar, renderShortId } from './names.js';
 import { findConversation, state } from './state.js';
 import { openConversation, openView } from './store.js';
 import { strings } from './strings/index.js';
@@ -65,7 +65,7 @@ function renderRow(conversation, match) {
   const message = match ?? conversation.last_message;
   const hasAuthor = conversation.is_group || message?.direction === 'out';
   const excerpt = message
-    ? [hasAuthor && [renderText(getSenderName(message)), ': '], renderText(message.text.slice(0, maxExcerptLength))]
+    ? [hasAuthor && [conversation.is_group && message.direction === 'in' && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '], renderText(message.text.slice(0, maxExcerptLength))]
     : describeConversation(conversation);
   return html.li({ key: match?.id ?? id }, renderButton([
     renderConversationAvatar(conversation),

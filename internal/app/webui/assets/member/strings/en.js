@@ -1,5 +1,8 @@
 // The English strings. Their type is the type of every catalog.
 
+/** @import { GroupChange, HistoryEvent } from '../api.js' */
+/** @typedef {{actor: string, subject: string, text: string, duration: string}} EventWords */
+
 export const english = {
   // Common
   back: 'Back',
@@ -13,7 +16,7 @@ export const english = {
   memberId: 'Member ID',
   onlyYouSeeThis: 'Only you see this.',
   unnamedContact: 'New contact',
-  unnamedGroup: 'New group',
+  unnamedGroup: 'Unnamed group',
   unnamedMember: 'Member',
 
   // Setup
@@ -59,6 +62,11 @@ export const english = {
   stalledBanner: 'The network is not delivering messages right now. You can keep writing: Hush keeps trying until they arrive.',
   catchingUp: 'Checking for messages…',
   notices: {
+    removed: (/** @type {string} */ name) => `An admin removed you from ${name}.`,
+    change_failed: (/** @type {string} */ name) => `A change that you made in ${name} did not take effect. The chat says why.`,
+    request_returned: (/** @type {string} */ name) => `The admin you asked can no longer add you to ${name}. Ask another admin for a link.`,
+    resynchronized: (/** @type {string} */ name) => `You were cut off from ${name}, and are back. Posts may be missing, and your latest ones did not reach the group.`,
+    group_diverged: (/** @type {string} */ name) => `You and an admin of ${name} do not get each other’s posts. Ask them for a link, and join again.`,
     missed_messages: (/** @type {string} */ date) => `You were away for more than 30 days. Messages sent to you before ${date} may be lost.`,
     rollback: (/** @type {string} */ date) => `The servers were restored from a backup of ${date}. Messages sent since then are sent again when their authors are online, unless they deleted them.`,
     undecryptable: (/** @type {string} */ name) => `A message from ${name} could not be opened, and they no longer have it. Ask them what it said.`,
@@ -133,6 +141,7 @@ export const english = {
     requested: 'Waiting for your answer',
     left: 'You left',
     removed: 'You were removed',
+    returned: 'Needs another link',
   },
   readOnlyCauses: {
     active: 'Only admins can post.',
@@ -140,9 +149,51 @@ export const english = {
     requested: 'Accept the request to reply.',
     left: 'You left this group.',
     removed: 'An admin removed you from this group.',
+    returned: 'The admin you asked can no longer add you. Ask another admin for a link.',
   },
+  /** @type {Record<HistoryEvent['kind'], (words: EventWords) => string>} */
+  historyEvents: {
+    renamed: ({ actor, text }) => `${actor} is now called “${text}”.`,
+    group_renamed: ({ actor, text }) => `${actor} named the group “${text}”.`,
+    added: ({ actor, subject }) => `${actor} added ${subject}.`,
+    key_replaced: ({ actor, subject }) => `${actor} added ${subject} again, with a new key.`,
+    removed: ({ actor, subject }) => `${actor} removed ${subject}.`,
+    left: ({ actor }) => `${actor} left.`,
+    promoted: ({ actor, subject }) => `${actor} made ${subject} an admin.`,
+    demoted: ({ actor, subject }) => `${actor} removed ${subject} as admin.`,
+    restricted: ({ actor }) => `${actor} turned on announcements only.`,
+    unrestricted: ({ actor }) => `${actor} turned off announcements only.`,
+    withheld: ({ actor }) => `Posts that claim to be from ${actor} are hidden, because Hush could not confirm who wrote them.`,
+    request_returned: ({ subject }) => `${subject} was waiting to join, and was told to ask another admin.`,
+    change_failed: () => 'A change did not take effect.',
+    requested: ({ actor, text }) => `${actor} asked for this chat: “${text}”`,
+    timer_agreed: ({ duration }) => `From here, messages disappear after ${duration}.`,
+    timer_ended: ({ actor }) => `${actor} changed the timer. From here, messages are kept.`,
+    resynchronized: () => 'You were cut off from the group until here. Posts may be missing, and your latest ones did not reach the group.',
+  },
+  /** @type {Record<GroupChange['kind'], (words: EventWords) => string>} */
+  failedChanges: {
+    add: ({ subject }) => `${subject} was not added.`,
+    remove: ({ subject }) => `${subject} was not removed.`,
+    set_admin: ({ subject }) => `The role of ${subject} was not changed.`,
+    set_announcement_only: () => 'Announcements only was not changed.',
+    rename: () => 'The group was not renamed.',
+    leave: () => 'You have not left the group.',
+  },
+  failureCauses: {
+    not_admin: 'You are no longer an admin.',
+    only_admin: 'You are now the only admin. First make another member an admin.',
+    not_member: 'They are no longer in the group.',
+    group_full: 'The group is full.',
+  },
+  anAdmin: 'An admin',
+  unconfirmedMember: 'Unconfirmed member',
+  unconfirmedMemberHint: 'An admin listed this ID. Hush confirms it, and shows the name, once this member is online in a small group or posts in a large one.',
+  acceptAll: (/** @type {number} */ count, /** @type {string} */ group) => `Accept ${count} requests to join ${group}`,
+  requesterWasRemoved: 'An admin removed this member from the group before.',
+  revokeGroupLinks: 'Revoke my links to this group',
   pendingContact: 'You can write now. They see your messages once they accept your request. If no answer comes, the link may be used up: paste a new one from them.',
-  staleGroup: 'You were away for more than 30 days. If nothing new arrives here, ask an admin for a new link.',
+  staleGroup: 'You may have missed a change in this group. If nothing new arrives here, ask an admin for a new link.',
   contactBlocked: 'You blocked this contact.',
   messageList: 'Messages. Use the up and down arrows to move between them.',
   noMessages: 'No messages yet. Only the people in this chat can read it.',
@@ -213,7 +264,7 @@ export const english = {
   removeMember: 'Remove from group',
   removeMemberHint: (/** @type {string} */ name) => `${name} will not be able to read anything posted after the removal takes effect.`,
   leaveGroup: 'Leave group',
-  leaveGroupHint: 'You keep the messages that you have. To come back, you need a link and approval.',
+  leaveGroupHint: 'You keep the messages that you have. To come back, you need a link and approval. Anyone who is waiting for your approval is told to ask another admin.',
   deleteChat: 'Delete chat',
   deleteChatHint: 'This erases the chat’s messages from this device, and you can no longer report them. If a contact writes again, it arrives as a request, unless you block them.',
   block: 'Block',

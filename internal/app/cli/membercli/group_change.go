@@ -1,0 +1,94 @@
+package membercli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"hushmarket.example/hush/client"
+)
+
+const pendingChangeText = "Queued, and not yet in effect. 'hush group log' shows the outcome."
+
+// awaitChanges sends the group's changes of kind, one for each of members, and returns an error for those that failed.
+func (i *invocation) awaitChanges(groupID string, kind client.GroupChangeKind, members ...string) (isApplied bool, err error) {
+	if err := i.sendQueued(i.Flush); err != nil {
+		return false, err
+	}
+	changes, err := i.ListGroupChanges(groupID)
+	appliedCount := 0
+	for _, change := range changes {
+		switch {
+		case change.Kind != kind || !slices.Contains(members, change.Member):
+		case change.State == client.ChangeApplied:
+			appliedCount++
+		case change.State == client.ChangeFailed:
+			err = errors.Join(err, errors.New(formatFailure(change, change.Member)))
+		}
+	}
+	return appliedCount == len(members), err
+}
+
+// confirmGroupChange returns err, or else prints message if the change of kind and member has taken effect.
+func (i *invocation) confirmGroupChange(err error, group client.Conversation, kind client.GroupChangeKind, member, message string) error {
+	if err != nil {
+		return err
+	}
+	isApplied, err := i.awaitChanges(group.ID, kind, strings.ToLower(strings.Join(strings.Fields(member), "")))
+	if err != nil {
+		return err
+	}
+	if !isApplied {
+		return i.printLine(map[string]any{"ok": true, "state": client.ChangePending}, pendingChangeText)
+	}
+	return i.printLine(map[string]any{"ok": true, "state": client.ChangeApplied}, "%s", message)
+}
+
+func acceptGroupRequest(i *invocation) error {
+	group, err := i.AcceptRequest(i.arguments[0], "")
+	if err != nil || !group.IsGroup {
+		return confirmConversation(i, group, err, "Accepted")
+	}
+	request, err := i.GetMessage(i.arguments[0])
+	if err != nil {
+		return err
+	}
+	return i.confirmAdditions(group, []string{request.Sender}, "Accepted into: "+formatConversationName(group))
+}
+
+// acceptAllGroupRequests leaves out the members whom an admin has removed before.
+func acceptAllGroupRequests(i *invocation, group client.Conversation) error {
+	requests, err := i.ListRequests()
+	if err != nil {
+		return err
+	}
+	var members []string
+	for _, request := range requests {
+		switch {
+		case request.ConversationID != group.ID:
+		case request.WasRemoved:
+			i.command.PrintErrf("Skipped request %s: an admin removed %s before.\n", request.ID, request.Member)
+		default:
+			if _, err := i.AcceptRequest(request.ID, ""); err != nil {
+				return fmt.Errorf("request %s, after accepting %d others: %w", request.ID, len(members), err)
+			}
+			members = append(members, request.Member)
+		}
+	}
+	return i.confirmAdditions(group, members, fmt.Sprintf("Accepted into %s: %d", formatConversationName(group), len(members)))
+}
+
+func (i *invocation) confirmAdditions(group client.Conversation, members []string, message string) error {
+	isApplied, err := i.awaitChanges(group.ID, client.ChangeAdd, members...)
+	if err == nil {
+		group, err = i.FindConversation(group.ID)
+	}
+	if err != nil {
+		return err
+	}
+	if !isApplied {
+		message = pendingChangeText
+	}
+	return i.printLine(group, "%s", message)
+}

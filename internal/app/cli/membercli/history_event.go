@@ -1,0 +1,98 @@
+package membercli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/safetext"
+)
+
+var eventTemplates = map[client.HistoryEventKind]string{
+	client.HistoryRenamed:         "{actor} is now called {text}",
+	client.HistoryGroupRenamed:    "{actor} named the group {text}",
+	client.HistoryAdded:           "{subject} was added{by}",
+	client.HistoryKeyReplaced:     "{subject} was added again with a new key{by}",
+	client.HistoryRemoved:         "{subject} was removed{by}",
+	client.HistoryLeft:            "{actor} left",
+	client.HistoryPromoted:        "{subject} was made an admin{by}",
+	client.HistoryDemoted:         "{subject} was made an ordinary member{by}",
+	client.HistoryRestricted:      "announcement-only was turned on{by}",
+	client.HistoryUnrestricted:    "announcement-only was turned off{by}",
+	client.HistoryWithheld:        "posts that claim to be from {actor} are not shown",
+	client.HistoryRequestReturned: "{subject} was told to ask another admin to join",
+	client.HistoryResynchronized:  "you had missed a change of the group's key; posts may be missing, and your latest ones did not reach the group",
+	client.HistoryRequested:       "{actor} asked for this chat: {text}",
+	client.HistoryTimerAgreed:     "from here, messages disappear after {timer}",
+	client.HistoryTimerEnded:      "{actor} changed the timer; from here, messages are kept",
+	client.HistoryChangeFailed:    "{failure}",
+}
+
+var changeTemplates = map[client.GroupChangeKind]string{
+	client.ChangeAdd:                 "{subject} was not added",
+	client.ChangeRemove:              "{subject} was not removed",
+	client.ChangeSetAdmin:            "the role of {subject} was not changed",
+	client.ChangeSetAnnouncementOnly: "announcement-only was not changed",
+	client.ChangeRename:              "the group was not renamed",
+	client.ChangeLeave:               "you have not left the group",
+}
+
+var causeTexts = map[client.FailureCause]string{
+	client.CauseNotAdmin:  "you are no longer an admin",
+	client.CauseOnlyAdmin: "you are now the only admin; make another member an admin first",
+	client.CauseNotMember: "that member is no longer in the group",
+	client.CauseGroupFull: "the group is full",
+}
+
+// formatParticipant puts the fingerprint first, where no display name can imitate it.
+func formatParticipant(participant client.Participant) string {
+	switch {
+	case participant.IsSelf:
+		return participant.Member + " (you)"
+	case participant.IsUnauthenticated:
+		return participant.Member + " (unconfirmed)"
+	case participant.Name == "":
+		return participant.Member
+	}
+	return participant.Member + " " + quoteText(participant.Name)
+}
+
+func quoteText(text string) string {
+	return `"` + strings.ReplaceAll(safetext.Escape(text), `"`, `\"`) + `"`
+}
+
+func formatFailure(change client.GroupChange, subject string) string {
+	return strings.ReplaceAll(changeTemplates[change.Kind], "{subject}", subject) + ": " + causeTexts[change.Cause]
+}
+
+func formatEvent(event client.HistoryEvent) string {
+	actor, subject := formatParticipant(event.Actor), formatParticipant(event.Subject)
+	var by, failure string
+	if actor != "" {
+		by = " by " + actor
+	}
+	if event.Change != nil {
+		failure = formatFailure(*event.Change, subject)
+	}
+	timer := time.Duration(event.TimerSeconds) * time.Second
+	return strings.NewReplacer("{timer}", timer.String(), "{actor}", actor, "{by}", by, "{subject}", subject, "{text}", quoteText(event.Text), "{failure}", failure).Replace(eventTemplates[event.Kind])
+}
+
+// writeEvents writes the leading events that precede the message with beforeID, and returns the others.
+func writeEvents(output io.Writer, events []client.HistoryEvent, beforeID string) []client.HistoryEvent {
+	for ; len(events) > 0 && (events[0].BeforeID == beforeID || beforeID == ""); events = events[1:] {
+		fmt.Fprintf(output, "%s  * %s\n", cli.FormatTime(events[0].Time), formatEvent(events[0]))
+	}
+	return events
+}
+
+func listGroupEvents(i *invocation, group client.Conversation) error {
+	events, err := i.ListHistoryEvents(group.ID, client.Page{})
+	if err != nil {
+		return err
+	}
+	return cli.Print(i.command, events, func(output io.Writer) { writeEvents(output, events, "") })
+}

@@ -1,0 +1,41 @@
+// The renames, joins, removals and other changes between a conversation's messages.
+
+import { html } from '../shared/dom.js';
+import { formatDuration } from '../shared/locale.js';
+import { isolateText } from '../shared/text.js';
+import { describeMember } from './names.js';
+import { strings } from './strings/index.js';
+/** @import { Conversation, HistoryEvent, Participant } from './api.js' */
+
+/**
+ * @param {Conversation} conversation
+ * @param {Participant | undefined} participant
+ */
+function describeParticipant({ is_group }, participant) {
+  if (!participant) return strings.anAdmin;
+  const name = participant.is_unauthenticated ? strings.unconfirmedMember : participant.name || strings.unnamedMember;
+  if (participant.is_self) return `${isolateText(name)} (${strings.you})`;
+  return is_group ? describeMember(name, participant.member) : isolateText(name);
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {HistoryEvent} event
+ */
+function describeEvent(conversation, { kind, actor, subject, text = '', timer_seconds, change }) {
+  const words = {
+    actor: describeParticipant(conversation, actor), subject: describeParticipant(conversation, subject),
+    text: isolateText(text), duration: timer_seconds ? formatDuration(timer_seconds) : '',
+  };
+  return change ? `${strings.failedChanges[change.kind](words)} ${strings.failureCauses[change.cause ?? 'not_admin']}` : strings.historyEvents[kind](words);
+}
+
+/**
+ * @param {Conversation} conversation
+ * @param {HistoryEvent[]} events
+ * @param {string | undefined} messageId The message that follows the events to render, if any does.
+ */
+export function renderEvents(conversation, events, messageId) {
+  return events.filter(({ before_id }) => before_id === messageId).map((event, index) =>
+    html.li({ key: `event-${messageId}-${index}`, class: `divider event ${event.change ? 'failure' : ''}` }, describeEvent(conversation, event)));
+}

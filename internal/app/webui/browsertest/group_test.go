@@ -1,0 +1,46 @@
+package browsertest
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestGroupEventsAndAuthors(t *testing.T) {
+	_, console := startNetwork(t)
+	steward, tenant, guest := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant"), joinMember(t, console, "Guest")
+	groupID := testutil.RequireValue(steward.CreateGroup("Building")).ID
+	link := testutil.RequireValue(steward.CreateLink(client.LinkOptions{GroupID: groupID})).Code
+	for _, joiner := range []*client.Client{tenant, guest} {
+		runMember(t, func() *client.Client { return joiner })
+		testutil.RequireValue(joiner.JoinGroup(link, "", ""))
+	}
+	page := openMemberTab(t, t.TempDir(), steward)
+	page.clickControls("Requests", "Accept 2 requests to join \u2068Building\u2069")
+	page.openChat("Building")
+	shortID := tenant.GetProfile().Member[:16]
+	page.waitForText(".history", "added Tenant ("+shortID+")")
+
+	page.sendMessage("Welcome")
+	nodetest.WaitUntil(t, "the tenant can post", func() bool { return testutil.RequireValue(tenant.FindConversation(groupID)).CanSend })
+	testutil.RequireValue(tenant.Send(groupID, "Before"))
+	page.waitForText(".history", "Before")
+	testutil.PanicOnError(tenant.SetDisplayName("Steward"))
+	testutil.RequireValue(tenant.Send(groupID, "After"))
+	page.waitForText(".history", "is now called")
+	page.waitUntil("hasText('.author', 'Tenant%s') && hasText('.author', 'Steward%s')", shortID, shortID)
+
+	testutil.PanicOnError(steward.RemoveGroupMember(groupID, guest.GetProfile().Member))
+	page.waitForText(".history", "removed Guest")
+	page.checkScreen("group-events")
+	nodetest.WaitUntil(t, "the guest is removed", func() bool {
+		return testutil.RequireValue(guest.FindConversation(groupID)).State == client.ConversationRemoved
+	})
+	testutil.RequireValue(guest.JoinGroup(link, "", ""))
+	page.clickControls("Requests")
+	page.waitForText("main .banner", "removed this member from the group before")
+	page.clickControls("Revoke my links to this group")
+	nodetest.WaitUntil(t, "the link is revoked", func() bool { return len(testutil.RequireValue(steward.ListLinks())) == 0 })
+}
