@@ -58,6 +58,8 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [client-cpu](client-cpu.md) | The CPU time and heap that a message costs its two clients |
 | [contact-lifecycle](contact-lifecycle.md) | Blocks, deletions and timers that both ends agree on, and asking a group member for a chat |
 | [groups](groups.md) | Agreement, removal and names in groups of 1,000 |
+| [author-authentication](author-authentication.md) | Deniable proofs of a member key, to a contact and to a roster |
+| [group-outcomes](group-outcomes.md) | Which posts and changes a group accepts, and finding a lost change |
 | [session-timing](session-timing.md) | When a client submits, and when it fails over |
 | [web-pages](web-pages.md) | Two live pages without a framework |
 | [console-safety](console-safety.md) | Keeping the console on the right member and the right text |
