@@ -6,10 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"hushmarket.example/hush/internal/base/textfold"
-
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/textfold"
 )
 
 // ListMessages returns a page of a conversation's history, oldest first. Each author's messages are
