@@ -25,7 +25,7 @@ var eventTemplates = map[client.HistoryEventKind]string{
 	client.HistoryWithheld:        "posts that claim to be from {actor} are not shown",
 	client.HistoryRequestReturned: "{subject} was told to ask another admin to join",
 	client.HistoryResynchronized:  "you had missed a change of the group's key; posts may be missing, and your latest ones did not reach the group",
-	client.HistoryRequested:       "{actor} asked for this chat: {text}",
+	client.HistoryRequested:       "{actor} asked for this chat{id}: {text}",
 	client.HistoryTimerAgreed:     "from here, messages disappear after {timer}",
 	client.HistoryTimerEnded:      "{actor} changed the timer; from here, messages are kept",
 	client.HistoryChangeFailed:    "{failure}",
@@ -77,8 +77,12 @@ func formatEvent(event client.HistoryEvent) string {
 	if event.Change != nil {
 		failure = formatFailure(*event.Change, subject)
 	}
+	var id string
+	if event.MessageID != "" {
+		id = " in " + event.MessageID
+	}
 	timer := time.Duration(event.TimerSeconds) * time.Second
-	return strings.NewReplacer("{timer}", timer.String(), "{actor}", actor, "{by}", by, "{subject}", subject, "{text}", quoteText(event.Text), "{failure}", failure).Replace(eventTemplates[event.Kind])
+	return strings.NewReplacer("{id}", id, "{timer}", timer.String(), "{actor}", actor, "{by}", by, "{subject}", subject, "{text}", quoteText(event.Text), "{failure}", failure).Replace(eventTemplates[event.Kind])
 }
 
 // writeEvents writes the leading events that precede the message with beforeID, and returns the others.

@@ -37,6 +37,11 @@ func TestRequestsAndTimers(t *testing.T) {
 	testutil.RequireValue(tenant.AddContact(link, "", "From 4B"))
 	page.clickControls("Requests", "Accept")
 	page.waitForText("main h1", "Tenant")
+	page.waitForText(".history", "From 4B")
+	page.checkScreen("note")
+	page.clickControls("Report")
+	page.waitForText("dialog .evidence", "From 4B")
+	page.submitDialog("Cancel")
 	testutil.PanicOnError(tenant.SetTimer(conversationID, 5*time.Minute))
 	page.clickControls("Agree")
 	page.waitForText("main header", "5 minutes")
@@ -46,6 +51,7 @@ func TestRequestsAndTimers(t *testing.T) {
 	page.waitForText("main header", "5 minutes")
 	testutil.PanicOnError(tenant.SetTimer(conversationID, 0))
 	page.waitForText("main .banner", "Your contact turned off disappearing messages. New messages are kept.")
+	page.waitForText(".history", "Tenant changed the timer")
 }
 
 func TestAskingGroupMemberForChat(t *testing.T) {

@@ -1,9 +1,11 @@
 // The renames, joins, removals and other changes between a conversation's messages.
 
+import { renderBadge, renderButton } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { formatDuration } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
 import { describeMember } from './names.js';
+import { isReported, openReportDialog } from './reports.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, HistoryEvent, Participant } from './api.js' */
 
@@ -37,5 +39,11 @@ function describeEvent(conversation, { kind, actor, subject, text = '', timer_se
  */
 export function renderEvents(conversation, events, messageId) {
   return events.filter(({ before_id }) => before_id === messageId).map((event, index) =>
-    html.li({ key: `event-${messageId}-${index}`, class: `divider event ${event.change ? 'failure' : ''}` }, describeEvent(conversation, event)));
+    html.li({ key: `event-${messageId}-${index}`, class: `divider event ${event.change ? 'failure' : ''}` }, describeEvent(conversation, event), renderReportButton(event)));
+}
+
+/** @param {HistoryEvent} event */
+function renderReportButton({ message_id }) {
+  if (!message_id) return null;
+  return isReported(message_id) ? renderBadge(strings.reported) : renderButton(strings.report, () => openReportDialog(message_id), { class: 'link-button' });
 }
