@@ -33,8 +33,9 @@ func deriveContext(label string, parts ...[]byte) [32]byte {
 }
 
 // precedesProofs reports whether envelope was stored while this profile's program required no proofs.
+// The mailbox can misstate a round, but the trailer covers the head's.
 func (c *Client) precedesProofs(envelope *receivedEnvelope) bool {
-	return envelope.completionRound < c.profile.FirstProofRound
+	return max(envelope.head.Round, envelope.completionRound) < c.profile.FirstProofRound
 }
 
 // appendContactMAC binds this member's identity key, which authenticates the ratchet, to its member key.

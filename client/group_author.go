@@ -128,7 +128,25 @@ func (c *Client) invalidateAnnouncement(conversation *conversationRecord) {
 	g.NextAnnouncementRound, g.AwaitsAnnouncement = 0, true
 	c.removeEntries(c.listEntries(conversation, routeAnnouncement)...)
 	c.saveRecord(conversation)
-	if g.state != nil && (conversation.State == ConversationActive && len(g.state.Roster) <= maxEagerGroupSize || c.hasEntry(conversation, routePost)) {
+	if g.state != nil && (c.isEagerAnnouncer(conversation) || c.hasEntry(conversation, routePost)) {
+		c.announceName(conversation)
+	}
+}
+
+// isEagerAnnouncer reports whether this member announces without having posted: any member of a
+// small group, and the first maxEagerGroupSize admins of a large one.
+func (c *Client) isEagerAnnouncer(conversation *conversationRecord) bool {
+	members := conversation.Group.state.Roster
+	if len(members) > maxEagerGroupSize {
+		members = slices.DeleteFunc(slices.Clone(members), func(member group.Member) bool { return !member.IsAdmin })
+	}
+	return conversation.State == ConversationActive &&
+		slices.ContainsFunc(members[:min(len(members), maxEagerGroupSize)], func(member group.Member) bool { return member.MemberKey == c.profile.MemberKey })
+}
+
+// announceRename tells the group of this member's new name now, whatever its size.
+func (c *Client) announceRename(conversation *conversationRecord) {
+	if c.invalidateAnnouncement(conversation); conversation.State == ConversationActive {
 		c.announceName(conversation)
 	}
 }

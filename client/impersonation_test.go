@@ -88,6 +88,8 @@ func TestOpeningAnEarlierProfileRequiresProofsFromThenOn(t *testing.T) {
 	s.runRounds(10)
 	s.restartMember(m)
 	expectEqual(t, "FirstProofRound", m.profile.FirstProofRound, upgradeRound+1)
+	backdated := &receivedEnvelope{head: headRecord{Round: s.round}, completionRound: upgradeRound}
+	expectEqual(t, "an envelope with a backdated last fragment needs no proof", m.precedesProofs(backdated), false)
 }
 
 func (m *member) findGroupMember(groupID string, other *member) GroupMember {

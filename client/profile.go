@@ -22,8 +22,7 @@ func (c *Client) GetProfile() Profile {
 	return Profile{Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name, RestoredFrom: c.getBackupTime()}
 }
 
-// SetDisplayName changes the name that others see. Contacts and small groups are told now, and a
-// large group with this member's next post.
+// SetDisplayName changes the name that others see. Contacts and groups are told now.
 func (c *Client) SetDisplayName(name string) error {
 	return c.runTransaction(func() error {
 		name, err := normalizeName(name)
@@ -37,7 +36,7 @@ func (c *Client) SetDisplayName(name string) error {
 		c.saveRecord(&c.profile)
 		for _, conversation := range c.conversations {
 			if conversation.Group != nil {
-				c.invalidateAnnouncement(conversation)
+				c.announceRename(conversation)
 			} else if c.checkCanSend(conversation) == nil {
 				c.sendPayload(conversation, c.newNamePayload())
 			}
