@@ -27,6 +27,8 @@ type groupRecord struct {
 	VersionRound uint64
 	// Retired holds the channels of earlier versions that may still have unread posts.
 	Retired []retiredChannel
+	// Removal is set from the change that removes this member until the retired channels are read up to it.
+	Removal *removalRecord `cbor:",omitempty"`
 	// Departed holds the members of the roster who have asked to leave.
 	Departed [][32]byte
 	// Intents holds this member's changes until they have an outcome. ProposalID identifies the
@@ -66,7 +68,7 @@ func (g *groupRecord) findRetired(key channel.Key) *retiredChannel {
 // isChannelClosed reports whether round is too late for an honest write to the channel with key.
 func (g *groupRecord) isChannelClosed(key channel.Key, round uint64) bool {
 	retired := g.findRetired(key)
-	return retired != nil && round > retired.LastRound
+	return retired != nil && round > retired.LastRound || g.Removal != nil && key == g.Removal.Deadline.Key
 }
 
 func (g *groupRecord) hasMember(memberKey [32]byte) bool {
@@ -120,7 +122,7 @@ func (c *Client) setGroupState(conversation *conversationRecord, state *group.St
 	g := conversation.Group
 	c.requireProofs(conversation, g.state, state)
 	g.state, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
-	g.ProposalID, g.Joining, g.EarlierJoinings = identifier{}, nil, nil
+	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = identifier{}, nil, nil, nil
 	c.removeEntries(c.listEntries(conversation, routeChange, routeAnnouncement, routeCheck, routeRequest)...)
 	c.store.Put(tableGroupStates.buildKey(conversation.ID[:]), state.EncodeSnapshot())
 	c.saveConversation(conversation)
@@ -238,7 +240,7 @@ func (c *Client) hasReadChannel(conversation *conversationRecord, key channel.Ke
 // isVersionRecent reports whether the group's key is recent enough to write under in round.
 func (c *Client) isVersionRecent(conversation *conversationRecord, round uint64) bool {
 	state := conversation.Group.state
-	return state != nil && c.hasReadChannel(conversation, state.Key, round-min(round, c.network.CountRoundsCeil(maxGroupLag)))
+	return state != nil && conversation.Group.Removal == nil && c.hasReadChannel(conversation, state.Key, round-min(round, c.network.CountRoundsCeil(maxGroupLag)))
 }
 
 // maintainGroups takes the steps that wait for the index or for reads.
@@ -253,6 +255,10 @@ func (c *Client) maintainGroups() {
 		}
 	}
 	for _, conversation := range conversations {
+		if conversation.Group.Removal != nil {
+			c.finishRemoval(conversation)
+			continue
+		}
 		c.releaseRetiredChannels(conversation)
 		c.settlePosts(conversation)
 		c.retryLostIntents(conversation)

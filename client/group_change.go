@@ -15,7 +15,10 @@ func (c *Client) applyChange(conversation *conversationRecord, post receivedPost
 	previous, deadline := g.state, postDeadline{g.state.Key, round}
 	next, err := previous.ApplyChange(post.author, post.payload.GetGroupChange(), post.data, c.profile.MemberKey, g.AuthorSeed)
 	if errors.Is(err, group.ErrRemoved) {
-		c.applyRemoval(conversation, post.author, deadline)
+		g.Removal = &removalRecord{post.author, deadline}
+		c.saveRecord(conversation)
+		c.setPostDeadline(conversation, deadline)
+		c.finishRemoval(conversation)
 		return true
 	} else if err != nil {
 		return false
@@ -56,6 +59,21 @@ func (c *Client) enforceRole(conversation *conversationRecord, deadline postDead
 		c.abandonTexts(c.setPostDeadline(conversation, deadline), MessageFailed)
 	}
 	c.reconcileGroup(conversation)
+}
+
+type removalRecord struct {
+	Admin    group.Member
+	Deadline postDeadline
+}
+
+// finishRemoval waits for the posts on earlier channels that were delivered while this member was in the group.
+func (c *Client) finishRemoval(conversation *conversationRecord) {
+	g := conversation.Group
+	if !slices.ContainsFunc(g.Retired, func(retired retiredChannel) bool {
+		return !c.hasReadChannel(conversation, retired.Key, min(retired.LastRound, g.Removal.Deadline.Round-1))
+	}) {
+		c.applyRemoval(conversation, g.Removal.Admin, g.Removal.Deadline)
+	}
 }
 
 // applyRemoval closes the group, from which admin has removed this member at deadline.

@@ -65,7 +65,41 @@ type receivedPost struct {
 	role, laterRole group.Role
 }
 
-// receivePost takes an envelope that a record on the group's channel with the given key completed.
+func buildFragmentChannelKey(groupID identifier, digest channel.Digest) []byte {
+	return buildScopedKey(groupID, deriveIdentifier(digest[:]))
+}
+
+// recordFragmentChannel notes the channel of a fragment whose post an older channel may yet complete.
+func (c *Client) recordFragmentChannel(r *reader, fragment channel.Fragment, round uint64) {
+	if len(c.conversations[r.ownerID].Group.Retired) == 0 || fragment.IsChannelBound {
+		return
+	}
+	if key := buildFragmentChannelKey(r.ownerID, fragment.ComputeDigest()); c.store.Get(key) == nil {
+		putTransient(c, key, round, deriveIdentifier(r.key[:]))
+	}
+}
+
+// locateNewestFragment returns the channel of the last-written fragment of a post that a record on the
+// channel with key completed, and makes its round the completionRound. Channels are read in no fixed order.
+func (c *Client) locateNewestFragment(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) channel.Key {
+	if conversation.Group.findRetired(key) == nil || envelope.head.Fragment.IsChannelBound || len(envelope.digests) == 0 {
+		return key
+	}
+	for _, digest := range append(envelope.digests, envelope.head.Fragment.ComputeDigest()) {
+		var stored transientValue[identifier]
+		if !c.loadValue(buildFragmentChannelKey(conversation.ID, digest), &stored) || stored.Round <= envelope.completionRound {
+			continue
+		}
+		for _, w := range c.listGroupWatches(conversation) {
+			if w.kind == channelGroup && deriveIdentifier(w.key[:]) == stored.Value {
+				key, envelope.completionRound = w.key, stored.Round
+			}
+		}
+	}
+	return key
+}
+
+// receivePost takes an envelope whose last-written fragment is on the group's channel with the given key.
 func (c *Client) receivePost(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
 	g := conversation.Group
 	state, successor, changeRound := g.state, g.state, envelope.completionRound

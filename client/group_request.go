@@ -39,6 +39,9 @@ func (c *Client) receiveGroupRequest(link *linkRecord, envelope *receivedEnvelop
 		return false
 	}
 	if g := conversation.Group; request.isAuthenticated && c.isAdmin(conversation) {
+		if c.isLagging(conversation, request) {
+			return false // The change ends this request. The link stays valid, in case it has removed the requester.
+		}
 		if slices.ContainsFunc(g.Intents, func(i intent) bool { return i.Kind == intentAdd && i.Member == request.member }) {
 			return true // The requester awaits the welcome for its earlier request too.
 		}

@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -20,6 +21,8 @@ const (
 	minCheckInterval = 10 * time.Minute
 	// quietCheckInterval is the time without another member's post after which any member checks.
 	quietCheckInterval = 72 * time.Hour
+	// minInterruption is less than the time for which a restore of servers, or a loss of disks, stops all rounds.
+	minInterruption = 30 * time.Second
 	// checkedAdminCount is the most admins that get one check.
 	checkedAdminCount = 3
 )
@@ -29,6 +32,8 @@ type splitRecord struct {
 	GapRound uint64
 	// HeardRound is the round of the newest change or post by another member, and CheckRound that of the newest check.
 	HeardRound, CheckRound uint64
+	// InterruptionRound starts the newest long run of uncommitted rounds since the last check, or is 0.
+	InterruptionRound uint64 `cbor:",omitempty"`
 	// HasPosted and IsCheckDue are cleared by a check.
 	HasPosted, IsCheckDue bool
 	MayBeStale            bool
@@ -65,9 +70,27 @@ func (c *Client) recoverGroups(lastRound uint64) {
 	}
 }
 
+// recordInterruptions takes an index of the member's bucket. To a member who was away, rounds that
+// the servers have lost look like rounds that never committed, and they may have held a change.
+func (c *Client) recordInterruptions(index session.Index) {
+	firstIdleRound := index.FirstRound - index.IdleRoundCount
+	for _, committed := range index.Rounds {
+		if committed.Round >= firstIdleRound+c.network.CountRoundsCeil(minInterruption) {
+			for _, conversation := range c.conversations {
+				if g := conversation.Group; g != nil && g.state != nil {
+					g.InterruptionRound = firstIdleRound
+					c.saveRecord(conversation)
+				}
+			}
+		}
+		firstIdleRound = committed.Round + 1
+	}
+}
+
 func (c *Client) isCheckDue(g *groupRecord) bool {
 	round := c.progress.BroadcastRound
-	return g.IsCheckDue || round >= max(g.CheckRound, g.HeardRound)+c.network.CountRounds(quietCheckInterval) ||
+	return g.IsCheckDue || g.InterruptionRound != 0 && g.GapRound >= g.InterruptionRound ||
+		round >= max(g.CheckRound, g.HeardRound)+c.network.CountRounds(quietCheckInterval) ||
 		g.HasPosted && g.GapRound > g.CheckRound && (g.CheckRound == 0 || round >= g.CheckRound+c.network.CountRounds(minCheckInterval))
 }
 
@@ -77,7 +100,7 @@ func (c *Client) checkVersion(conversation *conversationRecord) {
 	if conversation.State != ConversationActive || !c.isCheckDue(g) || !c.hasReadChannel(conversation, g.state.Key, g.GapRound) || c.hasEntry(conversation, routeCheck) {
 		return
 	}
-	g.CheckRound, g.HasPosted, g.IsCheckDue = max(c.progress.BroadcastRound, g.GapRound), false, false
+	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.progress.BroadcastRound, g.GapRound), 0, false, false
 	admins := slices.DeleteFunc(g.listMembers(), func(member group.Member) bool { return !member.IsAdmin || member.MemberKey == c.profile.MemberKey })
 	rand.Shuffle(len(admins), func(i, j int) { admins[i], admins[j] = admins[j], admins[i] })
 	for _, admin := range admins[:min(len(admins), checkedAdminCount)] {
@@ -89,6 +112,15 @@ func (c *Client) checkVersion(conversation *conversationRecord) {
 	c.updateReaders(conversation)
 }
 
+// awaitsGroupChannel reports whether r has checks, and this admin has yet to read the changes that precede one of round.
+func (c *Client) awaitsGroupChannel(r *reader, round uint64) bool {
+	if r.kind != channelCheck {
+		return false
+	}
+	conversation := c.conversations[r.ownerID]
+	return !c.hasReadChannel(conversation, conversation.Group.state.Key, round-1)
+}
+
 func (c *Client) receiveCheck(conversation *conversationRecord, envelope *receivedEnvelope) bool {
 	link := deriveCheckLink(conversation)
 	plaintext, err := link.openRequest(envelope.data)
@@ -96,17 +128,21 @@ func (c *Client) receiveCheck(conversation *conversationRecord, envelope *receiv
 	if err != nil || request == nil || !request.isAuthenticated || len(request.KeyId) != len(identifier{}) {
 		return false
 	}
-	var changeRound uint64
 	switch state, keyID := conversation.Group.state, identifier(request.KeyId); {
-	case c.loadValue(buildVersionKey(conversation, keyID), &changeRound):
-		if request.ReadRound >= changeRound {
-			c.welcomeAgain(conversation, request)
-		}
-	case keyID != deriveIdentifier(state.Key[:]) && request.Version <= state.Version && state.FindRole(request.member) != group.RoleNone:
-		// The two have applied different changes, so only the admins can say which version the group continues with.
+	case c.isLagging(conversation, request):
+	case c.store.Get(buildVersionKey(conversation, keyID)) != nil:
+		c.welcomeAgain(conversation, request)
+	case keyID != deriveIdentifier(state.Key[:]) && state.FindRole(request.member) != group.RoleNone:
+		// The two have applied different changes, or this admin lacks one, so only the admins can say which version the group continues with.
 		c.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
 	}
 	return true
+}
+
+// isLagging reports whether the requester has yet to read the change that superseded its key, and so needs no answer.
+func (c *Client) isLagging(conversation *conversationRecord, request *groupRequest) bool {
+	var changeRound uint64
+	return len(request.KeyId) == len(identifier{}) && c.loadValue(buildVersionKey(conversation, identifier(request.KeyId)), &changeRound) && request.ReadRound < changeRound
 }
 
 // welcomeAgain sends the current version to an authenticated requester, unless it has that.

@@ -24,6 +24,7 @@ func (c *Client) applyBucketIndex(index session.Index) {
 		c.addNotice(NoticeMissedMessages, identifier{}, c.network.OpenTime(firstRound))
 	}
 	c.detectRollback(index)
+	c.recordInterruptions(index)
 	c.matchHints(index, previousRound)
 	c.progress.IndexRound = max(previousRound, index.LastRound)
 	c.resumeReaders()

@@ -113,6 +113,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "toggleBlock":
 		isBlocked := !isModelBlocking(actor, target)
 		w.recordCall(actor.SetBlocked(fingerprint, isBlocked), "%v blocks %v: %t", getModelName(actor), getModelName(target), isBlocked)
+		o.hasBlocked[modelPair{actor, target}] = true
 		o.blocks[modelPair{actor, target}] = &modelBlock{isBlocked: isBlocked}
 	case "deleteChat":
 		if w.recordCall(actor.DeleteConversation(chatID), "%v deletes the chat with %v", getModelName(actor), getModelName(target)) {
@@ -164,6 +165,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 		w.recordCall(nil, "the servers return to round %d", w.serverCopyRound)
 		w.rollBackServers(w.serverCopyRound)
 		o.recordRollback(w.serverCopyRound)
+		w.skipTime(time.Minute)
 	default:
 		panic("unknown action " + action.kind)
 	}
@@ -236,6 +238,9 @@ func (w *modelWorld) finishRun() {
 		}
 	}
 	w.transcript = w.transcript[:transcriptLength]
+	acceptAllRequests()
+	w.skipTime(2 * time.Hour) // A request for a message that a block kept from being answered is due again.
+	clear(w.oracle.hasBlocked)
 	acceptAllRequests()
 	for _, m := range w.members {
 		for _, conversation := range testutil.RequireValue(m.ListConversations()) {

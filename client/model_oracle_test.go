@@ -15,8 +15,12 @@ import (
 // modelDeadlineRounds is the promised number. It is not imported, so that a change to the client's shows.
 const modelDeadlineRounds = 3
 
-// modelLossNotices are the kinds of notice that tell a member of lost messages.
-var modelLossNotices = []NoticeKind{"missed_messages", "undecryptable", "restored", "outdated", "rollback", "resynchronized", "group_diverged"}
+var (
+	// modelSplitNotices tell a member that a loss of data had left it on another channel than its group.
+	modelSplitNotices = []NoticeKind{"resynchronized", "group_diverged"}
+	// modelLossNotices tell a member of lost messages.
+	modelLossNotices = append([]NoticeKind{"missed_messages", "undecryptable", "restored", "outdated", "rollback"}, modelSplitNotices...)
+)
 
 type modelPair struct{ first, second *member }
 
@@ -33,7 +37,7 @@ type modelMessage struct {
 	storedRounds []uint64
 	// isAbandoned means that the author has deleted the message, or restored a profile that may lack it.
 	isAbandoned bool
-	// isExposed means that a profile or the servers lost data after the message was sent. No notice excuses the loss of any other.
+	// isExposed means that a profile or the servers lost data after the message was sent. Only the notice of a split excuses the loss of any other.
 	isExposed bool
 	// isMissingAtAuthor means that the author's restored profile lacks the message, and has not said so.
 	isMissingAtAuthor bool
@@ -57,11 +61,13 @@ type modelDelivery struct {
 type modelBlock struct{ isBlocked, isSettled bool }
 
 type modelOracle struct {
-	blocks   map[modelPair]*modelBlock
-	network  *simulation
-	chatIDs  map[modelPair]string
-	groupID  string
-	messages []*modelMessage
+	// hasBlocked holds the pairs whose first member has blocked the second, and so may have ignored a request to resend.
+	hasBlocked map[modelPair]bool
+	blocks     map[modelPair]*modelBlock
+	network    *simulation
+	chatIDs    map[modelPair]string
+	groupID    string
+	messages   []*modelMessage
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone.
 	isChanging map[*member]bool
 	// removals holds each admin and the member whom it was allowed to remove, until either outcome is seen.
@@ -70,7 +76,7 @@ type modelOracle struct {
 }
 
 func newModelOracle(network *simulation) *modelOracle {
-	return &modelOracle{network: network, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{}, isChanging: map[*member]bool{}, removals: map[modelPair]bool{}}
+	return &modelOracle{network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{}, isChanging: map[*member]bool{}, removals: map[modelPair]bool{}}
 }
 
 func getModelName(m *member) string { return m.GetProfile().Name }
@@ -122,7 +128,8 @@ func (o *modelOracle) recordSend(author *member, sent Message) {
 		case m == author:
 			continue
 		case conversationID == o.groupID:
-			delivery.isOwed = !o.isChanging[m] && o.isInRoster(author, m) && o.isInRoster(m, m)
+			isSplitKnown := o.hasLostData && (findModelConversation(author, o.groupID).MayBeStale || findModelConversation(m, o.groupID).MayBeStale)
+			delivery.isOwed = !isSplitKnown && !o.isChanging[m] && o.isInRoster(author, m) && o.isInRoster(m, m)
 		case conversationID == o.chatIDs[modelPair{author, m}]:
 			delivery.isOwed = true
 		default:
@@ -270,7 +277,7 @@ func (o *modelOracle) observeNotice(m *member, notice Notice) {
 		reportModelViolation("false_warning", "%s has the notice %s about %s, but no profile or server lost data", getModelName(m), notice.Kind, o.describeConversation(m, notice.ConversationID))
 	}
 	for _, message := range o.messages {
-		if !message.isExposed || notice.ConversationID != "" && notice.ConversationID != message.conversationID {
+		if !message.isExposed && !slices.Contains(modelSplitNotices, notice.Kind) || notice.ConversationID != "" && notice.ConversationID != message.conversationID {
 			continue
 		}
 		message.isMissingAtAuthor = message.isMissingAtAuthor && m != message.author
@@ -355,8 +362,8 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 		if message.state != MessageDelivered || !delivery.isOwed || delivery.isShown || m.isOffline || !isPost && o.isAwaitingAcceptance(message, m) {
 			continue
 		}
-		// While its author has it, only a loss of data may turn a message into a gap.
-		if !message.isExposed && !message.isAbandoned || !o.hasGap(m, message) {
+		// While its author has it and answers, only a loss of data may turn a message into a gap.
+		if !message.isExposed && !message.isAbandoned && !o.hasBlocked[modelPair{message.author, m}] || !o.hasGap(m, message) {
 			reportModelViolation("silent_loss", "%s from %s to %s is delivered, but %s does not see it, and neither was told",
 				message.label, getModelName(message.author), o.describeConversation(message.author, message.conversationID), getModelName(m))
 		}

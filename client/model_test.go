@@ -38,6 +38,7 @@ type modelAction struct {
 var modelMixes = func() map[string]map[string]int {
 	timing := map[string]int{"run": 16, "settle": 4, "settleAll": 4, "skip": 1, "toggleOffline": 6, "crash": 2}
 	contacts := map[string]int{"toggleBlock": 5, "deleteChat": 4, "addContact": 5, "answerRequests": 6, "revokeLinks": 1, "setTimer": 3}
+	groups := map[string]int{"remove": 3, "leave": 3, "join": 5, "answerRequests": 6, "toggleAdmin": 5, "toggleAnnouncement": 3}
 	faults := map[string]int{"outage": 3, "toggleLoss": 4}
 	restores := map[string]int{"copyProfile": 4, "restoreBackup": 2, "restoreFiles": 2, "confirmRestore": 2}
 	rollbacks := map[string]int{"copyServers": 3, "rollBackServers": 3}
@@ -54,9 +55,11 @@ var modelMixes = func() map[string]map[string]int {
 	return map[string]map[string]int{
 		"faults":    mergeWeights(send, post, faults),
 		"contacts":  mergeWeights(send, contacts),
+		"groups":    mergeWeights(post, groups),
 		"restores":  mergeWeights(send, post, restores),
 		"recovery":  mergeWeights(send, contacts, restores),
 		"rollbacks": mergeWeights(send, post, rollbacks),
+		"members":   mergeWeights(send, post, faults, contacts, groups),
 	}
 }()
 

@@ -190,7 +190,7 @@ func (c *Client) consumeRecords(r *reader) {
 			continue
 		}
 		// An epoch can have several directories. Only its round's index shows that the client holds the right one.
-		if next.Round > c.progress.IndexRound {
+		if next.Round > c.progress.IndexRound || c.awaitsGroupChannel(r, next.Round) {
 			return // Discarding it would lose a delivered message. resumeReaders tries again.
 		}
 		c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)

@@ -27,12 +27,17 @@ type receivedEnvelope struct {
 	completionRound uint64
 	// announcementRound is the later of that and the conversation's OpenedRound.
 	announcementRound uint64
+	// digests holds those of the fragments after the head.
+	digests []channel.Digest
 }
 
 func (c *Client) receiveRecord(r *reader, mailbox channel.Mailbox, stored *onion.Record) {
 	fragment, ok := mailbox.Open(stored.WriteID, stored.Body)
 	if !ok || r.kind == channelGroup && c.conversations[r.ownerID].Group.isChannelClosed(r.key, stored.Round) {
 		return
+	}
+	if r.kind == channelGroup {
+		c.recordFragmentChannel(r, fragment, stored.Round)
 	}
 	if fragment.IsHead {
 		c.assembleEnvelope(r, headRecord{fragment, stored.WriteID, stored.Round, stored.Trailer}, stored.Round)
@@ -61,17 +66,16 @@ func (r *reader) buildFragmentKey(t table, fragment channel.Fragment, digest cha
 }
 
 func (c *Client) assembleEnvelope(r *reader, head headRecord, round uint64) {
-	var fragmentKeys [][]byte
+	var digests []channel.Digest
 	data, missing := channel.Assemble(head.Fragment, func(digest channel.Digest) *channel.Fragment {
-		key := r.buildFragmentKey(tableFragments, head.Fragment, digest)
-		fragmentKeys = append(fragmentKeys, key)
-		return findTransient[channel.Fragment](c, key)
+		digests = append(digests, digest)
+		return findTransient[channel.Fragment](c, r.buildFragmentKey(tableFragments, head.Fragment, digest))
 	})
 	if missing != nil {
 		putTransient(c, append(r.buildFragmentKey(tableHeads, head.Fragment, *missing), head.WriteID[:]...), head.Round, head)
 		return
 	}
-	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round, round}
+	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round, round, digests}
 	conversation := c.conversations[r.ownerID]
 	if r.kind == channelContact || r.kind == channelGroup {
 		envelope.announcementRound = max(round, conversation.OpenedRound)
@@ -86,8 +90,8 @@ func (c *Client) assembleEnvelope(r *reader, head headRecord, round uint64) {
 	}
 	// In a group, a member could otherwise consume another's fragments with an envelope of its own.
 	if r.kind != channelGroup {
-		for _, key := range fragmentKeys {
-			c.store.Delete(key)
+		for _, digest := range digests {
+			c.store.Delete(r.buildFragmentKey(tableFragments, head.Fragment, digest))
 		}
 	}
 }
@@ -110,7 +114,7 @@ func (c *Client) receiveEnvelope(r *reader, envelope *receivedEnvelope) bool {
 	case channelCheck:
 		return c.receiveCheck(conversation, envelope)
 	default:
-		return c.receivePost(conversation, r.key, envelope)
+		return c.receivePost(conversation, c.locateNewestFragment(conversation, r.key, envelope), envelope)
 	}
 }
 
