@@ -81,9 +81,11 @@ type linkRecord struct {
 	SealingKey, PreKey ratchet.KeyPair
 	CreatedMs          int64
 	RequestCount       int
+	// RevokedRound is the last round whose requests are shown, if this copy revoked the link.
+	RevokedRound uint64 `cbor:",omitzero"`
 	// Offer is set if only one member may use the link.
 	Offer *offerRecord `cbor:",omitempty"`
-	// IsPaused is set until ConfirmRestore. IsRevoked is set while a link that another copy has revoked is still being read.
+	// IsPaused is set until ConfirmRestore. IsRevoked is set while a revoked link is still being read.
 	IsPaused, IsRevoked bool `cbor:",omitzero"`
 }
 
@@ -143,14 +145,21 @@ func (c *Client) ListLinks() ([]Link, error) {
 	})
 }
 
-// RevokeLink erases a link's private keys. Requests that were not yet read are lost. Existing contacts stay.
+// RevokeLink refuses a link's later requests. Its private keys are erased once the requests that the client
+// knows of have been read, so ending a flood loses none. Existing contacts stay.
 func (c *Client) RevokeLink(linkID string) error {
 	return c.runTransaction(func() error {
 		link := c.links[parseIdentifier(linkID)]
-		if link == nil {
+		if link == nil || link.IsRevoked {
 			return fmt.Errorf("link %.16q %w", linkID, ErrNotFound)
 		}
-		c.revokeLink(link)
+		if len(c.findLinkReader(link).cursors) == 0 || link.Offer != nil {
+			c.revokeLink(link)
+			return nil
+		}
+		link.IsRevoked, link.IsPaused, link.RevokedRound, c.recovery.hasRevokedLinks = true, false, c.getCurrentRound(), true
+		c.saveRecord(link)
+		c.emitEvent(Event{Kind: EventLinks})
 		return nil
 	})
 }
@@ -158,6 +167,10 @@ func (c *Client) RevokeLink(linkID string) error {
 func (c *Client) watchLink(link *linkRecord) {
 	c.links[link.ID] = link
 	c.setWatches(link.ID, watch{channelLink, c.buildLinkHeader(link).deriveChannelKey()})
+}
+
+func (c *Client) findLinkReader(link *linkRecord) *reader {
+	return c.findReader(link.ID, c.buildLinkHeader(link).deriveChannelKey())
 }
 
 func (c *Client) revokeLink(link *linkRecord) {

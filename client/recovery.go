@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"math"
 	"time"
 )
 
@@ -117,14 +119,14 @@ func (c *Client) markRestored(firstRound, lastRound uint64) {
 	}
 }
 
-// eraseRevokedLinks finishes the revocations that came from the log.
+// eraseRevokedLinks finishes the revocations that waited for unread requests.
 func (c *Client) eraseRevokedLinks() {
 	c.recovery.hasRevokedLinks = false
 	for _, link := range c.links {
 		if !link.IsRevoked {
 			continue
 		}
-		if r := c.findReader(link.ID, c.buildLinkHeader(link).deriveChannelKey()); len(r.cursors) > 0 {
+		if r := c.findLinkReader(link); r.hasPendingRecord(cmp.Or(link.RevokedRound, math.MaxUint64)) {
 			c.recovery.hasRevokedLinks = true
 		} else {
 			c.revokeLink(link)

@@ -184,7 +184,7 @@ func (c *Client) verifyRequest(envelope *receivedEnvelope, payload *hushpb.Paylo
 }
 
 func (c *Client) receiveRequest(link *linkRecord, envelope *receivedEnvelope) bool {
-	if link.IsRevoked && !c.isRequestUnanswered(envelope.id) {
+	if link.IsRevoked && envelope.completionRound > link.RevokedRound && !c.isRequestUnanswered(envelope.id) {
 		return false
 	}
 	receive := c.receiveContactRequest
