@@ -23,6 +23,164 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetOpenedRoundRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// Set by a shard that computes its rows, and not by a publisher.
+	Shard         *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOpenedRoundRequest) Reset() {
+	*x = GetOpenedRoundRequest{}
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOpenedRoundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOpenedRoundRequest) ProtoMessage() {}
+
+func (x *GetOpenedRoundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOpenedRoundRequest.ProtoReflect.Descriptor instead.
+func (*GetOpenedRoundRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetOpenedRoundRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *GetOpenedRoundRequest) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
+// OpenedRound is what determines a round's rows and segments, apart from its operations.
+type OpenedRound struct {
+	state protoimpl.MessageState      `protogen:"open.v1"`
+	Open  *MailboxControlCommand_Open `protobuf:"bytes,1,opt,name=open,proto3" json:"open,omitempty"`
+	// Of the previous opened round.
+	PreviousDecision *Decision `protobuf:"bytes,2,opt,name=previous_decision,json=previousDecision,proto3" json:"previous_decision,omitempty"`
+	IsCommitted      bool      `protobuf:"varint,3,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
+	// The shards that take part, and the replica of each that last staged a round, or "".
+	Shards      []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	StagerNames []string `protobuf:"bytes,5,rep,name=stager_names,json=stagerNames,proto3" json:"stager_names,omitempty"`
+	// The requested shard's RoundAssignment, and the version of the map that it follows.
+	AddressPartitions   []byte `protobuf:"bytes,6,opt,name=address_partitions,json=addressPartitions,proto3" json:"address_partitions,omitempty"`
+	PartitionMapVersion uint64 `protobuf:"varint,7,opt,name=partition_map_version,json=partitionMapVersion,proto3" json:"partition_map_version,omitempty"`
+	// Without their bodies. Empty once the round has committed.
+	Answers       []*AnswerRecord `protobuf:"bytes,8,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenedRound) Reset() {
+	*x = OpenedRound{}
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenedRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenedRound) ProtoMessage() {}
+
+func (x *OpenedRound) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenedRound.ProtoReflect.Descriptor instead.
+func (*OpenedRound) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OpenedRound) GetOpen() *MailboxControlCommand_Open {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *OpenedRound) GetPreviousDecision() *Decision {
+	if x != nil {
+		return x.PreviousDecision
+	}
+	return nil
+}
+
+func (x *OpenedRound) GetIsCommitted() bool {
+	if x != nil {
+		return x.IsCommitted
+	}
+	return false
+}
+
+func (x *OpenedRound) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *OpenedRound) GetStagerNames() []string {
+	if x != nil {
+		return x.StagerNames
+	}
+	return nil
+}
+
+func (x *OpenedRound) GetAddressPartitions() []byte {
+	if x != nil {
+		return x.AddressPartitions
+	}
+	return nil
+}
+
+func (x *OpenedRound) GetPartitionMapVersion() uint64 {
+	if x != nil {
+		return x.PartitionMapVersion
+	}
+	return 0
+}
+
+func (x *OpenedRound) GetAnswers() []*AnswerRecord {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 type WatchShardRoundsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -34,7 +192,7 @@ type WatchShardRoundsRequest struct {
 
 func (x *WatchShardRoundsRequest) Reset() {
 	*x = WatchShardRoundsRequest{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[0]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +204,7 @@ func (x *WatchShardRoundsRequest) String() string {
 func (*WatchShardRoundsRequest) ProtoMessage() {}
 
 func (x *WatchShardRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[0]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +217,7 @@ func (x *WatchShardRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchShardRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchShardRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WatchShardRoundsRequest) GetShard() uint32 {
@@ -90,7 +248,7 @@ type WatchShardRoundsResponse struct {
 
 func (x *WatchShardRoundsResponse) Reset() {
 	*x = WatchShardRoundsResponse{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[1]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +260,7 @@ func (x *WatchShardRoundsResponse) String() string {
 func (*WatchShardRoundsResponse) ProtoMessage() {}
 
 func (x *WatchShardRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[1]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +273,7 @@ func (x *WatchShardRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchShardRoundsResponse.ProtoReflect.Descriptor instead.
 func (*WatchShardRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{1}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WatchShardRoundsResponse) GetDecisions() []*Decision {
@@ -151,7 +309,7 @@ type RoundAssignment struct {
 
 func (x *RoundAssignment) Reset() {
 	*x = RoundAssignment{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[2]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +321,7 @@ func (x *RoundAssignment) String() string {
 func (*RoundAssignment) ProtoMessage() {}
 
 func (x *RoundAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[2]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +334,7 @@ func (x *RoundAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundAssignment.ProtoReflect.Descriptor instead.
 func (*RoundAssignment) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RoundAssignment) GetPlan() *RoundPlan {
@@ -210,14 +368,16 @@ type StagedReport struct {
 	// For each write: bucket (4 bytes), hint.
 	Hints []byte `protobuf:"bytes,5,opt,name=hints,proto3" json:"hints,omitempty"`
 	// A hop refused the round, so it cannot be staged and must abort.
-	Refused       bool `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The replica that reports. Control sets it.
+	NodeName      string `protobuf:"bytes,7,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StagedReport) Reset() {
 	*x = StagedReport{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[3]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +389,7 @@ func (x *StagedReport) String() string {
 func (*StagedReport) ProtoMessage() {}
 
 func (x *StagedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[3]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +402,7 @@ func (x *StagedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedReport.ProtoReflect.Descriptor instead.
 func (*StagedReport) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StagedReport) GetShard() uint32 {
@@ -287,6 +447,13 @@ func (x *StagedReport) GetRefused() bool {
 	return false
 }
 
+func (x *StagedReport) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
 type ReportStagedResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -295,7 +462,7 @@ type ReportStagedResponse struct {
 
 func (x *ReportStagedResponse) Reset() {
 	*x = ReportStagedResponse{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +474,7 @@ func (x *ReportStagedResponse) String() string {
 func (*ReportStagedResponse) ProtoMessage() {}
 
 func (x *ReportStagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +487,7 @@ func (x *ReportStagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStagedResponse.ProtoReflect.Descriptor instead.
 func (*ReportStagedResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{6}
 }
 
 // ImportedReport says that a shard has caught up with all of its sources in a migration.
@@ -334,7 +501,7 @@ type ImportedReport struct {
 
 func (x *ImportedReport) Reset() {
 	*x = ImportedReport{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +513,7 @@ func (x *ImportedReport) String() string {
 func (*ImportedReport) ProtoMessage() {}
 
 func (x *ImportedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +526,7 @@ func (x *ImportedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedReport.ProtoReflect.Descriptor instead.
 func (*ImportedReport) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportedReport) GetShard() uint32 {
@@ -384,7 +551,7 @@ type ReportImportedResponse struct {
 
 func (x *ReportImportedResponse) Reset() {
 	*x = ReportImportedResponse{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +563,7 @@ func (x *ReportImportedResponse) String() string {
 func (*ReportImportedResponse) ProtoMessage() {}
 
 func (x *ReportImportedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +576,7 @@ func (x *ReportImportedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportImportedResponse.ProtoReflect.Descriptor instead.
 func (*ReportImportedResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{8}
 }
 
 type GetShardHeadRequest struct {
@@ -421,7 +588,7 @@ type GetShardHeadRequest struct {
 
 func (x *GetShardHeadRequest) Reset() {
 	*x = GetShardHeadRequest{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +600,7 @@ func (x *GetShardHeadRequest) String() string {
 func (*GetShardHeadRequest) ProtoMessage() {}
 
 func (x *GetShardHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +613,7 @@ func (x *GetShardHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetShardHeadRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetShardHeadRequest) GetShard() uint32 {
@@ -469,7 +636,7 @@ type ExportRecordsRequest struct {
 
 func (x *ExportRecordsRequest) Reset() {
 	*x = ExportRecordsRequest{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +648,7 @@ func (x *ExportRecordsRequest) String() string {
 func (*ExportRecordsRequest) ProtoMessage() {}
 
 func (x *ExportRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +661,7 @@ func (x *ExportRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ExportRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExportRecordsRequest) GetShard() uint32 {
@@ -537,7 +704,7 @@ type ExportRecordsResponse struct {
 
 func (x *ExportRecordsResponse) Reset() {
 	*x = ExportRecordsResponse{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +716,7 @@ func (x *ExportRecordsResponse) String() string {
 func (*ExportRecordsResponse) ProtoMessage() {}
 
 func (x *ExportRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +729,7 @@ func (x *ExportRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ExportRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExportRecordsResponse) GetRecords() []*ExportedRecord {
@@ -606,7 +773,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +785,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +798,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExportCursor) GetRecordKey() []byte {
@@ -668,7 +835,7 @@ type ExportedRecord struct {
 
 func (x *ExportedRecord) Reset() {
 	*x = ExportedRecord{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +847,7 @@ func (x *ExportedRecord) String() string {
 func (*ExportedRecord) ProtoMessage() {}
 
 func (x *ExportedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +860,7 @@ func (x *ExportedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedRecord.ProtoReflect.Descriptor instead.
 func (*ExportedRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExportedRecord) GetRecord() []byte {
@@ -738,7 +905,7 @@ type PartitionMap struct {
 
 func (x *PartitionMap) Reset() {
 	*x = PartitionMap{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +917,7 @@ func (x *PartitionMap) String() string {
 func (*PartitionMap) ProtoMessage() {}
 
 func (x *PartitionMap) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +930,7 @@ func (x *PartitionMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMap.ProtoReflect.Descriptor instead.
 func (*PartitionMap) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionMap) GetVersion() uint64 {
@@ -800,7 +967,7 @@ type PartitionMigration struct {
 
 func (x *PartitionMigration) Reset() {
 	*x = PartitionMigration{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +979,7 @@ func (x *PartitionMigration) String() string {
 func (*PartitionMigration) ProtoMessage() {}
 
 func (x *PartitionMigration) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +992,7 @@ func (x *PartitionMigration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMigration.ProtoReflect.Descriptor instead.
 func (*PartitionMigration) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartitionMigration) GetId() uint64 {
@@ -868,7 +1035,7 @@ type MailboxControlCommand struct {
 
 func (x *MailboxControlCommand) Reset() {
 	*x = MailboxControlCommand{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1047,7 @@ func (x *MailboxControlCommand) String() string {
 func (*MailboxControlCommand) ProtoMessage() {}
 
 func (x *MailboxControlCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1060,7 @@ func (x *MailboxControlCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlCommand.ProtoReflect.Descriptor instead.
 func (*MailboxControlCommand) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MailboxControlCommand) GetCommand() isMailboxControlCommand_Command {
@@ -1036,13 +1203,19 @@ type MailboxControlHead struct {
 	HaltCount    uint64    `protobuf:"varint,12,opt,name=halt_count,json=haltCount,proto3" json:"halt_count,omitempty"`
 	// The operator has accepted that decisions up to this round may be missing.
 	AcceptedLossRound uint64 `protobuf:"varint,13,opt,name=accepted_loss_round,json=acceptedLossRound,proto3" json:"accepted_loss_round,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The noised average of a round's writes to the members' buckets, in 256ths. The padding level follows it.
+	Load int64 `protobuf:"zigzag64,14,opt,name=load,proto3" json:"load,omitempty"`
+	// Those of the last decided rounds, ascending.
+	DecidedOpens []*MailboxControlCommand_Open `protobuf:"bytes,15,rep,name=decided_opens,json=decidedOpens,proto3" json:"decided_opens,omitempty"`
+	// By shard number: the node_name of its last StagedReport.
+	StagerNames   map[uint32]string `protobuf:"bytes,16,rep,name=stager_names,json=stagerNames,proto3" json:"stager_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MailboxControlHead) Reset() {
 	*x = MailboxControlHead{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[15]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1227,7 @@ func (x *MailboxControlHead) String() string {
 func (*MailboxControlHead) ProtoMessage() {}
 
 func (x *MailboxControlHead) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[15]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1240,7 @@ func (x *MailboxControlHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlHead.ProtoReflect.Descriptor instead.
 func (*MailboxControlHead) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{15}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MailboxControlHead) GetLastDecision() *Decision {
@@ -1154,6 +1327,27 @@ func (x *MailboxControlHead) GetAcceptedLossRound() uint64 {
 	return 0
 }
 
+func (x *MailboxControlHead) GetLoad() int64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *MailboxControlHead) GetDecidedOpens() []*MailboxControlCommand_Open {
+	if x != nil {
+		return x.DecidedOpens
+	}
+	return nil
+}
+
+func (x *MailboxControlHead) GetStagerNames() map[uint32]string {
+	if x != nil {
+		return x.StagerNames
+	}
+	return nil
+}
+
 // MailboxShardCommand is one entry of a shard group's log.
 type MailboxShardCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1171,7 +1365,7 @@ type MailboxShardCommand struct {
 
 func (x *MailboxShardCommand) Reset() {
 	*x = MailboxShardCommand{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[16]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1377,7 @@ func (x *MailboxShardCommand) String() string {
 func (*MailboxShardCommand) ProtoMessage() {}
 
 func (x *MailboxShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[16]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1390,7 @@ func (x *MailboxShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MailboxShardCommand) GetCommand() isMailboxShardCommand_Command {
@@ -1307,13 +1501,16 @@ type MailboxShardHead struct {
 	ImportCount uint64 `protobuf:"varint,12,opt,name=import_count,json=importCount,proto3" json:"import_count,omitempty"`
 	// The last round whose loss the operator has accepted, here or on a shard that this one imported from.
 	LastLossRound uint64 `protobuf:"varint,11,opt,name=last_loss_round,json=lastLossRound,proto3" json:"last_loss_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last_loss_round of the current migration's sources. It takes effect at the handover, so that an
+	// import never changes the indexes of a round whose rows have left.
+	ImportedLossRound uint64 `protobuf:"varint,13,opt,name=imported_loss_round,json=importedLossRound,proto3" json:"imported_loss_round,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MailboxShardHead) Reset() {
 	*x = MailboxShardHead{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[17]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1522,7 @@ func (x *MailboxShardHead) String() string {
 func (*MailboxShardHead) ProtoMessage() {}
 
 func (x *MailboxShardHead) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[17]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1535,7 @@ func (x *MailboxShardHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardHead.ProtoReflect.Descriptor instead.
 func (*MailboxShardHead) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MailboxShardHead) GetLastDecision() *Decision {
@@ -1418,6 +1615,13 @@ func (x *MailboxShardHead) GetLastLossRound() uint64 {
 	return 0
 }
 
+func (x *MailboxShardHead) GetImportedLossRound() uint64 {
+	if x != nil {
+		return x.ImportedLossRound
+	}
+	return 0
+}
+
 type MailboxControlCommand_Open struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Plan       *RoundPlan             `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -1429,13 +1633,16 @@ type MailboxControlCommand_Open struct {
 	TopologyVersion uint64   `protobuf:"varint,5,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	ActiveShards    []uint32 `protobuf:"varint,6,rep,packed,name=active_shards,json=activeShards,proto3" json:"active_shards,omitempty"`
 	DirectoryDigest []byte   `protobuf:"bytes,7,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The size to which each member bucket's index and segment are padded. Release 1 wrote 0: its
+	// rounds have a fixed level and no segments.
+	PaddingLevel  uint32 `protobuf:"varint,8,opt,name=padding_level,json=paddingLevel,proto3" json:"padding_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MailboxControlCommand_Open) Reset() {
 	*x = MailboxControlCommand_Open{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[18]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1654,7 @@ func (x *MailboxControlCommand_Open) String() string {
 func (*MailboxControlCommand_Open) ProtoMessage() {}
 
 func (x *MailboxControlCommand_Open) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[18]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1667,7 @@ func (x *MailboxControlCommand_Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlCommand_Open.ProtoReflect.Descriptor instead.
 func (*MailboxControlCommand_Open) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{14, 0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *MailboxControlCommand_Open) GetPlan() *RoundPlan {
@@ -1512,6 +1719,13 @@ func (x *MailboxControlCommand_Open) GetDirectoryDigest() []byte {
 	return nil
 }
 
+func (x *MailboxControlCommand_Open) GetPaddingLevel() uint32 {
+	if x != nil {
+		return x.PaddingLevel
+	}
+	return 0
+}
+
 // Resume ends a halt with what the other groups still hold.
 type MailboxControlCommand_Resume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1525,7 +1739,7 @@ type MailboxControlCommand_Resume struct {
 
 func (x *MailboxControlCommand_Resume) Reset() {
 	*x = MailboxControlCommand_Resume{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[19]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1751,7 @@ func (x *MailboxControlCommand_Resume) String() string {
 func (*MailboxControlCommand_Resume) ProtoMessage() {}
 
 func (x *MailboxControlCommand_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[19]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1764,7 @@ func (x *MailboxControlCommand_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlCommand_Resume.ProtoReflect.Descriptor instead.
 func (*MailboxControlCommand_Resume) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{14, 1}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *MailboxControlCommand_Resume) GetHaltCount() uint64 {
@@ -1587,7 +1801,7 @@ type MailboxControlHead_PendingRound struct {
 
 func (x *MailboxControlHead_PendingRound) Reset() {
 	*x = MailboxControlHead_PendingRound{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[20]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1813,7 @@ func (x *MailboxControlHead_PendingRound) String() string {
 func (*MailboxControlHead_PendingRound) ProtoMessage() {}
 
 func (x *MailboxControlHead_PendingRound) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[20]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1826,7 @@ func (x *MailboxControlHead_PendingRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlHead_PendingRound.ProtoReflect.Descriptor instead.
 func (*MailboxControlHead_PendingRound) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{15, 0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *MailboxControlHead_PendingRound) GetOpen() *MailboxControlCommand_Open {
@@ -1654,7 +1868,7 @@ type MailboxControlHead_DirectoryChange struct {
 
 func (x *MailboxControlHead_DirectoryChange) Reset() {
 	*x = MailboxControlHead_DirectoryChange{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1880,7 @@ func (x *MailboxControlHead_DirectoryChange) String() string {
 func (*MailboxControlHead_DirectoryChange) ProtoMessage() {}
 
 func (x *MailboxControlHead_DirectoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1893,7 @@ func (x *MailboxControlHead_DirectoryChange) ProtoReflect() protoreflect.Message
 
 // Deprecated: Use MailboxControlHead_DirectoryChange.ProtoReflect.Descriptor instead.
 func (*MailboxControlHead_DirectoryChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{15, 1}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *MailboxControlHead_DirectoryChange) GetFirstRound() uint64 {
@@ -1716,7 +1930,7 @@ type MailboxShardCommand_Stage struct {
 
 func (x *MailboxShardCommand_Stage) Reset() {
 	*x = MailboxShardCommand_Stage{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[23]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1942,7 @@ func (x *MailboxShardCommand_Stage) String() string {
 func (*MailboxShardCommand_Stage) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[23]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1955,7 @@ func (x *MailboxShardCommand_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand_Stage.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand_Stage) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16, 0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *MailboxShardCommand_Stage) GetRound() *MailboxShardHead_Round {
@@ -1776,7 +1990,7 @@ type MailboxShardCommand_Decide struct {
 
 func (x *MailboxShardCommand_Decide) Reset() {
 	*x = MailboxShardCommand_Decide{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[24]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +2002,7 @@ func (x *MailboxShardCommand_Decide) String() string {
 func (*MailboxShardCommand_Decide) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[24]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +2015,7 @@ func (x *MailboxShardCommand_Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand_Decide.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand_Decide) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16, 1}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *MailboxShardCommand_Decide) GetDecisions() []*Decision {
@@ -1819,17 +2033,19 @@ func (x *MailboxShardCommand_Decide) GetAcceptedLossRound() uint64 {
 }
 
 type MailboxShardCommand_Import struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MigrationId   uint64                 `protobuf:"varint,1,opt,name=migration_id,json=migrationId,proto3" json:"migration_id,omitempty"`
-	Request       *ExportRecordsRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Response      *ExportRecordsResponse `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	MigrationId uint64                 `protobuf:"varint,1,opt,name=migration_id,json=migrationId,proto3" json:"migration_id,omitempty"`
+	Request     *ExportRecordsRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Response    *ExportRecordsResponse `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
+	// The source's last_loss_round goes to imported_loss_round. Release 1 did not set this.
+	DefersLoss    bool `protobuf:"varint,4,opt,name=defers_loss,json=defersLoss,proto3" json:"defers_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MailboxShardCommand_Import) Reset() {
 	*x = MailboxShardCommand_Import{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[25]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +2057,7 @@ func (x *MailboxShardCommand_Import) String() string {
 func (*MailboxShardCommand_Import) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Import) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[25]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2070,7 @@ func (x *MailboxShardCommand_Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand_Import.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand_Import) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16, 2}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 2}
 }
 
 func (x *MailboxShardCommand_Import) GetMigrationId() uint64 {
@@ -1878,6 +2094,13 @@ func (x *MailboxShardCommand_Import) GetResponse() *ExportRecordsResponse {
 	return nil
 }
 
+func (x *MailboxShardCommand_Import) GetDefersLoss() bool {
+	if x != nil {
+		return x.DefersLoss
+	}
+	return false
+}
+
 // Erase removes a bounded number of expired records.
 type MailboxShardCommand_Erase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1887,7 +2110,7 @@ type MailboxShardCommand_Erase struct {
 
 func (x *MailboxShardCommand_Erase) Reset() {
 	*x = MailboxShardCommand_Erase{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[26]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2122,7 @@ func (x *MailboxShardCommand_Erase) String() string {
 func (*MailboxShardCommand_Erase) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[26]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2135,7 @@ func (x *MailboxShardCommand_Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand_Erase.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand_Erase) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16, 3}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 3}
 }
 
 type MailboxShardHead_Round struct {
@@ -1931,7 +2154,7 @@ type MailboxShardHead_Round struct {
 
 func (x *MailboxShardHead_Round) Reset() {
 	*x = MailboxShardHead_Round{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[27]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2166,7 @@ func (x *MailboxShardHead_Round) String() string {
 func (*MailboxShardHead_Round) ProtoMessage() {}
 
 func (x *MailboxShardHead_Round) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[27]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2179,7 @@ func (x *MailboxShardHead_Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardHead_Round.ProtoReflect.Descriptor instead.
 func (*MailboxShardHead_Round) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17, 0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *MailboxShardHead_Round) GetRound() uint64 {
@@ -2005,7 +2228,20 @@ var File_hush_v1_mailbox_tier_proto protoreflect.FileDescriptor
 
 const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/mailbox_tier.proto\x12\ahush.v1\x1a\x15hush/v1/mailbox.proto\x1a\x13hush/v1/round.proto\"g\n" +
+	"\x1ahush/v1/mailbox_tier.proto\x12\ahush.v1\x1a\x15hush/v1/mailbox.proto\x1a\x13hush/v1/round.proto\"R\n" +
+	"\x15GetOpenedRoundRequest\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x19\n" +
+	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"\xf8\x02\n" +
+	"\vOpenedRound\x127\n" +
+	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenR\x04open\x12>\n" +
+	"\x11previous_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\x10previousDecision\x12!\n" +
+	"\fis_committed\x18\x03 \x01(\bR\visCommitted\x12\x16\n" +
+	"\x06shards\x18\x04 \x03(\rR\x06shards\x12!\n" +
+	"\fstager_names\x18\x05 \x03(\tR\vstagerNames\x12-\n" +
+	"\x12address_partitions\x18\x06 \x01(\fR\x11addressPartitions\x122\n" +
+	"\x15partition_map_version\x18\a \x01(\x04R\x13partitionMapVersion\x12/\n" +
+	"\aanswers\x18\b \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\"g\n" +
 	"\x17WatchShardRoundsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\"\xc1\x01\n" +
@@ -2018,7 +2254,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x0fRoundAssignment\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12-\n" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12/\n" +
-	"\aanswers\x18\x03 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\"\xba\x01\n" +
+	"\aanswers\x18\x03 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\"\xd7\x01\n" +
 	"\fStagedReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
@@ -2026,7 +2262,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"planDigest\x12-\n" +
 	"\x12address_partitions\x18\x04 \x01(\fR\x11addressPartitions\x12\x14\n" +
 	"\x05hints\x18\x05 \x01(\fR\x05hints\x12\x18\n" +
-	"\arefused\x18\x06 \x01(\bR\arefused\"\x16\n" +
+	"\arefused\x18\x06 \x01(\bR\arefused\x12\x1b\n" +
+	"\tnode_name\x18\a \x01(\tR\bnodeName\"\x16\n" +
 	"\x14ReportStagedResponse\"I\n" +
 	"\x0eImportedReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
@@ -2065,7 +2302,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vnext_owners\x18\x02 \x03(\rR\n" +
 	"nextOwners\x12%\n" +
-	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xb1\x06\n" +
+	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xd6\x06\n" +
 	"\x15MailboxControlCommand\x129\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenH\x00R\x04open\x12/\n" +
 	"\x06staged\x18\x02 \x01(\v2\x15.hush.v1.StagedReportH\x00R\x06staged\x12!\n" +
@@ -2074,7 +2311,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\x04 \x01(\v2\x1c.hush.v1.WriteAnswersRequestH\x00R\aanswers\x125\n" +
 	"\bimported\x18\x05 \x01(\v2\x17.hush.v1.ImportedReportH\x00R\bimported\x12/\n" +
 	"\bevidence\x18\x06 \x01(\v2\x11.hush.v1.DecisionH\x00R\bevidence\x12?\n" +
-	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\x83\x02\n" +
+	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\xa8\x02\n" +
 	"\x04Open\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -2084,13 +2321,15 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\ainvalid\x18\x04 \x01(\bR\ainvalid\x12)\n" +
 	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\x12#\n" +
 	"\ractive_shards\x18\x06 \x03(\rR\factiveShards\x12)\n" +
-	"\x10directory_digest\x18\a \x01(\fR\x0fdirectoryDigest\x1a\x94\x01\n" +
+	"\x10directory_digest\x18\a \x01(\fR\x0fdirectoryDigest\x12#\n" +
+	"\rpadding_level\x18\b \x01(\rR\fpaddingLevel\x1a\x94\x01\n" +
 	"\x06Resume\x12\x1d\n" +
 	"\n" +
 	"halt_count\x18\x01 \x01(\x04R\thaltCount\x12/\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMapB\t\n" +
-	"\acommand\"\xdd\b\n" +
+	"\acommand\"\xcc\n" +
+	"\n" +
 	"\x12MailboxControlHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
 	"\x0epending_rounds\x18\x03 \x03(\v2(.hush.v1.MailboxControlHead.PendingRoundR\rpendingRounds\x120\n" +
@@ -2105,7 +2344,10 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\rlost_decision\x18\v \x01(\v2\x11.hush.v1.DecisionR\flostDecision\x12\x1d\n" +
 	"\n" +
 	"halt_count\x18\f \x01(\x04R\thaltCount\x12.\n" +
-	"\x13accepted_loss_round\x18\r \x01(\x04R\x11acceptedLossRound\x1a\xb4\x01\n" +
+	"\x13accepted_loss_round\x18\r \x01(\x04R\x11acceptedLossRound\x12\x12\n" +
+	"\x04load\x18\x0e \x01(\x12R\x04load\x12H\n" +
+	"\rdecided_opens\x18\x0f \x03(\v2#.hush.v1.MailboxControlCommand.OpenR\fdecidedOpens\x12O\n" +
+	"\fstager_names\x18\x10 \x03(\v2,.hush.v1.MailboxControlHead.StagerNamesEntryR\vstagerNames\x1a\xb4\x01\n" +
 	"\fPendingRound\x127\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenR\x04open\x12,\n" +
 	"\x12first_answer_round\x18\x02 \x01(\x04R\x10firstAnswerRound\x12#\n" +
@@ -2119,7 +2361,10 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x10directory_digest\x18\x03 \x01(\fR\x0fdirectoryDigest\x1aG\n" +
 	"\x19FirstCommittedRoundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe6\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
+	"\x10StagerNamesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x06\n" +
 	"\x13MailboxShardCommand\x12:\n" +
 	"\x05stage\x18\x01 \x01(\v2\".hush.v1.MailboxShardCommand.StageH\x00R\x05stage\x12=\n" +
 	"\x06decide\x18\x02 \x01(\v2#.hush.v1.MailboxShardCommand.DecideH\x00R\x06decide\x12<\n" +
@@ -2133,13 +2378,15 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x1ai\n" +
 	"\x06Decide\x12/\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12.\n" +
-	"\x13accepted_loss_round\x18\x02 \x01(\x04R\x11acceptedLossRound\x1a\xa0\x01\n" +
+	"\x13accepted_loss_round\x18\x02 \x01(\x04R\x11acceptedLossRound\x1a\xc1\x01\n" +
 	"\x06Import\x12!\n" +
 	"\fmigration_id\x18\x01 \x01(\x04R\vmigrationId\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.hush.v1.ExportRecordsRequestR\arequest\x12:\n" +
-	"\bresponse\x18\x03 \x01(\v2\x1e.hush.v1.ExportRecordsResponseR\bresponse\x1a\a\n" +
+	"\bresponse\x18\x03 \x01(\v2\x1e.hush.v1.ExportRecordsResponseR\bresponse\x12\x1f\n" +
+	"\vdefers_loss\x18\x04 \x01(\bR\n" +
+	"defersLoss\x1a\a\n" +
 	"\x05EraseB\t\n" +
-	"\acommand\"\xf8\x06\n" +
+	"\acommand\"\xa8\a\n" +
 	"\x10MailboxShardHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12D\n" +
 	"\rstaged_rounds\x18\x03 \x03(\v2\x1f.hush.v1.MailboxShardHead.RoundR\fstagedRounds\x12J\n" +
@@ -2153,7 +2400,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x0eimport_cursors\x18\n" +
 	" \x03(\v2,.hush.v1.MailboxShardHead.ImportCursorsEntryR\rimportCursors\x12!\n" +
 	"\fimport_count\x18\f \x01(\x04R\vimportCount\x12&\n" +
-	"\x0flast_loss_round\x18\v \x01(\x04R\rlastLossRound\x1a\xd2\x01\n" +
+	"\x0flast_loss_round\x18\v \x01(\x04R\rlastLossRound\x12.\n" +
+	"\x13imported_loss_round\x18\r \x01(\x04R\x11importedLossRound\x1a\xd2\x01\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vplan_digest\x18\x02 \x01(\fR\n" +
@@ -2166,11 +2414,12 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\rstaged_chunks\x18\x06 \x03(\rR\fstagedChunks\x1aW\n" +
 	"\x12ImportCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.hush.v1.ExportCursorR\x05value:\x028\x012\xfd\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.hush.v1.ExportCursorR\x05value:\x028\x012\xc5\x02\n" +
 	"\x0eMailboxControl\x12Y\n" +
 	"\x10WatchShardRounds\x12 .hush.v1.WatchShardRoundsRequest\x1a!.hush.v1.WatchShardRoundsResponse0\x01\x12D\n" +
 	"\fReportStaged\x12\x15.hush.v1.StagedReport\x1a\x1d.hush.v1.ReportStagedResponse\x12J\n" +
-	"\x0eReportImported\x12\x17.hush.v1.ImportedReport\x1a\x1f.hush.v1.ReportImportedResponse2\xa7\x01\n" +
+	"\x0eReportImported\x12\x17.hush.v1.ImportedReport\x1a\x1f.hush.v1.ReportImportedResponse\x12F\n" +
+	"\x0eGetOpenedRound\x12\x1e.hush.v1.GetOpenedRoundRequest\x1a\x14.hush.v1.OpenedRound2\xa7\x01\n" +
 	"\fMailboxShard\x12G\n" +
 	"\fGetShardHead\x12\x1c.hush.v1.GetShardHeadRequest\x1a\x19.hush.v1.MailboxShardHead\x12N\n" +
 	"\rExportRecords\x12\x1d.hush.v1.ExportRecordsRequest\x1a\x1e.hush.v1.ExportRecordsResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
@@ -2187,101 +2436,111 @@ func file_hush_v1_mailbox_tier_proto_rawDescGZIP() []byte {
 	return file_hush_v1_mailbox_tier_proto_rawDescData
 }
 
-var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_hush_v1_mailbox_tier_proto_goTypes = []any{
-	(*WatchShardRoundsRequest)(nil),            // 0: hush.v1.WatchShardRoundsRequest
-	(*WatchShardRoundsResponse)(nil),           // 1: hush.v1.WatchShardRoundsResponse
-	(*RoundAssignment)(nil),                    // 2: hush.v1.RoundAssignment
-	(*StagedReport)(nil),                       // 3: hush.v1.StagedReport
-	(*ReportStagedResponse)(nil),               // 4: hush.v1.ReportStagedResponse
-	(*ImportedReport)(nil),                     // 5: hush.v1.ImportedReport
-	(*ReportImportedResponse)(nil),             // 6: hush.v1.ReportImportedResponse
-	(*GetShardHeadRequest)(nil),                // 7: hush.v1.GetShardHeadRequest
-	(*ExportRecordsRequest)(nil),               // 8: hush.v1.ExportRecordsRequest
-	(*ExportRecordsResponse)(nil),              // 9: hush.v1.ExportRecordsResponse
-	(*ExportCursor)(nil),                       // 10: hush.v1.ExportCursor
-	(*ExportedRecord)(nil),                     // 11: hush.v1.ExportedRecord
-	(*PartitionMap)(nil),                       // 12: hush.v1.PartitionMap
-	(*PartitionMigration)(nil),                 // 13: hush.v1.PartitionMigration
-	(*MailboxControlCommand)(nil),              // 14: hush.v1.MailboxControlCommand
-	(*MailboxControlHead)(nil),                 // 15: hush.v1.MailboxControlHead
-	(*MailboxShardCommand)(nil),                // 16: hush.v1.MailboxShardCommand
-	(*MailboxShardHead)(nil),                   // 17: hush.v1.MailboxShardHead
-	(*MailboxControlCommand_Open)(nil),         // 18: hush.v1.MailboxControlCommand.Open
-	(*MailboxControlCommand_Resume)(nil),       // 19: hush.v1.MailboxControlCommand.Resume
-	(*MailboxControlHead_PendingRound)(nil),    // 20: hush.v1.MailboxControlHead.PendingRound
-	(*MailboxControlHead_DirectoryChange)(nil), // 21: hush.v1.MailboxControlHead.DirectoryChange
-	nil,                                // 22: hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	(*MailboxShardCommand_Stage)(nil),  // 23: hush.v1.MailboxShardCommand.Stage
-	(*MailboxShardCommand_Decide)(nil), // 24: hush.v1.MailboxShardCommand.Decide
-	(*MailboxShardCommand_Import)(nil), // 25: hush.v1.MailboxShardCommand.Import
-	(*MailboxShardCommand_Erase)(nil),  // 26: hush.v1.MailboxShardCommand.Erase
-	(*MailboxShardHead_Round)(nil),     // 27: hush.v1.MailboxShardHead.Round
-	nil,                                // 28: hush.v1.MailboxShardHead.ImportCursorsEntry
-	(*Decision)(nil),                   // 29: hush.v1.Decision
-	(*RoundPlan)(nil),                  // 30: hush.v1.RoundPlan
-	(*AnswerRecord)(nil),               // 31: hush.v1.AnswerRecord
-	(*ReportRecord)(nil),               // 32: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),        // 33: hush.v1.WriteAnswersRequest
+	(*GetOpenedRoundRequest)(nil),              // 0: hush.v1.GetOpenedRoundRequest
+	(*OpenedRound)(nil),                        // 1: hush.v1.OpenedRound
+	(*WatchShardRoundsRequest)(nil),            // 2: hush.v1.WatchShardRoundsRequest
+	(*WatchShardRoundsResponse)(nil),           // 3: hush.v1.WatchShardRoundsResponse
+	(*RoundAssignment)(nil),                    // 4: hush.v1.RoundAssignment
+	(*StagedReport)(nil),                       // 5: hush.v1.StagedReport
+	(*ReportStagedResponse)(nil),               // 6: hush.v1.ReportStagedResponse
+	(*ImportedReport)(nil),                     // 7: hush.v1.ImportedReport
+	(*ReportImportedResponse)(nil),             // 8: hush.v1.ReportImportedResponse
+	(*GetShardHeadRequest)(nil),                // 9: hush.v1.GetShardHeadRequest
+	(*ExportRecordsRequest)(nil),               // 10: hush.v1.ExportRecordsRequest
+	(*ExportRecordsResponse)(nil),              // 11: hush.v1.ExportRecordsResponse
+	(*ExportCursor)(nil),                       // 12: hush.v1.ExportCursor
+	(*ExportedRecord)(nil),                     // 13: hush.v1.ExportedRecord
+	(*PartitionMap)(nil),                       // 14: hush.v1.PartitionMap
+	(*PartitionMigration)(nil),                 // 15: hush.v1.PartitionMigration
+	(*MailboxControlCommand)(nil),              // 16: hush.v1.MailboxControlCommand
+	(*MailboxControlHead)(nil),                 // 17: hush.v1.MailboxControlHead
+	(*MailboxShardCommand)(nil),                // 18: hush.v1.MailboxShardCommand
+	(*MailboxShardHead)(nil),                   // 19: hush.v1.MailboxShardHead
+	(*MailboxControlCommand_Open)(nil),         // 20: hush.v1.MailboxControlCommand.Open
+	(*MailboxControlCommand_Resume)(nil),       // 21: hush.v1.MailboxControlCommand.Resume
+	(*MailboxControlHead_PendingRound)(nil),    // 22: hush.v1.MailboxControlHead.PendingRound
+	(*MailboxControlHead_DirectoryChange)(nil), // 23: hush.v1.MailboxControlHead.DirectoryChange
+	nil,                                // 24: hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
+	nil,                                // 25: hush.v1.MailboxControlHead.StagerNamesEntry
+	(*MailboxShardCommand_Stage)(nil),  // 26: hush.v1.MailboxShardCommand.Stage
+	(*MailboxShardCommand_Decide)(nil), // 27: hush.v1.MailboxShardCommand.Decide
+	(*MailboxShardCommand_Import)(nil), // 28: hush.v1.MailboxShardCommand.Import
+	(*MailboxShardCommand_Erase)(nil),  // 29: hush.v1.MailboxShardCommand.Erase
+	(*MailboxShardHead_Round)(nil),     // 30: hush.v1.MailboxShardHead.Round
+	nil,                                // 31: hush.v1.MailboxShardHead.ImportCursorsEntry
+	(*Decision)(nil),                   // 32: hush.v1.Decision
+	(*AnswerRecord)(nil),               // 33: hush.v1.AnswerRecord
+	(*RoundPlan)(nil),                  // 34: hush.v1.RoundPlan
+	(*ReportRecord)(nil),               // 35: hush.v1.ReportRecord
+	(*WriteAnswersRequest)(nil),        // 36: hush.v1.WriteAnswersRequest
 }
 var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
-	29, // 0: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
-	29, // 1: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
-	12, // 2: hush.v1.WatchShardRoundsResponse.partition_map:type_name -> hush.v1.PartitionMap
-	2,  // 3: hush.v1.WatchShardRoundsResponse.assignment:type_name -> hush.v1.RoundAssignment
-	30, // 4: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
-	31, // 5: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
-	10, // 6: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
-	11, // 7: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
-	32, // 8: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
-	10, // 9: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
-	13, // 10: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
-	18, // 11: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
-	3,  // 12: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
-	33, // 13: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
-	5,  // 14: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
-	29, // 15: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
-	19, // 16: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
-	29, // 17: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
-	20, // 18: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
-	21, // 19: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
-	12, // 20: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
-	22, // 21: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	29, // 22: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
-	23, // 23: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
-	24, // 24: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
-	12, // 25: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
-	25, // 26: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
-	26, // 27: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
-	29, // 28: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
-	27, // 29: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	27, // 30: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	12, // 31: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
-	28, // 32: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
-	30, // 33: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
-	29, // 34: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
-	12, // 35: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
-	18, // 36: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	27, // 37: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
-	29, // 38: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	8,  // 39: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	9,  // 40: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	10, // 41: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	0,  // 42: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	3,  // 43: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	5,  // 44: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	7,  // 45: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	8,  // 46: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	1,  // 47: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	4,  // 48: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	6,  // 49: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	17, // 50: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	9,  // 51: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	47, // [47:52] is the sub-list for method output_type
-	42, // [42:47] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	20, // 0: hush.v1.OpenedRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	32, // 1: hush.v1.OpenedRound.previous_decision:type_name -> hush.v1.Decision
+	33, // 2: hush.v1.OpenedRound.answers:type_name -> hush.v1.AnswerRecord
+	32, // 3: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
+	32, // 4: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
+	14, // 5: hush.v1.WatchShardRoundsResponse.partition_map:type_name -> hush.v1.PartitionMap
+	4,  // 6: hush.v1.WatchShardRoundsResponse.assignment:type_name -> hush.v1.RoundAssignment
+	34, // 7: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
+	33, // 8: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
+	12, // 9: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
+	13, // 10: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
+	35, // 11: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
+	12, // 12: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
+	15, // 13: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
+	20, // 14: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
+	5,  // 15: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
+	36, // 16: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
+	7,  // 17: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
+	32, // 18: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
+	21, // 19: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
+	32, // 20: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
+	22, // 21: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
+	23, // 22: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
+	14, // 23: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
+	24, // 24: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
+	32, // 25: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
+	20, // 26: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
+	25, // 27: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
+	26, // 28: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
+	27, // 29: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
+	14, // 30: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
+	28, // 31: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
+	29, // 32: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
+	32, // 33: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
+	30, // 34: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	30, // 35: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	14, // 36: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
+	31, // 37: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
+	34, // 38: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
+	32, // 39: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
+	14, // 40: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
+	20, // 41: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	30, // 42: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
+	32, // 43: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	10, // 44: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	11, // 45: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	12, // 46: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	2,  // 47: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	5,  // 48: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	7,  // 49: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	0,  // 50: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
+	9,  // 51: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	10, // 52: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	3,  // 53: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	6,  // 54: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	8,  // 55: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	1,  // 56: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
+	19, // 57: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	11, // 58: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	53, // [53:59] is the sub-list for method output_type
+	47, // [47:53] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }
@@ -2291,7 +2550,8 @@ func file_hush_v1_mailbox_tier_proto_init() {
 	}
 	file_hush_v1_mailbox_proto_init()
 	file_hush_v1_round_proto_init()
-	file_hush_v1_mailbox_tier_proto_msgTypes[14].OneofWrappers = []any{
+	file_hush_v1_mailbox_tier_proto_msgTypes[0].OneofWrappers = []any{}
+	file_hush_v1_mailbox_tier_proto_msgTypes[16].OneofWrappers = []any{
 		(*MailboxControlCommand_Open_)(nil),
 		(*MailboxControlCommand_Staged)(nil),
 		(*MailboxControlCommand_AbortRound)(nil),
@@ -2300,7 +2560,7 @@ func file_hush_v1_mailbox_tier_proto_init() {
 		(*MailboxControlCommand_Evidence)(nil),
 		(*MailboxControlCommand_Resume_)(nil),
 	}
-	file_hush_v1_mailbox_tier_proto_msgTypes[16].OneofWrappers = []any{
+	file_hush_v1_mailbox_tier_proto_msgTypes[18].OneofWrappers = []any{
 		(*MailboxShardCommand_Stage_)(nil),
 		(*MailboxShardCommand_Decide_)(nil),
 		(*MailboxShardCommand_PartitionMap)(nil),
@@ -2313,7 +2573,7 @@ func file_hush_v1_mailbox_tier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_tier_proto_rawDesc), len(file_hush_v1_mailbox_tier_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

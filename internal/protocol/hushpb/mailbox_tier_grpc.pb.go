@@ -24,6 +24,7 @@ const (
 	MailboxControl_WatchShardRounds_FullMethodName = "/hush.v1.MailboxControl/WatchShardRounds"
 	MailboxControl_ReportStaged_FullMethodName     = "/hush.v1.MailboxControl/ReportStaged"
 	MailboxControl_ReportImported_FullMethodName   = "/hush.v1.MailboxControl/ReportImported"
+	MailboxControl_GetOpenedRound_FullMethodName   = "/hush.v1.MailboxControl/GetOpenedRound"
 )
 
 // MailboxControlClient is the client API for MailboxControl service.
@@ -35,6 +36,8 @@ type MailboxControlClient interface {
 	WatchShardRounds(ctx context.Context, in *WatchShardRoundsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchShardRoundsResponse], error)
 	ReportStaged(ctx context.Context, in *StagedReport, opts ...grpc.CallOption) (*ReportStagedResponse, error)
 	ReportImported(ctx context.Context, in *ImportedReport, opts ...grpc.CallOption) (*ReportImportedResponse, error)
+	// Waits until the round is open and every earlier one is decided. It fails with ABORTED unless the round can be published.
+	GetOpenedRound(ctx context.Context, in *GetOpenedRoundRequest, opts ...grpc.CallOption) (*OpenedRound, error)
 }
 
 type mailboxControlClient struct {
@@ -84,6 +87,16 @@ func (c *mailboxControlClient) ReportImported(ctx context.Context, in *ImportedR
 	return out, nil
 }
 
+func (c *mailboxControlClient) GetOpenedRound(ctx context.Context, in *GetOpenedRoundRequest, opts ...grpc.CallOption) (*OpenedRound, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OpenedRound)
+	err := c.cc.Invoke(ctx, MailboxControl_GetOpenedRound_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MailboxControlServer is the server API for MailboxControl service.
 // All implementations must embed UnimplementedMailboxControlServer
 // for forward compatibility.
@@ -93,6 +106,8 @@ type MailboxControlServer interface {
 	WatchShardRounds(*WatchShardRoundsRequest, grpc.ServerStreamingServer[WatchShardRoundsResponse]) error
 	ReportStaged(context.Context, *StagedReport) (*ReportStagedResponse, error)
 	ReportImported(context.Context, *ImportedReport) (*ReportImportedResponse, error)
+	// Waits until the round is open and every earlier one is decided. It fails with ABORTED unless the round can be published.
+	GetOpenedRound(context.Context, *GetOpenedRoundRequest) (*OpenedRound, error)
 	mustEmbedUnimplementedMailboxControlServer()
 }
 
@@ -111,6 +126,9 @@ func (UnimplementedMailboxControlServer) ReportStaged(context.Context, *StagedRe
 }
 func (UnimplementedMailboxControlServer) ReportImported(context.Context, *ImportedReport) (*ReportImportedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportImported not implemented")
+}
+func (UnimplementedMailboxControlServer) GetOpenedRound(context.Context, *GetOpenedRoundRequest) (*OpenedRound, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOpenedRound not implemented")
 }
 func (UnimplementedMailboxControlServer) mustEmbedUnimplementedMailboxControlServer() {}
 func (UnimplementedMailboxControlServer) testEmbeddedByValue()                        {}
@@ -180,6 +198,24 @@ func _MailboxControl_ReportImported_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MailboxControl_GetOpenedRound_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOpenedRoundRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MailboxControlServer).GetOpenedRound(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MailboxControl_GetOpenedRound_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MailboxControlServer).GetOpenedRound(ctx, req.(*GetOpenedRoundRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MailboxControl_ServiceDesc is the grpc.ServiceDesc for MailboxControl service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -194,6 +230,10 @@ var MailboxControl_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportImported",
 			Handler:    _MailboxControl_ReportImported_Handler,
+		},
+		{
+			MethodName: "GetOpenedRound",
+			Handler:    _MailboxControl_GetOpenedRound_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -217,14 +217,14 @@ func BenchmarkBurst(b *testing.B) {
 	reportPercentiles(b, "decision-to-results", resultSeconds)
 }
 
-// sumMetric returns the value of a counter, or the sum of a histogram's samples.
+// sumMetric returns the value of a counter or a gauge, or the sum of a histogram's samples.
 func sumMetric(tb testing.TB, gatherer prometheus.Gatherer, name, labelValue string) (sum float64) {
 	families, err := gatherer.Gather()
 	testutil.RequireNoError(tb, err)
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			if family.GetName() == name && (len(metric.Label) == 0 || metric.Label[0].GetValue() == labelValue) {
-				sum += metric.Counter.GetValue() + metric.Histogram.GetSampleSum()
+				sum += metric.Counter.GetValue() + metric.Gauge.GetValue() + metric.Histogram.GetSampleSum()
 			}
 		}
 	}

@@ -25,9 +25,10 @@ type fakeChain struct {
 	hushpb.UnimplementedEntryRoundsServer
 	changed notify.Signal
 
-	mutex        sync.Mutex
-	environments map[directory.Operator]*role.Environment
-	gatherers    []prometheus.Gatherer // of the mailbox nodes
+	mutex               sync.Mutex
+	environments        map[directory.Operator]*role.Environment
+	gatherers           []prometheus.Gatherer // of the mailbox nodes
+	mailboxEnvironments []*role.Environment
 	// peelEnvironments holds the exit node that last ran each Peel partition, or nil.
 	peelEnvironments [mailboxtest.ExitPartitionCount]*role.Environment
 	// plan is the undecided round, if any.
@@ -70,7 +71,9 @@ func (c *fakeChain) buildRoles(env *role.Environment) ([]role.Role, error) {
 			return peel(ctx, plan, partition)
 		})
 	case directory.Mailbox:
-		c.updateState(func() { c.gatherers = append(c.gatherers, env.Metrics.(prometheus.Gatherer)) })
+		c.updateState(func() {
+			c.gatherers, c.mailboxEnvironments = append(c.gatherers, env.Metrics.(prometheus.Gatherer)), append(c.mailboxEnvironments, env)
+		})
 		return buildMailboxRoles(env)
 	}
 	return nil, nil
@@ -117,12 +120,12 @@ func (f outputFunc) SelectPart(selector *hushpb.Selector) (dataflow.Part, error)
 	return f(selector), nil
 }
 
-// publishDirectory publishes the directory for now, with 4 buckets and keys that nothing uses.
+// publishDirectory publishes the directory for now, with keys that nothing uses.
 func (h *harness) publishDirectory(now time.Time) {
 	key, epoch := make([]byte, 32), h.Network.EpochOf(h.Network.RoundAt(now))
 	document := &hushpb.Directory{Serial: epoch + 1, Epoch: epoch, ModerationKey: key}
 	for _, hop := range directory.Hops {
-		keys := &hushpb.HopKeys{Epoch: epoch, MaxBucketBits: 2, FrankingKey: key, OnionKeys: slices.Repeat([][]byte{key}, h.Network.OnionKeyCount())}
+		keys := &hushpb.HopKeys{Epoch: epoch, MaxBucketBits: h.bucketBits, FrankingKey: key, OnionKeys: slices.Repeat([][]byte{key}, h.Network.OnionKeyCount())}
 		document.HopKeys = append(document.HopKeys, h.Network.Sign(h.IdentityKeys[hop], keys))
 	}
 	documents := &hushpb.PublicState{Directories: []*hushpb.Signed{h.Network.Sign(h.IdentityKeys[directory.Moderation], document)}}

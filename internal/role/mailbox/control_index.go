@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
+	"hushmarket.example/hush/internal/role/mailbox/publishing"
 )
 
 // indexCache holds the signed indexes of the newest requested round, which all live streams share.
@@ -53,7 +54,9 @@ func (s controlService) WatchDecisions(request *hushpb.WatchDecisionsRequest, st
 			return err
 		}
 		decision := decisions[0]
-		response := &hushpb.WatchDecisionsResponse{Decision: s.env.Network.Sign(s.env.IdentityKey, decision)}
+		response := &hushpb.WatchDecisionsResponse{
+			Decision: s.env.Network.Sign(s.env.IdentityKey, decision), RoundKey: publishing.ReleaseKey(s.env.Network, s.env.IdentityKey, decision),
+		}
 		if request.WithIndexes {
 			indexes, err := s.indexes.getIndexes(decision.Round, func() ([]*hushpb.Signed, error) { return s.signRoundIndexes(decision) })
 			if err != nil {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/controlstate"
@@ -75,7 +76,21 @@ func (s controlService) WatchShardRounds(request *hushpb.WatchShardRoundsRequest
 }
 
 func (s controlService) ReportStaged(ctx context.Context, report *hushpb.StagedReport) (*hushpb.ReportStagedResponse, error) {
+	_, report.NodeName = transport.GetCaller(ctx)
 	return &hushpb.ReportStagedResponse{}, s.executeCommand(ctx, &controlstate.Command{Command: &hushpb.MailboxControlCommand_Staged{Staged: report}})
+}
+
+func (s controlService) GetOpenedRound(ctx context.Context, request *hushpb.GetOpenedRoundRequest) (opened *hushpb.OpenedRound, err error) {
+	if err := s.group.waitWhileReady(ctx, func(head *controlstate.Head) bool { return controlstate.HasDecidedBefore(head, request.Round) }); err != nil {
+		return nil, err
+	}
+	if err := s.checkAvailable(); err != nil {
+		return nil, err
+	}
+	err = s.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
+		opened = controlstate.DescribeRound(reader, head, request)
+	})
+	return opened, err
 }
 
 func (s controlService) ReportImported(ctx context.Context, report *hushpb.ImportedReport) (*hushpb.ReportImportedResponse, error) {

@@ -31,11 +31,21 @@ type harness struct {
 	chain  *fakeChain
 	random *rand.Rand
 
+	bucketBits uint32
+	// waitForSegments waits for those of the last opened round.
+	waitForSegments func() (publishedRound, error)
+	// roundKeys holds what the decision stream has released.
+	roundKeys map[uint64][]byte
+
 	round           uint64
 	committedRounds map[uint64][]mailboxtest.Operation
 }
 
 func startHarness(t testing.TB, shardCount int) *harness {
+	return startHarnessWithBuckets(t, shardCount, 2)
+}
+
+func startHarnessWithBuckets(t testing.TB, shardCount int, bucketBits uint32) *harness {
 	parameters := directory.NewDefaultParameters()
 	// Only a clock jump reaches this timeout, so a loaded machine aborts no round.
 	parameters.RoundIntervalMs, parameters.RoundTimeoutMs = 50, 600_000
@@ -44,6 +54,7 @@ func startHarness(t testing.TB, shardCount int) *harness {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	h := &harness{Cluster: cluster, tb: t, ctx: ctx, chain: chain, random: rand.New(rand.NewPCG(1, 2)), committedRounds: map[uint64][]mailboxtest.Operation{}}
+	h.bucketBits, h.roundKeys = bucketBits, map[uint64][]byte{}
 	h.Model = mailboxtest.NewModel(t, h.Network.OnionLayout, h.Network.CountRounds(directory.MessageLifetime), func(acknowledgement *hushpb.ReportAcknowledgement) []byte {
 		return h.Network.Sign(h.IdentityKeys[directory.Mailbox], acknowledgement).Signature
 	})
@@ -83,6 +94,7 @@ func (h *harness) openRound(peel dataflow.Handler) *hushpb.RoundPlan {
 	h.round = max(h.round+1, h.chain.getEnvironment(directory.Entry).CurrentRound(), 2)
 	plan.Round, plan.DirectorySerial = h.round, h.Network.EpochOf(h.round)+1
 	h.chain.updateState(func() { h.chain.plan, h.chain.peel = plan, peel })
+	h.waitForSegments = h.startSegmentFetch(plan)
 	return plan
 }
 
@@ -100,6 +112,9 @@ func (h *harness) waitForDecision(plan *hushpb.RoundPlan, isCommitted bool) (*hu
 	testutil.RequireNoError(h.tb, h.Network.Verify(directory.Mailbox, response.Decision, decision))
 	if decision.Round != plan.Round || decision.PreviousRound != plan.PreviousRound || decision.Committed != isCommitted {
 		h.tb.Fatalf("decision is %v for plan %v, expected committed to be %t", decision, plan, isCommitted)
+	}
+	if h.roundKeys[plan.Round] = response.RoundKey; (response.RoundKey != nil) != isCommitted {
+		h.tb.Fatalf("decision %v has round key %x, expected one only with a commit", decision, response.RoundKey)
 	}
 	h.chain.updateState(func() { h.chain.plan, h.chain.lastDecision = nil, response.Decision })
 	return decision, append(response.Indexes, response.BroadcastIndex)
@@ -119,7 +134,7 @@ func (h *harness) fetchResults(plan *hushpb.RoundPlan, shards ...uint32) (elemen
 	return elements, nil
 }
 
-// requireCommit waits for plan to commit, and checks its results and indexes.
+// requireCommit waits for plan to commit, and checks its results, indexes and segments.
 func (h *harness) requireCommit(plan *hushpb.RoundPlan, operations []mailboxtest.Operation, answers ...*hushpb.AnswerRecord) *hushpb.Decision {
 	h.tb.Helper()
 	decision, indexes := h.waitForDecision(plan, true)
@@ -131,13 +146,16 @@ func (h *harness) requireCommit(plan *hushpb.RoundPlan, operations []mailboxtest
 		elements, err = h.fetchResults(plan, decision.MailboxShards...)
 	}
 	testutil.RequireNoError(h.tb, err)
-	if len(elements) != len(operations) || len(indexes) != 5 {
-		h.tb.Fatalf("round has %d results and %d indexes, expected %d and 5", len(elements), len(indexes), len(operations))
+	if len(elements) != len(operations) || len(indexes) != 1<<h.bucketBits+1 {
+		h.tb.Fatalf("round has %d results and %d indexes, expected %d and %d", len(elements), len(indexes), len(operations), 1<<h.bucketBits+1)
 	}
 	h.CheckResults(plan.Round, operations, elements)
 	for _, signed := range indexes {
 		h.checkSignedIndexes([]*hushpb.Signed{signed}, plan.PreviousRound+1, plan.Round)
 	}
+	published, err := h.waitForSegments()
+	testutil.RequireNoError(h.tb, err)
+	h.checkSegments(plan.Round, published, indexes)
 	return decision
 }
 

@@ -3,7 +3,6 @@ package mailbox
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -22,12 +21,12 @@ type Shard struct {
 	env    *role.Environment
 	config shardstate.Config
 	group  *group[shardstate.Head]
-	// lastInput spares the leader a second fetch. The exit asks it first for the results of a round that it staged.
-	lastInput    atomic.Pointer[roundInput]
+	// inputs spares the leader further fetches. It is asked first for the rows and the results of a round that it stages.
+	inputs       inputCache
 	stepDuration *prometheus.HistogramVec
 }
 
-// NewShard starts the replica of the numbered shard, and registers its services and the Results stage.
+// NewShard starts the replica of the numbered shard, and registers its services and dataflow stages.
 func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	config := shardstate.Config{
 		Shard:          number,
@@ -49,6 +48,8 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 	}, []string{"step"})}
 	env.Dataflow.RegisterStage(dataflow.Results, s.computeResults)
+	env.Dataflow.RegisterStage(dataflow.Rows, s.computeRows)
+	env.Dataflow.RegisterStage(dataflow.Segments, s.computeSegments)
 	hushpb.RegisterMailboxIntakeServer(env.Server.AllowCallers(directory.Moderation), shardService{Shard: s})
 	hushpb.RegisterMailboxShardServer(env.Server.AllowCallers(directory.Mailbox), shardService{Shard: s})
 

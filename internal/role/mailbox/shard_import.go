@@ -36,7 +36,7 @@ func (s *Shard) runMigration(ctx context.Context) error {
 }
 
 func (s *Shard) importBatch(ctx context.Context, migrationID uint64, source uint32) error {
-	batch := &hushpb.MailboxShardCommand_Import{MigrationId: migrationID}
+	batch := &hushpb.MailboxShardCommand_Import{MigrationId: migrationID, DefersLoss: true}
 	_, err := s.group.waitForHead(ctx, func(head *shardstate.Head) bool {
 		batch.Request = s.config.BuildExportRequest(head, source)
 		return batch.Request != nil

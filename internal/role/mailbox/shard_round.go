@@ -23,13 +23,6 @@ import (
 
 var errStagingRefused = errors.New("the shard has staged different content for the round")
 
-// roundInput is a fetched Input and what identifies it.
-type roundInput struct {
-	planDigest [32]byte
-	partitions []byte
-	input      *shardstate.Input
-}
-
 // stageRound stages a round and reports that to control. It retries until the round is decided.
 func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignment) {
 	isDecided := func(head *shardstate.Head) bool { return head.LastDecision.GetRound() >= assignment.Plan.Round }
@@ -61,7 +54,6 @@ func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssig
 	} else if err != nil {
 		return nil, err
 	}
-	s.lastInput.Store(&roundInput{planDigest, assignment.AddressPartitions, input})
 	for _, operation := range input.Operations {
 		report.Hints = controlstate.AppendStagedHint(report.Hints, &operation.Operation)
 	}
@@ -69,9 +61,12 @@ func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssig
 }
 
 func (s *Shard) fetchInput(ctx context.Context, plan *hushpb.RoundPlan, partitions []byte) (*shardstate.Input, error) {
-	if last := s.lastInput.Load(); last != nil && last.planDigest == dataflow.HashPlan(plan) && bytes.Equal(last.partitions, partitions) {
-		return last.input, nil
-	}
+	return s.inputs.getInput(ctx, inputKey{dataflow.HashPlan(plan), string(partitions)}, func() (*shardstate.Input, error) {
+		return s.fetchFromExit(ctx, plan, partitions)
+	})
+}
+
+func (s *Shard) fetchFromExit(ctx context.Context, plan *hushpb.RoundPlan, partitions []byte) (*shardstate.Input, error) {
 	if plan.PartitionCount == 0 || plan.PartitionCount > directory.MaxPartitionCount {
 		return nil, status.Errorf(codes.InvalidArgument, "partition_count is %d, expected 1 to %d", plan.PartitionCount, directory.MaxPartitionCount)
 	}

@@ -36,15 +36,14 @@ func scanAnswers(reader *kv.Reader, firstRound, lastRound uint64) iter.Seq2[[]by
 	return reader.Scan(kv.BuildKey(answerTable, firstRound), kv.BuildKey(answerTable, lastRound+1))
 }
 
-func listAnswers(reader *kv.Reader, pending *PendingRound, partitions *dataflow.AddressPartitions) (answers []*hushpb.AnswerRecord) {
+func listAnswers(reader *kv.Reader, pending *PendingRound, partitions *dataflow.AddressPartitions, withBodies bool) (answers []*hushpb.AnswerRecord) {
 	for key, loadValue := range scanAnswers(reader, pending.FirstAnswerRound, pending.Open.Plan.Round) {
 		if _, suffix := kv.ParseKey(key); partitions.Contains(dataflow.AddressPartitionOf([onion.AddressSize]byte(suffix))) {
 			suffix = bytes.Clone(suffix)
-			answers = append(answers, &hushpb.AnswerRecord{
-				Address: suffix[:onion.AddressSize],
-				WriteId: suffix[onion.AddressSize:],
-				Body:    bytes.Clone(loadValue()),
-			})
+			answer := &hushpb.AnswerRecord{Address: suffix[:onion.AddressSize], WriteId: suffix[onion.AddressSize:]}
+			if answers = append(answers, answer); withBodies {
+				answer.Body = bytes.Clone(loadValue())
+			}
 		}
 	}
 	return answers

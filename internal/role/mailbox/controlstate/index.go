@@ -25,9 +25,19 @@ const (
 
 type hint = [onion.HintSize]byte
 
+// HasHint reports whether an operation is a write that asks to be listed in its bucket's index.
+func HasHint(write *onion.Operation) bool {
+	return write.Kind == onion.OperationWrite && write.Bucket != onion.BucketNone && write.Bucket != onion.BucketReport
+}
+
+// HasIndex reports whether bucket exists in an opened round.
+func HasIndex(open *Open, bucket uint32) bool {
+	return bucket == onion.BucketBroadcast || bucket>>open.BucketBits == 0
+}
+
 // AppendStagedHint appends an operation's hint, if it has one, in the format of StagedReport.hints.
 func AppendStagedHint(hints []byte, write *onion.Operation) []byte {
-	if write.Kind != onion.OperationWrite || write.Bucket == onion.BucketNone || write.Bucket == onion.BucketReport {
+	if !HasHint(write) {
 		return hints
 	}
 	return append(binary.BigEndian.AppendUint32(hints, write.Bucket), write.Hint[:]...)
@@ -53,12 +63,23 @@ func (t transaction) storeHints(decision *hushpb.Decision, open *hushpb.MailboxC
 		bucket := binary.BigEndian.Uint32(stagedHints)
 		hintsByBucket[bucket] = append(hintsByBucket[bucket], hint(stagedHints[4:]))
 	}
-	// ChaCha8Rand is a specified, cryptographically strong generator, so all replicas draw the same dummies.
-	noise := rand.NewChaCha8([NoiseSeedSize]byte(open.NoiseSeed))
+	// A command of release 1 has no padding level. It draws its sizes from the stream of its dummies.
+	noise, memberWriteCount := rand.NewChaCha8([NoiseSeedSize]byte(open.NoiseSeed)), 0
+	countDummies := func(_ uint32, _, hintCount int) int { return t.Padding.DrawDummyCount(noise, hintCount) }
+	if open.PaddingLevel != 0 {
+		noise = NewNoise(open, noiseDummyHints, 0)
+		countDummies = func(bucket uint32, writeCount, hintCount int) int {
+			return t.Padding.ComputeSize(open, bucket, writeCount) - hintCount
+		}
+	}
 	for _, bucket := range listBuckets(open.BucketBits) {
+		writeCount := len(hintsByBucket[bucket])
+		if bucket != onion.BucketBroadcast {
+			memberWriteCount += writeCount
+		}
 		// A repeated hint would be recognizably real.
 		hints := slices.Compact(sortHints(hintsByBucket[bucket]))
-		for range t.Padding.DrawDummyCount(noise, len(hints)) {
+		for range countDummies(bucket, writeCount, len(hints)) {
 			hints = append(hints, hint(binary.BigEndian.AppendUint64(nil, noise.Uint64())))
 		}
 		// Sorting hides which hints are dummies.
@@ -69,6 +90,9 @@ func (t transaction) storeHints(decision *hushpb.Decision, open *hushpb.MailboxC
 		if len(value) > 0 {
 			t.Set(buildIndexKey(bucket, decision.Round), value)
 		}
+	}
+	if open.PaddingLevel != 0 {
+		t.head.Load = int64(Load(t.head.Load).AddRound(NewNoise(open, noiseLoad, 0), memberWriteCount))
 	}
 }
 
@@ -154,8 +178,8 @@ const maxIdleDecisionCount = 2 * directory.MaxUndecidedRounds
 // countIdleRounds returns the Index.idle_round_count for firstRound, before which decidedRound is the last decided round.
 func countIdleRounds(reader *kv.Reader, decidedRound, firstRound uint64) uint64 {
 	for range maxIdleDecisionCount {
-		decision := new(hushpb.Decision)
-		if reader.GetMessage(kv.BuildKey(decisionTable, decidedRound), decision); decision.Committed || decision.Round == 0 {
+		decision := loadDecision(reader, decidedRound)
+		if decision.Committed || decision.Round == 0 {
 			break
 		}
 		decidedRound = decision.PreviousRound

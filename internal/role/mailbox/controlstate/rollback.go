@@ -16,9 +16,7 @@ func ExposesLoss(reader *kv.Reader, head *Head, evidence *hushpb.Decision) bool 
 	if evidence.GetRound() <= max(head.AcceptedLossRound, head.LostDecision.GetRound()) || evidence.Round < head.FirstRetainedRound {
 		return false
 	}
-	stored := new(hushpb.Decision)
-	reader.GetMessage(kv.BuildKey(decisionTable, evidence.Round), stored)
-	return !proto.Equal(stored, evidence)
+	return !proto.Equal(loadDecision(reader, evidence.Round), evidence)
 }
 
 func (t transaction) haltIfLost(evidence *hushpb.Decision) {
@@ -42,6 +40,7 @@ func (t transaction) resumeAfterLoss(resume *hushpb.MailboxControlCommand_Resume
 		}
 	}
 	t.head.LostDecision, t.head.AcceptedLossRound, t.head.PendingRounds = nil, t.head.LastDecision.Round, nil
+	t.head.DecidedOpens = nil // The new partition map does not know their owners.
 	t.DeleteRange([]byte{stagedHintTable}, []byte{stagedHintTable + 1})
 	t.settleAnswers(0, t.head.LastDecision.Round, false)
 	t.head.PartitionMap = &hushpb.PartitionMap{

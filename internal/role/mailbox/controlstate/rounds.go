@@ -70,6 +70,7 @@ func (t transaction) recordStaged(report *hushpb.StagedReport) {
 		return
 	}
 	pending.StagedShards = append(pending.StagedShards, report.Shard)
+	t.recordStager(report)
 	if len(report.Hints) > 0 {
 		t.Set(kv.BuildKey(stagedHintTable, report.Round, binary.BigEndian.AppendUint32(nil, report.Shard)), report.Hints)
 	}
@@ -96,6 +97,7 @@ func (t transaction) decideRounds() {
 		}
 		t.head.PendingRounds = t.head.PendingRounds[1:]
 		t.recordDecision(decision)
+		t.retainOpen(pending.Open)
 		t.settleAnswers(pending.FirstAnswerRound, decision.Round, decision.Committed)
 		hints := t.takeStagedHints(decision.Round)
 		if decision.Committed {

@@ -27,6 +27,7 @@ const (
 type (
 	Head         = hushpb.MailboxControlHead
 	PendingRound = hushpb.MailboxControlHead_PendingRound
+	Open         = hushpb.MailboxControlCommand_Open
 	Command      = hushpb.MailboxControlCommand
 )
 

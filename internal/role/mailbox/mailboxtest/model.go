@@ -59,6 +59,8 @@ type modelRecord struct {
 	lossOffset uint64
 }
 
+func (r modelRecord) getIndex() uint64 { return uint64(*r.baseIndex+r.position) + r.lossOffset }
+
 // NewModel returns a model without records. Its checks fail t.
 func NewModel(t T, layout onion.Layout, lifetimeRounds uint64, sign func(*hushpb.ReportAcknowledgement) []byte) *Model {
 	return &Model{t, layout, lifetimeRounds, sign, map[[32]byte][]modelRecord{}, map[string]bool{}, 0, 0}
@@ -150,7 +152,7 @@ func (m *Model) listVisible(address [32]byte, round uint64) []modelRecord {
 func (m *Model) CommitRound(round uint64, answers []*hushpb.AnswerRecord, operations []Operation) {
 	var writes []Operation
 	for _, answer := range answers {
-		write := onion.Operation{Kind: onion.OperationWrite, Address: [32]byte(answer.Address), WriteID: [16]byte(answer.WriteId), Body: answer.Body}
+		write := onion.Operation{Kind: onion.OperationWrite, Address: [32]byte(answer.Address), WriteID: [16]byte(answer.WriteId), Bucket: onion.BucketNone, Body: answer.Body}
 		writes = append(writes, Operation{write, make([]byte, m.Layout.TrailerSize)})
 	}
 	writes = append(writes, operations...)
@@ -208,7 +210,7 @@ func (m *Model) computeResult(request Operation, visible []modelRecord) onion.Re
 		result.Kind = onion.ResultRecords
 	}
 	for _, record := range visible {
-		index := uint64(*record.baseIndex+record.position) + record.lossOffset
+		index := record.getIndex()
 		result.RecordCount = index + 1
 		if request.Kind == onion.OperationRead {
 			if index >= request.StartIndex && len(result.Records) < m.Layout.RecordsPerReply {

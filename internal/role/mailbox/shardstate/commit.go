@@ -105,24 +105,33 @@ func (t transaction) commitRound(round *Round) {
 	}
 }
 
+// linkWrite gives a write of a committing round the next index of its mailbox, unless it is a duplicate. The
+// commit and the round's rows both assign indexes here, from the state before the round.
+func (c Config) linkWrite(m *mailbox, head *Head, write link) (isLinked bool) {
+	if _, isDuplicate := c.findRecord(m, write.writeID, write.round); isDuplicate {
+		return false
+	}
+	lossRound := head.LastLossRound
+	if handoverRound := head.PartitionMap.GetMigration().GetHandoverRound(); handoverRound != 0 && write.round >= handoverRound {
+		lossRound = max(lossRound, head.ImportedLossRound)
+	}
+	if write.lossRound = m.getLastLink().lossRound; write.round <= lossRound+c.AddressRounds {
+		write.lossRound = max(write.lossRound, lossRound)
+	}
+	m.appendLink(write)
+	return true
+}
+
 // linkRecords links a round's staged records, except duplicates, and copies the reports that they complete to the intake.
 func (t transaction) linkRecords(round uint64) {
-	var lossRound uint64
-	if round <= t.head.LastLossRound+t.AddressRounds {
-		lossRound = t.head.LastLossRound
-	}
 	var writes []*change
 	for key, loadPage := range t.Scan(kv.BuildKey(pageTable, round), kv.BuildKey(pageTable, round+1)) {
 		for location, staged := range t.parsePage(key, loadPage()) {
-			writes = append(writes, &change{address: staged.getAddress(), link: link{location, staged.getWriteID(), lossRound}, fragmentCount: staged.getFragmentCount()})
+			writes = append(writes, &change{address: staged.getAddress(), link: link{position: location, writeID: staged.getWriteID()}, fragmentCount: staged.getFragmentCount()})
 		}
 	}
 	t.updateMailboxes(writes, func(m *mailbox, write *change) {
-		if _, isDuplicate := t.findRecord(m, write.writeID, round); isDuplicate {
-			return
-		}
-		write.lossRound = max(write.lossRound, m.getLastLink().lossRound)
-		if m.appendLink(write.link); m.first == 0 && m.end == write.fragmentCount {
+		if t.linkWrite(m, t.head, write.link) && m.first == 0 && m.end == write.fragmentCount {
 			write.report = t.assembleReport(m)
 		}
 	})

@@ -20,6 +20,8 @@ type Operation struct {
 	// element is the whole element, and position its index in the part of exit partition part.
 	element        []byte
 	part, position int
+	// index is that in Input.Operations.
+	index int
 }
 
 // Input holds a shard's operations of one round. It is immutable.
@@ -49,27 +51,28 @@ func (c Config) ParseInput(parts []dataflow.Part) (*Input, error) {
 			if err != nil || operation.Kind == onion.OperationNoop || len(element) != expectedSize {
 				return nil, fmt.Errorf("exit partition %d: %w", partIndex, onion.ErrMalformedOperation)
 			}
-			operations = append(operations, Operation{operation, element, partIndex, position})
+			operations = append(operations, Operation{Operation: operation, element: element, part: partIndex, position: position})
 		}
 	}
 	input.Operations = sortByPrefix(operations, func(o *Operation) uint64 { return binary.BigEndian.Uint64(o.Address[:]) }, func(a, b *Operation) int {
 		return cmp.Or(bytes.Compare(a.Address[:], b.Address[:]), bytes.Compare(a.element[dataflow.InputIndexSize:], b.element[dataflow.InputIndexSize:]))
 	})
+	for index := range input.Operations {
+		input.Operations[index].index = index
+	}
 	return input, nil
 }
 
-// SplitStageCommands describes a round, and returns a function for each command that stages the
-// writes of input and the answers of assignment. There is at least one. They may be called concurrently
-// and applied in any order. Of several writes with the same address and write ID, the first is staged.
-func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *Input) (round *Round, builders []func() *Command) {
-	var writes []*Operation
-	for _, answer := range assignment.Answers {
+// selectWrites returns the answers and the writes among operations, sorted by address and write ID. Of several
+// with the same address and write ID, it keeps the first.
+func selectWrites(answers []*hushpb.AnswerRecord, operations []Operation) (writes []*Operation) {
+	for _, answer := range answers {
 		writes = append(writes, &Operation{Operation: onion.Operation{
 			Address: address(answer.Address), WriteID: writeID(answer.WriteId), Bucket: onion.BucketNone, Body: answer.Body,
 		}})
 	}
-	for index := range input.Operations {
-		if operation := &input.Operations[index]; operation.Kind == onion.OperationWrite {
+	for index := range operations {
+		if operation := &operations[index]; operation.Kind == onion.OperationWrite {
 			writes = append(writes, operation)
 		}
 	}
@@ -77,8 +80,19 @@ func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *In
 		return cmp.Or(bytes.Compare(a.Address[:], b.Address[:]), bytes.Compare(a.WriteID[:], b.WriteID[:]))
 	}
 	slices.SortStableFunc(writes, compareKeys)
-	writes = slices.CompactFunc(writes, func(a, b *Operation) bool { return compareKeys(a, b) == 0 })
+	return slices.CompactFunc(writes, func(a, b *Operation) bool { return compareKeys(a, b) == 0 })
+}
 
+// getTrailer returns nil for an answer, whose trailer is zero.
+func (c Config) getTrailer(write *Operation) []byte {
+	return write.element[max(len(write.element)-c.Layout.TrailerSize, 0):]
+}
+
+// SplitStageCommands describes a round, and returns a function for each command that stages the
+// writes of input and the answers of assignment. There is at least one. They may be called concurrently
+// and applied in any order.
+func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *Input) (round *Round, builders []func() *Command) {
+	writes := selectWrites(assignment.Answers, input.Operations)
 	planDigest, keyHash := dataflow.HashPlan(assignment.Plan), sha256.New()
 	for _, write := range writes {
 		keyHash.Write(write.Address[:])
@@ -113,9 +127,7 @@ func (c Config) encodeRecords(writes []*Operation) []byte {
 		}
 		body, trailer := c.splitRecord(encoded)
 		copy(body, write.Body)
-		if write.element != nil { // An answer has a zero trailer.
-			copy(trailer, write.element[len(write.element)-len(trailer):])
-		}
+		copy(trailer, c.getTrailer(write))
 	}
 	return records
 }

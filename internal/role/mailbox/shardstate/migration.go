@@ -45,7 +45,11 @@ func (t transaction) setPartitionMap(next *hushpb.PartitionMap) {
 	t.head.PartitionMap = next
 	owned, imported := partitionmap.Owners(previous.GetOwners()).SelectPartitions(t.Shard), new(dataflow.AddressPartitions)
 	if next.Migration.GetId() != previous.GetMigration().GetId() {
-		t.head.ImportCursors = nil
+		// If the migration was canceled, the next one reads the sources' losses again.
+		if !bytes.Equal(owned[:], partitionmap.Owners(next.Owners).SelectPartitions(t.Shard)[:]) {
+			t.head.LastLossRound = max(t.head.LastLossRound, t.head.ImportedLossRound)
+		}
+		t.head.ImportCursors, t.head.ImportedLossRound = nil, 0
 		imported = partitionmap.Owners(previous.GetMigration().GetNextOwners()).SelectPartitions(t.Shard)
 	}
 	for partition, owner := range next.Owners {
@@ -146,7 +150,11 @@ func (t transaction) importRecords(batch *hushpb.MailboxShardCommand_Import) {
 		t.head.ImportCursors = map[uint32]*hushpb.ExportCursor{}
 	}
 	t.head.ImportCursors[source] = batch.Response.Cursor
-	t.head.LastLossRound = max(t.head.LastLossRound, batch.Response.LastLossRound)
+	if batch.DefersLoss {
+		t.head.ImportedLossRound = max(t.head.ImportedLossRound, batch.Response.LastLossRound)
+	} else {
+		t.head.LastLossRound = max(t.head.LastLossRound, batch.Response.LastLossRound)
+	}
 	t.head.ImportCount++
 	batchNumber, recordsByRound := firstImportBatch+t.head.ImportCount, map[uint64][]byte{}
 	var imports []*change

@@ -22,15 +22,17 @@ type view struct {
 }
 
 func (c Config) newView(m *mailbox, round uint64) view {
-	findFirstIndex := func(minRound uint64) uint64 {
-		if minRound <= m.minRound {
-			return m.first
-		} else if minRound > m.getLastLink().round {
-			return m.end
-		}
-		return searchIndexes(m.first, m.end, func(index uint64) bool { return m.loadLink(index).round >= minRound })
+	return view{m, round, m.findFirstIndex(subtractRounds(round, c.LifetimeRounds)), m.findFirstIndex(round + 1)}
+}
+
+// findFirstIndex returns the first index whose round is at least minRound, or m.end.
+func (m *mailbox) findFirstIndex(minRound uint64) uint64 {
+	if minRound <= m.minRound {
+		return m.first
+	} else if minRound > m.getLastLink().round {
+		return m.end
 	}
-	return view{m, round, findFirstIndex(subtractRounds(round, c.LifetimeRounds)), findFirstIndex(round + 1)}
+	return searchIndexes(m.first, m.end, func(index uint64) bool { return m.loadLink(index).round >= minRound })
 }
 
 func (m *mailbox) loadPublicIndex(index uint64) uint64 {
