@@ -4,11 +4,14 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 )
@@ -17,9 +20,51 @@ import (
 // accepts ctx. It ends with the server and not with the call, so the handler must bound its own waits.
 type BulkHandler func(ctx context.Context, request []byte, response *BulkConn) error
 
-// RegisterBulkHandler sets the handler of the given operators' bulk calls. Use it before Serve.
+// BulkService selects a handler. The request of any but DefaultService starts with its number, which is
+// below 8 and so cannot start a protobuf message.
+type BulkService byte
+
+// Numbers fixed by the protocol.
+const (
+	// DefaultService serves dataflow fetches.
+	DefaultService BulkService = iota
+	// ShareService and RelayService serve live reads.
+	ShareService
+	RelayService
+
+	bulkServiceCount = 8
+)
+
+// EncodeRequest returns the argument of CallBulk for a service other than DefaultService.
+func (b BulkService) EncodeRequest(message proto.Message) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend([]byte{byte(b)}, message)
+}
+
+type bulkRoute struct {
+	handler   BulkHandler
+	operators []directory.Operator
+}
+
+// RegisterBulkHandler is RegisterBulkService for DefaultService.
 func (s *Server) RegisterBulkHandler(handler BulkHandler, operators ...directory.Operator) {
-	s.bulkHandler, s.callers[parseServiceName(bulkProtocol)] = handler, operators
+	s.RegisterBulkService(DefaultService, handler, operators...)
+}
+
+// RegisterBulkService sets the handler of the given operators' calls to service. Use it before Serve.
+func (s *Server) RegisterBulkService(service BulkService, handler BulkHandler, operators ...directory.Operator) {
+	name := parseServiceName(bulkProtocol)
+	s.bulkRoutes[service], s.callers[name] = bulkRoute{handler, operators}, append(s.callers[name], operators...)
+}
+
+func (s *Server) routeBulkRequest(ctx context.Context, request []byte, response *BulkConn) error {
+	service := DefaultService
+	if len(request) > 0 && request[0] != byte(DefaultService) && request[0] < bulkServiceCount && s.bulkRoutes[request[0]].handler != nil {
+		service, request = BulkService(request[0]), request[1:]
+	}
+	if operator, nodeName := GetCaller(ctx); !slices.Contains(s.bulkRoutes[service].operators, operator) {
+		return status.Errorf(codes.PermissionDenied, "node %s may not call bulk service %d", nodeName, service)
+	}
+	return s.bulkRoutes[service].handler(ctx, request, response)
 }
 
 // dispatchingCredentials takes bulk connections away from the gRPC server after their handshake.
@@ -49,7 +94,7 @@ func (s *Server) serveBulk(ctx context.Context, conn net.Conn, authInfo credenti
 			return
 		}
 		if err = refusal; err == nil {
-			err = s.bulkHandler(ctx, request, bulk)
+			err = s.routeBulkRequest(ctx, request, bulk)
 		}
 		if err != nil {
 			failure := status.Convert(err)

@@ -21,13 +21,13 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-// Server serves each gRPC service, and the bulk handler, only to the operators that it was registered for.
+// Server serves each gRPC service, and each bulk service, only to the operators that it was registered for.
 type Server struct {
-	store       *directory.Store
-	server      *grpc.Server
-	health      *health.Server
-	bulkHandler BulkHandler
-	stopBulk    context.CancelFunc
+	store      *directory.Store
+	server     *grpc.Server
+	health     *health.Server
+	bulkRoutes [bulkServiceCount]bulkRoute
+	stopBulk   context.CancelFunc
 	// callers maps a service name to its allowed operators. It does not change after Serve.
 	callers map[string][]directory.Operator
 }

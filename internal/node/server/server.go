@@ -3,18 +3,23 @@ package server
 
 import (
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/live"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry"
 	"hushmarket.example/hush/internal/role/mailbox"
 	"hushmarket.example/hush/internal/role/mix"
 	"hushmarket.example/hush/internal/role/moderation"
+	"hushmarket.example/hush/internal/role/share"
 )
 
 // BuildRoles constructs the roles that the topology assigns to env's node.
 func BuildRoles(env *role.Environment) ([]role.Role, error) {
 	var roles []role.Role
 	if env.Operator <= directory.Exit {
-		roles = append(roles, mix.NewWorker(env))
+		worker := mix.NewWorker(env)
+		if roles = append(roles, worker); env.Operator >= live.FirstShareHop && env.Operator <= live.LastShareHop {
+			roles = append(roles, share.NewService(env, worker))
+		}
 	}
 	for _, group := range role.ListGroups(env.Topology(), env.NodeName) {
 		built, err := buildReplica(env, group)

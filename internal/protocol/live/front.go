@@ -50,3 +50,12 @@ func (r Ring) ListBuckets(nodeName string, bucketBits uint32) (buckets []uint32)
 	slices.Sort(buckets)
 	return slices.Compact(buckets)
 }
+
+// ListNeighbours returns the fronts whose members fail over to nodeName.
+func (r Ring) ListNeighbours(nodeName string) []string {
+	index := slices.Index(r, nodeName)
+	if index < 0 {
+		return nil
+	}
+	return []string{r[(index+1)%len(r)], r[(index+len(r)-1)%len(r)]}[:min(len(r)-1, 2)]
+}

@@ -80,6 +80,10 @@ func (s *Shard) startConnection(ctx context.Context, socket *netpoll.Socket, onR
 		onClosed()
 		return
 	}
+	if link.IsLive() {
+		s.front.ServeConnection(socket, link, onRegistered, onClosed)
+		return
+	}
 	conn := &connection{socket: socket, link: link}
 	hello, err := s.authenticateMember(ctx, link, conn, socket.RemoteAddr())
 	if err == nil {

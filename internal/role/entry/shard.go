@@ -20,6 +20,7 @@ import (
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
+	"hushmarket.example/hush/internal/role/front"
 )
 
 // Shard is one replica of an entry shard. A submission passes through listener.go, admission.go,
@@ -38,6 +39,7 @@ type Shard struct {
 	decisions *decisionFeed
 	indexes   *indexCache
 	joins     *joinForwarder
+	front     *front.Front
 	members   memberTable
 	flushes   flushSchedule
 	poller    netpoll.Poller
@@ -88,6 +90,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		earlySubmissions: map[uint64][]*submission{},
 	}
 	s.slotAllowance.Store(directory.MaxSlotAllowance)
+	s.front = front.New(env, s.checkLiveMember)
 	var err error
 	s.group, err = env.StartGroup(role.ShardGroup(number), func(string) (replica.StateMachine, error) {
 		s.state = entrystate.NewShard(s.slotSize, env.Network.Schedule.SlotLimit)
@@ -109,7 +112,8 @@ func (s *Shard) Run(ctx context.Context) error {
 	}
 	defer s.workers.Wait()
 	s.workers.Go(func() { s.acceptConnections(ctx, listener) })
-	s.workers.Go(func() { s.decisions.followDecisions(ctx, s.publishIndexes) })
+	s.workers.Go(func() { s.decisions.followDecisions(ctx, s.publishDecision) })
+	s.workers.Go(func() { s.front.Run(ctx) })
 	// The node reports a failure of the group, and then ends ctx.
 	if s.group.WaitReady(ctx) != nil || s.env.Clock.WaitUntil(ctx, s.env.Network.OpenTime(0)) != nil {
 		return nil
@@ -148,6 +152,7 @@ func (s *Shard) followPlans(ctx context.Context) {
 			if plan == nil {
 				return nil
 			}
+			s.front.AddPlan(plan)
 			s.publishSlotAllowance(response.SlotAllowance)
 			if slices.Contains(plan.EntryShards, s.number) && s.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
 				if err := s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}}); err != nil {

@@ -1,0 +1,24 @@
+package entry
+
+import (
+	"context"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// checkLiveMember is checkMember for the front, which serves the members of every shard.
+func (s *Shard) checkLiveMember(member [32]byte) *hushpb.Refusal {
+	cause := errNotServing
+	if s.isServing.Load() {
+		if cause = s.state.GetSuspensions().FindRefusal(member); cause == nil {
+			return nil
+		}
+	}
+	return cause.BuildFrame(0).Refusal
+}
+
+// publishDecision serves the front first, because its answers wait for the round key.
+func (s *Shard) publishDecision(ctx context.Context, next decision, response *hushpb.WatchDecisionsResponse) {
+	s.front.AddDecision(next.Decision, response.RoundKey)
+	s.publishIndexes(ctx, next, response)
+}

@@ -1,0 +1,217 @@
+package front
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/live"
+	"hushmarket.example/hush/internal/role/share"
+)
+
+// A segment is one of a window.
+type segment struct {
+	*share.Segment
+	plan   *hushpb.RoundPlan
+	hints  []byte
+	window windowKey
+}
+
+// A windowKey names a bucket's window, or the broadcast window.
+type windowKey struct {
+	bucketBits, bucket uint32
+	isBroadcast        bool
+}
+
+var broadcastWindow = windowKey{isBroadcast: true}
+
+// A round has one fetch of each kind.
+const (
+	bucketFetch = iota
+	broadcastFetch
+	fetchKindCount
+)
+
+// fetchResult has no segments if the fetch failed.
+type fetchResult struct {
+	segments   []*segment
+	bucketBits uint32
+	// header is that of the broadcast segment.
+	header *hushpb.LiveSegmentHeader
+	time   time.Time
+}
+
+// roundFetches is one attempt to fetch a round's segments.
+type roundFetches struct {
+	plan *hushpb.RoundPlan
+	// A result is nil while its fetch runs.
+	results [fetchKindCount]*fetchResult
+}
+
+// An update holds the segments that an offer adds, ascending by round within each window.
+type update struct {
+	// plan and bucketBits are of the newest round that has a segment so far.
+	plan       *hushpb.RoundPlan
+	bucketBits uint32
+	segments   []*segment
+}
+
+// feed turns plans, fetch results and decisions, which arrive in any order, into updates and outcomes.
+// It does no I/O and reads no clock.
+type feed struct {
+	outcomes *outcomeLog
+
+	mutex sync.Mutex
+	// plans holds the newest, ascending. Those up to startedRound have fetches.
+	plans        []*hushpb.RoundPlan
+	startedRound uint64
+	// queues holds the fetches whose results are not in an update yet, ascending.
+	queues [fetchKindCount][]*roundFetches
+	// next becomes due when it gets a round after offeredRound, which happened at nextTime.
+	next         update
+	nextTime     time.Time
+	offeredRound uint64
+	keys         keyVerifier
+}
+
+func (f *feed) addPlan(plan *hushpb.RoundPlan) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.plans) == 0 || plan.Round > f.plans[len(f.plans)-1].Round {
+		f.plans = append(f.plans[max(len(f.plans)-backfillRoundCount, 0):], plan)
+	}
+}
+
+// takeFetches returns the rounds whose fetches the caller must start, and finish with addResult.
+func (f *feed) takeFetches() (started []*roundFetches) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, plan := range f.plans {
+		if plan.Round > f.startedRound {
+			f.startedRound, started = plan.Round, append(started, &roundFetches{plan: plan})
+		}
+	}
+	for kind, queue := range f.queues {
+		queue = append(queue, started...)
+		f.queues[kind] = queue[max(len(queue)-maxTrackedRoundCount, 0):]
+	}
+	return started
+}
+
+// resetFetches discards all segments. The next takeFetches returns the retained plans again.
+func (f *feed) resetFetches() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.startedRound, f.queues, f.next, f.offeredRound = 0, [fetchKindCount][]*roundFetches{}, update{}, 0
+}
+
+func (f *feed) addResult(round *roundFetches, kind int, result *fetchResult) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	round.results[kind] = result
+	if kind != broadcastFetch {
+		return
+	}
+	f.keys.addRound(round.plan.Round, f.outcomes, func(key *pendingKey) { key.isFetched, key.digest = true, result.header.GetRoundKeyDigest() })
+	if previous, key := result.header.GetPreviousRound(), result.header.GetPreviousRoundKey(); previous != 0 && (len(key) == 0 || len(key) == len(live.RoundKey{})) {
+		f.outcomes.addOutcome(previous, key)
+	}
+}
+
+func (f *feed) addDecision(decision *hushpb.Decision, roundKey []byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !decision.Committed {
+		f.outcomes.addOutcome(decision.Round, nil)
+	} else if len(roundKey) == len(live.RoundKey{}) {
+		f.keys.addRound(decision.Round, f.outcomes, func(key *pendingKey) { key.roundKey = roundKey })
+	}
+}
+
+// takeUpdate returns the next offer's update, not before earliest. Otherwise it returns when to call it again
+// if nothing else happens, or the zero time.
+func (f *feed) takeUpdate(now, earliest time.Time) (_ *update, wakeTime time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for kind := range f.queues {
+		wakeTime = getEarlier(wakeTime, f.advanceQueue(kind, now))
+	}
+	if f.next.plan.GetRound() <= f.offeredRound {
+		return nil, wakeTime
+	}
+	for _, queue := range f.queues {
+		if lateTime := f.nextTime.Add(lateTimeout); len(queue) > 0 && queue[0].plan.Round <= f.next.plan.Round && lateTime.After(earliest) {
+			earliest = lateTime
+		}
+	}
+	if now.Before(earliest) {
+		return nil, getEarlier(wakeTime, earliest)
+	}
+	taken := f.next
+	f.next.segments, f.offeredRound = nil, taken.plan.Round
+	return &taken, wakeTime
+}
+
+// advanceQueue moves results to f.next in order. It returns when it will skip a running fetch, or the zero time.
+func (f *feed) advanceQueue(kind int, now time.Time) (skipTime time.Time) {
+	for ; len(f.queues[kind]) > 0; f.queues[kind] = f.queues[kind][1:] {
+		queue := f.queues[kind]
+		if result := queue[0].results[kind]; result == nil {
+			index := slices.IndexFunc(queue, func(later *roundFetches) bool {
+				return later.results[kind] != nil && len(later.results[kind].segments) > 0
+			})
+			if index < 0 {
+				return time.Time{}
+			}
+			if skipTime = queue[index].results[kind].time.Add(skipTimeout); now.Before(skipTime) {
+				return skipTime
+			}
+		} else if len(result.segments) > 0 {
+			f.next.segments = append(f.next.segments, result.segments...)
+			if pendingRound := f.next.plan.GetRound(); queue[0].plan.Round > pendingRound {
+				if f.next.plan, f.next.bucketBits = queue[0].plan, result.bucketBits; pendingRound <= f.offeredRound {
+					f.nextTime = now
+				}
+			}
+		}
+	}
+	return time.Time{}
+}
+
+// getEarlier treats the zero time as never.
+func getEarlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// keyVerifier checks the key that comes with a decision against the digest in the round's broadcast segment. The
+// mailbox tier knows which front receives a decision, but not which receives a relayed segment. A key that fails is
+// ignored, and the next round's header has the right one.
+type keyVerifier struct{ recent []*pendingKey }
+
+type pendingKey struct {
+	round    uint64
+	roundKey []byte
+	// digest is empty if the fetch failed.
+	digest    []byte
+	isFetched bool
+}
+
+// addRound applies change to the state of round, and adds its outcome to outcomes once its key is verified.
+func (v *keyVerifier) addRound(round uint64, outcomes *outcomeLog, change func(*pendingKey)) {
+	index := slices.IndexFunc(v.recent, func(key *pendingKey) bool { return key.round == round })
+	if index < 0 {
+		v.recent = append(v.recent[max(len(v.recent)+1-maxTrackedRoundCount, 0):], &pendingKey{round: round})
+		index = len(v.recent) - 1
+	}
+	key := v.recent[index]
+	if change(key); key.isFetched && key.roundKey != nil {
+		if digest := live.RoundKey(key.roundKey).ComputeDigest(); len(key.digest) == 0 || bytes.Equal(key.digest, digest[:]) {
+			outcomes.addOutcome(round, key.roundKey)
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package front
+
+import (
+	"slices"
+	"sync"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// outcomeLog holds the latest outcomes, in the order in which the front learned them. A reader keeps a count as its position.
+type outcomeLog struct {
+	mutex      sync.RWMutex
+	recent     []*hushpb.LiveOutcome
+	totalCount int
+}
+
+// addOutcome ignores a round that has an outcome.
+func (l *outcomeLog) addOutcome(round uint64, roundKey []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.hasRoundLocked(round) {
+		l.recent = append(l.recent[max(len(l.recent)+1-maxTrackedRoundCount, 0):], &hushpb.LiveOutcome{Round: round, RoundKey: roundKey})
+		l.totalCount++
+	}
+}
+
+func (l *outcomeLog) hasRound(round uint64) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.hasRoundLocked(round)
+}
+
+func (l *outcomeLog) hasRoundLocked(round uint64) bool {
+	return slices.ContainsFunc(l.recent, func(outcome *hushpb.LiveOutcome) bool { return outcome.Round == round })
+}
+
+// listSince returns a copy of the retained outcomes after the first count, and the reader's next position.
+func (l *outcomeLog) listSince(count int) ([]*hushpb.LiveOutcome, int) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.Clone(l.recent[max(len(l.recent)-(l.totalCount-count), 0):]), l.totalCount
+}

@@ -1,0 +1,115 @@
+package front
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/dataflow/segments"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/live"
+	"hushmarket.example/hush/internal/role"
+)
+
+// relay distributes broadcast segments within the entry. If each front fetched its own, the mailbox tier could omit a group's
+// row for one range of buckets, and learn from the mix reads whether the group has readers there. So only a few relays
+// fetch it, and a front asks a random one in each round. The request is a RoundPlan, and the response a LiveSegment.
+type relay struct {
+	env *role.Environment
+
+	mutex  sync.Mutex
+	recent []*relayedSegment
+}
+
+type relayedSegment struct {
+	plan *hushpb.RoundPlan
+	// done is closed once encoded or err is set.
+	done    chan struct{}
+	encoded []byte
+	err     error
+}
+
+// maxRelayedCount covers a backfill and the undecided rounds.
+const maxRelayedCount = 2 * backfillRoundCount
+
+func newRelay(env *role.Environment) *relay {
+	r := &relay{env: env}
+	env.Server.RegisterBulkService(transport.RelayService, r.serveRequest, directory.Entry)
+	return r
+}
+
+// listRelays returns the square root of the number of fronts, in random order. They are consecutive, and so include
+// all replicas of a shard, and the last, which are least likely to be control replicas.
+func listRelays(ring live.Ring) []string {
+	relays := slices.Clone(ring[len(ring)-int(math.Ceil(math.Sqrt(float64(len(ring))))):])
+	rand.Shuffle(len(relays), func(a, b int) { relays[a], relays[b] = relays[b], relays[a] }) // Its generator is ChaCha8, seeded by the system.
+	return relays
+}
+
+// fetchBroadcast returns the broadcast segment of a round, from any relay.
+func (r *relay) fetchBroadcast(ctx context.Context, plan *hushpb.RoundPlan) (*hushpb.LiveSegment, error) {
+	request, err := transport.RelayService.EncodeRequest(plan)
+	if err != nil {
+		return nil, err
+	}
+	return transport.Hedge(ctx, r.env.Pool, listRelays(live.NewRing(r.env.Topology())), nil, func(ctx context.Context, attempt *transport.Attempt) (*hushpb.LiveSegment, error) {
+		var encoded []byte
+		err := attempt.CallBulk(ctx, request, func(response *transport.BulkConn) (err error) {
+			encoded, err = response.ReadFrame(func(size int) []byte { return make([]byte, size) })
+			return err
+		})
+		if err != nil && status.Code(err) != codes.Aborted {
+			err = errors.New(err.Error()) // No other refusal is final: it may come from a node of an older version.
+		}
+		if err != nil {
+			return nil, err
+		}
+		return hushpb.Unmarshal[hushpb.LiveSegment](encoded)
+	})
+}
+
+func (r *relay) serveRequest(ctx context.Context, request []byte, response *transport.BulkConn) error {
+	plan, err := hushpb.Unmarshal[hushpb.RoundPlan](request)
+	if err != nil {
+		return status.Error(codes.InvalidArgument, "expected a RoundPlan")
+	}
+	relayed, isNew := r.findSegment(plan)
+	if isNew {
+		ctx, cancel := context.WithTimeout(ctx, getFetchTimeout(r.env))
+		defer cancel()
+		if fetched, err := segments.FetchBroadcast(ctx, r.env.Dataflow, plan); err != nil {
+			// The fetch has already tried every publisher.
+			relayed.err = status.Error(codes.Aborted, err.Error())
+		} else {
+			relayed.encoded = hushpb.Marshal(fetched)
+		}
+		close(relayed.done)
+	}
+	if <-relayed.done; relayed.err != nil {
+		return relayed.err
+	}
+	return response.WriteFrame(relayed.encoded)
+}
+
+// findSegment adds an entry if plan has none. The caller must then complete it.
+func (r *relay) findSegment(plan *hushpb.RoundPlan) (_ *relayedSegment, isNew bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, relayed := range r.recent {
+		if relayed.plan.Round == plan.Round && proto.Equal(relayed.plan, plan) {
+			return relayed, false
+		}
+	}
+	added := &relayedSegment{plan: plan, done: make(chan struct{})}
+	r.recent = append(r.recent[max(len(r.recent)+1-maxRelayedCount, 0):], added)
+	return added, true
+}

@@ -1,0 +1,271 @@
+package front
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/net/netpoll"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/live"
+	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/onion"
+)
+
+// refusalError ends a connection with a refusal.
+type refusalError struct{ *hushpb.Refusal }
+
+func (e refusalError) Error() string { return e.Detail }
+
+func newRefusal(reason hushpb.Refusal_Reason, detail string) refusalError {
+	return refusalError{&hushpb.Refusal{Reason: reason, Detail: detail}}
+}
+
+var (
+	errInvalidFrame = newRefusal(hushpb.Refusal_REASON_INVALID, "the frame is too large, malformed or out of sequence")
+	errInvalidHello = newRefusal(hushpb.Refusal_REASON_INVALID, "the certificate or the signature in Hello is invalid")
+	errNoQueries    = newRefusal(hushpb.Refusal_REASON_INVALID, "the session has sent no query for too many offers")
+	errWrongFront   = newRefusal(hushpb.Refusal_REASON_WRONG_SHARD, "this front does not serve the bucket, or bucket_bits has changed")
+	errNoDirectory  = newRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this front has no directory for the current round")
+	errFull         = newRefusal(hushpb.Refusal_REASON_OVERLOADED, "this front has no capacity for another session")
+	errReplaced     = newRefusal(hushpb.Refusal_REASON_OVERLOADED, "the member has a newer live connection")
+	errFrameRate    = newRefusal(hushpb.Refusal_REASON_OVERLOADED, "the connection exceeds its limit of frames")
+)
+
+// frameWriter is the sending half of a memberlink.Conn. It must not block.
+type frameWriter interface {
+	WriteFrame(messages ...proto.Message) error
+	Close() error
+}
+
+// A session is one member's live connection.
+type session struct {
+	front *Front
+	link  frameWriter
+	// member and bucket are set before the session is in the table.
+	member [32]byte
+	bucket windowKey
+
+	mutex sync.Mutex
+	// seeds holds the last two, newest first.
+	seeds [2]*hushpb.LiveSeeds
+	// tickets holds the offers that await a query.
+	tickets              []ticket
+	unansweredOfferCount int
+	// outcomeCount is the session's position in the outcomeLog.
+	outcomeCount int
+	isClosed     bool
+}
+
+// A ticket locates a session's shares of one round.
+type ticket struct {
+	exchange *exchange
+	index    int
+}
+
+// ServeConnection takes over a connection that negotiated live.Protocol, and returns after its Hello, which socket's read deadline
+// must bound. It calls onRegistered if it accepts the session, and onClosed once socket is closed. The caller closes socket on shutdown.
+func (f *Front) ServeConnection(socket *netpoll.Socket, link *memberlink.Conn, onRegistered, onClosed func()) {
+	served := &session{front: f, link: link}
+	finishConnection := func(err error) {
+		if errors.Is(err, memberlink.ErrMalformedFrame) {
+			err = errInvalidFrame
+		}
+		if refusal, isRefusal := errors.AsType[refusalError](err); isRefusal {
+			served.closeWithRefusal(refusal.Refusal)
+		} else {
+			socket.Close()
+		}
+		f.sessions.removeSession(served)
+		f.metrics.sessions.Set(float64(f.sessions.countSessions()))
+		<-socket.Closed()
+		onClosed()
+	}
+	link.ReadLimit = memberlink.MaxLiveClientFrameSize
+	socket.SetReadLimit(2 * link.ReadLimit)
+	if err := f.openSession(served, link); err != nil {
+		finishConnection(err)
+		return
+	}
+	socket.SetReadLimit(math.MaxInt)
+	onRegistered()
+	limiter, frame := rate.NewLimiter(rate.Every(f.env.Network.RoundInterval/framesPerRound), frameBurst), new(hushpb.LiveClientFrame)
+	f.poller.StartServing(socket, func() error {
+		for {
+			if err := link.ReadFrame(frame); err != nil {
+				return err
+			}
+			now := time.Now()
+			if !limiter.AllowN(now, 1) {
+				return errFrameRate
+			}
+			if frame.Hello != nil {
+				return errInvalidFrame
+			}
+			if err := served.handleFrame(frame, now); err != nil {
+				return err
+			}
+		}
+	}, finishConnection)
+}
+
+// openSession reads the first frame, and answers it with the whole windows.
+func (f *Front) openSession(opened *session, link *memberlink.Conn) (err error) {
+	var frame hushpb.LiveClientFrame
+	if err := link.ReadFrame(&frame); err != nil {
+		return err
+	}
+	if frame.Hello == nil || frame.Query != nil {
+		return errInvalidFrame
+	}
+	keys := f.env.Store.FindNewestDirectory(f.env.CurrentRound())
+	if keys == nil {
+		return errNoDirectory
+	}
+	opened.bucket = windowKey{bucketBits: keys.BucketBits, bucket: directory.BucketOf(frame.BucketPrefix, keys.BucketBits)}
+	if !slices.Contains(live.NewRing(f.env.Topology()).ListBuckets(f.env.NodeName, keys.BucketBits), opened.bucket.bucket) {
+		return errWrongFront
+	}
+	if opened.member, err = link.VerifyHello(f.env.Network, frame.Hello); err != nil {
+		return errInvalidHello
+	}
+	if refusal := f.checkMember(opened.member); refusal != nil {
+		return refusalError{refusal}
+	}
+	if err := opened.handleFrame(&frame, time.Now()); err != nil {
+		return err
+	}
+	replaced, err := opened.registerSession()
+	if replaced != nil {
+		replaced.closeWithRefusal(errReplaced.Refusal)
+	}
+	f.metrics.sessions.Set(float64(f.sessions.countSessions()))
+	f.changed.Broadcast()
+	return err
+}
+
+func (s *session) registerSession() (replaced *session, err error) {
+	s.mutex.Lock() // The next offer must follow this one.
+	defer s.mutex.Unlock()
+	replaced, current, isAdded := s.front.sessions.addSession(s)
+	if !isAdded {
+		return nil, errFull
+	}
+	frame := new(hushpb.LiveServerFrame)
+	if current != nil {
+		frame.Offer = current.buildOffer(current.windows, s.bucket)
+	}
+	s.writeLocked(frame)
+	return replaced, nil
+}
+
+// handleFrame must not block, because the poller runs it for many sessions in sequence.
+func (s *session) handleFrame(frame *hushpb.LiveClientFrame, now time.Time) error {
+	found, err := s.applyFrame(frame)
+	switch {
+	case err != nil || frame.Query == nil:
+		return err
+	case found.exchange != nil && len(frame.Query.Vectors) != found.exchange.table.QuerySize():
+		return errInvalidFrame
+	case found.exchange == nil || !found.exchange.addQuery(found.index, frame.Query.Vectors, now):
+		s.front.metrics.emptyAnswers.Inc()
+		s.sendFrame(&hushpb.LiveServerFrame{Answer: &hushpb.LiveAnswer{Round: frame.Query.Round}})
+	}
+	return nil
+}
+
+// applyFrame stores the frame's seeds, and takes the ticket of its query, if there is one.
+func (s *session) applyFrame(frame *hushpb.LiveClientFrame) (found ticket, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, seeds := range frame.Seeds {
+		if len(frame.Seeds) > len(s.seeds) || len(seeds.Encapsulations) != live.ShareHopCount*onion.EncSize {
+			return found, errInvalidFrame
+		}
+		if newest := s.seeds[0]; newest.GetDirectorySerial() != seeds.DirectorySerial || newest.GetPeriod() != seeds.Period {
+			s.seeds[1] = newest
+		}
+		s.seeds[0] = seeds
+	}
+	if index := slices.IndexFunc(s.tickets, func(held ticket) bool { return held.exchange.round == frame.Query.GetRound() }); index >= 0 {
+		found, s.tickets, s.unansweredOfferCount = s.tickets[index], slices.Delete(s.tickets, index, index+1), 0
+	}
+	return found, nil
+}
+
+// findEncapsulations returns nil if the session has no seeds for the period.
+func (s *session) findEncapsulations(directorySerial, period uint64) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, seeds := range s.seeds {
+		if seeds != nil && seeds.DirectorySerial == directorySerial && seeds.Period == period {
+			return seeds.Encapsulations
+		}
+	}
+	return nil
+}
+
+func (s *session) addTicket(added ticket) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tickets = append(slices.DeleteFunc(s.tickets, func(held ticket) bool { return held.exchange.hasExpired.Load() }), added)
+}
+
+// sendOffer asks for a query if the session has a ticket for the view's round.
+func (s *session) sendOffer(current *view) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	getBucket := current.buckets[s.bucket]
+	switch s.unansweredOfferCount++; {
+	case getBucket == nil:
+		s.closeLocked(errWrongFront.Refusal)
+	case s.unansweredOfferCount > maxUnansweredOfferCount:
+		s.closeLocked(errNoQueries.Refusal)
+	case len(s.tickets) > 0 && s.tickets[len(s.tickets)-1].exchange.round == current.round:
+		s.writeLocked(&hushpb.LiveServerFrame{Offer: getBucket().offer})
+	default:
+		s.writeLocked(&hushpb.LiveServerFrame{Offer: getBucket().offerWithoutQuery})
+	}
+}
+
+// sendFrame adds the outcomes that the session has not been sent.
+func (s *session) sendFrame(frame *hushpb.LiveServerFrame) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writeLocked(frame)
+}
+
+func (s *session) writeLocked(frame *hushpb.LiveServerFrame) {
+	if s.isClosed {
+		return
+	}
+	if frame.Refusal == nil {
+		frame.Outcomes, s.outcomeCount = s.front.outcomes.listSince(s.outcomeCount)
+	}
+	s.front.metrics.frames.Inc()
+	if s.link.WriteFrame(frame) != nil {
+		s.isClosed = true
+		s.link.Close()
+	}
+}
+
+func (s *session) closeWithRefusal(refusal *hushpb.Refusal) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closeLocked(refusal)
+}
+
+func (s *session) closeLocked(refusal *hushpb.Refusal) {
+	if !s.isClosed {
+		s.front.metrics.refusals.WithLabelValues(refusal.Reason.String()).Inc()
+		s.writeLocked(&hushpb.LiveServerFrame{Refusal: refusal})
+		s.isClosed = true
+		time.AfterFunc(closeDelay, func() { s.link.Close() })
+	}
+}
