@@ -101,6 +101,7 @@ func (c *Client) applyDeparture(conversation *conversationRecord, post receivedP
 	}
 	c.insertEvent(conversation, post.completionRound, historyEventRecord{Kind: HistoryLeft, Actor: c.describeEntry(conversation, author)})
 	if author.MemberKey == c.profile.MemberKey {
+		c.setPostDeadline(conversation, postDeadline{g.state.Key, post.completionRound}) // A restored profile may have posted since.
 		c.closeGroup(conversation, ConversationLeft)
 	} else {
 		g.Departed = append(g.Departed, author.MemberKey)

@@ -92,7 +92,7 @@ func (c *Client) locateNewestFragment(conversation *conversationRecord, key chan
 		}
 		for _, w := range c.listGroupWatches(conversation) {
 			if w.kind == channelGroup && deriveIdentifier(w.key[:]) == stored.Value {
-				key, envelope.completionRound = w.key, stored.Round
+				key, envelope.completionRound, envelope.announcementRound = w.key, stored.Round, max(envelope.announcementRound, stored.Round)
 			}
 		}
 	}

@@ -112,13 +112,19 @@ func (c *Client) checkVersion(conversation *conversationRecord) {
 	c.updateReaders(conversation)
 }
 
-// awaitsGroupChannel reports whether r has checks, and this admin has yet to read the changes that precede one of round.
+// awaitsGroupChannel reports whether r has checks or requests to join, and this admin has yet to read the
+// changes that precede one of round. It would otherwise answer with an older version than the requester's.
 func (c *Client) awaitsGroupChannel(r *reader, round uint64) bool {
-	if r.kind != channelCheck {
+	switch r.kind {
+	case channelCheck:
+		conversation := c.conversations[r.ownerID]
+		return !c.hasReadChannel(conversation, conversation.Group.state.Key, round-1)
+	case channelLink: // It waits for no index, which an admin in the background does not stream.
+		conversation := c.conversations[c.links[r.ownerID].GroupID]
+		return conversation != nil && c.isAdmin(conversation) && c.findReader(conversation.ID, conversation.Group.state.Key).hasPendingRecord(round-1)
+	default:
 		return false
 	}
-	conversation := c.conversations[r.ownerID]
-	return !c.hasReadChannel(conversation, conversation.Group.state.Key, round-1)
 }
 
 func (c *Client) receiveCheck(conversation *conversationRecord, envelope *receivedEnvelope) bool {

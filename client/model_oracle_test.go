@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 
@@ -21,6 +22,8 @@ var (
 	// modelLossNotices tell a member of lost messages.
 	modelLossNotices = append([]NoticeKind{"missed_messages", "undecryptable", "restored", "outdated", "rollback"}, modelSplitNotices...)
 )
+
+const modelCauseBlocked = "it was sent and delivered during a block"
 
 type modelPair struct{ first, second *member }
 
@@ -68,15 +71,19 @@ type modelOracle struct {
 	chatIDs    map[modelPair]string
 	groupID    string
 	messages   []*modelMessage
-	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone.
-	isChanging map[*member]bool
+	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
+	// and hasChanged all who ever had one.
+	isChanging, hasChanged map[*member]bool
 	// removals holds each admin and the member whom it was allowed to remove, until either outcome is seen.
 	removals                     map[modelPair]bool
 	hasGroupChanged, hasLostData bool
 }
 
 func newModelOracle(network *simulation) *modelOracle {
-	return &modelOracle{network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{}, isChanging: map[*member]bool{}, removals: map[modelPair]bool{}}
+	return &modelOracle{
+		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
+		isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
+	}
 }
 
 func getModelName(m *member) string { return m.GetProfile().Name }
@@ -152,6 +159,7 @@ func (o *modelOracle) recordDeletion(m *member, conversationID string) {
 
 // recordRemoval keeps the removed member's entitlement to the posts that are already delivered.
 func (o *modelOracle) recordRemoval(admin, removed *member) {
+	o.hasChanged[removed] = true
 	o.isChanging[removed], o.removals[modelPair{admin, removed}], o.hasGroupChanged = true, true, true
 	for _, message := range o.messages {
 		if delivery := message.deliveries[removed]; delivery != nil && message.conversationID == o.groupID && message.state != MessageDelivered {
@@ -162,7 +170,7 @@ func (o *modelOracle) recordRemoval(admin, removed *member) {
 
 // recordMembershipChange follows the member's own departure or request to join.
 func (o *modelOracle) recordMembershipChange(m *member) {
-	o.isChanging[m], o.hasGroupChanged = true, true
+	o.isChanging[m], o.hasChanged[m], o.hasGroupChanged = true, true, true
 	for _, other := range o.network.members {
 		delete(o.removals, modelPair{other, m})
 	}
@@ -177,6 +185,7 @@ func (o *modelOracle) recordMembershipChange(m *member) {
 // were copied during its last run, so only with isDetectable must it say that it lacks its own messages.
 func (o *modelOracle) recordRestore(m *member, isDetectable bool) {
 	o.hasLostData = true
+	maps.Copy(o.isChanging, o.hasChanged) // The restored profile has yet to read those changes.
 	for _, other := range o.network.members {
 		if block := o.blocks[modelPair{m, other}]; block != nil && !block.isSettled {
 			delete(o.blocks, modelPair{m, other})
@@ -206,7 +215,17 @@ func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 		for index, round := range message.storedRounds {
 			if round > lastKeptRound {
 				message.storedRounds[index] = 0
+				message.clearBlocks()
 			}
+		}
+	}
+}
+
+// clearBlocks follows a loss of the message. A block applies to the round in which it is stored again.
+func (message *modelMessage) clearBlocks() {
+	for _, delivery := range message.deliveries {
+		if delivery.blockedRoundCount = -1; delivery.forbiddenCause == modelCauseBlocked {
+			delivery.forbiddenCause = ""
 		}
 	}
 }
@@ -315,7 +334,7 @@ func (o *modelOracle) checkDeadlines() {
 		for _, delivery := range message.deliveries {
 			if message.state == MessageDelivered && delivery.blockedRoundCount >= 0 {
 				if delivery.blockedRoundCount++; delivery.blockedRoundCount > 1 {
-					delivery.forbiddenCause = "it was sent and delivered during a block"
+					delivery.forbiddenCause = modelCauseBlocked
 				}
 			}
 		}

@@ -52,14 +52,18 @@ var modelMixes = func() map[string]map[string]int {
 		}
 		return weights
 	}
+	// No mix has both rollbacks and group changes: docs/guarantees.md states that limit.
 	return map[string]map[string]int{
-		"faults":    mergeWeights(send, post, faults),
-		"contacts":  mergeWeights(send, contacts),
-		"groups":    mergeWeights(post, groups),
-		"restores":  mergeWeights(send, post, restores),
-		"recovery":  mergeWeights(send, contacts, restores),
-		"rollbacks": mergeWeights(send, post, rollbacks),
-		"members":   mergeWeights(send, post, faults, contacts, groups),
+		"faults":           mergeWeights(send, post, faults),
+		"contacts":         mergeWeights(send, contacts),
+		"groups":           mergeWeights(post, groups),
+		"members":          mergeWeights(send, post, faults, contacts, groups),
+		"restores":         mergeWeights(send, post, restores),
+		"contactRestores":  mergeWeights(send, contacts, restores),
+		"groupRestores":    mergeWeights(post, groups, restores),
+		"memberRestores":   mergeWeights(send, post, faults, contacts, groups, restores),
+		"rollbacks":        mergeWeights(send, post, faults, rollbacks),
+		"contactRollbacks": mergeWeights(send, contacts, rollbacks),
 	}
 }()
 

@@ -184,6 +184,9 @@ func (c *Client) applyGroupSetting(id identifier, value groupSetting) {
 	} else if conversation.Group == nil || conversation.Group.AuthorSeed == value.AuthorSeed || value.Joining == nil {
 		return
 	} else {
+		if state := conversation.Group.state; state != nil { // The membership ended before this copy's posts.
+			c.setPostDeadline(conversation, postDeadline{Key: state.Key})
+		}
 		c.closeGroup(conversation, ConversationPending)
 	}
 	if value.Joining != nil {
