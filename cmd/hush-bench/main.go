@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"syscall"
 
@@ -15,6 +16,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
+	if exit, isExit := err.(*exec.ExitError); isExit && exit.Exited() { //nolint:errorlint // Only wan.Reexecute returns it unwrapped.
+		os.Exit(exit.ExitCode()) // That process has printed its error.
+	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "hush-bench:", err)
 		os.Exit(1)

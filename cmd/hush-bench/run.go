@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hushmarket.example/hush/internal/bench"
+	"hushmarket.example/hush/internal/bench/wan"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/node/gctune"
@@ -85,6 +86,9 @@ func (o *runOptions) runWorkload(command *cobra.Command, workloadPath string) (e
 	}
 	if o.isChild {
 		return o.runSlice(command.Context(), load, command.ErrOrStderr())
+	}
+	if load.Network.Sites > 0 && o.inviteCode+o.clusterDirectory == "" && !wan.IsActive() {
+		return wan.Reexecute(command.Context(), load.Network.BuildConfig())
 	}
 	workDirectory, err := os.MkdirTemp("", "hush-bench-")
 	if err != nil {

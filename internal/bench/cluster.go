@@ -16,7 +16,10 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-const clusterStartTimeout = 2 * time.Minute
+const (
+	clusterStartTimeout = 2 * time.Minute
+	firstSitePort       = 7400
+)
 
 // StartCluster creates the workload's cluster in rootDirectory, and waits until rounds commit. Its
 // nodes exit with this process, at the latest.
@@ -25,7 +28,7 @@ func StartCluster(ctx context.Context, rootDirectory string, load *workload.Work
 	if err != nil {
 		return nil, err
 	}
-	if len(load.Faults)+len(load.RandomFaults.Kinds) > 0 {
+	if len(load.Faults)+len(load.RandomFaults.Kinds)+load.Network.Sites > 0 {
 		if err := impairment.NewFile(filepath.Dir(cluster.GetLogPath(""))).Create(); err != nil {
 			return nil, err
 		}
@@ -53,7 +56,12 @@ func describeNetwork(load *workload.Workload) provision.TestNetwork {
 		EpochRounds:     load.Cluster.EpochRounds,
 		OnionKeyRounds:  load.Cluster.OnionKeyRounds,
 	})
+	allocate := provision.AllocateLoopback
+	if load.Network.Sites > 0 {
+		allocate = provision.NewHostAllocator(load.Network.BuildConfig().ListHosts(), firstSitePort)
+	}
 	return provision.TestNetwork{
+		Allocate:    allocate,
 		Parameters:  parameters,
 		EnablePprof: true,
 		Shape: provision.Shape{

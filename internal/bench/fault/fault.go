@@ -18,6 +18,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/impairment"
+	"hushmarket.example/hush/internal/bench/wan"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -56,6 +57,9 @@ func NewSchedule(load *workload.Workload, cluster *localcluster.Cluster) (*Sched
 			return nil, err
 		}
 		nodeNames := selectNodes(random, cluster.ListNodes(), fault.Target)
+		if site, isSite := strings.CutPrefix(strings.ToLower(strings.TrimSpace(fault.Target)), "site:"); isSite {
+			nodeNames = slices.DeleteFunc(cluster.ListNodes(), func(name string) bool { return cluster.Store.FindSite(name) != site })
+		}
 		if len(nodeNames) == 0 {
 			return nil, fmt.Errorf("fault.target %q matches none of the nodes %v", fault.Target, cluster.ListNodes())
 		}
@@ -75,6 +79,9 @@ func (s *Schedule) parseKind(text string) (string, error) {
 	}
 	if kind.isImpairment && !s.impairments.IsFollowed() {
 		return "", fmt.Errorf("the fault kind %s needs a cluster that hush-bench started: omit --dir", name)
+	}
+	if name == siteOutageKind && !wan.IsActive() {
+		return "", fmt.Errorf("the fault kind %s needs network.sites, and a cluster that hush-bench started", name)
 	}
 	return name, nil
 }

@@ -10,10 +10,12 @@ import (
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/impairment"
+	"hushmarket.example/hush/internal/bench/wan"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 )
 
 const (
+	siteOutageKind = "site_outage"
 	// A slow node runs for slowRunTime after each slowPauseTime, which is too short for a failure detector.
 	slowRunTime   = 10 * time.Millisecond
 	slowPauseTime = 90 * time.Millisecond
@@ -56,6 +58,7 @@ var kinds = map[string]kind{
 	"old_disk":     {steps: []step{pauseNode, copyDisk, resumeNode, waitForDuration, killNode, eraseDisk, restoreDisk, startNode}},
 	"empty_disk":   {steps: []step{killNode, eraseDisk, waitForDuration, startNode}},
 	"rebootstrap":  {steps: []step{killNode, eraseDisk, waitForDuration, bootstrapDisk, startNode}},
+	siteOutageKind: {steps: []step{newSiteStep(true), waitForDuration, newSiteStep(false)}},
 
 	"partition": newImpairmentKind(func(*injection) impairment.Impairment {
 		return impairment.Impairment{BlocksSent: true, BlocksReceived: true}
@@ -105,6 +108,13 @@ func newImpairmentKind(draw func(*injection) impairment.Impairment, laterSteps .
 			fault.impairments.SetImpairment(nodeName, impairment.Impairment{}))
 	}
 	return kind{steps: append([]step{impairNode}, laterSteps...), isImpairment: true}
+}
+
+// newSiteStep returns a step that disconnects or reconnects the whole site of a node.
+func newSiteStep(isDown bool) step {
+	return func(_ context.Context, fault *injection, nodeName string) error {
+		return wan.SetSiteDown(fault.cluster.Store.FindSite(nodeName), isDown)
+	}
 }
 
 func waitForDuration(ctx context.Context, fault *injection, _ string) error {

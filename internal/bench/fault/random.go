@@ -28,7 +28,7 @@ func (s *Schedule) prepareRandomFaults() error {
 	settings := s.load.RandomFaults
 	names := settings.Kinds
 	if len(names) == 1 && strings.EqualFold(strings.TrimSpace(names[0]), "all") {
-		names = slices.DeleteFunc(slices.Sorted(maps.Keys(kinds)), func(name string) bool { return name == "rebootstrap" })
+		names = slices.DeleteFunc(slices.Sorted(maps.Keys(kinds)), func(name string) bool { return name == "rebootstrap" || name == siteOutageKind })
 	}
 	for _, name := range names {
 		name, err := s.parseKind(name)

@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/bench/wan"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/replica/wal"
@@ -60,17 +63,20 @@ func (f *follower) reloadTable() {
 
 // dialNode returns a connection that applies the impairments of both of its ends.
 func (f *follower) dialNode(ctx context.Context, address string) (net.Conn, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	dialed := &connection{Conn: raw, follower: f}
+	dialer, dialed := new(net.Dialer), &connection{follower: f}
 	for _, operator := range directory.Operators {
 		for _, node := range f.store.Topology(operator).Nodes {
 			if node.Address == address {
 				dialed.peerName = node.Name
 			}
+			if own, err := netip.ParseAddrPort(node.Address); err == nil && node.Name == f.nodeName && wan.IsActive() {
+				dialer.LocalAddr = &net.TCPAddr{IP: own.Addr().AsSlice()} // The source address selects the emulated link.
+			}
 		}
+	}
+	var err error
+	if dialed.Conn, err = dialer.DialContext(ctx, "tcp", address); err != nil {
+		return nil, err
 	}
 	return dialed, nil
 }
@@ -118,6 +124,11 @@ func (c *connection) Write(buffer []byte) (int, error) {
 func (c *connection) SetWriteDeadline(deadline time.Time) error {
 	c.writeDeadline.Store(&deadline)
 	return c.Conn.SetWriteDeadline(deadline)
+}
+
+// SyscallConn lets the node set socket options.
+func (c *connection) SyscallConn() (syscall.RawConn, error) {
+	return c.Conn.(syscall.Conn).SyscallConn()
 }
 
 func (c *connection) Close() error {

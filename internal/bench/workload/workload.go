@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/bench/wan"
 	"hushmarket.example/hush/internal/deploy/provision"
 )
 
@@ -46,6 +47,7 @@ type Workload struct {
 	KeepHistories bool `toml:"keep_histories"`
 
 	Cluster Cluster `toml:"cluster"`
+	Network Network `toml:"network"`
 	Members Members `toml:"members"`
 	Groups  Groups  `toml:"groups"`
 	// Meetings are further groups with their own share, such as a few that are far busier than the rest.
@@ -172,6 +174,7 @@ func Parse(text string, overrides ...string) (*Workload, error) {
 	workload := &Workload{
 		Warmup:       Duration(5 * time.Second),
 		DrainTimeout: Duration(2 * time.Minute),
+		Network:      Network{MTU: 1500},
 		Members:      Members{OnlineShare: 1, Contacts: 2, MaxSendRate: 1},
 		Actions:      Actions{Duration: Duration(10 * time.Second)},
 		RandomFaults: RandomFaults{Nodes: "*", MaxDuration: Duration(5 * time.Second)},
@@ -218,6 +221,15 @@ func (w *Workload) validate() error {
 	require(w.Version == Version, "version is %d, expected %d", w.Version, Version)
 	requireDuration("warmup", w.Warmup, 0)
 	requireDuration("drain_timeout", w.DrainTimeout, 1)
+	requireRange("network.sites", float64(w.Network.Sites), 0, wan.MaxSiteCount)
+	requireDuration("network.round_trip", w.Network.RoundTrip, 0)
+	requireDuration("network.member_round_trip", w.Network.MemberRoundTrip, 0)
+	requireDuration("network.local_round_trip", w.Network.LocalRoundTrip, 0)
+	requireDuration("network.jitter", w.Network.Jitter, 0)
+	requireRange("network.loss_share", w.Network.LossShare, 0, 1)
+	requireRange("network.node_mbit_per_second", w.Network.NodeMegabits, 0, maxCount)
+	requireRange("network.site_mbit_per_second", w.Network.SiteMegabits, 0, maxCount)
+	requireRange("network.mtu", float64(w.Network.MTU), 576, 65000)
 	requireRange("members.count", float64(w.Members.Count), 2, maxCount)
 	requireRange("members.online_share", w.Members.OnlineShare, 0, 1)
 	requireRange("members.background_share", w.Members.BackgroundShare, 0, 1)

@@ -153,7 +153,7 @@ func TestStartReportsInvalidConfig(t *testing.T) {
 func TestHostSelectsItsNodes(t *testing.T) {
 	root := t.TempDir()
 	hosts := strings.Fields("a b c d e f g h i j")
-	testutil.RequireNoError(t, provision.Deployment(root).CreateTestNetwork(provision.TestNetwork{Allocate: provision.NewHostAllocator(hosts, 7400)}))
+	testutil.RequireNoError(t, provision.Deployment(root).CreateTestNetwork(provision.TestNetwork{Allocate: provision.NewHostAllocator(testutil.RequireValue(provision.ParseHosts([]byte(strings.Join(hosts, " ")))), 7400)}))
 	for host, expected := range map[string][]string{"A": {"hop1-1", "hop4-2", "moderation-3"}, "": nil} {
 		cluster, err := localcluster.Open(root, localcluster.Options{Host: host})
 		testutil.RequireNoError(t, err)

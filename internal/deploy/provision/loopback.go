@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // The range lies below the ephemeral ports of Linux, macOS and Windows. Otherwise an outgoing
@@ -29,7 +32,7 @@ var chooseLoopbackHost = sync.OnceValue(func() string {
 })
 
 // AllocateLoopback is the Allocator of a network that runs on this machine.
-func AllocateLoopback(string) (string, error) {
+func AllocateLoopback(*hushpb.Node) (string, error) {
 	for range loopbackAttemptCount {
 		address := fmt.Sprintf("%s:%d", chooseLoopbackHost(), firstLoopbackPort+rand.IntN(loopbackPortCount))
 		if _, isTaken := allocatedAddresses.LoadOrStore(address, true); !isTaken && canListen(address) {
@@ -37,6 +40,21 @@ func AllocateLoopback(string) (string, error) {
 		}
 	}
 	return "", errors.New("found no free loopback port")
+}
+
+// NewLoopbackAllocator returns AllocateLoopback, except that it labels the nodes with sites in turn.
+func NewLoopbackAllocator(sites []string) Allocator {
+	nodeCount := 0
+	return func(node *hushpb.Node) (string, error) {
+		if node.Site == "" && len(sites) > 0 {
+			node.Site = normalizeSite(sites[nodeCount%len(sites)])
+			nodeCount++
+		}
+		if err := directory.ValidateSite(node.Site); err != nil {
+			return "", err
+		}
+		return AllocateLoopback(node)
+	}
 }
 
 func canListen(address string) bool {

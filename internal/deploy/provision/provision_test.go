@@ -25,7 +25,7 @@ func expectError(t *testing.T, err error, expected string) {
 
 func createNetwork(t testing.TB, shape Shape) (Deployment, *directory.Store) {
 	d := Deployment(t.TempDir())
-	testutil.RequireNoError(t, d.CreateTestNetwork(TestNetwork{Shape: shape, Allocate: NewHostAllocator([]string{"a", "b", "c", "d", "e"}, 7400)}))
+	testutil.RequireNoError(t, d.CreateTestNetwork(TestNetwork{Shape: shape, Allocate: NewHostAllocator([]Host{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}, 7400)}))
 	store, err := d.LoadStore()
 	testutil.RequireNoError(t, err)
 	return d, store
@@ -182,12 +182,34 @@ func TestTopologyFileCoversEveryField(t *testing.T) {
 
 func TestParseHosts(t *testing.T) {
 	hosts, err := ParseHosts([]byte("\ufeff Node1 , node2\r\n# comment\r\n10.0.0.1 # rack 2\n::1\n"))
-	if expected := []string{"node1", "node2", "10.0.0.1", "::1"}; err != nil || !slices.Equal(hosts, expected) {
+	if expected := []Host{{Name: "node1"}, {Name: "node2"}, {Name: "10.0.0.1"}, {Name: "::1"}}; err != nil || !slices.Equal(hosts, expected) {
 		t.Errorf("hosts are %q (%v), expected %q", hosts, err, expected)
 	}
-	for text, expected := range map[string]string{"a A": "twice", "a:7400": "without a port", "# none": "empty"} {
+	for text, expected := range map[string]string{"a A": "twice", "a:7400": "without a port", "# none": "empty", "a@x b": "all or none", "a@x_y": "site is"} {
 		_, err := ParseHosts([]byte(text))
 		expectError(t, err, expected)
+	}
+}
+
+func TestEachGroupHasOneReplicaInEachSite(t *testing.T) {
+	hosts := testutil.RequireValue(ParseHosts([]byte("a1@A a2@a\nb1@b b2@b\nc1@c c2@c")))
+	d := Deployment(t.TempDir())
+	testutil.RequireNoError(t, d.CreateTestNetwork(TestNetwork{Shape: Shape{EntryShardCount: 3, ExtraWorkerCount: 2}, Allocate: NewHostAllocator(hosts, 7400)}))
+	store := testutil.RequireValue(d.LoadStore())
+	for _, operator := range directory.Operators {
+		topology := store.Topology(operator)
+		for _, group := range append(topology.Shards, &hushpb.Shard{Replicas: topology.Control}) {
+			var sites []string
+			for _, name := range group.Replicas {
+				node := topology.FindNode(name)
+				if sites = append(sites, node.Site); node.Site != node.Address[:1] {
+					t.Errorf("node %v does not have the site of its host", node)
+				}
+			}
+			if slices.Sort(sites); !slices.Equal(sites, []string{"a", "b", "c"}) {
+				t.Errorf("the sites of %v are %v, expected a, b and c", group.Replicas, sites)
+			}
+		}
 	}
 }
 

@@ -26,11 +26,11 @@ type TestNetwork struct {
 	EnablePprof bool
 }
 
-func (n TestNetwork) allocateAddress(nodeName string) (string, error) {
+func (n TestNetwork) allocateAddress(node *hushpb.Node) (string, error) {
 	if n.Allocate == nil {
-		return AllocateLoopback(nodeName)
+		return AllocateLoopback(node)
 	}
-	return n.Allocate(nodeName)
+	return n.Allocate(node)
 }
 
 // GetNodeConfigPath returns the path of a test network's node.toml.
@@ -91,7 +91,7 @@ func (d Deployment) AddTestNodes(network *directory.Network, topology *hushpb.To
 		if needsIdentityKey(topology, node.Name) {
 			config.IdentityKeyFile = path.Join(root, directory.FormatOperator(topology.Operator), identityKeyFileName)
 		}
-		if config.AdminAddress, err = options.allocateAddress(node.Name); err != nil {
+		if config.AdminAddress, err = options.allocateAddress(node); err != nil {
 			return err
 		}
 		if host, port, _ := net.SplitHostPort(config.AdminAddress); !options.ExposeAdmin && !IsLoopback(host) {

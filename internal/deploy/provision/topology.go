@@ -35,6 +35,7 @@ type nodeEntry struct {
 	Name          string `toml:"name"`
 	Address       string `toml:"address"`
 	PublicAddress string `toml:"public_address,omitempty"`
+	Site          string `toml:"site,omitempty"`
 }
 
 func encodeTopology(t *hushpb.Topology) ([]byte, error) {
@@ -47,7 +48,7 @@ func encodeTopology(t *hushpb.Topology) ([]byte, error) {
 		file.Shards = append(file.Shards, shardEntry{shard.Number, shard.Replicas, shard.Draining})
 	}
 	for _, node := range t.Nodes {
-		file.Nodes = append(file.Nodes, nodeEntry{node.Name, node.Address, node.PublicAddress})
+		file.Nodes = append(file.Nodes, nodeEntry{node.Name, node.Address, node.PublicAddress, node.Site})
 	}
 	return toml.Marshal(file)
 }
@@ -67,7 +68,7 @@ func parseTopology(data []byte) (*hushpb.Topology, error) {
 		t.Shards = append(t.Shards, &hushpb.Shard{Number: shard.Number, Replicas: shard.Replicas, Draining: shard.Draining})
 	}
 	for _, node := range file.Nodes {
-		t.Nodes = append(t.Nodes, &hushpb.Node{Name: node.Name, Address: node.Address, PublicAddress: node.PublicAddress})
+		t.Nodes = append(t.Nodes, &hushpb.Node{Name: node.Name, Address: node.Address, PublicAddress: node.PublicAddress, Site: normalizeSite(node.Site)})
 	}
 	if err := errors.Join(validateFormat(file.Format), err); err != nil {
 		return nil, err

@@ -17,6 +17,16 @@ const MaxPartitionCount = 1024
 
 var nodeNamePattern = regexp.MustCompile(`^[a-z0-9-]{1,62}[a-z0-9]$`)
 
+var sitePattern = regexp.MustCompile(`^[a-z0-9-]{0,32}$`)
+
+// ValidateSite accepts the empty site of a node without a label.
+func ValidateSite(site string) error {
+	if !sitePattern.MatchString(site) {
+		return fmt.Errorf("site is %q, expected at most 32 of a-z, 0-9 and hyphens", site)
+	}
+	return nil
+}
+
 // Topology is one operator's verified list of machines. It is immutable.
 type Topology struct {
 	*hushpb.Topology
@@ -52,6 +62,9 @@ func (t *Topology) validate() error {
 		}
 		if t.nodesByName[node.Name] != node {
 			return fmt.Errorf("node %q is listed twice", node.Name)
+		}
+		if err := ValidateSite(node.Site); err != nil {
+			return fmt.Errorf("node %s: %w", node.Name, err)
 		}
 	}
 	problems := []error{t.validateGroup("control", t.Control)}

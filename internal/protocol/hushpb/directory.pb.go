@@ -454,6 +454,9 @@ type Node struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// host:port for members (entry shard replicas) or moderators (moderation).
 	PublicAddress string `protobuf:"bytes,3,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
+	// Optional. Nodes with one site are close to each other and may fail together. Operators that
+	// use the same name mean the same location.
+	Site          string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +508,13 @@ func (x *Node) GetAddress() string {
 func (x *Node) GetPublicAddress() string {
 	if x != nil {
 		return x.PublicAddress
+	}
+	return ""
+}
+
+func (x *Node) GetSite() string {
+	if x != nil {
+		return x.Site
 	}
 	return ""
 }
@@ -920,11 +930,12 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x0eround_capacity\x18\b \x01(\rR\rroundCapacity\x12.\n" +
 	"\x13active_member_count\x18\t \x01(\x04R\x11activeMemberCount\x12.\n" +
 	"\x13accepted_loss_round\x18\n" +
-	" \x01(\x04R\x11acceptedLossRound\"[\n" +
+	" \x01(\x04R\x11acceptedLossRound\"o\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0epublic_address\x18\x03 \x01(\tR\rpublicAddress\"W\n" +
+	"\x0epublic_address\x18\x03 \x01(\tR\rpublicAddress\x12\x12\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\"W\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x1a\n" +

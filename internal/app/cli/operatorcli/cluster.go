@@ -100,12 +100,14 @@ The flags after --timeout describe a new cluster.`,
 	isDetached := command.Flags().Bool("detach", false, "return once rounds commit, and leave the nodes running")
 	timeout := command.Flags().Duration("timeout", defaultReadyTimeout, "how long to wait for rounds to commit")
 	creationFlags := newTestNetworkFlags(&network)
+	sites := creationFlags.StringSlice("sites", nil, "label the nodes with these `names` in turn")
 	command.Flags().SortFlags = false
 	command.Flags().AddFlagSet(creationFlags)
 	command.RunE = func(*cobra.Command, []string) error {
 		ctx, options := command.Context(), localcluster.Options{Attached: !*isDetached}
 		cluster, err := localcluster.Open(rootDirectory, options)
 		if errors.Is(err, localcluster.ErrNoCluster) {
+			network.Allocate = provision.NewLoopbackAllocator(*sites)
 			cluster, err = localcluster.Create(rootDirectory, network, options)
 		} else {
 			creationFlags.VisitAll(func(flag *pflag.Flag) {
@@ -198,7 +200,8 @@ func newClusterProvisionCommand() *cobra.Command {
 		Use:   "provision [HOST...]",
 		Short: "Create a test network for a list of hosts",
 		Long: `Create a test network for a list of hosts, in one directory that can be copied anywhere. Nodes go
-to the hosts round-robin, so with enough hosts no group has two replicas on one. Then run
+to the hosts round-robin, so with enough hosts no group has two replicas on one. Write each
+host as HOST@SITE to spread every group over sites, which should have equal numbers of hosts. Then run
 'hush cluster start --bootstrap' on each host that has a node.`,
 		Example: "  hush cluster provision --dir ./network server{1..53} --dedicated-control --extra-workers 4 \\\n" +
 			"      --partitions 4 --entry-shards 2 --mailbox-shards 2 --expose-admin",
@@ -239,21 +242,22 @@ to the hosts round-robin, so with enough hosts no group has two replicas on one.
 	return command
 }
 
-func printAssignments(command *cobra.Command, store *directory.Store, hosts []string) error {
+func printAssignments(command *cobra.Command, store *directory.Store, hosts []provision.Host) error {
 	type assignment struct {
 		Name    string `json:"name"`
 		Address string `json:"address"`
+		Site    string `json:"site,omitempty"`
 		Roles   string `json:"roles"`
 	}
 	var rows []assignment
 	for _, operator := range directory.Operators {
 		topology := store.Topology(operator)
 		for _, node := range topology.Nodes {
-			rows = append(rows, assignment{node.Name, node.Address, formatRoles(topology, node.Name, nil)})
+			rows = append(rows, assignment{node.Name, node.Address, node.Site, formatRoles(topology, node.Name, nil)})
 		}
 	}
 	if len(rows) < len(hosts) {
-		command.PrintErrf("warning: there are only %d nodes, so %s and the hosts after it have none\n", len(rows), hosts[len(rows)])
+		command.PrintErrf("warning: there are only %d nodes, so %d of the hosts have none\n", len(rows), len(hosts)-len(rows))
 	}
 	return cli.PrintTable(command, rows, "NODE\tADDRESS\tROLES", func(row assignment) []any { return []any{row.Name, row.Address, row.Roles} })
 }

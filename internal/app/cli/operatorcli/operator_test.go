@@ -51,7 +51,7 @@ func (s *separateOperators) sharePublicFile(owner, fileName string) {
 }
 
 func (s *separateOperators) startNode(group, nodeName string) {
-	s.adminAddresses[nodeName] = testutil.RequireValue(provision.AllocateLoopback(nodeName))
+	s.adminAddresses[nodeName] = testutil.RequireValue(provision.AllocateLoopback(nil))
 	s.runAs(group, "bundle", nodeName, "--output", filepath.Join(s.root, nodeName), "--data-dir=data", "--admin-address", s.adminAddresses[nodeName])
 	s.runCommand("node", "check", s.getConfigFlag(nodeName))
 	s.runCommand("node", "bootstrap", s.getConfigFlag(nodeName))
@@ -78,7 +78,7 @@ func (s *separateOperators) startNetwork() {
 	for _, group := range s.groups {
 		s.runAs(group, "init", group, "a.invalid", "b.invalid", "c.invalid")
 		s.editTopology(group, func(text string) string {
-			return regexp.MustCompile(`.\.invalid:\d+`).ReplaceAllStringFunc(text, func(string) string { return testutil.RequireValue(provision.AllocateLoopback("")) })
+			return regexp.MustCompile(`.\.invalid:\d+`).ReplaceAllStringFunc(text, func(string) string { return testutil.RequireValue(provision.AllocateLoopback(nil)) })
 		})
 		s.sharePublicFile(group, group+".identity")
 	}
@@ -141,7 +141,7 @@ func TestSeparateOperators(t *testing.T) {
 	testutil.PanicOnError(os.CopyFS(staleDirectory, os.DirFS(s.getDirectory("hop2"))))
 	s.editTopology("hop2", func(text string) string {
 		text = regexp.MustCompile(`workers = .*`).ReplaceAllString(text, `workers = ["hop2-new"]`)
-		return text + fmt.Sprintf("[[node]]\nname = 'hop2-new'\naddress = %q\n", testutil.RequireValue(provision.AllocateLoopback("")))
+		return text + fmt.Sprintf("[[node]]\nname = 'hop2-new'\naddress = %q\n", testutil.RequireValue(provision.AllocateLoopback(nil)))
 	})
 	s.runAs("hop2", "publish", "hop2", "--admin-address", s.adminAddresses["hop2-1"])
 	s.startNode("hop2", "hop2-new")
@@ -178,7 +178,7 @@ func (s *separateOperators) checkPublishRequiresRetainedReplica() {
 	for oldText, newText := range map[string]string{
 		"hop4-1":                            "hop4-new",
 		"control = ['hop4-1', ":             "control = [",
-		original.FindNode("hop4-1").Address: testutil.RequireValue(provision.AllocateLoopback("")),
+		original.FindNode("hop4-1").Address: testutil.RequireValue(provision.AllocateLoopback(nil)),
 	} {
 		testutil.PanicOnError(deployment.WriteTopology(original.Topology))
 		s.editTopology("hop4", func(text string) string { return strings.ReplaceAll(text, oldText, newText) })
