@@ -6,8 +6,11 @@ import (
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
+	"hushmarket.example/hush/internal/crypto/kernels"
 	"hushmarket.example/hush/internal/testutil"
 )
+
+func init() { kernels.Enable() }
 
 const testRound = 1000
 

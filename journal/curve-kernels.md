@@ -63,3 +63,9 @@ every value and refuses to emit code that could overflow, and a test sets limbs 
 [signature-kernels.md](signature-kernels.md) has the later work on signing and verification.
 
 Constant time rests on construction: no kernel branches on lane data or derives an address from it. It has not been tested statistically.
+
+## Members use libraries
+
+Every process used these kernels, so a member's identity key and onion secrets passed through unaudited assembly, for a saving that one member cannot notice:
+a client builds two onions a second. The kernels are now off unless a process calls `kernels.Enable`, which a node and the load generator do. Without it, senders use `crypto/hpke`,
+and the rest `crypto/ed25519`, `crypto/cipher`, `crypto/hmac` and CIRCL. A build tag would have needed two binaries. The cost is that simulated members use less CPU than real ones.

@@ -6,9 +6,12 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/crypto/kernels"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
+
+func init() { kernels.Enable() }
 
 const testRound = 0x0102030405060708
 

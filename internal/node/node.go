@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/crypto/kernels"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/clock"
@@ -72,6 +73,7 @@ type generation struct {
 
 // New validates config.
 func New(config Config) (*Node, error) {
+	kernels.Enable()
 	operator, err := directory.ParseNodeOperator(config.Name)
 	if err != nil {
 		return nil, err

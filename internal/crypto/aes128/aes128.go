@@ -2,7 +2,7 @@
 //
 // For a message of onion size, crypto/cipher spends most of its time allocating
 // and filling key schedules. On amd64 with AES-NI and AVX2, this package keeps
-// them in registers. Elsewhere it calls crypto/cipher, with identical results.
+// them in registers. Elsewhere, and before kernels.Enable, it calls crypto/cipher, with identical results.
 //
 // A destination must start at the same address as its source, or not overlap it.
 package aes128
@@ -16,6 +16,8 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"math"
+
+	"hushmarket.example/hush/internal/crypto/kernels"
 )
 
 const (
@@ -40,7 +42,7 @@ const (
 var activeBackend = detectBackend()
 
 func canUseKernels(length int) bool {
-	return activeBackend != libraryBackend && length > 0 && length <= maxKernelLength
+	return kernels.AreEnabled() && activeBackend != libraryBackend && length > 0 && length <= maxKernelLength
 }
 
 // XORKeyStream XORs buffer in place with the CTR keystream of key and iv.

@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"hushmarket.example/hush/internal/crypto/kernels"
 )
+
+func init() { kernels.Enable() }
 
 func generateBytes(source *rand.ChaCha8, length int) []byte {
 	buffer := make([]byte, length)
@@ -18,6 +22,24 @@ func runOnEachBackend(test func()) {
 	defer func() { activeBackend = detectBackend() }()
 	for activeBackend = range detectBackend() + 1 {
 		test()
+	}
+}
+
+func TestEachBackendMatchesFIPS197(t *testing.T) {
+	defer func() { activeBackend = detectBackend() }()
+	for index, name := range []string{"library", "AES-NI", "AVX-512"} {
+		if activeBackend = backend(index); activeBackend > detectBackend() {
+			t.Logf("this processor or build cannot run the %s backend", name)
+			continue
+		}
+		// Appendix C.1. The first block of a keystream is the encryption of iv.
+		var key, iv, block [16]byte
+		for i := range byte(16) {
+			key[i], iv[i] = i, 0x11*i
+		}
+		if XORKeyStream(key, iv, block[:]); fmt.Sprintf("%x", block) != "69c4e0d86a7b0430d8cdb78070b4c55a" {
+			t.Errorf("the %s backend gave %x", name, block)
+		}
 	}
 }
 

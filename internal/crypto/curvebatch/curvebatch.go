@@ -2,7 +2,7 @@
 //
 // On amd64 with AVX-512 IFMA or AVX2 it processes eight inputs at once, one per
 // vector lane, and shares one field inversion among up to 128 inputs. Elsewhere,
-// and with the purego build tag, it calls libraries. GODEBUG=cpu.avx512f=off
+// with the purego build tag, and before kernels.Enable, it calls libraries. GODEBUG=cpu.avx512f=off
 // selects AVX2, and adding cpu.avx2=off selects the libraries. The results are
 // identical, and no input affects another input's result.
 //
@@ -22,6 +22,8 @@ import (
 
 	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // The deprecation concerns the algorithm, which the protocol fixes.
 	"github.com/hdevalence/ed25519consensus"
+
+	"hushmarket.example/hush/internal/crypto/kernels"
 )
 
 // A backend is an implementation. A processor that supports one supports those before it.
@@ -40,7 +42,7 @@ var activeBackend = detectBackend()
 const minAVX2Count = 5
 
 func canUseKernels(itemCount int) bool {
-	return activeBackend == ifmaBackend || activeBackend == avx2Backend && itemCount >= minAVX2Count
+	return kernels.AreEnabled() && (activeBackend == ifmaBackend || activeBackend == avx2Backend && itemCount >= minAVX2Count)
 }
 
 // X25519 sets outputs[i] to the RFC 7748 function of scalars[i] and points[i].
@@ -64,13 +66,13 @@ func X25519(outputs, scalars, points [][32]byte) {
 // It is immutable and occupies up to 100 KB.
 type FixedPoint struct {
 	u     [32]byte
-	table *fixedTable // nil for libraryBackend, and for a point on the twist
+	table *fixedTable // nil without kernels, and for a point on the twist
 }
 
 // NewFixedPoint prepares the point with coordinate u. It accepts every u that X25519 does.
 func NewFixedPoint(u [32]byte) *FixedPoint {
 	p := &FixedPoint{u: u}
-	if activeBackend != libraryBackend {
+	if canUseKernels(minAVX2Count) {
 		p.table = newMontgomeryTable(&u)
 	}
 	return p

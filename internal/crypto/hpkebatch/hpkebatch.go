@@ -3,15 +3,18 @@
 // It implements RFC 9180 in base mode for one cipher suite: DHKEM(X25519,
 // HKDF-SHA256), HKDF-SHA256 and AES-128-GCM. It interoperates with crypto/hpke,
 // and accepts the same inputs. No item affects another item's result.
+// Before kernels.Enable, senders use crypto/hpke itself.
 package hpkebatch
 
 import (
+	"crypto/hpke"
 	"crypto/rand"
 	"errors"
 	"sync"
 
 	"hushmarket.example/hush/internal/crypto/aes128"
 	"hushmarket.example/hush/internal/crypto/curvebatch"
+	"hushmarket.example/hush/internal/crypto/kernels"
 )
 
 // TagSize is the number of bytes that Seal adds.
@@ -33,6 +36,8 @@ type Context struct {
 	key     [16]byte
 	nonce   [12]byte
 	isValid bool // false before setup, after Seal, and if the Diffie-Hellman output was zero
+	// librarySender, if it is not nil, replaces key and nonce.
+	librarySender *hpke.Sender
 }
 
 // Seal encrypts plaintext into sealed[:len(plaintext)+TagSize], which may start
@@ -42,6 +47,10 @@ func (c *Context) Seal(sealed, plaintext []byte) {
 		panic("hpkebatch: Seal called on an invalid or used context")
 	}
 	c.isValid = false
+	if c.librarySender != nil {
+		sealWithLibrary(c.librarySender, sealed, plaintext)
+		return
+	}
 	aes128.Seal(c.key, c.nonce, sealed, plaintext)
 }
 
@@ -67,6 +76,9 @@ func NewPublicKey(encoding [32]byte) *PublicKey {
 // with a random ephemeral key. It is fastest when equal recipients are adjacent.
 // After an error, no context may be used.
 func SetupSenders(contexts []Context, recipients []*PublicKey, parameters []*Parameters) error {
+	if !kernels.AreEnabled() {
+		return setupSendersWithLibrary(contexts, recipients, parameters)
+	}
 	w := workspacePool.Get().(*workspace)
 	defer w.release()
 	// One call computes both products of each ephemeral key, so that they share an inversion.
@@ -82,7 +94,7 @@ func SetupSenders(contexts []Context, recipients []*PublicKey, parameters []*Par
 		}
 		curvebatch.X25519Fixed(w.products[:2*count], w.scalars[:2*count], w.points[:2*count])
 		for i := range chunk {
-			chunk[i].Enc = w.products[count+i]
+			chunk[i].Enc, chunk[i].librarySender = w.products[count+i], nil
 		}
 		runKeySchedule(chunk, w.products[:count], w.inputs[:count])
 		for i := range chunk {

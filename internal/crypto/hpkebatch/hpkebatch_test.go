@@ -8,8 +8,11 @@ import (
 	"slices"
 	"testing"
 
+	"hushmarket.example/hush/internal/crypto/kernels"
 	"hushmarket.example/hush/internal/testutil"
 )
+
+func init() { kernels.Enable() }
 
 const exporterContext = "exporter context"
 

@@ -20,6 +20,9 @@ const (
 // exporter context: the HMAC messages of its four expansions. It is immutable.
 type Parameters struct {
 	key, baseNonce, exporterSecret, exportedSecret []byte
+
+	info            []byte
+	exporterContext string
 }
 
 // NewParameters returns the parameters for info and exporterContext.
@@ -35,6 +38,9 @@ func NewParameters(info []byte, exporterContext string) *Parameters {
 		baseNonce:      encodeExpansion("base_nonce", scheduleContext, 12),
 		exporterSecret: encodeExpansion("exp", scheduleContext, 32),
 		exportedSecret: encodeExpansion("sec", []byte(exporterContext), 32),
+
+		info:            slices.Clone(info),
+		exporterContext: exporterContext,
 	}
 }
 

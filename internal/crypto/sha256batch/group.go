@@ -1,12 +1,16 @@
 package sha256batch
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"hushmarket.example/hush/internal/crypto/kernels"
+)
 
 // minAVX512Count is the smallest group for which 16 lanes are faster than the alternatives.
 const minAVX512Count = 7
 
 func canUseAVX512(count int) bool { return useAVX512 && count >= minAVX512Count }
-func canUseKernel(count int) bool { return useSHANI || canUseAVX512(count) }
+func canUseKernel(count int) bool { return kernels.AreEnabled() && (useSHANI || canUseAVX512(count)) }
 
 // A laneStates is the hash state of up to 16 messages, in the layout of the kernel that hashes them.
 type laneStates [8 * LaneCount]uint32

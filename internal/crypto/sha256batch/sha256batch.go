@@ -1,18 +1,21 @@
 // Package sha256batch computes SHA-256 and HMAC-SHA256 of many messages of equal length.
 //
 // On amd64 it hashes 16 messages at once with AVX-512, or two with SHA-NI.
-// Elsewhere it calls crypto/sha256, with identical results.
+// Elsewhere, and before kernels.Enable, it calls crypto/sha256, with identical results.
 package sha256batch
 
 //go:generate go run -C ../asmgen . -out ../sha256batch/avx512_amd64.s sha256-avx512
 //go:generate go run -C ../asmgen . -out ../sha256batch/shani_amd64.s sha256-shani
 
 import (
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
+
+	"hushmarket.example/hush/internal/crypto/kernels"
 )
 
 const (
@@ -116,7 +119,7 @@ func (b *Batch) SetKeys(keys [][32]byte) {
 func (b *Batch) ComputeMACs(macs [][32]byte) {
 	b.requireMessageCount(len(macs))
 	b.requireMessageCount(len(b.keys))
-	if canUseKernel(len(macs)) {
+	if len(b.innerStates) > 0 {
 		b.finishHashes(macs, true)
 		return
 	}
@@ -127,8 +130,14 @@ func (b *Batch) ComputeMACs(macs [][32]byte) {
 }
 
 // ComputeMAC returns the HMAC of one message, the concatenation of parts.
-// Unlike crypto/hmac, it does not allocate.
+// After kernels.Enable it does not allocate, unlike crypto/hmac.
 func ComputeMAC(key []byte, parts ...[]byte) [32]byte {
+	if !kernels.AreEnabled() {
+		// The copies keep the arguments from escaping to the heap in the other branch.
+		mac := hmac.New(sha256.New, append([]byte(nil), key...))
+		mac.Write(slices.Concat(parts...))
+		return [32]byte(mac.Sum(nil))
+	}
 	if len(key) > blockSize {
 		hashedKey := sha256.Sum256(key)
 		key = hashedKey[:]

@@ -7,11 +7,20 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"hushmarket.example/hush/internal/crypto/kernels"
 )
+
+func init() { kernels.Enable() }
 
 func TestBatchMatchesStandardLibrary(t *testing.T) {
 	supportsAVX512, supportsSHANI := useAVX512, useSHANI
 	defer func() { useAVX512, useSHANI = supportsAVX512, supportsSHANI }()
+	for name, isSupported := range map[string]bool{"AVX-512": supportsAVX512, "SHA-NI": supportsSHANI} {
+		if !isSupported {
+			t.Logf("this processor or build cannot run the %s backend", name)
+		}
+	}
 	for _, useAVX512 = range slices.Compact([]bool{false, supportsAVX512}) {
 		for _, useSHANI = range slices.Compact([]bool{false, supportsSHANI}) {
 			t.Run(fmt.Sprintf("avx512=%t/shani=%t", useAVX512, useSHANI), compareWithStandardLibrary)
