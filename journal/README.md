@@ -100,4 +100,5 @@ Language models that wrote none of the code made these. None is an audit.
 | [review-cryptography](review-cryptography.md) | The cryptographic code, against the formats and the invariants |
 | [review-libraries](review-libraries.md) | What the code assumes about its libraries |
 | [review-design](review-design.md) | Structure, duplicated logic, names and documentation |
+| [model-checker](model-checker.md) | What members see, against a model and against workloads with their actions |
 | [final-check](final-check.md) | Each promise, against new fault runs and the command line |
