@@ -46,6 +46,7 @@ type Client struct {
 	openReports     []*reportRecord // Those without a final answer.
 	scheduler       scheduler
 	replyLog        replyLog
+	live            liveReads
 	recovery        recoveryState
 	sessionStatus   session.Status
 	publishedStatus Status
@@ -243,6 +244,7 @@ func (c *Client) createSession(shared *session.Shared) (err error) {
 		return err
 	}
 	c.network = c.session.Store().Network
+	c.createLiveReads()
 	return nil
 }
 
@@ -260,8 +262,10 @@ func (c *Client) Run(ctx context.Context) error {
 	runErr := c.session.Run(ctx)
 	cancel()
 	requesting.Wait()
+	c.live.link.SetEnabled(false) // A stopped client runs no transaction.
 	return c.runTransaction(func() error {
 		c.cancelRun, c.sessionStatus = nil, session.Status{State: session.StateOffline}
+		c.updateLiveReads()
 		for len(c.scheduler.plans) > 0 {
 			c.finishRound(c.scheduler.plans[0].round, nil)
 		}

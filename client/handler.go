@@ -91,6 +91,7 @@ func (h sessionHandler) HandleStatus(status session.Status) error {
 			h.readCount = 0
 		}
 		h.sessionStatus = status
+		h.updateLiveReads()
 		if status.State != session.StateOnline {
 			for _, plan := range h.scheduler.plans {
 				h.scheduler.markOverdue(plan.round)

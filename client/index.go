@@ -24,6 +24,7 @@ func (c *Client) applyBucketIndex(index session.Index) {
 		c.addNotice(NoticeMissedMessages, identifier{}, c.network.OpenTime(firstRound))
 	}
 	c.detectRollback(index)
+	c.live.recordCommittedRounds(index, previousRound)
 	c.recordInterruptions(index)
 	c.matchHints(index, previousRound)
 	c.progress.IndexRound = max(previousRound, index.LastRound)
@@ -45,6 +46,7 @@ func (c *Client) applyBroadcastIndex(index session.Index) {
 	}
 	c.matchHints(index, c.progress.BroadcastRound)
 	c.progress.BroadcastRound = max(c.progress.BroadcastRound, index.LastRound)
+	c.resumeReaders()
 	c.maintainGroups()
 }
 

@@ -50,6 +50,7 @@ func (c *Client) setWatches(ownerID identifier, watches ...watch) {
 	for _, r := range c.readers.listAll() {
 		if r.ownerID == ownerID && !slices.Contains(watches, r.watch) {
 			c.readers.removeReader(r)
+			c.removeLiveChannels(r)
 			c.deletePrefix(tableCursors.buildKey(r.ownerID[:], r.key[:]))
 			c.deletePrefix(tableIdleCursors.buildKey(r.ownerID[:], r.key[:]))
 		}
@@ -58,6 +59,7 @@ func (c *Client) setWatches(ownerID identifier, watches ...watch) {
 		if c.findReader(ownerID, w.key) == nil {
 			r := &reader{watch: w, ownerID: ownerID}
 			c.readers.addReader(r)
+			c.addLiveChannels(r)
 			c.readers.setCursors(r, listValues[channel.Cursor](c, tableCursors.buildKey(ownerID[:], w.key[:])))
 		}
 	}
@@ -152,7 +154,7 @@ func (c *Client) appendReadFlows(flows []flow) []flow {
 
 func (c *Client) startRead(r *reader, round uint64) *task {
 	for _, cursor := range r.cursors {
-		startIndex, ok := cursor.StartRead(c.network.OnionLayout.RecordsPerReply)
+		startIndex, ok := cursor.StartRead(c.network.OnionLayout.RecordsPerReply, c.buildReadFilter(r, cursor))
 		if !ok {
 			continue
 		}
@@ -163,13 +165,14 @@ func (c *Client) startRead(r *reader, round uint64) *task {
 				if !slices.Contains(r.cursors, cursor) {
 					return
 				}
-				if result.Kind == onion.ResultRecords && round <= cursor.Period.LastRound {
+				if result.Kind == onion.ResultRecords && round <= cursor.Period.LastRound && c.areEarlierPeriodsIndexed(r, cursor.Period) {
 					r.countRound = max(r.countRound, round)
 				}
 				c.updateCursor(r, cursor.Period, func(cursor *channel.Cursor) { cursor.FinishRead(startIndex, round, result) })
 				if c.consumeRecords(r); r.kind == channelGroup {
 					c.settlePosts(c.conversations[r.ownerID])
 				}
+				c.live.tracker.DismissRows(c.describeProgress(r, cursor))
 			},
 		}
 	}
@@ -189,10 +192,13 @@ func (c *Client) consumeRecords(r *reader) {
 			c.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.SkipRecords(endRound) })
 			continue
 		}
-		// An epoch can have several directories. Only its round's index shows that the client holds the right one.
-		if next.Round > c.progress.IndexRound || c.awaitsGroupChannel(r, next.Round) {
+		if c.awaitsIndex(r, r.cursors[0]) || c.awaitsGroupChannel(r, next.Round) {
 			return // Discarding it would lose a delivered message. resumeReaders tries again.
 		}
+		if c.trace.Record != nil {
+			c.trace.Record(next.Round, r.cursors[0].IsNextRecordLive())
+		}
+		c.scheduler.replyRound = max(c.scheduler.replyRound, next.Round)
 		c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
 		c.readCount++
 		c.receiveRecord(r, channel.Mailbox{Key: r.key, Period: period}, next)

@@ -42,6 +42,9 @@ type simulation struct {
 	// intake holds the complete reports.
 	intake []receivedReport
 
+	// front is nil unless the members use live reads.
+	front *simulatedFront
+
 	// chooseFault and alterSlot may be nil.
 	chooseFault func(*member) fault
 	alterSlot   func(*member, *session.Slot)
@@ -163,6 +166,7 @@ func (s *simulation) runRound() {
 			}
 			if operation := slot.Operation; operation.Kind == onion.OperationWrite && s.findRecord(operation) == nil {
 				s.appendRecord(operation, s.buildTrailer(m, *slot, faults[m]))
+				s.addLiveRow(operation)
 				hints[operation.Bucket] = append(hints[operation.Bucket], operation.Hint[:])
 			}
 		}
@@ -172,14 +176,21 @@ func (s *simulation) runRound() {
 		slices.SortFunc(list, bytes.Compare)
 		s.hints[bucket] = append(s.hints[bucket], session.RoundHints{Round: s.round, Hints: slices.Concat(list...)})
 	}
+	s.publishSegments()
 	for _, m := range online {
-		// The index and the replies of a round can arrive in either order.
+		// The index, the replies and the live records of a round can arrive in any order.
+		if s.round%3 != 0 {
+			s.serveLiveReads(m)
+		}
 		if s.round%2 == 0 {
 			s.deliverIndexes(m)
 		}
 		s.deliverOutcome(m, slots[m], faults[m])
 		if s.round%2 != 0 {
 			s.deliverIndexes(m)
+		}
+		if s.round%3 == 0 {
+			s.serveLiveReads(m)
 		}
 	}
 }

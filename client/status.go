@@ -25,6 +25,7 @@ func (c *Client) SetBackground(isBackground bool) {
 	_ = c.runTransaction(func() error { // A stopped client has no schedule.
 		c.isBackground = isBackground
 		c.session.SetBackground(isBackground)
+		c.updateLiveReads()
 		return nil
 	})
 }
@@ -86,7 +87,7 @@ func (c *Client) computeStatus() Status {
 	status := Status{
 		State: c.sessionStatus.State.String(), Cause: c.sessionStatus.Cause, CompletedReadCount: c.readCount, OutboxSize: len(c.outbox),
 		IsBackground: c.isBackground, IsBoosted: c.sessionStatus.IsBoosted, IsOverloaded: c.sessionStatus.IsOverloaded,
-		IsStalled: c.sessionStatus.IsStalled, IsSuspended: c.profile.IsSuspended, Suspension: c.profile.Suspension,
+		IsLive: c.isLive(), IsStalled: c.sessionStatus.IsStalled, IsSuspended: c.profile.IsSuspended, Suspension: c.profile.Suspension,
 	}
 	for _, r := range c.readers.pending {
 		for _, cursor := range r.cursors {

@@ -384,6 +384,8 @@ type Status struct {
 	OutboxSize         int    `json:"outbox_size"`
 	IsBackground       bool   `json:"is_background"`
 	IsBoosted          bool   `json:"is_boosted"`
+	// IsLive means that live reads are in use. Without them, new messages are read through the mix, which is slower.
+	IsLive bool `json:"is_live"`
 	// IsOverloaded means that the entry has reduced every member's slot rate.
 	IsOverloaded bool `json:"is_overloaded"`
 	// IsStalled means that the client is online and the network is not delivering: no round has committed for 5 s.

@@ -4,15 +4,13 @@ import (
 	"fmt"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/memo"
 	"hushmarket.example/hush/internal/base/strided"
 	"hushmarket.example/hush/internal/crypto/hpkebatch"
 )
 
-// A hop's key serves many rounds, and a round's parameters serve every member in the process.
-var (
-	hopKeyCache    = cache[[32]byte, *hpkebatch.PublicKey]{computeValue: hpkebatch.NewPublicKey, capacity: 8 * HopCount}
-	parameterCache = cache[layerInfo, *hpkebatch.Parameters]{computeValue: layerInfo.deriveParameters, capacity: 64 * HopCount}
-)
+// A round's parameters serve every member in the process.
+var parameterCache = memo.Cache[layerInfo, *hpkebatch.Parameters]{ComputeValue: layerInfo.deriveParameters, Capacity: 64 * HopCount}
 
 // Request describes one onion to build.
 type Request struct {
@@ -64,10 +62,10 @@ func PrepareRequests(network [32]byte, requests []*Request) error {
 		var layerParameters *hpkebatch.Parameters
 		for i, request := range requests {
 			if i == 0 || request.HopKeys[hop] != requests[i-1].HopKeys[hop] {
-				recipient = hopKeyCache.getValue(request.HopKeys[hop])
+				recipient = hpkebatch.FindPublicKey(request.HopKeys[hop])
 			}
 			if i == 0 || request.Round != requests[i-1].Round || request.DirectoryDigest != requests[i-1].DirectoryDigest {
-				layerParameters = parameterCache.getValue(layerInfo{network, request.DirectoryDigest, hop + 1, request.Round})
+				layerParameters = parameterCache.GetValue(layerInfo{network, request.DirectoryDigest, hop + 1, request.Round})
 			}
 			recipients, parameters = append(recipients, recipient), append(parameters, layerParameters)
 		}

@@ -108,7 +108,7 @@ func TestCursorYieldsEachRecordOnceInOrder(t *testing.T) {
 				cursor.AddProbe(1, round)
 			}
 			for range 2 - drawCount("unavailableSlotCount", 2) {
-				if start, ok := cursor.StartRead(recordsPerReply); ok {
+				if start, ok := cursor.StartRead(recordsPerReply, nil); ok {
 					tail := records[min(max(start, expiredCount), uint64(len(records))):]
 					result := onion.Result{Kind: onion.ResultRecords, RecordCount: uint64(len(records)), Records: tail[:min(len(tail), recordsPerReply)]}
 					if drawCount("isLost", 1) == 1 {

@@ -31,8 +31,13 @@ type Cursor struct {
 
 	// inFlight holds the start indexes of unfinished reads, and buffered the records that await their turn.
 	inFlight []uint64
-	buffered []*onion.Record
+	buffered []*bufferedRecord
 	skip     skipSearch
+}
+
+type bufferedRecord struct {
+	onion.Record
+	isLive bool
 }
 
 // CountPending returns the number of records that are expected and not consumed.
@@ -57,16 +62,35 @@ func (c *Cursor) expectRecord(firstRound, lastRound uint64) {
 	if lastRound <= c.CountRound {
 		return
 	}
-	if firstRound = max(firstRound, c.CountRound+1); c.CountPending() == 0 || firstRound < c.OldestRound {
-		c.OldestRound = firstRound
-	}
+	c.lowerOldestRound(firstRound)
 	position, _ := slices.BinarySearch(c.HintRounds, lastRound)
 	c.HintRounds = slices.Insert(c.HintRounds, position, lastRound)
 	c.HintRounds = c.HintRounds[max(len(c.HintRounds)-maxHintCount, 0):]
 }
 
-// StartRead returns the start index of a read to send, if one is needed. FinishRead must follow.
-func (c *Cursor) StartRead(recordsPerReply int) (startIndex uint64, ok bool) {
+// lowerOldestRound precedes the addition of a pending record, from firstRound or later.
+func (c *Cursor) lowerOldestRound(firstRound uint64) {
+	if firstRound = max(firstRound, c.CountRound+1); c.CountPending() == 0 || firstRound < c.OldestRound {
+		c.OldestRound = firstRound
+	}
+}
+
+func (c *Cursor) setRecordCount(recordCount, round uint64) {
+	c.RecordCount, c.CountRound = recordCount, round
+	c.HintRounds = slices.DeleteFunc(c.HintRounds, func(hintRound uint64) bool { return hintRound <= round })
+}
+
+// findHintRound returns the round of the hint that stands for a pending index, or 0 if RecordCount includes it.
+func (c *Cursor) findHintRound(index uint64) uint64 {
+	if firstHinted := max(c.RecordCount, c.NextIndex); index >= firstHinted {
+		return c.HintRounds[index-firstHinted]
+	}
+	return 0
+}
+
+// StartRead returns the start index of a read to send, if one is needed. FinishRead must follow. Unless
+// claimRecord is nil, it reads the first missing record for whose index and findHintRound that returns true.
+func (c *Cursor) StartRead(recordsPerReply int, claimRecord func(index, hintRound uint64) bool) (startIndex uint64, ok bool) {
 	if c.isSkipping() {
 		if len(c.inFlight) > 0 {
 			return 0, false
@@ -77,7 +101,7 @@ func (c *Cursor) StartRead(recordsPerReply int) (startIndex uint64, ok bool) {
 	for index, end := c.NextIndex, c.NextIndex+min(c.CountPending(), readWindow); index < end; index++ {
 		if slices.Contains(c.inFlight, index) {
 			index += uint64(recordsPerReply) - 1
-		} else if c.findRecord(index) == nil {
+		} else if c.findRecord(index) == nil && (claimRecord == nil || claimRecord(index, c.findHintRound(index))) {
 			c.inFlight = append(c.inFlight, index)
 			return index, true
 		}
@@ -92,8 +116,7 @@ func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
 		return
 	}
 	if round > c.CountRound {
-		c.RecordCount, c.CountRound = result.RecordCount, round
-		c.HintRounds = slices.DeleteFunc(c.HintRounds, func(hintRound uint64) bool { return hintRound <= round })
+		c.setRecordCount(result.RecordCount, round)
 	}
 	// No record lies between startIndex and the first one returned: they expired, or the indexes were skipped after a loss.
 	firstRetained := result.RecordCount
@@ -109,7 +132,7 @@ func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
 		isInWindow := record.Index >= c.NextIndex && record.Index < result.RecordCount && record.Index-c.NextIndex < readWindow+uint64(len(result.Records))
 		if isInWindow && c.findRecord(record.Index) == nil {
 			record.Body, record.Trailer = bytes.Clone(record.Body), bytes.Clone(record.Trailer)
-			c.buffered = append(c.buffered, &record)
+			c.buffered = append(c.buffered, &bufferedRecord{Record: record})
 		}
 	}
 	c.raiseOldestRound(0)
@@ -121,7 +144,7 @@ func (c *Cursor) PeekRecord() *onion.Record { return c.findRecord(c.NextIndex) }
 func (c *Cursor) findRecord(index uint64) *onion.Record {
 	for _, record := range c.buffered {
 		if record.Index == index {
-			return record
+			return &record.Record
 		}
 	}
 	return nil
@@ -136,7 +159,7 @@ func (c *Cursor) ConsumeRecord() {
 
 func (c *Cursor) raiseNextIndex(index uint64) {
 	c.NextIndex = max(c.NextIndex, index)
-	c.buffered = slices.DeleteFunc(c.buffered, func(record *onion.Record) bool { return record.Index < c.NextIndex })
+	c.buffered = slices.DeleteFunc(c.buffered, func(record *bufferedRecord) bool { return record.Index < c.NextIndex })
 }
 
 func (c *Cursor) raiseOldestRound(round uint64) {

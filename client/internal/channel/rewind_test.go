@@ -38,7 +38,7 @@ func TestCursorMissesNoRecordAfterALoss(t *testing.T) {
 				round++
 				var startIndexes []uint64
 				for range 2 {
-					if startIndex, ok := cursor.StartRead(1); ok {
+					if startIndex, ok := cursor.StartRead(1, nil); ok {
 						startIndexes, readCount = append(startIndexes, startIndex), readCount+1
 					}
 				}

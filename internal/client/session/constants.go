@@ -58,3 +58,23 @@ const (
 	// cacheGenerationSize is half of the capacity of a documentCache, in bytes.
 	cacheGenerationSize = 4 << 20
 )
+
+// Local tuning choices of live reads. journal/live-reads-client.md has the reasons.
+const (
+	// A query leaves at the start of the queryTick that holds the instant queryDelay after its offer.
+	queryDelay = 3 * time.Millisecond
+	queryTick  = 2 * time.Millisecond
+	// maxQueriesPerRound bounds the rate of queries.
+	maxQueriesPerRound   = 16
+	maxPendingQueryCount = 8
+
+	// A front sends something at least every round interval plus 200 ms.
+	frontSilenceMargin = 550 * time.Millisecond
+	frontCheckTick     = 32 * time.Millisecond
+	// maxOfferLead is how far an offer's round may be ahead of the entry's clock.
+	maxOfferLead = 5 * time.Second
+
+	// A period's seeds are sent from minSeedLeadRounds, to maxSeedLead more, before it starts.
+	minSeedLeadRounds = 4
+	maxSeedLead       = time.Minute
+)

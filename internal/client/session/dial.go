@@ -26,6 +26,8 @@ type dialer struct {
 	lastAddress string
 	// homeAddress, if not empty, is the replica that this dialer prefers.
 	homeAddress string
+	// isLive selects the protocol of live reads.
+	isLive bool
 }
 
 // orderAddresses returns addresses in random order, with homeAddress first, and above all lastAddress last.
@@ -104,7 +106,11 @@ func (d *dialer) dialAddress(ctx context.Context, address string) (*connection, 
 		address: address, suspicionTimeout: ioTimeout,
 		socket: socket{Socket: netpoll.NewSocket(raw, maxBacklogSize, ioTimeout), traffic: d.traffic, replicaActivity: d.shared.getReplicaActivity(address)},
 	}
-	if opened.link, err = memberlink.NewClient(ctx, &opened.socket, d.entryKey); err != nil {
+	runHandshake := memberlink.NewClient
+	if d.isLive {
+		runHandshake = memberlink.NewLiveClient
+	}
+	if opened.link, err = runHandshake(ctx, &opened.socket, d.entryKey); err != nil {
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	opened.watchdog = time.AfterFunc(math.MaxInt64, opened.checkSilence)

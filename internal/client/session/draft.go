@@ -29,7 +29,7 @@ type draft struct {
 	output *submission
 
 	// These are nil if the round has no slots. The run of preparation sets the next two fields.
-	fillRequest, preparation *batch
+	fillRequest, preparation *batch[*draft]
 	slots                    []preparedSlot
 	// isPrepared stays false if a hop has published an invalid onion key.
 	isPrepared bool
@@ -82,13 +82,13 @@ func (s *Session) scheduleRound(spareSlots []preparedSlot) {
 		if next.output, s.spareSubmission = s.spareSubmission, nil; next.output == nil {
 			next.output = new(submission)
 		}
-		next.preparation = shared.preparations.addDraft(next.prepareAt, next)
-		next.fillRequest = shared.fills.addDraft(next.fillAt, next)
+		next.preparation = shared.preparations.addItem(next.prepareAt, next)
+		next.fillRequest = shared.fills.addItem(next.fillAt, next)
 	} else if slotCount > 0 && s.connection != nil {
 		// A wrong clock may be why the round has no directory, and without a submission no refusal corrects it.
 		s.connection.clockSamplesLeft = max(s.connection.clockSamplesLeft, 1)
 	}
-	shared.sends.addDraft(next.sendAt, next)
+	shared.sends.addItem(next.sendAt, next)
 }
 
 // resizeSlice returns spare, with its old contents, if it has the given length, and otherwise a new slice.

@@ -21,7 +21,9 @@ var errOtherNetwork = errors.New("this process is already connected to another n
 // Shared holds what the sessions of one process share: a directory.Store, verified documents, the
 // poller and the batches. It binds to the network of its first use, and needs no closing.
 type Shared struct {
-	preparations, fills, sends *batcher
+	preparations, fills, sends *batcher[*draft]
+	queries                    *batcher[*pendingQuery]
+	frontChecks                *batcher[*frontConnection]
 	handlerWorkers             *parallel.Pool
 	maxStandbyDelay            time.Duration
 
@@ -47,6 +49,8 @@ func NewShared() *Shared {
 		preparations:    newBatcher(preparationTick, prepareDrafts),
 		fills:           newBatcher(sendTick, requestFills),
 		sends:           newBatcher(sendTick, sendDrafts),
+		queries:         newBatcher(queryTick, sendQueries),
+		frontChecks:     newBatcher(frontCheckTick, checkFronts),
 		handlerWorkers:  parallel.NewPool(),
 		maxStandbyDelay: maxStandbyDelay,
 	}

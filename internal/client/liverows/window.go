@@ -1,0 +1,87 @@
+package liverows
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sort"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/live"
+)
+
+// Table is the member's copy of the hints of one connection's table. The zero value is empty.
+// It is not safe for concurrent use.
+type Table struct {
+	bucket, broadcast window
+	// round is that of the newest offer.
+	round uint64
+}
+
+type window struct {
+	// segments is ascending by round. The last newCount came with the newest offer.
+	segments []segment
+	newCount int
+	// rowCount includes the rows of zeros that complete each segment.
+	rowCount int
+	// spareHints is the memory of the segment that was dropped last.
+	spareHints []byte
+}
+
+type segment struct {
+	round, directorySerial uint64
+	hints                  []byte
+}
+
+func (s segment) countRows() int { return len(s.hints) / live.HintSize }
+
+// findHint returns the position of hint among the segment's rows.
+func (s *segment) findHint(hint uint32) (position int, isFound bool) {
+	position = sort.Search(s.countRows(), func(row int) bool { return binary.BigEndian.Uint32(s.hints[row*live.HintSize:]) >= hint })
+	return position, position < s.countRows() && binary.BigEndian.Uint32(s.hints[position*live.HintSize:]) == hint
+}
+
+// AddOffer copies the offer's segments. After an error, the table must not be used.
+func (t *Table) AddOffer(offer *hushpb.LiveOffer) error {
+	if offer.Round <= t.round {
+		return fmt.Errorf("an offer has round %d, expected more than %d", offer.Round, t.round)
+	}
+	t.round = offer.Round
+	if err := t.bucket.addSegments(offer, offer.BucketSegments, live.BucketLimits); err != nil {
+		return err
+	}
+	return t.broadcast.addSegments(offer, offer.BroadcastSegments, live.BroadcastLimits)
+}
+
+// CountRows returns the number of bits in each of a query's vectors.
+func (t *Table) CountRows() int { return t.bucket.rowCount + t.broadcast.rowCount }
+
+func (t *Table) selectWindow(isBroadcast bool) (selected *window, firstPosition int, limits live.Limits) {
+	if isBroadcast {
+		return &t.broadcast, t.bucket.rowCount, live.BroadcastLimits
+	}
+	return &t.bucket, 0, live.BucketLimits
+}
+
+func (w *window) addSegments(offer *hushpb.LiveOffer, offered []*hushpb.LiveHints, limits live.Limits) error {
+	for _, hints := range offered {
+		if len(hints.Hints)%live.HintSize != 0 || len(hints.Hints) > limits.SegmentRowCount*live.HintSize {
+			return fmt.Errorf("a segment has %d bytes of hints, expected at most %d hints of %d bytes", len(hints.Hints), limits.SegmentRowCount, live.HintSize)
+		}
+		added := segment{offer.Round - hints.Age, offer.DirectorySerial, append(w.spareHints[:0], hints.Hints...)}
+		if hints.Age > offer.Round || len(w.segments) > 0 && added.round <= w.segments[len(w.segments)-1].round {
+			return fmt.Errorf("a segment of age %d in the offer of round %d is out of order", hints.Age, offer.Round)
+		}
+		if hints.DirectorySerial != 0 {
+			added.directorySerial = hints.DirectorySerial
+		}
+		w.segments, w.spareHints, w.rowCount = append(w.segments, added), nil, w.rowCount+live.CountTableRows(added.countRows())
+		droppedCount := len(w.segments) - len(live.TrimWindow(w.segments, limits, segment.countRows))
+		for _, dropped := range w.segments[:droppedCount] {
+			w.spareHints, w.rowCount = dropped.hints, w.rowCount-live.CountTableRows(dropped.countRows())
+		}
+		w.segments = slices.Delete(w.segments, 0, droppedCount)
+	}
+	w.newCount = min(len(offered), len(w.segments))
+	return nil
+}

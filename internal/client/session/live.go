@@ -1,0 +1,132 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+
+	"hushmarket.example/hush/internal/client/liverows"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/live"
+)
+
+// Live keeps a member's connection for live reads, to the front of its bucket. It holds a goroutine only
+// while it dials or opens rows. Its methods do not block, and are safe for concurrent use.
+//
+// It changes fronts only on a connection's failure and on timers, and never on the content of an answer.
+type Live struct {
+	session       *Session
+	tracker       *liverows.Tracker
+	handleRecords func([]liverows.Record)
+	// position chooses among the fronts of the member's bucket.
+	position uint32
+
+	mutex sync.Mutex
+	// cancel is nil while live reads are disabled.
+	cancel context.CancelFunc
+}
+
+// NewLive returns a disabled Live, which gives tracker's records to handleRecords. Those calls are serial, may
+// block, and may run concurrently with the Handler's, and shortly after live reads are disabled.
+func (s *Session) NewLive(tracker *liverows.Tracker, handleRecords func([]liverows.Record)) *Live {
+	return &Live{session: s, tracker: tracker, handleRecords: handleRecords, position: rand.Uint32()}
+}
+
+// SetEnabled opens or closes the connection. The entry sees it, so it must not depend on any conversation (I10).
+// Enable it only while the session is online.
+func (l *Live) SetEnabled(isEnabled bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isEnabled && l.cancel == nil {
+		var ctx context.Context
+		ctx, l.cancel = context.WithCancel(context.Background())
+		go l.connectFront(ctx, "", backoff{})
+	} else if !isEnabled && l.cancel != nil {
+		l.cancel()
+		l.cancel = nil
+	}
+}
+
+// frontChoice is what a member's fronts are in one round.
+type frontChoice struct {
+	// addresses starts with the preferred front.
+	addresses  []string
+	bucketBits uint32
+}
+
+func (l *Live) chooseFronts() (choice frontChoice) {
+	keys, topology := l.session.store.FindNewestDirectory(l.estimateRound()), l.session.store.Topology(directory.Entry)
+	if keys == nil {
+		return choice
+	}
+	bucket := directory.BucketOf(l.session.config.BucketValue, keys.BucketBits)
+	for _, name := range live.NewRing(topology).ListFronts(keys.BucketBits, bucket, l.position) {
+		choice.addresses = append(choice.addresses, topology.FindNode(name).PublicAddress)
+	}
+	choice.bucketBits = keys.BucketBits
+	return choice
+}
+
+// estimateRound returns the round that is open by the entry's clock.
+func (l *Live) estimateRound() uint64 {
+	now, _ := l.session.Now()
+	return l.session.network.RoundAt(now)
+}
+
+// dialFront tries failedAddress last.
+func (l *Live) dialFront(ctx context.Context, addresses []string, failedAddress string) (*connection, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no front is known")
+	}
+	s := l.session
+	d := dialer{
+		shared: s.config.Shared, entryKey: s.network.IdentityKey(directory.Entry), traffic: &s.traffic,
+		homeAddress: addresses[0], lastAddress: failedAddress, isLive: true,
+	}
+	return d.dialAny(ctx, addresses)
+}
+
+// connectFront returns once it has a connection, whose failure calls it again, or ctx ends.
+func (l *Live) connectFront(ctx context.Context, failedAddress string, retries backoff) {
+	for retries.waitForRetry(ctx) == nil {
+		choice := l.chooseFronts()
+		if opened, err := l.dialFront(ctx, choice.addresses, failedAddress); err == nil {
+			l.serveFront(ctx, opened, choice.bucketBits, retries)
+			return
+		}
+	}
+}
+
+func (l *Live) serveFront(ctx context.Context, opened *connection, bucketBits uint32, retries backoff) {
+	startedAt, closeLink := readMonotonic(), opened.closeWithContext(ctx)
+	front := &frontConnection{connection: opened, live: l, bucketBits: bucketBits}
+	front.tryFailback = func() { l.returnToPreferredFront(ctx, front) }
+	front.sendHello()
+	l.session.config.Shared.poller.StartServing(opened.socket.Socket, front.readFrames, func(error) {
+		closeLink()
+		if successor := front.takeSuccessor(); successor != nil {
+			l.serveFront(ctx, successor, l.chooseFronts().bucketBits, backoff{})
+			return
+		}
+		if readMonotonic()-startedAt > 2*front.computeSilenceTimeout() {
+			retries = backoff{}
+		}
+		l.connectFront(ctx, opened.address, retries)
+	})
+}
+
+// returnToPreferredFront replaces current, unless it is the preferred front or that is unreachable.
+// Otherwise a recovered or added front would stay empty.
+func (l *Live) returnToPreferredFront(ctx context.Context, current *frontConnection) {
+	if addresses := l.chooseFronts().addresses; len(addresses) > 0 && addresses[0] != current.address {
+		go func() {
+			if opened, err := l.dialFront(ctx, addresses[:1], ""); err == nil {
+				current.closeForSuccessor(opened)
+			}
+		}()
+	}
+}
+
+// openRows runs off the poller, so that no real row delays the timestamp of an offer.
+func (l *Live) openRows() { l.tracker.OpenRows(l.handleRecords) }

@@ -1,0 +1,255 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"hushmarket.example/hush/internal/client/liverows"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/live"
+)
+
+var errBucketChanged = errors.New("the number of buckets has changed")
+
+// frontConnection is one connection of a Live. Three kinds of goroutine share it:
+//
+//	poller:  readFrames ─▶ handleOffer ─▶ Tracker.MatchOffer     handleAnswer ─▶ Live.openRows, on a worker
+//	timer:                      ╰─ queryDelay ─▶ sendQueries
+//	timer:   checkFronts: silence, seeds and failback
+//
+// The timers take no lock that the Tracker or the Handler holds, and never wait for a selection.
+type frontConnection struct {
+	*connection
+	live        *Live
+	bucketBits  uint32
+	tryFailback func()
+	// maxRound bounds the round of an offer. checkFronts advances it.
+	maxRound atomic.Uint64
+
+	// Only the poller uses these fields.
+	table       liverows.Table
+	lastQueryAt instant
+
+	// Only checkFronts uses these fields, after sendHello.
+	failbackAt instant
+	// seedLeadRounds is how long before a period its seeds are sent. It is random, which spreads the hops' work.
+	seedLeadRounds uint64
+
+	// stateMutex guards the remaining fields, and the use of seeds.
+	stateMutex sync.Mutex
+	// seeds is what the front holds, oldest first.
+	seeds [2]periodSeeds
+	// offered is the period of the newest offer.
+	offered seedPeriod
+	// queries holds those without an answer, oldest first.
+	queries []*pendingQuery
+	// successor replaces this connection, unless isFinished was set first.
+	successor  *connection
+	isFinished bool
+}
+
+type pendingQuery struct {
+	front         *frontConnection
+	round         uint64
+	tableDigest   live.Digest
+	tableRowCount int
+	keys          *live.SessionKeys
+
+	// These fields are guarded by stateMutex, and do not change after isSent.
+	isSent    bool
+	selection liverows.Selection
+	query     live.Query
+}
+
+func (f *frontConnection) sendHello() {
+	s, round, now := f.live.session, f.live.estimateRound(), readMonotonic()
+	signature, err := f.link.SignHello(s.network, s.config.MemberKey)
+	if err != nil {
+		f.close(err)
+		return
+	}
+	f.seedLeadRounds = minSeedLeadRounds + rand.N(min(s.network.Parameters.OnionKeyRounds/4, s.network.CountRounds(maxSeedLead))+1)
+	f.sendFrames(&hushpb.LiveClientFrame{
+		Hello: &hushpb.Hello{Certificate: s.certificate, Signature: signature}, Seeds: f.renewSeeds(round),
+		BucketPrefix: directory.BucketOf(s.config.BucketValue, f.bucketBits) << (32 - f.bucketBits),
+	})
+	f.failbackAt = now + s.drawStandbyDelay()
+	f.scheduleCheck(round, now+f.computeSilenceTimeout())
+}
+
+// readFrames gives one timestamp to all frames that are available at once.
+func (f *frontConnection) readFrames() (err error) {
+	receivedAt, decoder := readMonotonic(), liveDecoderPool.Get().(*liveFrameDecoder)
+	defer liveDecoderPool.Put(decoder)
+	needsOpening := false
+	for err == nil {
+		var handlerError error
+		err = f.link.ReadFrameFunc(func(body []byte) error {
+			frame, err := decoder.decodeFrame(body)
+			if err == nil {
+				handlerError = f.handleFrame(frame, receivedAt, &needsOpening)
+			}
+			return err
+		})
+		err = cmp.Or(err, handlerError)
+	}
+	if needsOpening {
+		f.live.session.config.Shared.handlerWorkers.StartJob(f.live.openRows)
+	}
+	return err
+}
+
+func (f *frontConnection) handleFrame(frame *hushpb.LiveServerFrame, receivedAt instant, needsOpening *bool) (err error) {
+	var query *pendingQuery
+	if frame.Offer != nil { // The query is scheduled before any work that depends on a conversation.
+		if query, err = f.scheduleQuery(frame.Offer, receivedAt); err != nil {
+			return err
+		}
+	}
+	if len(frame.Outcomes) > 0 && f.live.tracker.AddOutcomes(frame.Outcomes) {
+		*needsOpening = true
+	}
+	if frame.Answer != nil {
+		if answered := f.takeQuery(frame.Answer.Round); answered != nil && f.live.tracker.AddAnswer(&answered.selection, answered.query, frame.Answer) {
+			*needsOpening = true
+		}
+	}
+	if frame.Offer != nil {
+		if selection := f.live.tracker.MatchOffer(&f.table, query != nil); query != nil {
+			query.setSelection(selection)
+		}
+	}
+	if frame.Refusal != nil {
+		return refusalError{frame.Refusal}
+	}
+	return nil
+}
+
+// scheduleQuery returns nil if the offer gets no query.
+func (f *frontConnection) scheduleQuery(offer *hushpb.LiveOffer, receivedAt instant) (*pendingQuery, error) {
+	s := f.live.session
+	if maxRound := f.maxRound.Load(); offer.Round > maxRound {
+		return nil, fmt.Errorf("an offer has round %d, expected at most %d", offer.Round, maxRound)
+	}
+	if err := f.table.AddOffer(offer); err != nil {
+		return nil, err
+	}
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	f.offered = seedPeriod{offer.DirectorySerial, offer.Round / s.network.Parameters.OnionKeyRounds}
+	// Offers in quick succession would let the front time the processing of the earlier ones.
+	keys, sendAt := f.findSeeds(f.offered), max(receivedAt+queryDelay, f.lastQueryAt+s.network.RoundInterval/maxQueriesPerRound)
+	if keys == nil || len(offer.TableDigest) != len(live.Digest{}) || sendAt > receivedAt+queryDelay+s.network.RoundInterval {
+		return nil, nil
+	}
+	query := &pendingQuery{front: f, round: offer.Round, tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys}
+	f.lastQueryAt, f.queries = sendAt, append(slices.Delete(f.queries, 0, max(len(f.queries)+1-maxPendingQueryCount, 0)), query)
+	s.config.Shared.queries.addItem(sendAt, query)
+	return query, nil
+}
+
+// setSelection has no effect once cover has been sent. The Tracker then selects the rows again.
+func (q *pendingQuery) setSelection(selection liverows.Selection) {
+	q.front.stateMutex.Lock()
+	defer q.front.stateMutex.Unlock()
+	if !q.isSent {
+		q.selection = selection
+	}
+}
+
+func sendQueries(queries []*pendingQuery) {
+	frame := &hushpb.LiveClientFrame{Query: new(hushpb.LiveQuery)}
+	for _, q := range queries {
+		var err error
+		q.front.stateMutex.Lock()
+		q.query, frame.Query.Vectors, err = q.keys.BuildQuery(frame.Query.Vectors[:0], q.round, q.tableDigest, q.tableRowCount, q.selection.ListPositions())
+		q.isSent = true
+		q.front.stateMutex.Unlock()
+		if frame.Query.Round = q.round; err == nil { // Otherwise a later round's query has overtaken it.
+			q.front.sendFrames(frame)
+		}
+	}
+}
+
+// takeQuery returns nil unless the round's query was sent and is unanswered.
+func (f *frontConnection) takeQuery(round uint64) *pendingQuery {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	for index, query := range f.queries {
+		if query.round == round && query.isSent {
+			f.queries = slices.Delete(f.queries, index, index+1)
+			return query
+		}
+	}
+	return nil
+}
+
+func (f *frontConnection) computeSilenceTimeout() time.Duration {
+	return f.live.session.network.RoundInterval + frontSilenceMargin
+}
+
+func (f *frontConnection) scheduleCheck(round uint64, dueAt instant) {
+	s := f.live.session
+	f.maxRound.Store(round + s.network.CountRoundsCeil(f.computeSilenceTimeout()+maxOfferLead))
+	s.config.Shared.frontChecks.addItem(dueAt+frontCheckTick, f)
+}
+
+func checkFronts(fronts []*frontConnection) {
+	for _, f := range fronts {
+		f.checkFront()
+	}
+}
+
+// checkFront runs about once in each silence timeout, until the connection is closed.
+func (f *frontConnection) checkFront() {
+	select {
+	case <-f.socket.Closed():
+		return
+	default:
+	}
+	// As in connection.computeDeadline, a replica that answers other sessions of this process is slow, not paused.
+	now, timeout := readMonotonic(), f.computeSilenceTimeout()
+	deadline := min(instant(f.socket.replicaActivity.Load())+timeout, instant(f.socket.activity.Load())+max(timeout, ioTimeout/2))
+	if now >= deadline {
+		f.close(errUnresponsive)
+		return
+	}
+	round := f.live.estimateRound()
+	if keys := f.live.session.store.FindNewestDirectory(round); keys != nil && keys.BucketBits != f.bucketBits {
+		f.close(errBucketChanged)
+		return
+	}
+	if seeds := f.renewSeeds(round); len(seeds) > 0 {
+		f.sendFrames(&hushpb.LiveClientFrame{Seeds: seeds})
+	}
+	if now >= f.failbackAt {
+		f.failbackAt = now + f.live.session.drawStandbyDelay()
+		f.tryFailback()
+	}
+	f.scheduleCheck(round, deadline)
+}
+
+func (f *frontConnection) closeForSuccessor(successor *connection) {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	if f.isFinished || f.successor != nil {
+		successor.close(errFailback)
+		return
+	}
+	f.successor = successor
+	f.close(errFailback)
+}
+
+func (f *frontConnection) takeSuccessor() *connection {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	f.isFinished = true
+	return f.successor
+}
