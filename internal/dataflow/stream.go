@@ -5,7 +5,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -39,18 +38,22 @@ func (t Task) listSources(partitionCount uint32) []source {
 	return sources
 }
 
-// Consumer processes a task's input as it arrives: the manifests, and then each chunk exactly once.
+// Consumer processes a task's input as it arrives: each part's manifest, and then each of that part's chunks
+// exactly once. No part waits for another, so a late source leaves only its own part to be processed.
 type Consumer interface {
-	ConsumeManifests(manifests []*hushpb.Manifest)
+	// ConsumePartCount is called first.
+	ConsumePartCount(partCount int)
+	// ConsumeManifest is called concurrently for different parts.
+	ConsumeManifest(part int, manifest *hushpb.Manifest)
 	// ConsumeChunk is called on all cores, in any order. It must neither modify nor retain the bytes.
 	ConsumeChunk(chunk InputChunk) error
 }
 
 // InputChunk is one chunk of a task's input. The last chunk of each part may be short.
 type InputChunk struct {
-	// This is chunk Index of part Part. First counts the preceding elements of the whole input.
-	Part, Index, First int
-	Elements           [][]byte
+	// This is chunk Index of part Part.
+	Part, Index int
+	Elements    [][]byte
 	// Flat is the concatenation of Elements.
 	Flat []byte
 }
@@ -59,14 +62,14 @@ type InputChunk struct {
 func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32, consumer Consumer) error {
 	sources := Task{e.operator, stage, partition}.listSources(plan.PartitionCount)
 	e.watchStandbySources(plan, stage, partition)
-	target := &dispatcher{consumer: consumer, manifests: make([]*hushpb.Manifest, len(sources)), missingCount: len(sources)}
+	consumer.ConsumePartCount(len(sources))
+	target := &dispatcher{consumer: consumer, chunkErrors: make([][]error, len(sources))}
 	extraCoreCount := max(runtime.GOMAXPROCS(0)-len(sources)*countStripes(len(sources)), 0)
 	target.extraWorkers.SetLimit(2 * extraCoreCount) // One running and one queued for each.
 	target.tailWorkers.SetLimit(runtime.GOMAXPROCS(0) - 1)
 	// Slices are of equal size, and this bounds their sum.
 	maxElementCount := (int(e.store.Network.Parameters.MaxRoundSize) + len(sources) - 1) / len(sources)
 	err := e.fetchParts(ctx, plan, sources, uint32(maxElementCount), func(index int) sink { return dispatcherSink{target, index} })
-	target.earlyWorker.Wait()
 	return cmp.Or(target.extraWorkers.Wait(), target.tailWorkers.Wait(), cmp.Or(slices.Concat(target.chunkErrors...)...), err)
 }
 
@@ -88,19 +91,11 @@ func (e *Engine) watchStandbySources(plan *hushpb.RoundPlan, stage hushpb.Stage,
 type dispatcher struct {
 	consumer     Consumer
 	extraWorkers errgroup.Group
-	earlyWorker  sync.WaitGroup
 	// hasReachedTail is set by any of a long part's last maxStripeCount chunks. Stripes then end one by one, and
 	// tailWorkers use their cores for the chunks of slower stripes.
 	hasReachedTail atomic.Bool
 	tailWorkers    errgroup.Group
-
-	mutex        sync.Mutex
-	manifests    []*hushpb.Manifest
-	missingCount int
-	// earlyChunks consume the chunks that precede the last manifest. Blocking their fetches would look like a stall.
-	earlyChunks []func()
-	// These are set with the last manifest. partStarts[i] counts the elements before part i.
-	partStarts  []int
+	// chunkErrors is indexed by part, and then by chunk.
 	chunkErrors [][]error
 }
 
@@ -113,36 +108,14 @@ type dispatcherSink struct {
 func (d dispatcherSink) allocateFrame(size int) []byte { return acquireFrame(size) }
 
 func (d dispatcherSink) receiveManifest(manifest *hushpb.Manifest) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.manifests[d.part] = manifest
-	if d.missingCount--; d.missingCount > 0 {
-		return
-	}
-	start := 0
-	for _, manifest := range d.manifests {
-		d.partStarts = append(d.partStarts, start)
-		d.chunkErrors = append(d.chunkErrors, make([]error, CountChunks(int(manifest.ElementCount))))
-		start += int(manifest.ElementCount)
-	}
-	d.consumer.ConsumeManifests(d.manifests)
-	d.earlyWorker.Go(func() { parallel.RunTasks(len(d.earlyChunks), func(index int) { d.earlyChunks[index]() }) })
+	d.chunkErrors[d.part] = make([]error, CountChunks(int(manifest.ElementCount)))
+	d.consumer.ConsumeManifest(d.part, manifest)
 }
 
 func (d dispatcherSink) receiveChunk(index int, received *chunk) {
-	consumeChunk := func() { d.consumeChunk(index, received) }
-	d.mutex.Lock()
-	isEarly := d.missingCount > 0
-	if isEarly {
-		d.earlyChunks = append(d.earlyChunks, consumeChunk)
-	}
-	d.mutex.Unlock()
-	if isEarly {
-		return
-	}
-	task := func() error { consumeChunk(); return nil }
+	task := func() error { d.consumeChunk(index, received); return nil }
 	if isDelegated := d.extraWorkers.TryGo(task) || d.hasReachedTail.Load() && d.tailWorkers.TryGo(task); !isDelegated {
-		consumeChunk()
+		d.consumeChunk(index, received)
 	}
 	if chunkCount := len(d.chunkErrors[d.part]); index >= maxStripeCount && index+maxStripeCount >= chunkCount {
 		d.hasReachedTail.Store(true)
@@ -164,5 +137,5 @@ func (d dispatcherSink) consumeChunk(index int, received *chunk) {
 	}
 	defer releaseFrame(frame)
 	defer chunkCores.AcquireCore()()
-	d.chunkErrors[d.part][index] = d.consumer.ConsumeChunk(InputChunk{d.part, index, d.partStarts[d.part] + index*ChunkSize, received.elements, flat})
+	d.chunkErrors[d.part][index] = d.consumer.ConsumeChunk(InputChunk{d.part, index, received.elements, flat})
 }

@@ -17,7 +17,9 @@ type blockingConsumer struct {
 	unblock   chan struct{}
 }
 
-func (*blockingConsumer) ConsumeManifests([]*hushpb.Manifest) {}
+func (*blockingConsumer) ConsumePartCount(int) {}
+
+func (*blockingConsumer) ConsumeManifest(int, *hushpb.Manifest) {}
 
 func (c *blockingConsumer) ConsumeChunk(InputChunk) error {
 	c.callCount.Add(1)
@@ -34,7 +36,7 @@ func TestAllTasksTogetherComputeOneChunkPerCore(t *testing.T) {
 		var tasks sync.WaitGroup
 		for range taskCount {
 			tasks.Go(func() {
-				target := dispatcherSink{dispatcher: &dispatcher{consumer: consumer, manifests: make([]*hushpb.Manifest, 1), missingCount: 1}}
+				target := dispatcherSink{dispatcher: &dispatcher{consumer: consumer, chunkErrors: make([][]error, 1)}}
 				target.receiveManifest(&hushpb.Manifest{ElementCount: 1})
 				target.receiveChunk(0, &chunk{elements: [][]byte{{1}}})
 				testutil.PanicOnError(target.extraWorkers.Wait())
@@ -49,5 +51,17 @@ func TestAllTasksTogetherComputeOneChunkPerCore(t *testing.T) {
 		if callCount := consumer.callCount.Load(); callCount != taskCount {
 			t.Errorf("callCount is %d, expected %d", callCount, taskCount)
 		}
+	}
+}
+
+func TestChunkDoesNotWaitForOtherParts(t *testing.T) {
+	consumer := &blockingConsumer{unblock: make(chan struct{})}
+	close(consumer.unblock)
+	target := dispatcherSink{dispatcher: &dispatcher{consumer: consumer, chunkErrors: make([][]error, 2)}, part: 1}
+	target.receiveManifest(&hushpb.Manifest{ElementCount: 1})
+	target.receiveChunk(0, &chunk{elements: [][]byte{{1}}})
+	testutil.RequireNoError(t, target.extraWorkers.Wait())
+	if callCount := consumer.callCount.Load(); callCount != 1 {
+		t.Errorf("callCount is %d before the manifest of part 0, expected 1", callCount)
 	}
 }

@@ -32,10 +32,11 @@ func peelAndShuffle(t testing.TB, network *directory.Network, position int, keys
 	task, err := newPeelTask(network, position, benchmarkPlan, keys)
 	testutil.RequireNoError(t, err)
 	input := &boundInput{processor: task}
-	input.ConsumeManifests([]*hushpb.Manifest{{ElementCount: uint32(len(elements))}})
+	input.ConsumePartCount(1)
+	input.ConsumeManifest(0, &hushpb.Manifest{ElementCount: uint32(len(elements))})
 	var flat []byte
 	for index := range dataflow.CountChunks(len(elements)) {
-		chunk := dataflow.InputChunk{Index: index, First: index * dataflow.ChunkSize, Elements: dataflow.SliceChunk(elements, index)}
+		chunk := dataflow.InputChunk{Index: index, Elements: dataflow.SliceChunk(elements, index)}
 		flat = flat[:0]
 		for _, element := range chunk.Elements {
 			flat = append(flat, element...)

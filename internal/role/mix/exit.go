@@ -20,7 +20,7 @@ import (
 // extractOperations is the exit's processChunk. Each output is: input index, operation, and for a
 // write, its trailer. Cover ends here. The exit does not shuffle, because its operator also runs the
 // mailbox tier, and it need not drop duplicates, because every operation is idempotent.
-func (t *peelTask) extractOperations(first int, layers onion.Layers, input []byte, scratch *chunkScratch) error {
+func (t *peelTask) extractOperations(table inputTable, layers onion.Layers, input []byte, scratch *chunkScratch) error {
 	layout, inputStride := t.network.OnionLayout, t.getElementSize()
 	operationSize, trailerOffset := layout.OperationSize(), layout.OnionSize(t.position)
 	operations := resizeBuffer(&scratch.operations, len(layers.Valid)*operationSize)
@@ -42,9 +42,9 @@ func (t *peelTask) extractOperations(first int, layers onion.Layers, input []byt
 		if operation.Kind == onion.OperationWrite {
 			trailer = trailers[index*layout.TrailerSize:][:layout.TrailerSize]
 		}
-		element := binary.BigEndian.AppendUint32(make([]byte, 0, dataflow.InputIndexSize+operationSize+len(trailer)), uint32(first+index))
-		t.outputs[first+index] = append(append(element, encoded...), trailer...)
-		t.destinations[first+index] = uint16(dataflow.AddressPartitionOf(operation.Address))
+		element := make([]byte, dataflow.InputIndexSize, dataflow.InputIndexSize+operationSize+len(trailer))
+		table.outputs[index] = append(append(element, encoded...), trailer...)
+		table.destinations[index] = uint16(dataflow.AddressPartitionOf(operation.Address))
 	}
 	return nil
 }
@@ -54,6 +54,16 @@ type operationOutput struct {
 	manifest          *hushpb.Manifest
 	elements          [][]byte
 	addressPartitions []uint16
+}
+
+// newOperationOutput writes each operation's input index, which is known only once every part has arrived.
+func newOperationOutput(manifest *hushpb.Manifest, table inputTable) operationOutput {
+	for index, element := range table.outputs {
+		if element != nil {
+			binary.BigEndian.PutUint32(element, uint32(index))
+		}
+	}
+	return operationOutput{manifest, table.outputs, table.destinations}
 }
 
 func (o operationOutput) SelectPart(selector *hushpb.Selector) (dataflow.Part, error) {

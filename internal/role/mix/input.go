@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -17,8 +19,9 @@ import (
 type chunkProcessor interface {
 	// getElementSize returns the size that every input element must have.
 	getElementSize() int
-	// allocate is called once, before any chunk.
-	allocate(partSizes []int)
+	// allocateParts is called first, and allocatePart before a part's chunks, concurrently for different parts.
+	allocateParts(partCount int)
+	allocatePart(part, elementCount int)
 	// processChunk is as dataflow.Consumer.ConsumeChunk.
 	processChunk(chunk dataflow.InputChunk) error
 }
@@ -28,8 +31,9 @@ type boundInput struct {
 	processor  chunkProcessor
 	bindDigest func([sha256.Size]byte) error
 
-	manifests []*hushpb.Manifest
-	hashers   []dataflow.PartHasher
+	manifests     []*hushpb.Manifest
+	manifestCount atomic.Int32
+	hashers       []dataflow.PartHasher
 	// If every manifest announces its part's digest, earlyBinding binds those while the parts arrive.
 	isAnnounced  bool
 	earlyBinding errgroup.Group
@@ -40,6 +44,9 @@ func (w *Worker) processInput(ctx context.Context, plan *hushpb.RoundPlan, stage
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	input := &boundInput{processor: processor, bindDigest: func(digest [sha256.Size]byte) error {
+		if stage == dataflow.Peel && w.env.Operator == directory.Entry {
+			return nil // The seal is this binding: the shard has committed the lane and its plan, and seals a round only once.
+		}
 		return w.bindInput(ctx, plan, stage == dataflow.Unshuffle, partition, digest)
 	}}
 	if err := w.env.Dataflow.StreamInput(ctx, plan, stage, partition, input); err != nil {
@@ -48,17 +55,20 @@ func (w *Worker) processInput(ctx context.Context, plan *hushpb.RoundPlan, stage
 	return input.manifests, input.finishBinding()
 }
 
-func (b *boundInput) ConsumeManifests(manifests []*hushpb.Manifest) {
-	partSizes := make([]int, len(manifests))
-	for index, manifest := range manifests {
-		partSizes[index] = int(manifest.ElementCount)
-		b.hashers = append(b.hashers, dataflow.NewPartHasher(partSizes[index]))
+func (b *boundInput) ConsumePartCount(partCount int) {
+	b.manifests, b.hashers = make([]*hushpb.Manifest, partCount), make([]dataflow.PartHasher, partCount)
+	b.processor.allocateParts(partCount)
+}
+
+func (b *boundInput) ConsumeManifest(part int, manifest *hushpb.Manifest) {
+	b.manifests[part], b.hashers[part] = manifest, dataflow.NewPartHasher(int(manifest.ElementCount))
+	b.processor.allocatePart(part, int(manifest.ElementCount))
+	if int(b.manifestCount.Add(1)) < len(b.manifests) {
+		return
 	}
-	b.manifests = manifests
-	if b.isAnnounced = !slices.ContainsFunc(manifests, func(manifest *hushpb.Manifest) bool { return len(manifest.Digest) != sha256.Size }); b.isAnnounced {
+	if b.isAnnounced = !slices.ContainsFunc(b.manifests, func(manifest *hushpb.Manifest) bool { return len(manifest.Digest) != sha256.Size }); b.isAnnounced {
 		b.earlyBinding.Go(func() error { return b.bindDigest(b.hashAnnouncedInput()) })
 	}
-	b.processor.allocate(partSizes)
 }
 
 func (b *boundInput) ConsumeChunk(chunk dataflow.InputChunk) error {

@@ -30,9 +30,10 @@ func TestExitCommitmentIsIndependentOfOtherOperations(t *testing.T) {
 	extractSecondWrite := func() []byte {
 		task, err := newPeelTask(network, onion.HopCount, benchmarkPlan, &keys[onion.HopCount-1])
 		testutil.RequireNoError(t, err)
-		task.allocate([]int{len(elements)})
+		task.allocateParts(1)
+		task.allocatePart(0, len(elements))
 		testutil.RequireNoError(t, task.processChunk(dataflow.InputChunk{Elements: elements, Flat: slices.Concat(elements...)}))
-		return task.outputs[1]
+		return task.partTables[0].outputs[1]
 	}
 	afterWrite := extractSecondWrite()
 	elements[0][onion.EncSize] ^= 1 // The first onion is no longer a write. Its trailer is unchanged.

@@ -146,7 +146,8 @@ func TestOnlyTheReceivedInputCountsAsBound(t *testing.T) {
 	receiveInput := func(announced []byte) (bound [32]byte, err error) {
 		digests := make(chan [32]byte, 1)
 		input := &boundInput{processor: &replyCollector{replySize: 1}, bindDigest: func(digest [32]byte) error { digests <- digest; return nil }}
-		input.ConsumeManifests([]*hushpb.Manifest{{ElementCount: 1, Digest: announced}})
+		input.ConsumePartCount(1)
+		input.ConsumeManifest(0, &hushpb.Manifest{ElementCount: 1, Digest: announced})
 		testutil.RequireNoError(t, input.ConsumeChunk(dataflow.InputChunk{Elements: [][]byte{{1}}, Flat: []byte{1}}))
 		err = input.finishBinding()
 		return <-digests, err

@@ -25,7 +25,7 @@ const (
 	signedTagSize = 32 + franking.TagSize + franking.SignatureSize
 )
 
-// peelTask removes one layer from one input partition. After it, the slices are indexed by input order.
+// peelTask removes one layer from one input partition. After it, inputTable is indexed by input order.
 type peelTask struct {
 	// Output is set by routeOutputs.
 	dataflow.Output
@@ -39,14 +39,37 @@ type peelTask struct {
 	committer      *franking.Committer
 	sortPRF        cipher.Block
 
-	// partSizes has the size of each part of the input.
-	partSizes []int
+	// partSizes and partTables describe each part of the input. routeOutputs joins the latter into inputTable.
+	partSizes  []int
+	partTables []inputTable
+	inputTable
+}
+
+// inputTable holds what peeling yields for consecutive inputs.
+type inputTable struct {
 	isValid   []bool
 	replyKeys []onion.ReplyKey
 	// outputs[i] is nil if input i goes no further. routeOutputs may compact it.
 	outputs [][]byte
 	// destinations[i] is the output partition of input i, or at the exit its address partition.
 	destinations []uint16
+}
+
+func (t inputTable) sliceChunk(index int) inputTable {
+	return inputTable{
+		dataflow.SliceChunk(t.isValid, index), dataflow.SliceChunk(t.replyKeys, index),
+		dataflow.SliceChunk(t.outputs, index), dataflow.SliceChunk(t.destinations, index),
+	}
+}
+
+// joinTables reuses the first table, so a single one is not copied.
+func joinTables(tables []inputTable) inputTable {
+	joined := tables[0]
+	for _, next := range tables[1:] {
+		joined.isValid, joined.replyKeys = append(joined.isValid, next.isValid...), append(joined.replyKeys, next.replyKeys...)
+		joined.outputs, joined.destinations = append(joined.outputs, next.outputs...), append(joined.destinations, next.destinations...)
+	}
+	return joined
 }
 
 // chunkScratch holds what only one call of processChunk needs.
@@ -112,24 +135,23 @@ func (t *peelTask) getElementSize() int {
 	return t.network.OnionLayout.OnionSize(t.position) + t.network.FrankingLayout.TrailerSizeAfter(t.position-1)
 }
 
-func (t *peelTask) allocate(partSizes []int) {
-	elementCount := 0
-	for _, size := range partSizes {
-		elementCount += size
-	}
-	t.partSizes = partSizes
-	t.isValid, t.replyKeys = make([]bool, elementCount), make([]onion.ReplyKey, elementCount)
-	t.outputs, t.destinations = make([][]byte, elementCount), make([]uint16, elementCount)
+func (t *peelTask) allocateParts(partCount int) {
+	t.partSizes, t.partTables = make([]int, partCount), make([]inputTable, partCount)
+}
+
+func (t *peelTask) allocatePart(part, elementCount int) {
+	t.partSizes[part] = elementCount
+	t.partTables[part] = inputTable{make([]bool, elementCount), make([]onion.ReplyKey, elementCount), make([][]byte, elementCount), make([]uint16, elementCount)}
 }
 
 // processChunk turns each input into: sort key, inner onion, trailer.
 func (t *peelTask) processChunk(chunk dataflow.InputChunk) error {
 	scratch, inputStride := chunkScratches.Get().(*chunkScratch), t.getElementSize()
 	defer chunkScratches.Put(scratch)
-	first, count, input := chunk.First, len(chunk.Elements), chunk.Flat
-	layers := onion.Layers{Valid: t.isValid[first:][:count], ReplyKeys: t.replyKeys[first:][:count], Encs: scratch.encs[:count], MaskSeeds: scratch.maskSeeds[:count]}
+	table, count, input := t.partTables[chunk.Part].sliceChunk(chunk.Index), len(chunk.Elements), chunk.Flat
+	layers := onion.Layers{Valid: table.isValid, ReplyKeys: table.replyKeys, Encs: scratch.encs[:count], MaskSeeds: scratch.maskSeeds[:count]}
 	if t.position == onion.HopCount {
-		return t.extractOperations(first, layers, input, scratch)
+		return t.extractOperations(table, layers, input, scratch)
 	}
 	trailerOffset := sortKeySize + t.network.OnionLayout.OnionSize(t.position+1)
 	outputStride := trailerOffset + t.network.FrankingLayout.TrailerSizeAfter(t.position)
@@ -153,7 +175,7 @@ func (t *peelTask) processChunk(chunk dataflow.InputChunk) error {
 		if isValid {
 			element := output[index*outputStride:][:outputStride]
 			t.computeSortKey(element[:sortKeySize], &layers.Encs[index])
-			t.outputs[first+index], t.destinations[first+index] = element, findOutputPartition(element, t.partitionCount)
+			table.outputs[index], table.destinations[index] = element, findOutputPartition(element, t.partitionCount)
 		}
 	}
 	return nil
@@ -194,6 +216,7 @@ func findOutputPartition(element []byte, partitionCount uint32) uint16 {
 
 // routeOutputs divides the outputs among their consumers, and returns the manifest of every part.
 func (t *peelTask) routeOutputs() *hushpb.Manifest {
+	t.inputTable, t.partTables = joinTables(t.partTables), nil
 	manifest := &hushpb.Manifest{InputCount: uint32(len(t.outputs))}
 	for _, isValid := range t.isValid {
 		if isValid {
@@ -203,7 +226,7 @@ func (t *peelTask) routeOutputs() *hushpb.Manifest {
 		}
 	}
 	if t.position == onion.HopCount {
-		t.Output = operationOutput{manifest, t.outputs, t.destinations}
+		t.Output = newOperationOutput(manifest, t.inputTable)
 		return manifest
 	}
 	if t.partitionCount == 1 {

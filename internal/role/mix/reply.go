@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/onion"
@@ -23,11 +25,12 @@ type replyCollector struct {
 
 func (c *replyCollector) getElementSize() int { return c.replySize }
 
-func (c *replyCollector) allocate(partSizes []int) {
-	c.partSizes = partSizes
-	for _, size := range partSizes {
-		c.chunks = append(c.chunks, make([][]byte, dataflow.CountChunks(size)))
-	}
+func (c *replyCollector) allocateParts(partCount int) {
+	c.partSizes, c.chunks = make([]int, partCount), make([][][]byte, partCount)
+}
+
+func (c *replyCollector) allocatePart(part, elementCount int) {
+	c.partSizes[part], c.chunks[part] = elementCount, make([][]byte, dataflow.CountChunks(elementCount))
 }
 
 func (c *replyCollector) processChunk(chunk dataflow.InputChunk) error {
@@ -64,12 +67,22 @@ func (w *Worker) runWrap(ctx context.Context, plan *hushpb.RoundPlan, partition 
 	if err != nil {
 		return nil, err
 	}
+	if err := w.waitForForwardPass(ctx, plan); err != nil {
+		return nil, err
+	}
 	sources := dataflow.ListTasks(w.env.Operator, dataflow.Unshuffle, plan.PartitionCount)
 	parts, err := w.env.Dataflow.FetchAll(ctx, plan, sources, &hushpb.Selector{Index: partition})
 	if err != nil {
 		return nil, err
 	}
 	return forward.(*peelTask).wrapReplies(partition, parts), nil
+}
+
+// waitForForwardPass follows a Peel task. It keeps the P² requests for replies out of this hop's forward transfers.
+// They still trail the forward pass by less than a hop, and so reach the exit before the decision.
+func (w *Worker) waitForForwardPass(ctx context.Context, plan *hushpb.RoundPlan) error {
+	defer dataflow.StartInputWait(ctx)()
+	return notify.Sleep(ctx, min(time.Duration(plan.PartitionCount)*time.Millisecond, w.env.Network.RoundInterval/4))
 }
 
 // wrapReplies adds this hop's layer to the replies, which parts holds in the order of the exchange.
