@@ -104,14 +104,20 @@ func (h *hop) bindInput(plan *hushpb.RoundPlan, key inputKey, input []onionID) e
 			h.counts["refused inputs"]++
 			return errRefused
 		}
-		usedPlan, hasPlan := h.usedPlans[key.round]
-		if usedInput, hasInput := h.usedInputs[key]; hasPlan && usedPlan != planDigest || hasInput && !slices.Equal(usedInput, input) {
-			h.Fatalf("a hop used two inputs or plans: %s, %+v", h.name, key)
-		}
-		h.usedPlans[key.round], h.usedInputs[key] = planDigest, input
+		h.recordUsedInput(plan, key, input)
 		return nil
 	}
 	return errUnavailable
+}
+
+// recordUsedInput checks invariant I4.
+func (h *hop) recordUsedInput(plan *hushpb.RoundPlan, key inputKey, input []onionID) {
+	planDigest := dataflow.HashPlan(plan)
+	usedPlan, hasPlan := h.usedPlans[key.round]
+	if usedInput, hasInput := h.usedInputs[key]; hasPlan && usedPlan != planDigest || hasInput && !slices.Equal(usedInput, input) {
+		h.Fatalf("a hop used two inputs or plans: %s, %+v", h.name, key)
+	}
+	h.usedPlans[key.round], h.usedInputs[key] = planDigest, input
 }
 
 // fetchOutput pulls a round through the first hopCount hops.
@@ -132,7 +138,9 @@ func (n *network) fetchOutput(plan *hushpb.RoundPlan, hopCount int) ([][]onionID
 		return nil, err
 	}
 	for partition, input := range inputs {
-		if err := h.bindInput(plan, inputKey{plan.Round, false, uint32(partition)}, input); err != nil {
+		if key := (inputKey{plan.Round, false, uint32(partition)}); hopCount == 1 {
+			h.recordUsedInput(plan, key, input) // The seal is hop 1's binding.
+		} else if err := h.bindInput(plan, key, input); err != nil {
 			return nil, err
 		}
 	}
@@ -175,8 +183,15 @@ func (n *network) offerDifferentInput(round *openedRound) {
 	round.mayAbort = true
 	h, plan := drawElement(n.schedule, n.hops), proto.CloneOf(round.plan)
 	key := inputKey{plan.Round, n.drawFault(30), n.random.Uint32N(plan.PartitionCount)}
+	// Hop 1 takes no forward input from a neighbor, and takes replies only under a plan whose lanes it has.
+	key.isReplyPass = key.isReplyPass || h == n.hops[0]
 	if n.drawFault(20) {
 		plan.PartitionCount++
+		if h == n.hops[0] {
+			if _, err := n.fetchLanes(plan); err != nil {
+				return
+			}
+		}
 		key.partition = n.random.Uint32N(plan.PartitionCount)
 		_ = h.bindInput(plan, key, h.usedInputs[key])
 		return
