@@ -165,7 +165,7 @@ func BenchmarkStorage(b *testing.B) {
 			for b.Loop() {
 				commitTime += shard.storeRound()
 				realisticTime += shard.timeReads(func() {
-					shard.addRealisticReads(shard.recordCount, func(number int) messageLocation { return messageLocation{address: deriveAddress(chatClass, number)} })
+					shard.addRealisticReads(burstMessageCount, shard.recordCount, func(number int) messageLocation { return messageLocation{address: deriveAddress(chatClass, number)} })
 				})
 				uniformTime += shard.timeUniformReads(recordCount)
 			}

@@ -101,7 +101,11 @@ func (g *loadGenerator) checkResults(b *testing.B, results dataflow.Parts) {
 	}
 }
 
-var burstInterval = flag.Duration("interval", 500*time.Millisecond, "the time between the rounds of BenchmarkBurst")
+var (
+	burstInterval    = flag.Duration("interval", 500*time.Millisecond, "the time between the rounds of BenchmarkBurst")
+	burstBucketBits  = flag.Uint("bucket-bits", 8, "BenchmarkBurst has the load of this many bits of the network's 256 buckets")
+	burstSegmentMode = flag.String("segments", "early", "when BenchmarkBurst asks for segments: early, after the decision (late), or never")
+)
 
 // A 500 ms round of the burst: 8,000 messages and 2,000 reports a second.
 const (
@@ -113,6 +117,8 @@ const (
 // burstGenerator remembers the messages, so that it can read them.
 type burstGenerator struct {
 	*loadGenerator
+	// bucketCount, out of 256, scales the load.
+	bucketCount  int
 	recordCounts map[[onion.AddressSize]byte]uint64
 	messages     []messageLocation
 }
@@ -126,48 +132,51 @@ type messageLocation struct {
 // report has a fragment in three consecutive rounds, and two probes of its answer address.
 func (g *burstGenerator) generateRound(round int) {
 	g.startRound()
+	messageCount, reportCount := burstMessageCount*g.bucketCount/256, g.countReports()
 	if round > 0 {
-		g.addRealisticReads(len(g.messages), func(number int) messageLocation { return g.messages[number] })
+		g.addRealisticReads(messageCount, len(g.messages), func(number int) messageLocation { return g.messages[number] })
 	}
-	for range burstMessageCount {
+	for range messageCount {
 		address := deriveAddress(chatClass, len(g.messages))
 		if percentile := g.random.IntN(100); percentile < 5 {
 			address = deriveAddress(groupClass, g.random.IntN(1+g.random.IntN(100)))
 		} else if percentile < 50 {
 			address = deriveAddress(chatClass, g.random.IntN(len(g.messages)+1))
 		}
-		g.addWrite(address, g.random.Uint32N(4))
+		g.addWrite(address, g.random.Uint32N(uint32(g.bucketCount)))
 		g.messages = append(g.messages, messageLocation{address, g.recordCounts[address]})
 		g.recordCounts[address]++
 	}
-	for number := round * burstReportCount; number < (round+1)*burstReportCount; number++ {
+	for number := round * reportCount; number < (round+1)*reportCount; number++ {
 		for fragment := range fragmentCount {
-			g.addWrite(deriveAddress(reportClass, number-fragment*burstReportCount), onion.BucketReport, 1, byte(fragment), fragmentCount)
+			g.addWrite(deriveAddress(reportClass, number-fragment*reportCount), onion.BucketReport, 1, byte(fragment), fragmentCount)
 		}
 		g.addRead(deriveAddress(answerClass, number), 0, true)
-		g.addRead(deriveAddress(answerClass, number+burstReportCount), 0, false)
+		g.addRead(deriveAddress(answerClass, number+reportCount), 0, false)
 	}
 }
 
 // addRealisticReads reads the last three rounds' messages (85%), any earlier ones (10%) and empty mailboxes (5%).
-func (g *loadGenerator) addRealisticReads(storedCount int, locate func(number int) messageLocation) {
-	for range burstMessageCount {
+func (g *loadGenerator) addRealisticReads(readCount, storedCount int, locate func(number int) messageLocation) {
+	for range readCount {
 		percentile, maxAge := g.random.IntN(100), storedCount
 		if percentile < 5 {
 			g.addRead(deriveAddress(missingClass, g.random.Int()), 0, false)
 			continue
 		} else if percentile >= 15 {
-			maxAge = min(storedCount, 3*burstMessageCount)
+			maxAge = min(storedCount, 3*readCount)
 		}
 		message := locate(storedCount - 1 - g.random.IntN(maxAge))
 		g.addRead(message.address, message.index, true)
 	}
 }
 
+func (g *burstGenerator) countReports() int { return burstReportCount * g.bucketCount / 256 }
+
 func (g *burstGenerator) generateAnswers(round int) *hushpb.WriteAnswersRequest {
 	request := new(hushpb.WriteAnswersRequest)
-	for number := range burstReportCount {
-		address, body := deriveAddress(answerClass, round*burstReportCount+number), g.generateBytes(g.layout.RecordBodySize)
+	for number := range g.countReports() {
+		address, body := deriveAddress(answerClass, round*g.countReports()+number), g.generateBytes(g.layout.RecordBodySize)
 		request.Answers = append(request.Answers, &hushpb.AnswerRecord{Address: address[:], WriteId: body[:onion.WriteIDSize], Body: body})
 	}
 	return request
@@ -175,9 +184,9 @@ func (g *burstGenerator) generateAnswers(round int) *hushpb.WriteAnswersRequest 
 
 // BenchmarkBurst runs the whole burst in real time on one replicated shard. An op is a round.
 func BenchmarkBurst(b *testing.B) {
-	h := startHarness(b, 1)
+	h := startHarnessWithBuckets(b, 1, uint32(*burstBucketBits))
 	h.runRounds(1)
-	generator := &burstGenerator{loadGenerator: newLoadGenerator(h.Layout), recordCounts: map[[onion.AddressSize]byte]uint64{}}
+	generator := &burstGenerator{loadGenerator: newLoadGenerator(h.Layout), bucketCount: 1 << h.bucketBits, recordCounts: map[[onion.AddressSize]byte]uint64{}}
 	process := prometheus.NewRegistry()
 	process.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	sumStageSeconds := func() (seconds float64) {
@@ -186,7 +195,8 @@ func BenchmarkBurst(b *testing.B) {
 		}
 		return seconds
 	}
-	var stageSeconds, indexSeconds, resultSeconds []float64
+	var stageSeconds, indexSeconds, resultSeconds, segmentSeconds []float64
+	var segmentBytes int
 	ticks, startCPUSeconds := time.Tick(*burstInterval), sumMetric(b, process, "process_cpu_seconds_total", "")
 	for round := 0; b.Loop(); round++ {
 		generator.generateRound(round)
@@ -196,12 +206,22 @@ func BenchmarkBurst(b *testing.B) {
 		})
 		startStageSeconds, getStartTime := sumStageSeconds(), sync.OnceValue(time.Now)
 		<-ticks
-		plan := h.openRound(func(_ context.Context, _ *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+		// The chain takes a while, in which the entry's requests reach the shard.
+		isOutputReady := make(chan struct{})
+		plan := h.publishPlan(func(_ context.Context, _ *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+			<-isOutputReady
 			getStartTime()
 			return parts[partition:], nil
 		})
+		if *burstSegmentMode == "early" {
+			h.waitForSegments = h.startSegmentFetch(plan)
+		}
+		time.AfterFunc(2*h.Network.RoundInterval, func() { close(isOutputReady) })
 		h.waitForDecision(plan, true)
 		decisionTime, results := time.Now(), make(dataflow.Parts, len(parts))
+		if *burstSegmentMode == "late" {
+			h.waitForSegments = h.startSegmentFetch(plan)
+		}
 		parallel.RunTasks(len(results), func(partition int) {
 			task := dataflow.Task{Operator: directory.Mailbox, Stage: dataflow.Results, Partition: 1}
 			results[partition] = testutil.RequireValue(h.chain.getWrapEngine(uint32(partition)).Fetch(h.ctx, plan, task, &hushpb.Selector{Index: uint32(partition)}))
@@ -210,6 +230,17 @@ func BenchmarkBurst(b *testing.B) {
 		indexSeconds = append(indexSeconds, decisionTime.Sub(getStartTime()).Seconds())
 		stageSeconds = append(stageSeconds, sumStageSeconds()-startStageSeconds)
 		generator.checkResults(b, results)
+		if *burstSegmentMode != "never" {
+			published := testutil.RequireValue(h.waitForSegments())
+			segmentSeconds = append(segmentSeconds, published.arrivalTime.Sub(getStartTime()).Seconds())
+			for _, segment := range published.segments {
+				segmentBytes += len(segment.Rows) + len(segment.Hints)
+			}
+		}
+	}
+	if len(segmentSeconds) > 0 {
+		reportPercentiles(b, "output-to-segments", segmentSeconds)
+		b.ReportMetric(float64(segmentBytes)/float64(b.N)/1e6, "segment-MB/op")
 	}
 	b.ReportMetric((sumMetric(b, process, "process_cpu_seconds_total", "")-startCPUSeconds)/(float64(b.N)*burstInterval.Seconds()), "cores")
 	reportPercentiles(b, "stage", stageSeconds)

@@ -89,12 +89,18 @@ func (h *harness) newPeelHandler(operations []mailboxtest.Operation) dataflow.Ha
 	}
 }
 
+// openRound publishes the next plan, and starts to fetch its segments.
 func (h *harness) openRound(peel dataflow.Handler) *hushpb.RoundPlan {
+	plan := h.publishPlan(peel)
+	h.waitForSegments = h.startSegmentFetch(plan)
+	return plan
+}
+
+func (h *harness) publishPlan(peel dataflow.Handler) *hushpb.RoundPlan {
 	plan := &hushpb.RoundPlan{PreviousRound: h.round, PartitionCount: mailboxtest.ExitPartitionCount, EntryShards: []uint32{1}}
 	h.round = max(h.round+1, h.chain.getEnvironment(directory.Entry).CurrentRound(), 2)
 	plan.Round, plan.DirectorySerial = h.round, h.Network.EpochOf(h.round)+1
 	h.chain.updateState(func() { h.chain.plan, h.chain.peel = plan, peel })
-	h.waitForSegments = h.startSegmentFetch(plan)
 	return plan
 }
 
