@@ -17,8 +17,10 @@ type dispatcher struct {
 	// changed is broadcast when calls shrinks or isRunning becomes false.
 	changed notify.Signal
 
-	mutex     sync.Mutex
-	calls     []func() error
+	mutex sync.Mutex
+	calls []func() error
+	// bulkCalls run in order, one at a time, whenever calls is empty.
+	bulkCalls []func() error
 	isRunning bool
 	// err is the first error of a call. No call runs after it.
 	err error
@@ -27,6 +29,21 @@ type dispatcher struct {
 // enqueueCall never blocks.
 func (d *dispatcher) enqueueCall(call func() error) {
 	d.deferCall(call)
+	d.flushCalls()
+}
+
+// enqueueBulkCall keeps the order among its own calls. One that isLong, and those behind it, yield to the
+// other calls, so that days of indexes delay a fill by one call only.
+func (d *dispatcher) enqueueBulkCall(call func() error, isLong bool) {
+	d.mutex.Lock()
+	isBulk := isLong || len(d.bulkCalls) > 0
+	if isBulk {
+		d.bulkCalls = append(d.bulkCalls, call)
+	}
+	d.mutex.Unlock()
+	if !isBulk {
+		d.deferCall(call)
+	}
 	d.flushCalls()
 }
 
@@ -43,7 +60,7 @@ func (d *dispatcher) deferCall(call func() error) {
 func (d *dispatcher) flushCalls() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.calls) > 0 && !d.isRunning {
+	if len(d.calls)+len(d.bulkCalls) > 0 && !d.isRunning {
 		d.isRunning = true
 		d.workers.StartJob(d.runCalls)
 	}
@@ -63,14 +80,18 @@ func (d *dispatcher) takeCalls() (calls []func() error) {
 	defer d.changed.Broadcast()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	calls, d.calls, d.isRunning = d.calls, nil, len(d.calls) > 0
+	if calls, d.calls = d.calls, nil; len(calls) == 0 && len(d.bulkCalls) > 0 {
+		calls = []func() error{d.bulkCalls[0]}
+		d.bulkCalls[0], d.bulkCalls = nil, d.bulkCalls[1:]
+	}
+	d.isRunning = len(calls) > 0
 	return calls
 }
 
 func (d *dispatcher) hasCapacity() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return len(d.calls) < maxQueuedCallCount
+	return len(d.calls)+len(d.bulkCalls) < maxQueuedCallCount
 }
 
 func (d *dispatcher) waitForCapacity(ctx context.Context) error {

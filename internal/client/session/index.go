@@ -13,6 +13,9 @@ import (
 // than the retention period because the newest decision that the session holds may lag.
 const minIndexRetention = directory.MessageLifetime - time.Hour
 
+// An index of more than maxPromptIndexRounds rounds yields to other calls of the Handler.
+const maxPromptIndexRounds = 64
+
 // bucketIndex is a verified hushpb.Index.
 type bucketIndex struct {
 	Index
@@ -68,7 +71,13 @@ func (s *Session) handleIndex(signed *hushpb.Signed) error {
 		s.recordCommit(index.Rounds[len(index.Rounds)-1].Round)
 	}
 	*nextRound = index.LastRound + 1
-	s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleIndex(index) })
+	call := func() error { return s.config.Handler.HandleIndex(index) }
+	if index.IsBroadcast {
+		s.dispatcher.enqueueCall(call)
+		return nil
+	}
+	s.schedule.credit.indexRound = index.LastRound
+	s.dispatcher.enqueueBulkCall(call, len(index.Rounds) > maxPromptIndexRounds)
 	return nil
 }
 
@@ -76,7 +85,9 @@ func (s *Session) handleIndex(signed *hushpb.Signed) error {
 // holds mutex.
 func (s *Session) updateSubscription(connection *connection) *hushpb.IndexRequest {
 	held, epoch, isForeground := connection.subscription, s.network.EpochOf(s.nextIndexRound), !s.schedule.isBackground
-	if connection.subscriptionEpoch == epoch+1 {
+	// A background member would otherwise spend its catch-up waiting for the end of an aligned range.
+	isForeground = isForeground || s.schedule.catchUpRoundsLeft > 0
+	if connection.subscriptionEpoch == epoch+1 && held.GetForeground() == isForeground {
 		return nil
 	}
 	connection.subscriptionEpoch = epoch + 1

@@ -21,6 +21,7 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 		connection.slotAllowance = min(frame.SlotAllowance, directory.MaxSlotAllowance)
 		s.applySlotAllowance()
 	}
+	s.schedule.budget = max(s.schedule.budget, directory.SlotBudget(frame.SlotBudget))
 	if frame.WarnedUnixMs > s.status.WarnedUnixMs {
 		s.updateStatus(func(status *Status) {
 			status.WarnedUnixMs, status.Warning = frame.WarnedUnixMs, parseSanction(s.network, frame.Warning)
@@ -107,7 +108,7 @@ func (s *Session) handleWelcome(welcome *hushpb.Welcome) error {
 		return nil
 	}
 	if !s.config.Shared.skipsCatchUp.Load() {
-		s.schedule.catchUpRoundsLeft = s.schedule.CatchUpRounds
+		s.schedule.startCatchUp(s.nextIndexRound, s.lastDecidedRound)
 	}
 	s.updateStatus(func(status *Status) {
 		status.State, status.Cause = StateOnline, ""
@@ -171,6 +172,7 @@ func (s *Session) handleRefusal(refusal *hushpb.Refusal) error {
 		}
 	} else if !pending.hasReceipt {
 		kind = OutcomeRefused
+		s.schedule.refundCredit(pending.round, pending.slotCount, refusal.Reason == hushpb.Refusal_REASON_OVERLOADED)
 		s.sampleAnswerDelay(pending, 0)
 	}
 	s.finishSubmissions(kind, func(round uint64) bool { return round == refusal.Round })

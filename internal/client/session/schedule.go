@@ -10,10 +10,13 @@ import (
 // schedule decides how many slots a round has. Its fields are all that the number depends on (I10).
 type schedule struct {
 	directory.Schedule
-	isBackground bool
+	isBackground, isLowData bool
 	// catchUpRoundsLeft is set on coming online, and not on a failover.
 	catchUpRoundsLeft int
 	boostEnd          instant
+	credit            catchUpCredit
+	// budget mirrors the entry's. It counts refused slots too, so it is never the more generous one.
+	budget directory.SlotBudget
 	// allowance is the entry's slot allowance, from 1 to directory.MaxSlotAllowance.
 	allowance uint32
 	// phase spreads the members whose rate is not a whole number of slots per round over the rounds.
@@ -36,15 +39,22 @@ func (s *schedule) countScheduledSlots(now instant) (slotCount int, periodRounds
 	}
 }
 
-// takeSlots returns the number of slots in round, and counts the round against the catch-up burst.
+// takeSlots returns the number of slots in round, and counts the round against the catch-up and the budget.
 func (s *schedule) takeSlots(round uint64, now instant) int {
+	budgetCount := s.CountBudgetSlots(s.budget, round)
+	if budgetCount < s.SlotLimit {
+		s.catchUpRoundsLeft, s.boostEnd = 0, 0
+	}
 	scheduledCount, periodRounds := s.countScheduledSlots(now)
 	slotCount := min(uint64(scheduledCount)*directory.AllowanceRounds, uint64(s.allowance))
 	periodRounds *= directory.AllowanceRounds
 	s.catchUpRoundsLeft = max(s.catchUpRoundsLeft-1, 0)
 	// Distribute slotCount evenly over the period.
 	position := (round + uint64(s.phase)) % periodRounds
-	return int((position+1)*slotCount/periodRounds - position*slotCount/periodRounds)
+	takenCount := int((position+1)*slotCount/periodRounds - position*slotCount/periodRounds)
+	takenCount = max(takenCount, s.takeCredit(round, budgetCount))
+	s.budget = s.ChargeBudget(s.budget, round, takenCount)
+	return takenCount
 }
 
 // countEmptyRounds returns the number of consecutive rounds without a slot from firstRound on, up to memberlink.MaxIndexDelayRounds.

@@ -8,7 +8,7 @@ import (
 
 func TestEmptyRoundsFollowTheAllowance(t *testing.T) {
 	for allowance, expected := range map[uint32]uint64{directory.MaxSlotAllowance: 0, 64: 0, 32: 1, 16: 3, 1: 16} {
-		throttled := schedule{Schedule: directory.Schedule{ForegroundSlots: 1}, allowance: allowance}
+		throttled := schedule{Schedule: directory.Schedule{ForegroundSlots: 1, DayRounds: 1024}, allowance: allowance}
 		if actual := throttled.countEmptyRounds(0, 0); actual != expected {
 			t.Errorf("allowance %d gives %d empty rounds, expected %d", allowance, actual, expected)
 		}

@@ -43,6 +43,8 @@ type Config struct {
 	LastFilledRound uint64
 	// IsBackground is the initial mode.
 	IsBackground bool
+	// CatchUpCredit is the last result of an earlier session's GetCatchUpCredit.
+	CatchUpCredit int
 }
 
 // Session is one member's connection. Its methods, except Run, do not block, and all are safe for
@@ -119,7 +121,7 @@ func New(config Config) (*Session, error) {
 		nextIndexRound:   max(config.NextIndexRound, config.Membership.JoinRound, 1),
 		publicState:      config.Membership.PublicState,
 	}
-	session.config.Membership.PublicState = nil
+	session.config.Membership.PublicState, session.schedule.credit.slotCount = nil, config.CatchUpCredit
 	return session, nil
 }
 
@@ -175,11 +177,25 @@ func (s *Session) SetBackground(isBackground bool) {
 	}
 }
 
-// Boost uses the per-member slot limit for duration. Only a user's request may cause it (I10).
-func (s *Session) Boost(duration time.Duration) {
+// SetLowData selects whether time offline earns only the slots that the member would have used online.
+func (s *Session) SetLowData(isLowData bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.schedule.isLowData = isLowData
+}
+
+// Boost uses Schedule.SlotLimit for duration, or until the slot budget is spent, and returns the shorter
+// of the two. Only a user's request may cause it (I10).
+func (s *Session) Boost(duration time.Duration) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.schedule.boostEnd = readMonotonic() + duration
+	extraCount := s.schedule.SlotLimit - s.schedule.ForegroundSlots
+	if extraCount == 0 || s.lastScheduledRound == 0 {
+		return duration
+	}
+	budgetCount := max(s.schedule.CountBudgetSlots(s.schedule.budget, s.lastScheduledRound)-s.schedule.SlotLimit, 0)
+	return min(duration, time.Duration(budgetCount/extraCount)*s.network.RoundInterval)
 }
 
 // Traffic returns the totals since New.

@@ -8,8 +8,12 @@ import (
 // The slot schedule (I10) is defined in time, so that its cost to a member is the same at any round
 // interval. Every client must use the same numbers, or the entry could tell them apart.
 const (
-	peakSlotsPerSecond = 16
-	catchUpDuration    = 12 * time.Second
+	boostSlotsPerSecond = 16
+	peakSlotsPerSecond  = 128
+	// maxPeakSlots and maxPeakOnionBytes keep a submission within a client frame.
+	maxPeakSlots      = 64
+	maxPeakOnionBytes = 112 << 10
+	catchUpDuration   = 12 * time.Second
 	// BackgroundPeriod is the time between two slots of a background member.
 	BackgroundPeriod = 64 * time.Second
 )
@@ -18,9 +22,14 @@ const (
 type Schedule struct {
 	// ForegroundSlots is a foreground member's number of onions in each round.
 	ForegroundSlots int
-	// SlotLimit is the most onions that one member may submit to one round, and the number during a
-	// catch-up or a boost. It is from ForegroundSlots to MaxSlotsPerRound.
+	// SlotLimit is the number during a boost, and during the burst that follows connecting. It is from
+	// ForegroundSlots to MaxSlotsPerRound.
 	SlotLimit int
+	// PeakSlots is the most onions that one member may submit to one round, and the number while it
+	// spends its catch-up credit. It is at least SlotLimit. Slots beyond SlotLimit use spare capacity only.
+	PeakSlots int
+	// DayRounds is the number of rounds in a day.
+	DayRounds uint64
 	// CatchUpRounds is the length of the burst that follows connecting.
 	CatchUpRounds int
 	// BackgroundRounds is the number of rounds in which a background member has one slot.
@@ -32,9 +41,13 @@ type Schedule struct {
 
 func (n *Network) deriveSchedule() Schedule {
 	foregroundSlots, backgroundRounds := int(n.Parameters.ForegroundSlots), n.CountRoundsCeil(BackgroundPeriod)
+	slotLimit := min(max(int(boostSlotsPerSecond*n.RoundInterval/time.Second), foregroundSlots), MaxSlotsPerRound)
+	peakSlots := min(int(peakSlotsPerSecond*n.RoundInterval/time.Second), maxPeakSlots, maxPeakOnionBytes/n.OnionLayout.OnionSize(0))
 	return Schedule{
 		ForegroundSlots:       foregroundSlots,
-		SlotLimit:             min(max(int(peakSlotsPerSecond*n.RoundInterval/time.Second), foregroundSlots), MaxSlotsPerRound),
+		SlotLimit:             slotLimit,
+		PeakSlots:             max(peakSlots, slotLimit),
+		DayRounds:             n.CountRoundsCeil(24 * time.Hour),
 		CatchUpRounds:         int(n.CountRoundsCeil(catchUpDuration)),
 		BackgroundRounds:      backgroundRounds,
 		BackgroundIndexRounds: 1 << bits.Len64(backgroundRounds/4), // The largest that is at most half of the period.

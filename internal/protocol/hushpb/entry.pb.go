@@ -611,6 +611,9 @@ type EntryShardState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReleasedRound uint64                 `protobuf:"varint,1,opt,name=released_round,json=releasedRound,proto3" json:"released_round,omitempty"`
 	Suspensions   *Signed                `protobuf:"bytes,2,opt,name=suspensions,proto3" json:"suspensions,omitempty"`
+	// The slot budgets that are not full, after the command at budget_index.
+	Budgets       []*EntryShardState_Budget `protobuf:"bytes,3,rep,name=budgets,proto3" json:"budgets,omitempty"`
+	BudgetIndex   uint64                    `protobuf:"varint,4,opt,name=budget_index,json=budgetIndex,proto3" json:"budget_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +660,72 @@ func (x *EntryShardState) GetSuspensions() *Signed {
 		return x.Suspensions
 	}
 	return nil
+}
+
+func (x *EntryShardState) GetBudgets() []*EntryShardState_Budget {
+	if x != nil {
+		return x.Budgets
+	}
+	return nil
+}
+
+func (x *EntryShardState) GetBudgetIndex() uint64 {
+	if x != nil {
+		return x.BudgetIndex
+	}
+	return 0
+}
+
+type EntryShardState_Budget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberKey     []byte                 `protobuf:"bytes,1,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
+	SlotBudget    uint64                 `protobuf:"varint,2,opt,name=slot_budget,json=slotBudget,proto3" json:"slot_budget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryShardState_Budget) Reset() {
+	*x = EntryShardState_Budget{}
+	mi := &file_hush_v1_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryShardState_Budget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryShardState_Budget) ProtoMessage() {}
+
+func (x *EntryShardState_Budget) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryShardState_Budget.ProtoReflect.Descriptor instead.
+func (*EntryShardState_Budget) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *EntryShardState_Budget) GetMemberKey() []byte {
+	if x != nil {
+		return x.MemberKey
+	}
+	return nil
+}
+
+func (x *EntryShardState_Budget) GetSlotBudget() uint64 {
+	if x != nil {
+		return x.SlotBudget
+	}
+	return 0
 }
 
 var File_hush_v1_entry_proto protoreflect.FileDescriptor
@@ -710,10 +779,17 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x18\n" +
 	"\adigests\x18\x03 \x01(\fR\adigests\x12\x1f\n" +
 	"\vslot_counts\x18\x04 \x03(\rR\n" +
-	"slotCounts\"k\n" +
+	"slotCounts\"\x93\x02\n" +
 	"\x0fEntryShardState\x12%\n" +
 	"\x0ereleased_round\x18\x01 \x01(\x04R\rreleasedRound\x121\n" +
-	"\vsuspensions\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\vsuspensions2V\n" +
+	"\vsuspensions\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\vsuspensions\x129\n" +
+	"\abudgets\x18\x03 \x03(\v2\x1f.hush.v1.EntryShardState.BudgetR\abudgets\x12!\n" +
+	"\fbudget_index\x18\x04 \x01(\x04R\vbudgetIndex\x1aH\n" +
+	"\x06Budget\x12\x1d\n" +
+	"\n" +
+	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1f\n" +
+	"\vslot_budget\x18\x02 \x01(\x04R\n" +
+	"slotBudget2V\n" +
 	"\vEntryRounds\x12G\n" +
 	"\n" +
 	"WatchPlans\x12\x1a.hush.v1.WatchPlansRequest\x1a\x1b.hush.v1.WatchPlansResponse0\x012Q\n" +
@@ -732,44 +808,46 @@ func file_hush_v1_entry_proto_rawDescGZIP() []byte {
 	return file_hush_v1_entry_proto_rawDescData
 }
 
-var file_hush_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_hush_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_hush_v1_entry_proto_goTypes = []any{
-	(*WatchPlansRequest)(nil),   // 0: hush.v1.WatchPlansRequest
-	(*WatchPlansResponse)(nil),  // 1: hush.v1.WatchPlansResponse
-	(*ShardReport)(nil),         // 2: hush.v1.ShardReport
-	(*ReportShardResponse)(nil), // 3: hush.v1.ReportShardResponse
-	(*EntryControlCommand)(nil), // 4: hush.v1.EntryControlCommand
-	(*EntryControlState)(nil),   // 5: hush.v1.EntryControlState
-	(*EntryShardCommand)(nil),   // 6: hush.v1.EntryShardCommand
-	(*EntryAdmission)(nil),      // 7: hush.v1.EntryAdmission
-	(*EntryShardState)(nil),     // 8: hush.v1.EntryShardState
-	nil,                         // 9: hush.v1.ShardReport.SealedSizesEntry
-	nil,                         // 10: hush.v1.ShardReport.DelaysNsEntry
-	(*RoundPlan)(nil),           // 11: hush.v1.RoundPlan
-	(*Signed)(nil),              // 12: hush.v1.Signed
+	(*WatchPlansRequest)(nil),      // 0: hush.v1.WatchPlansRequest
+	(*WatchPlansResponse)(nil),     // 1: hush.v1.WatchPlansResponse
+	(*ShardReport)(nil),            // 2: hush.v1.ShardReport
+	(*ReportShardResponse)(nil),    // 3: hush.v1.ReportShardResponse
+	(*EntryControlCommand)(nil),    // 4: hush.v1.EntryControlCommand
+	(*EntryControlState)(nil),      // 5: hush.v1.EntryControlState
+	(*EntryShardCommand)(nil),      // 6: hush.v1.EntryShardCommand
+	(*EntryAdmission)(nil),         // 7: hush.v1.EntryAdmission
+	(*EntryShardState)(nil),        // 8: hush.v1.EntryShardState
+	nil,                            // 9: hush.v1.ShardReport.SealedSizesEntry
+	nil,                            // 10: hush.v1.ShardReport.DelaysNsEntry
+	(*EntryShardState_Budget)(nil), // 11: hush.v1.EntryShardState.Budget
+	(*RoundPlan)(nil),              // 12: hush.v1.RoundPlan
+	(*Signed)(nil),                 // 13: hush.v1.Signed
 }
 var file_hush_v1_entry_proto_depIdxs = []int32{
-	11, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
-	12, // 1: hush.v1.WatchPlansResponse.last_decision:type_name -> hush.v1.Signed
+	12, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
+	13, // 1: hush.v1.WatchPlansResponse.last_decision:type_name -> hush.v1.Signed
 	9,  // 2: hush.v1.ShardReport.sealed_sizes:type_name -> hush.v1.ShardReport.SealedSizesEntry
 	10, // 3: hush.v1.ShardReport.delays_ns:type_name -> hush.v1.ShardReport.DelaysNsEntry
-	12, // 4: hush.v1.EntryControlCommand.last_decision:type_name -> hush.v1.Signed
-	11, // 5: hush.v1.EntryControlCommand.plan:type_name -> hush.v1.RoundPlan
-	11, // 6: hush.v1.EntryControlState.undecided:type_name -> hush.v1.RoundPlan
-	12, // 7: hush.v1.EntryControlState.last_decision:type_name -> hush.v1.Signed
-	11, // 8: hush.v1.EntryShardCommand.open:type_name -> hush.v1.RoundPlan
+	13, // 4: hush.v1.EntryControlCommand.last_decision:type_name -> hush.v1.Signed
+	12, // 5: hush.v1.EntryControlCommand.plan:type_name -> hush.v1.RoundPlan
+	12, // 6: hush.v1.EntryControlState.undecided:type_name -> hush.v1.RoundPlan
+	13, // 7: hush.v1.EntryControlState.last_decision:type_name -> hush.v1.Signed
+	12, // 8: hush.v1.EntryShardCommand.open:type_name -> hush.v1.RoundPlan
 	7,  // 9: hush.v1.EntryShardCommand.admit:type_name -> hush.v1.EntryAdmission
-	12, // 10: hush.v1.EntryShardCommand.suspensions:type_name -> hush.v1.Signed
-	12, // 11: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
-	0,  // 12: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
-	2,  // 13: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
-	1,  // 14: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
-	3,  // 15: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 10: hush.v1.EntryShardCommand.suspensions:type_name -> hush.v1.Signed
+	13, // 11: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
+	11, // 12: hush.v1.EntryShardState.budgets:type_name -> hush.v1.EntryShardState.Budget
+	0,  // 13: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
+	2,  // 14: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
+	1,  // 15: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
+	3,  // 16: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_entry_proto_init() }
@@ -793,7 +871,7 @@ func file_hush_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_entry_proto_rawDesc), len(file_hush_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

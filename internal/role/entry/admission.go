@@ -53,7 +53,7 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 		s.dropSubmission(ctx, sub, cause)
 		return
 	}
-	if sub.Round == 0 || slotCount == 0 || slotCount > s.env.Network.Schedule.SlotLimit || len(sub.Slots)%s.slotSize != 0 {
+	if sub.Round == 0 || slotCount == 0 || slotCount > s.env.Network.Schedule.PeakSlots || len(sub.Slots)%s.slotSize != 0 {
 		s.refuseInvalid(sub, errInvalidSlots)
 		return
 	}
@@ -136,7 +136,7 @@ func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
 func (s *Shard) refuseSubmission(sub *submission, cause *refusal, decisions ...*hushpb.Signed) {
 	s.metrics.refusals[cause.Reason].Inc()
 	frame := cause.BuildFrame(sub.Round)
-	frame.Decisions = decisions
+	frame.Decisions, frame.SlotBudget = decisions, uint64(s.state.GetBudget(sub.Member))
 	sub.conn.finishSubmission(frame)
 }
 
@@ -195,7 +195,9 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 				defer s.bufferSlots.Release(batchSlotCount)
 				defer window.Release(slotsPerCore)
 				// The round may have filled or closed while the batch was queued.
-				batch = slices.DeleteFunc(batch, func(sub *submission) bool { return s.answerFromState(ctx, sub) || s.refuseIfLate(sub) })
+				batch = slices.DeleteFunc(batch, func(sub *submission) bool {
+					return s.answerFromState(ctx, sub) || s.refuseIfLate(sub) || s.dropIfOverBudget(ctx, sub)
+				})
 				batch = s.verifyBatch(batch)
 				releaseCore()
 				s.commitBatch(ctx, batch)
@@ -221,6 +223,15 @@ func (s *Shard) refuseIfLate(sub *submission) bool {
 		s.refuseSubmission(sub, errRoundNotOpen)
 	}
 	return isLate
+}
+
+// dropIfOverBudget drops a submission that its member's slot budget does not cover, and reports whether it did.
+func (s *Shard) dropIfOverBudget(ctx context.Context, sub *submission) bool {
+	isOverBudget := s.state.ExceedsBudget(&sub.Submission)
+	if isOverBudget {
+		s.dropSubmission(ctx, sub, errSlotBudget)
+	}
+	return isOverBudget
 }
 
 func countSlots(batch []*submission) (slotCount int) {

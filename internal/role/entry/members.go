@@ -104,7 +104,7 @@ func (s *Shard) sendWelcome(conn *connection, genesis []byte, held *hushpb.SyncR
 		frames = []*hushpb.ServerFrame{{}}
 	}
 	frames[0].Welcome = &hushpb.Welcome{UnixNs: s.env.Clock.Now().UnixNano(), Genesis: genesis, LastDecision: s.decisions.getNewest().signed}
-	frames[0].SlotAllowance = s.slotAllowance.Load()
+	frames[0].SlotAllowance, frames[0].SlotBudget = s.slotAllowance.Load(), uint64(s.state.GetBudget(conn.member))
 	conn.sendFrames(frames...)
 	return frames[0].SlotAllowance
 }

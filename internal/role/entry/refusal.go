@@ -11,6 +11,7 @@ type refusal = entrystate.Refusal
 var (
 	errRoundNotOpen = entrystate.NewRefusal(hushpb.Refusal_REASON_ROUND_CLOSED, "the round is not open on this shard")
 	errQueueFull    = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the admission queue is full")
+	errSlotBudget   = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the submission exceeds the member's daily slot budget")
 	errFrameRate    = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the connection exceeds its limit of frames or pending submissions")
 	errJoinRate     = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "too many join requests: try again in a minute")
 	errReplaced     = entrystate.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the member has too many newer connections")
@@ -20,6 +21,6 @@ var (
 	errNoModeration = entrystate.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "moderation is unreachable: try again later")
 	errInvalidFrame = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "the frame is too large, malformed or out of sequence")
 	errInvalidHello = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "the certificate or the signature in Hello is invalid")
-	errInvalidSlots = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "a submission needs a positive round and 1 to 16 whole slots")
+	errInvalidSlots = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "a submission needs a positive round and 1 to 64 whole slots")
 	errInvalidTag   = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "a tag signature is invalid")
 )

@@ -93,7 +93,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	s.front = front.New(env, s.checkLiveMember)
 	var err error
 	s.group, err = env.StartGroup(role.ShardGroup(number), func(string) (replica.StateMachine, error) {
-		s.state = entrystate.NewShard(s.slotSize, env.Network.Schedule.SlotLimit)
+		s.state = entrystate.NewShard(s.slotSize, env.Network.Schedule)
 		return s.state, nil
 	})
 	if err != nil {

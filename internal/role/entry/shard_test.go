@@ -42,7 +42,7 @@ func newUnstartedShard(t *testing.T) *Shard {
 	}
 	slotSize := memberlink.GetSlotSize(network)
 	s := &Shard{
-		env: env, number: 1, slotSize: slotSize, state: entrystate.NewShard(slotSize, network.Schedule.SlotLimit), decisions: newDecisionFeed(env),
+		env: env, number: 1, slotSize: slotSize, state: entrystate.NewShard(slotSize, network.Schedule), decisions: newDecisionFeed(env),
 		queue: make(chan *submission, 1), bufferSlots: semaphore.NewWeighted(1), earlySubmissions: map[uint64][]*submission{},
 	}
 	s.joins = newJoinForwarder(env)

@@ -11,11 +11,12 @@ type Refusal struct {
 
 // The refusals of [Shard.FindOutcome]. All but ErrOutcomeUnknown mean that the submission is not in the round.
 var (
-	ErrRoundSealed    = NewRefusal(hushpb.Refusal_REASON_ROUND_CLOSED, "the round is sealed")
-	ErrQuotaReached   = NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the round is full")
-	ErrSlotLimit      = NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the submission exceeds the member's slot limit for the round")
-	ErrStaleDirectory = NewRefusal(hushpb.Refusal_REASON_STALE_DIRECTORY, "the round runs under another directory")
-	ErrOutcomeUnknown = NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this replica cannot tell whether the submission is in the round")
+	ErrRoundSealed      = NewRefusal(hushpb.Refusal_REASON_ROUND_CLOSED, "the round is sealed")
+	ErrQuotaReached     = NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the round is full")
+	ErrPeakQuotaReached = NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the round has no more capacity for catch-ups")
+	ErrSlotLimit        = NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the submission exceeds the member's slot limit for the round")
+	ErrStaleDirectory   = NewRefusal(hushpb.Refusal_REASON_STALE_DIRECTORY, "the round runs under another directory")
+	ErrOutcomeUnknown   = NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this replica cannot tell whether the submission is in the round")
 )
 
 // NewRefusal returns a Refusal whose message is detail.

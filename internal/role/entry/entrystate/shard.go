@@ -20,6 +20,8 @@ import (
 const (
 	memberKeySize = 32
 	digestSize    = len(memberlink.Digest{})
+	// Slots beyond Schedule.SlotLimit may take 1/peakQuotaDivisor of a round's quota.
+	peakQuotaDivisor = 8
 )
 
 type MemberKey = [memberKeySize]byte
@@ -43,8 +45,7 @@ type Shard struct {
 	notify.Signal
 	// elementSize is the size of a member key and a slot.
 	elementSize int
-	// slotLimit is the most slots of one member in one round.
-	slotLimit int
+	schedule    directory.Schedule
 
 	mutex        sync.RWMutex
 	appliedIndex uint64
@@ -52,6 +53,7 @@ type Shard struct {
 	rounds        map[uint64]*shardRound
 	releasedRound uint64
 	suspensions   *SuspensionList
+	ledger        budgetLedger
 	// recentMemberCounts holds the numbers of members in the last closed rounds. It is not replicated state.
 	recentMemberCounts [2]int
 }
@@ -64,8 +66,9 @@ type shardRound struct {
 	// lanes holds the elements of the Sealed stage, in log order.
 	lanes      [dataflow.LaneCount][][]byte
 	onionCount int // at most plan.ShardQuota
+	peakCount  int // the part of onionCount by which members exceed Schedule.SlotLimit
 	admissions map[memberlink.Digest]Admission
-	slotCounts map[MemberKey]int // each at most slotLimit
+	slotCounts map[MemberKey]int // each at most Schedule.PeakSlots
 }
 
 // Admission locates a saved submission. The zero value means none.
@@ -121,8 +124,11 @@ func (l *SuspensionList) FindStanding(member MemberKey) *hushpb.MemberStanding {
 }
 
 // NewShard returns the state before any command. slotSize is the size of a tag, its signature and an onion.
-func NewShard(slotSize, slotLimit int) *Shard {
-	return &Shard{slotLimit: slotLimit, elementSize: memberKeySize + slotSize, rounds: map[uint64]*shardRound{}, suspensions: new(SuspensionList)}
+func NewShard(slotSize int, schedule directory.Schedule) *Shard {
+	return &Shard{
+		schedule: schedule, elementSize: memberKeySize + slotSize, rounds: map[uint64]*shardRound{}, suspensions: new(SuspensionList),
+		ledger: budgetLedger{schedule: schedule, budgets: map[MemberKey]directory.SlotBudget{}},
+	}
 }
 
 // Apply implements replica.StateMachine. Every command is idempotent.
@@ -141,12 +147,13 @@ func (s *Shard) Apply(index uint64, record []byte) ([]byte, error) {
 	case *hushpb.EntryShardCommand_Open:
 		s.openRound(command.Open)
 	case *hushpb.EntryShardCommand_Admit:
-		err = s.admitBatch(command.Admit, body)
+		err = s.admitBatch(command.Admit, body, index > s.ledger.appliedIndex)
 	case *hushpb.EntryShardCommand_Seal:
 		s.closeRound(command.Seal, PhaseSealed)
 	case *hushpb.EntryShardCommand_Abandon:
 		s.closeRound(command.Abandon, PhaseAbandoned)
 	case *hushpb.EntryShardCommand_Release:
+		s.ledger.pruneBudgets(s.releasedRound, command.Release)
 		s.releasedRound = max(s.releasedRound, command.Release)
 		maps.DeleteFunc(s.rounds, func(number uint64, _ *shardRound) bool { return number <= s.releasedRound })
 	case *hushpb.EntryShardCommand_Suspensions:
@@ -154,7 +161,7 @@ func (s *Shard) Apply(index uint64, record []byte) ([]byte, error) {
 	default:
 		err = errors.New("unknown entry shard command")
 	}
-	s.appliedIndex = index
+	s.appliedIndex, s.ledger.appliedIndex = index, max(s.ledger.appliedIndex, index)
 	return nil, err
 }
 
@@ -179,7 +186,7 @@ func (s *Shard) closeRound(number uint64, phase Phase) {
 
 func (s *Shard) getExpectedCount() int { return slices.Max(s.recentMemberCounts[:]) }
 
-func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte) error {
+func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte, isCharged bool) error {
 	var onionCount int
 	for _, slotCount := range header.SlotCounts {
 		onionCount += int(slotCount)
@@ -197,10 +204,15 @@ func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte) error
 	for index, slotCount := range header.SlotCounts {
 		next := Submission{MemberKey(elements), memberlink.Digest(header.Digests[index*digestSize:]), header.Round, round.plan.DirectorySerial, int(slotCount), nil}
 		size := next.SlotCount * s.elementSize
-		if existing, refused := round.findOutcome(&next, s.slotLimit); existing.Batch == nil && refused == nil {
+		if existing, refused := round.findOutcome(&next, &s.schedule); existing.Batch == nil && refused == nil {
 			round.admissions[next.Digest] = Admission{batch, len(batch.digests), len(*lane)}
-			round.slotCounts[next.Member] += next.SlotCount
+			memberSlotCount := round.slotCounts[next.Member] + next.SlotCount
+			round.slotCounts[next.Member] = memberSlotCount
 			round.onionCount += next.SlotCount
+			round.peakCount += countPeakSlots(&next, memberSlotCount, &s.schedule)
+			if isCharged {
+				s.ledger.chargeSlots(next.Member, header.Round, next.SlotCount, memberSlotCount)
+			}
 			batch.digests = append(batch.digests, next.Digest)
 			*lane = slices.AppendSeq(*lane, slices.Chunk(elements[:size], s.elementSize))
 		}
@@ -209,10 +221,15 @@ func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte) error
 	return nil
 }
 
+// countPeakSlots returns how many of c's slots exceed schedule.SlotLimit, if its member has memberSlotCount with them.
+func countPeakSlots(c *Submission, memberSlotCount int, schedule *directory.Schedule) int {
+	return min(max(memberSlotCount-schedule.SlotLimit, 0), c.SlotCount)
+}
+
 // findOutcome holds the admission rules. It returns neither value if c can be admitted now. Each
 // refusal's condition stays true forever, so it is correct on a replica that lags.
-func (r *shardRound) findOutcome(c *Submission, slotLimit int) (Admission, *Refusal) {
-	existing := r.admissions[c.Digest]
+func (r *shardRound) findOutcome(c *Submission, schedule *directory.Schedule) (Admission, *Refusal) {
+	existing, memberSlotCount := r.admissions[c.Digest], r.slotCounts[c.Member]+c.SlotCount
 	switch {
 	case existing.Batch != nil:
 		return existing, nil
@@ -224,8 +241,10 @@ func (r *shardRound) findOutcome(c *Submission, slotLimit int) (Admission, *Refu
 		return Admission{}, ErrStaleDirectory
 	case r.onionCount+c.SlotCount > int(r.plan.ShardQuota):
 		return Admission{}, ErrQuotaReached
-	case r.slotCounts[c.Member]+c.SlotCount > slotLimit:
+	case memberSlotCount > schedule.PeakSlots:
 		return Admission{}, ErrSlotLimit
+	case r.peakCount+countPeakSlots(c, memberSlotCount, schedule) > int(r.plan.ShardQuota)/peakQuotaDivisor:
+		return Admission{}, ErrPeakQuotaReached
 	default:
 		return Admission{}, nil
 	}
@@ -244,7 +263,7 @@ func (s *Shard) updateSuspensions(signed *hushpb.Signed) error {
 }
 
 // Snapshot implements replica.StateMachine. Its content is newer than its index. Replay converges
-// nonetheless, because both fields only increase and rounds do not affect each other.
+// nonetheless, because its fields only increase, rounds do not affect each other, and the ledger skips what it includes.
 func (s *Shard) Snapshot() (replica.Snapshot, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -253,6 +272,7 @@ func (s *Shard) Snapshot() (replica.Snapshot, error) {
 		index = min(index, round.baseIndex)
 	}
 	state := &hushpb.EntryShardState{ReleasedRound: s.releasedRound, Suspensions: s.suspensions.Signed}
+	s.ledger.saveBudgets(state)
 	return replica.NewBytesSnapshot(index, encodeRecord(state, 0)), nil
 }
 
@@ -266,6 +286,7 @@ func (s *Shard) Restore(index uint64, reader io.Reader) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	clear(s.rounds)
+	s.ledger.restoreBudgets(&state)
 	s.appliedIndex, s.releasedRound, s.suspensions = index, state.ReleasedRound, new(SuspensionList)
 	return s.updateSuspensions(state.Suspensions)
 }
@@ -279,7 +300,7 @@ func (s *Shard) FindOutcome(c *Submission) (Admission, *Refusal) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if round := s.rounds[c.Round]; round != nil {
-		return round.findOutcome(c, s.slotLimit)
+		return round.findOutcome(c, &s.schedule)
 	}
 	return Admission{}, ErrOutcomeUnknown
 }

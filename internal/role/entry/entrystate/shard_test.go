@@ -96,7 +96,7 @@ func copySnapshot(t rapid.TB, source, target replica.StateMachine) uint64 {
 
 func TestReceiptsAndRefusalsAreFinal(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		log, state := drawShardLog(t), NewShard(testSlotSize, directory.MaxSlotsPerRound)
+		log, state := drawShardLog(t), NewShard(testSlotSize, testSchedule)
 		admitted, refused := map[*Submission]Admission{}, map[*Submission]bool{}
 		for position, command := range log.commands {
 			applyCommand(t, state, position, command)
@@ -119,7 +119,7 @@ func TestReceiptsAndRefusalsAreFinal(t *testing.T) {
 
 func TestLanesHoldExactlyTheAdmittedSlots(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		log, state := drawShardLog(t), NewShard(testSlotSize, directory.MaxSlotsPerRound)
+		log, state := drawShardLog(t), NewShard(testSlotSize, testSchedule)
 		closed := map[uint64]RoundView{}
 		for position, command := range log.commands {
 			applyCommand(t, state, position, command)
@@ -157,7 +157,7 @@ func TestLanesHoldExactlyTheAdmittedSlots(t *testing.T) {
 
 func TestShardSnapshotAndReplayReproduceTheState(t *testing.T) {
 	describeState := func(state *Shard, log shardLog) []any {
-		description := []any{state.GetSuspensions().Version, state.appliedIndex}
+		description := []any{state.GetSuspensions().Version, state.appliedIndex, state.ledger}
 		for _, sub := range log.submissions {
 			saved, cause := state.FindOutcome(sub)
 			view := state.ViewRound(sub.Round)
@@ -169,8 +169,8 @@ func TestShardSnapshotAndReplayReproduceTheState(t *testing.T) {
 		return description
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		log, state := drawShardLog(t), NewShard(testSlotSize, directory.MaxSlotsPerRound)
-		restored := NewShard(testSlotSize, directory.MaxSlotsPerRound)
+		log, state := drawShardLog(t), NewShard(testSlotSize, testSchedule)
+		restored := NewShard(testSlotSize, testSchedule)
 		var previousIndex uint64
 		for position, command := range log.commands {
 			applyCommand(t, state, position, command)
@@ -190,7 +190,7 @@ func TestShardSnapshotAndReplayReproduceTheState(t *testing.T) {
 }
 
 func TestAdmissionRules(t *testing.T) {
-	state := NewShard(testSlotSize, directory.MaxSlotsPerRound)
+	state := NewShard(testSlotSize, testSchedule)
 	applyCommand(t, state, 0, encodeOpen(1))
 	for index, step := range []struct {
 		member    byte
@@ -212,8 +212,8 @@ func FuzzApplyRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, record []byte) {
 		_, _ = NewControl().Apply(1, record)
 		_ = NewControl().Restore(1, bytes.NewReader(record))
-		_ = NewShard(1, 1).Restore(1, bytes.NewReader(record))
-		state := NewShard(testSlotSize, directory.MaxSlotsPerRound)
+		_ = NewShard(1, testSchedule).Restore(1, bytes.NewReader(record))
+		state := NewShard(testSlotSize, testSchedule)
 		applyCommand(t, state, 0, encodeOpen(1))
 		if _, err := state.Apply(3, record); err != nil {
 			return
