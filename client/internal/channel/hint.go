@@ -84,9 +84,31 @@ func (m *Matcher) Match(round uint64, hints []byte, handleMatch func(keyIndex in
 			}
 		}
 	}
-	for keyIndex, stream := range m.streams[int(round-m.firstRound)*keyCount:][:keyCount] {
-		stream.findHints(hints, func(isDaily bool) { handleMatch(keyIndex, isDaily) })
+	// Building the filter costs about as much as searching for one key in every 8 hints.
+	var filter hintFilter
+	isFiltered := keyCount > len(hints)/(8*onion.HintSize)
+	if isFiltered {
+		filter.addHints(hints)
 	}
+	streams := m.streams[int(round-m.firstRound)*keyCount:][:keyCount]
+	for keyIndex := range streams {
+		if stream := &streams[keyIndex]; !isFiltered || filter.mayMatch(stream) {
+			stream.findHints(hints, func(isDaily bool) { handleMatch(keyIndex, isDaily) })
+		}
+	}
+}
+
+// hintFilter has a bit for each value of 12 of a hint's first 16 bits, which dailyFlag does not affect.
+type hintFilter [64]uint64
+
+func (f *hintFilter) addHints(hints []byte) {
+	for ; len(hints) >= onion.HintSize; hints = hints[onion.HintSize:] {
+		f[hints[0]%64] |= 1 << (hints[1] % 64)
+	}
+}
+
+func (f *hintFilter) mayMatch(s *keystream) bool {
+	return (f[s[0]%64]>>(s[1]%64)|f[s[4]%64]>>(s[5]%64)|f[s[8]%64]>>(s[9]%64)|f[s[12]%64]>>(s[13]%64))&1 != 0
 }
 
 func (s *keystream) findHints(hints []byte, handleMatch func(isDaily bool)) {

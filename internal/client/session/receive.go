@@ -21,6 +21,9 @@ func (s *Session) handleFrame(connection *connection, frame *hushpb.ServerFrame)
 		connection.slotAllowance = min(frame.SlotAllowance, directory.MaxSlotAllowance)
 		s.applySlotAllowance()
 	}
+	if frame.Welcome != nil && s.status.State != StateOnline {
+		s.schedule.budget = 0 // No submission is in flight, so the entry's value is complete.
+	}
 	s.schedule.budget = max(s.schedule.budget, directory.SlotBudget(frame.SlotBudget))
 	if frame.WarnedUnixMs > s.status.WarnedUnixMs {
 		s.updateStatus(func(status *Status) {

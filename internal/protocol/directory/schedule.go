@@ -42,7 +42,7 @@ type Schedule struct {
 func (n *Network) deriveSchedule() Schedule {
 	foregroundSlots, backgroundRounds := int(n.Parameters.ForegroundSlots), n.CountRoundsCeil(BackgroundPeriod)
 	slotLimit := min(max(int(boostSlotsPerSecond*n.RoundInterval/time.Second), foregroundSlots), MaxSlotsPerRound)
-	peakSlots := min(int(peakSlotsPerSecond*n.RoundInterval/time.Second), maxPeakSlots, maxPeakOnionBytes/n.OnionLayout.OnionSize(0))
+	peakSlots := min(int(peakSlotsPerSecond*n.RoundInterval/time.Second), maxPeakSlots, maxPeakOnionBytes/n.OnionLayout.OnionSize(int(Entry)))
 	return Schedule{
 		ForegroundSlots:       foregroundSlots,
 		SlotLimit:             slotLimit,
