@@ -24,6 +24,7 @@ func (s *Shard) computeSegments(ctx context.Context, plan *hushpb.RoundPlan, pub
 	if err != nil {
 		return nil, err
 	}
+	builder := round.NewPublisher(publisher)
 	var tasks []dataflow.Task
 	for _, shard := range round.Opened.Shards {
 		tasks = append(tasks, dataflow.Task{Operator: directory.Mailbox, Stage: dataflow.Rows, Partition: shard})
@@ -33,7 +34,7 @@ func (s *Shard) computeSegments(ctx context.Context, plan *hushpb.RoundPlan, pub
 	if err != nil {
 		return nil, err
 	}
-	return round.BuildSegments(publisher, parts)
+	return builder.BuildSegments(parts)
 }
 
 // computeRows is the Rows stage. It waits for neither the round's staging nor its decision.
