@@ -30,6 +30,8 @@ type Options struct {
 	// ShardCount (for the entry and the mailbox tier) and PartitionCount default to 1.
 	ShardCount     int
 	PartitionCount uint32
+	// ActiveMemberCount sets the number of buckets.
+	ActiveMemberCount uint64
 	// NewDialer, if not nil, returns the named node's dialer.
 	NewDialer func(nodeName string) transport.Dialer
 }
@@ -83,6 +85,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	testutil.RequireNoError(c.t, err)
 	c.Store = directory.NewStore(c.Network)
 	shape := provision.Shape{EntryShardCount: options.ShardCount, MailboxShardCount: options.ShardCount, PartitionCount: options.PartitionCount}
+	shape.ActiveMemberCount = options.ActiveMemberCount
 	for _, operator := range directory.Operators {
 		c.PublishTopology(shape.BuildTopology(operator))
 	}

@@ -1,0 +1,28 @@
+package nodetest
+
+import (
+	"slices"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// SumMetric adds a counter or a gauge over an operator's running nodes. Unless labelValue is empty, it counts only the series that have it.
+func (c *Cluster) SumMetric(operator directory.Operator, name, labelValue string) (sum float64) {
+	for _, nodeName := range c.ListNodes(operator) {
+		running := c.findRunning(nodeName)
+		if running == nil {
+			continue
+		}
+		for _, family := range testutil.RequireValue(running.Gather()) {
+			for _, metric := range family.Metric {
+				if family.GetName() == name && (labelValue == "" || slices.ContainsFunc(metric.Label, func(label *dto.LabelPair) bool { return label.GetValue() == labelValue })) {
+					sum += metric.Counter.GetValue() + metric.Gauge.GetValue()
+				}
+			}
+		}
+	}
+	return sum
+}
