@@ -67,6 +67,11 @@ func (c *Client) collectSettings() map[string][]byte {
 				Name: conversation.Name, OwnTimerSeconds: contact.OwnTimerSeconds, OwnTimerRound: contact.OwnTimerRound,
 				IsVerified: contact.IsVerified, AwaitsProof: contact.AwaitsProof,
 			})
+		} else if contact.IsFormerContact { // That member may go on writing.
+			settings[settingContact.buildKey(id[:])] = store.Encode(contactSetting{
+				MemberKey: contact.MemberKey, IdentityKey: contact.IdentityKey, BucketValue: contact.BucketValue, State: conversationDismissed,
+				OwnTimerSeconds: contact.OwnTimerSeconds, OwnTimerRound: contact.OwnTimerRound, AwaitsProof: contact.AwaitsProof,
+			})
 		}
 	}
 	for _, request := range listValues[requestRecord](c, tableRequests.buildKey()) {
@@ -158,11 +163,13 @@ func (c *Client) applyContactSetting(value contactSetting, firstRound uint64) {
 	if existing := c.conversations[conversation.ID]; existing == nil {
 		conversation.State, conversation.Contact.AwaitsProof = value.State, value.AwaitsProof
 		c.addConversation(conversation)
-	} else if conversation = existing; conversation.Contact == nil {
+	} else if conversation = existing; conversation.Contact == nil || value.State == conversationDismissed && conversation.isListed() {
 		return
 	}
 	contact := conversation.Contact
-	if conversation.State != ConversationActive {
+	if value.State == conversationDismissed {
+		contact.IsFormerContact = true
+	} else if conversation.State != ConversationActive {
 		conversation.State = value.State
 	}
 	if name, err := c.normalizeLocalName(value.Name, conversation.ID); err == nil {
