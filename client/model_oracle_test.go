@@ -38,6 +38,8 @@ type modelMessage struct {
 	savedRoundCount int
 	// storedRounds has the round of each fragment that the mailbox has acknowledged and still holds, and otherwise 0.
 	storedRounds []uint64
+	// wasPending means that the contact had yet to accept the author, and may do so too late for the message.
+	wasPending bool
 	// isAbandoned means that the author has deleted the message, or restored a profile that may lack it.
 	isAbandoned bool
 	// isExposed means that a profile or the servers lost data after the message was sent. Only the notice of a split excuses the loss of any other.
@@ -128,6 +130,7 @@ func (o *modelOracle) recordChat(first, second *member, conversationID string) {
 func (o *modelOracle) recordSend(author *member, sent Message) {
 	conversationID, text := sent.ConversationID, sent.Text
 	message := &modelMessage{id: sent.ID, label: strings.TrimSpace(text), text: text, conversationID: conversationID, author: author, deliveries: map[*member]*modelDelivery{}}
+	message.wasPending = findModelConversation(author, conversationID).State == ConversationPending
 	o.messages = append(o.messages, message)
 	for _, m := range o.network.members {
 		delivery := new(modelDelivery)
@@ -371,7 +374,7 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 	case message.isAbandoned:
 	case !message.state.IsFinal():
 		reportModelViolation("unfinished_message", "%s is %s", message.label, message.state)
-	case message.state == MessageFailed && !o.hasLostData && (!isPost || !o.hasGroupChanged):
+	case message.state == MessageFailed && !o.hasLostData && !message.wasPending && (!isPost || !o.hasGroupChanged):
 		reportModelViolation("needless_failure", "%s failed, although its author may send it", message.label)
 	}
 	for m, delivery := range message.deliveries {

@@ -44,6 +44,7 @@ Kills without `Close` and the check of each author's order found nothing in eith
 | A lagging member pastes a link, and is removed | The admin added it again, and it never learned that |
 | A restored admin reads a member's request before the group's channel | It welcomed the member to an old version |
 | A member leaves, restores and posts | `delivered`, and shown to nobody |
+| A member adds a contact, deletes it, and returns to an earlier copy | The profile log had forgotten the contact, whose messages were never read |
 | A member is offline during a change and the rollback that erases it | It stayed on a dead channel until it posted |
 
 ## Wrong guesses about the oracle
@@ -60,6 +61,6 @@ With many more seeds than CI runs, these schedules fail:
 | Schedule | Rate | Why |
 | --- | --- | --- |
 | Rollbacks mixed with group changes | 9 of 150 | An admin who missed an erased change makes its own, or was removed by it. The two versions then have no admin in common to ask. Writing the change again would repair it, but needs the superseded key, which members erase after 72 s |
-| Restores mixed with new contacts | 3 of 400 | The profile returns to a copy that lacks a contact, and the profile log lacks it too: it was accepted in the last round, or deleted at once. The contact sees `delivered` |
+| Restores mixed with new contacts | 3 of 800 | The profile returns to a copy that lacks a contact, and the profile log lacks it too: it was added or accepted in the last two rounds before the restore. The contact sees `delivered` |
 
 Files that were copied during the last run cannot be told from current ones, so such a profile does not say that it lacks its own later messages. The oracle does not require that.
