@@ -51,9 +51,10 @@ func syncMembers(ctx context.Context, members []*member) error {
 // due, so it waits until nothing happens any more, and leaves it to the checker whether that is right.
 func (g *Generator) drainUntilIdle(ctx context.Context) {
 	for _, m := range g.members {
-		if m.presence == workload.PresenceOffline {
+		switch m.presence {
+		case workload.PresenceOffline:
 			m.startRun()
-		} else if m.presence == workload.PresenceBackground {
+		case workload.PresenceBackground:
 			m.enterForeground()
 		}
 	}
