@@ -67,7 +67,7 @@ func TestBudgetBoundsAMembersSlots(t *testing.T) {
 				driver.state = restored
 			}
 		}
-		if expected := roundCount + directory.DailyExtraSlots*17/16; admittedCount <= expected-8 || admittedCount > expected {
+		if expected := int(driver.round) + directory.DailyExtraSlots*17/16; admittedCount <= expected-8 || admittedCount > expected {
 			t.Errorf("sizes %v: %d slots were admitted, expected %d", sizes, admittedCount, expected)
 		}
 	}
