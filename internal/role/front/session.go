@@ -194,7 +194,8 @@ func (s *session) applyFrame(frame *hushpb.LiveClientFrame) (found ticket, err e
 		s.seeds[0] = seeds
 	}
 	if index := slices.IndexFunc(s.tickets, func(held ticket) bool { return held.exchange.round == frame.Query.GetRound() }); index >= 0 {
-		found, s.tickets, s.unansweredOfferCount = s.tickets[index], slices.Delete(s.tickets, index, index+1), 0
+		found = s.tickets[index]
+		s.tickets, s.unansweredOfferCount = slices.Delete(s.tickets, index, index+1), 0
 	}
 	return found, nil
 }
