@@ -116,6 +116,9 @@ func (c *Client) addLiveRecord(record *liverows.Record) *reader {
 	if c.findReaderBlockEnd(r, round) != 0 {
 		return nil
 	}
+	if c.trace.LiveRow != nil {
+		c.trace.LiveRow(round, record.OfferTime, record.AnswerTime)
+	}
 	c.recordReplyRound(round)
 	period := channel.FindPeriod(c.network, round, source.isDaily)
 	if c.areEarlierPeriodsIndexed(r, period) {

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/internal/client/liverows"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -109,7 +110,7 @@ func (s *simulation) serveLiveReads(m *member) {
 	}
 	offer, outcomes, tableRows := s.buildOffer(connection.lastRound, injected)
 	connection.lastRound = s.round
-	testutil.PanicOnError(connection.table.AddOffer(offer))
+	testutil.PanicOnError(connection.table.AddOffer(offer, time.Time{}))
 	tracker := m.live.tracker
 	selection := tracker.MatchOffer(&connection.table, true)
 
@@ -126,7 +127,7 @@ func (s *simulation) serveLiveReads(m *member) {
 			answer.Rows = append(answer.Rows, row...)
 		}
 	}
-	needsOpening := injected != liveFaultAnswerLost && tracker.AddAnswer(&selection, query, answer)
+	needsOpening := injected != liveFaultAnswerLost && tracker.AddAnswer(&selection, query, answer, time.Time{})
 	if injected != liveFaultKeysWithheld && tracker.AddOutcomes(outcomes) || needsOpening {
 		tracker.OpenRows(m.handleLiveRecords)
 	}

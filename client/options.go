@@ -45,6 +45,8 @@ type Trace struct {
 	Decision func(round, previousRound uint64, isCommitted bool)
 	// Index reports a verified index. Every round up to lastRound is decided.
 	Index func(lastRound uint64)
+	// LiveRow reports a verified row of round, with the arrival times of its offer and of its answer.
+	LiveRow func(round uint64, offerTime, answerTime time.Time)
 	// Record reports that a record of round is about to be processed, and whether live reads delivered it.
 	Record func(round uint64, isLive bool)
 }

@@ -63,7 +63,8 @@ const (
 	TypeState Type = "state"
 	// TypeRead is a message that Member's client showed: Message (as its text says; 0 if it does not),
 	// Fingerprint of the author shown, Hash, and the stored Round and Tag. If known, IndexAge is the time
-	// since Member got the index of Round, and Latency the time since it put the read in a slot.
+	// since Member got the index of Round, and Latency the time since it put the read in a slot. If IsLive,
+	// live reads delivered it: OfferAge is then the time since the row was offered, and Latency the time since its answer.
 	TypeRead Type = "read"
 	// TypeReport is a report by Member: Report, Kind, and the Message that it derives from, if any.
 	// Time is the scheduled time.
@@ -154,6 +155,8 @@ type Event struct {
 	Nodes         []string          `json:"nodes,omitempty"`
 	Latency       time.Duration     `json:"latency,omitempty"`
 	IndexAge      time.Duration     `json:"index_age,omitempty"`
+	IsLive        bool              `json:"live,omitempty"`
+	OfferAge      time.Duration     `json:"offer_age,omitempty"`
 	CPU           time.Duration     `json:"cpu,omitempty"`
 	Detail        string            `json:"detail,omitempty"`
 }

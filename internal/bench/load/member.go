@@ -47,6 +47,7 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 	}
 	m.options = client.Options{Shared: (*client.Shared)(g.Shared), Trace: &client.Trace{
 		Event: m.handleEvent, Fill: m.handleFill, Receipt: m.handleReceipt, Outcome: m.handleOutcome, Decision: g.recordDecision, Index: m.handleIndex,
+		LiveRow: m.handleLiveRow, Record: m.handleRecord,
 		Attempt: func(attempt client.Attempt) { m.recordAttempt(history.TypeAttempt, attempt) },
 		Stored:  func(attempt client.Attempt) { m.recordAttempt(history.TypeStored, attempt) },
 	}}
@@ -194,16 +195,14 @@ func (m *member) handleState(message *client.Message) {
 
 func (m *member) handleRead(message *client.Message) {
 	g, number := m.generator, workload.ParseMessageNumber(message.Text)
-	m.recordEvent(history.Event{
+	m.recordEvent(m.stages.addReadStages(g.History.ReadClock(), history.Event{
 		Type:        history.TypeRead,
 		Message:     number,
 		Fingerprint: message.Sender,
 		Hash:        history.HashText(message.Text),
 		Round:       message.Round,
 		Tag:         hex.EncodeToString(message.Tag),
-		IndexAge:    m.stages.indexTimes.computeAge(message.Round, g.History.ReadClock()),
-		Latency:     m.stages.fillTimes.computeAge(m.stages.lastOutcomeRound, g.History.ReadClock()),
-	})
+	}))
 	send, _ := g.findSend(number)
 	send.IsReported = send.IsReported && !m.mayLoseHistory
 	if send.IsReported {

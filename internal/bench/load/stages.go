@@ -3,6 +3,7 @@ package load
 import (
 	"time"
 
+	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
 )
 
@@ -32,6 +33,31 @@ type stageTracker struct {
 	// timelyRounds holds the recent rounds that were filled after the previous round's index.
 	timelyRounds          [8]uint64
 	indexTimes, fillTimes roundTimes
+	// offerTimes and answerTimes are those of each round's latest live row. A round is in liveTimes if its latest record came live.
+	offerTimes, answerTimes, liveTimes roundTimes
+}
+
+func (t *stageTracker) addReadStages(now time.Duration, read history.Event) history.Event {
+	if read.IsLive = t.liveTimes.computeAge(read.Round, now+1) > 0; read.IsLive {
+		read.OfferAge, read.Latency = t.offerTimes.computeAge(read.Round, now), t.answerTimes.computeAge(read.Round, now)
+	} else {
+		read.IndexAge, read.Latency = t.indexTimes.computeAge(read.Round, now), t.fillTimes.computeAge(t.lastOutcomeRound, now)
+	}
+	return read
+}
+
+func (m *member) handleLiveRow(round uint64, offerTime, answerTime time.Time) {
+	now := m.generator.History.ReadClock()
+	m.stages.offerTimes.setTime(round, now-time.Since(offerTime))
+	m.stages.answerTimes.setTime(round, now-time.Since(answerTime))
+}
+
+func (m *member) handleRecord(round uint64, isLive bool) {
+	if isLive {
+		m.stages.liveTimes.setTime(round, m.generator.History.ReadClock())
+	} else {
+		m.stages.liveTimes[round%trackedRoundCount].round = 0
+	}
 }
 
 func (t *stageTracker) findTimelyRound(round uint64) *uint64 {

@@ -63,16 +63,29 @@ func (s *sliceState) addMessageEvent(event history.Event) {
 
 // sampleStages divides the latency of a read.
 func (s *sliceState) sampleStages(message *message, read history.Event) {
-	if message.fragmentCount > 1 || read.IndexAge == 0 || read.Latency == 0 || s.getMember(read.Member).presence == workload.PresenceOffline {
+	if s.getMember(read.Member).presence == workload.PresenceOffline {
+		return
+	}
+	if s.onlineReadCount++; read.IsLive {
+		s.liveReadCount++
+	}
+	if message.fragmentCount > 1 || max(read.IndexAge, read.OfferAge) == 0 || read.Latency == 0 {
 		return
 	}
 	addStage := func(name string, from, to time.Duration) { s.addSample(name, message.sentAt, message.sentAt+to-from) }
 	closedAt, indexAt, filledAt := s.network.CloseTime(read.Round).Sub(s.origin)-s.start, read.Time-read.IndexAge, read.Time-read.Latency
 	addStage(StageSlotWait, message.sentAt, message.attemptedAt)
+	addStage(WriteToClose, message.attemptedAt, closedAt)
+	if offeredAt, answeredAt := read.Time-read.OfferAge, read.Time-read.Latency; read.IsLive {
+		addStage(LiveWriteToOffer, message.attemptedAt, offeredAt)
+		addStage(LiveOfferToAnswer, offeredAt, answeredAt)
+		addStage(LiveAnswerToDisplay, answeredAt, read.Time)
+		addStage(CloseToOffer, closedAt, offeredAt)
+		return
+	}
 	addStage(StageWriteToIndex, message.attemptedAt, indexAt)
 	addStage(StageIndexToRead, indexAt, filledAt)
 	addStage(StageReadToDisplay, filledAt, read.Time)
-	addStage(WriteToClose, message.attemptedAt, closedAt)
 	addStage(CloseToIndex, closedAt, indexAt)
 }
 

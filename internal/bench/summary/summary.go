@@ -24,7 +24,7 @@ const (
 	Verdict               = "verdict"
 	FloodVerdict          = "flood_verdict"
 
-	// These four add up to SendToReadOneFragment.
+	// These four add up to SendToReadOneFragment, for a read through the mix.
 	StageSlotWait      = "stage_1_slot_wait"
 	StageWriteToIndex  = "stage_2_write_to_index"
 	StageIndexToRead   = "stage_3_index_to_read"
@@ -32,11 +32,19 @@ const (
 	// These two add up to StageWriteToIndex, and compare the generator's wall clock with the entry's.
 	WriteToClose = "write_to_close"
 	CloseToIndex = "close_to_index"
+
+	// For a live read, these three follow StageSlotWait.
+	LiveWriteToOffer    = "live_2_write_to_offer"
+	LiveOfferToAnswer   = "live_3_offer_to_answer"
+	LiveAnswerToDisplay = "live_4_answer_to_display"
+	// CloseToOffer follows WriteToClose.
+	CloseToOffer = "close_to_offer"
 )
 
 var latencyNames = []string{
 	SendToRead, SendToReadOneFragment, SendToReadIsolated, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, FloodVerdict,
-	StageSlotWait, StageWriteToIndex, StageIndexToRead, StageReadToDisplay, WriteToClose, CloseToIndex,
+	StageSlotWait, LiveWriteToOffer, LiveOfferToAnswer, LiveAnswerToDisplay, StageWriteToIndex, StageIndexToRead, StageReadToDisplay,
+	WriteToClose, CloseToOffer, CloseToIndex,
 }
 
 // Summary is the result of a run. Rates, latencies and usage cover the phases. Counts and violations
@@ -66,6 +74,8 @@ type Summary struct {
 	WasOverloaded bool `json:"overloaded"`
 	// LateIndexShare is the share of foreground submissions that were filled without the previous round's index.
 	LateIndexShare float64 `json:"late_index_share"`
+	// LiveShare is the share of the reads by online members that live reads delivered.
+	LiveShare float64 `json:"live_share"`
 
 	MessagesPerSecond float64                `json:"messages_per_second"`
 	OnionsPerSecond   float64                `json:"onions_per_second"`

@@ -23,6 +23,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 	printRow("faults\t%s", formatCounts(s.FaultCounts))
 	printRow("submissions\t%s; slot rate reduced: %t", formatCounts(s.Outcomes), s.WasOverloaded)
 	printRow("indexes\t%.1f%% missed the next round", 100*s.LateIndexShare)
+	printRow("live reads\t%.2f%% of the deliveries to online members", 100*s.LiveShare)
 	printRow("throughput\t%.0f messages/s, %.0f onions/s, %.0f verdicts/s", s.MessagesPerSecond, s.OnionsPerSecond, s.VerdictsPerSecond)
 	if s.ServerXPerOnion > 0 {
 		printRow("server CPU\t%.2f X per onion (%.0f µs; X is %.1f µs)", s.ServerXPerOnion, s.ServerMicrosecondsPerOnion, s.XMicroseconds)

@@ -25,6 +25,7 @@ type totals struct {
 	// sliceStarts holds the wall time at which each slice started its first phase.
 	sliceStarts                            []time.Time
 	foregroundReceiptCount, lateIndexCount int
+	onlineReadCount, liveReadCount         int
 
 	isSliceIncluded map[int]bool
 	samples         map[string][]sample
@@ -103,6 +104,7 @@ func (t *totals) finishSummary() *Summary {
 		t.StartSkewSeconds = slices.MaxFunc(t.sliceStarts, time.Time.Compare).Sub(slices.MinFunc(t.sliceStarts, time.Time.Compare)).Round(100 * time.Millisecond).Seconds()
 	}
 	t.LateIndexShare = float64(t.lateIndexCount) / float64(max(t.foregroundReceiptCount, 1))
+	t.LiveShare = float64(t.liveReadCount) / float64(max(t.onlineReadCount, 1))
 	t.Latencies = t.computeLatencies(latencyNames, 0, t.duration)
 	if offline := computePercentiles(t.samples[ConnectToRead], 0, never); offline.Count > 0 {
 		t.Latencies[ConnectToRead] = offline

@@ -108,10 +108,13 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 	if err := cmp.Or(p.addGroups("groups", w.Groups), p.addGroups("meetings", w.Meetings)); err != nil {
 		return nil, err
 	}
+	if slice.Index == 0 && w.Inbox.Senders >= len(p.senderWeights) {
+		return nil, fmt.Errorf("slice 0 has %d foreground members, expected more than inbox.senders", len(p.senderWeights))
+	}
 	start, end := -time.Duration(w.Warmup), time.Duration(0)
 	for _, phase := range w.Phases {
 		end += time.Duration(phase.Duration)
-		directRate := phase.Rate * (1 - w.Groups.DeliveryShare - w.Meetings.DeliveryShare) * p.senderShare
+		directRate := phase.Rate * (1 - w.sumDeliveryShares()) * p.senderShare
 		p.assignSenders(directRate, phase.Rate)
 		for at := range DrawArrivals(p.random, directRate, start, end) {
 			p.addDirectMessage(at)
@@ -121,6 +124,12 @@ func (w *Workload) BuildPlan(slice Slice) (*Plan, error) {
 				p.addPost(at, group)
 			}
 		}
+		if slice.Index == 0 {
+			for at := range DrawArrivals(p.random, phase.Rate*w.Inbox.DeliveryShare, start, end) {
+				p.addContactSend(at, 1+p.random.IntN(w.Inbox.Senders), 0)
+			}
+		}
+		p.addSimultaneousPosts(max(start, 0), phase.SimultaneousPosts)
 		start = end
 	}
 	slices.SortFunc(p.Sends, func(a, b Send) int { return cmp.Compare(a.At, b.At) })
@@ -177,7 +186,10 @@ func (p *planner) addDirectMessage(at time.Duration) {
 			*contacts = append(*contacts, recipient)
 		}
 	}
-	recipient := (*contacts)[index]
+	p.addContactSend(at, sender, (*contacts)[index])
+}
+
+func (p *planner) addContactSend(at time.Duration, sender, recipient int) {
 	if pair := [2]int{min(sender, recipient), max(sender, recipient)}; !p.isContact[pair] {
 		p.isContact[pair], p.Contacts = true, append(p.Contacts, [2]int{sender, recipient})
 	}
@@ -188,6 +200,14 @@ func (p *planner) addPost(at time.Duration, group int) {
 	members := p.Groups[group]
 	index := p.random.IntN(len(members))
 	p.addSend(Send{At: at, Sender: members[index], Recipient: members[(index+1)%len(members)], Group: group})
+}
+
+func (p *planner) addSimultaneousPosts(at time.Duration, postCount int) {
+	for group, members := range p.Groups {
+		for index, sender := range members[:min(postCount, len(members))] {
+			p.addSend(Send{At: at, Sender: sender, Recipient: members[(index+1)%len(members)], Group: group})
+		}
+	}
 }
 
 func (p *planner) addSend(send Send) {

@@ -52,6 +52,7 @@ type Workload struct {
 	Groups  Groups  `toml:"groups"`
 	// Meetings are further groups with their own share, such as a few that are far busier than the rest.
 	Meetings Groups  `toml:"meetings"`
+	Inbox    Inbox   `toml:"inbox"`
 	Phases   []Phase `toml:"phase"`
 	Sizes    []Size  `toml:"size"`
 	Reports  Reports `toml:"reports"`
@@ -103,6 +104,13 @@ type Groups struct {
 	DeliveryShare float64 `toml:"delivery_share"`
 }
 
+// Inbox describes one member of the first slice who gets a share of all deliveries, as direct messages.
+type Inbox struct {
+	// Senders is the number of members who write to it, at equal rates.
+	Senders       int     `toml:"senders"`
+	DeliveryShare float64 `toml:"delivery_share"`
+}
+
 // Phase is one step of the rate schedule.
 type Phase struct {
 	Duration Duration `toml:"duration"`
@@ -110,6 +118,8 @@ type Phase struct {
 	Rate float64 `toml:"rate"`
 	// BoostedShare is the share of the foreground members who ask for the per-member slot limit.
 	BoostedShare float64 `toml:"boosted_share"`
+	// SimultaneousPosts is the number of members of each group who post once at the start of the phase, in addition to Rate.
+	SimultaneousPosts int `toml:"simultaneous_posts"`
 }
 
 // Size is one element of the size mix.
@@ -204,6 +214,10 @@ func (w *Workload) SumDurations() (total time.Duration) {
 	return total
 }
 
+func (w *Workload) sumDeliveryShares() float64 {
+	return w.Groups.DeliveryShare + w.Meetings.DeliveryShare + w.Inbox.DeliveryShare
+}
+
 func (w *Workload) validate() error {
 	var problems []error
 	require := func(isValid bool, format string, arguments ...any) {
@@ -244,7 +258,10 @@ func (w *Workload) validate() error {
 		require(groups.Count == 0 || groups.Size >= 2, "%s.size is %d, expected at least 2", key, groups.Size)
 		require(groups.DeliveryShare == 0 || groups.Count > 0, "%[1]s.delivery_share requires %[1]s.count", key)
 	}
-	requireRange("the sum of groups.delivery_share and meetings.delivery_share", w.Groups.DeliveryShare+w.Meetings.DeliveryShare, 0, 1)
+	requireRange("inbox.senders", float64(w.Inbox.Senders), 0, maxCount)
+	requireRange("inbox.delivery_share", w.Inbox.DeliveryShare, 0, 1)
+	require(w.Inbox.DeliveryShare == 0 || w.Inbox.Senders > 0, "inbox.delivery_share requires inbox.senders")
+	requireRange("the sum of each delivery_share", w.sumDeliveryShares(), 0, 1)
 	requireRange("reports.share", w.Reports.Share, 0, 1)
 
 	requireRange("actions.rate", w.Actions.Rate, 0, 100)
@@ -260,6 +277,7 @@ func (w *Workload) validate() error {
 		requireDuration("phase.duration", phase.Duration, 0.001)
 		requireRange("phase.rate", phase.Rate, 0, maxCount)
 		requireRange("phase.boosted_share", phase.BoostedShare, 0, 1)
+		requireRange("phase.simultaneous_posts", float64(phase.SimultaneousPosts), 0, maxCount)
 		messageCount += phase.Rate * time.Duration(phase.Duration+w.Warmup).Seconds()
 	}
 	requireRange("the message count", messageCount, 0, maxMessageCount)

@@ -2,6 +2,7 @@ package liverows
 
 import (
 	"bytes"
+	"time"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
@@ -12,12 +13,15 @@ type answer struct {
 	query  live.Query
 	slot   int
 	masked []byte
+	time   time.Time
 }
 
 // A Record is a row with a valid signature.
 type Record struct {
 	Channel Channel
 	live.Row
+	// OfferTime and AnswerTime are when the row was first offered, and when its valid answer arrived.
+	OfferTime, AnswerTime time.Time
 }
 
 // AddOutcomes takes the keys of committed rounds. It reports whether the caller must call OpenRows.
@@ -33,7 +37,7 @@ func (t *Tracker) AddOutcomes(outcomes []*hushpb.LiveOutcome) (needsOpening bool
 }
 
 // AddAnswer copies what it needs of the answer to the query for selection. It reports whether the caller must call OpenRows.
-func (t *Tracker) AddAnswer(selection *Selection, query live.Query, received *hushpb.LiveAnswer) (needsOpening bool) {
+func (t *Tracker) AddAnswer(selection *Selection, query live.Query, received *hushpb.LiveAnswer, now time.Time) (needsOpening bool) {
 	rowSize := live.GetRowSize(t.store.Network.OnionLayout)
 	isComplete := len(received.Rows) == live.SlotCount*rowSize
 	t.mutex.Lock()
@@ -45,7 +49,7 @@ func (t *Tracker) AddAnswer(selection *Selection, query live.Query, received *hu
 		switch {
 		case r == nil || r.state > rowQueried:
 		case isComplete:
-			r.state, r.answer = rowAnswered, &answer{query, slot, bytes.Clone(received.Rows[slot*rowSize:][:rowSize])}
+			r.state, r.answer = rowAnswered, &answer{query, slot, bytes.Clone(received.Rows[slot*rowSize:][:rowSize]), now}
 		case r.lastQueryRound == received.Round:
 			r.state = rowQueued
 		}
@@ -98,7 +102,7 @@ func (t *Tracker) OpenRows(handleRecords func([]Record)) {
 			round := live.RoundContext{Network: t.store.Network, Round: o.row.round, Key: o.key, DirectoryDigest: keys.Digest}
 			var opened live.Row
 			if opened, o.isValid = round.OpenRow(o.channel.FindMailbox(o.row.round).Address, o.row.ordinal, o.answer.masked); o.isValid {
-				records = append(records, Record{o.channel, opened})
+				records = append(records, Record{o.channel, opened, o.row.offerTime, o.answer.time})
 			}
 		}
 		if len(records) > 0 {

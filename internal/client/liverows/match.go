@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/internal/protocol/live"
 )
@@ -21,7 +22,7 @@ func (t *Tracker) matchTable(table *Table) {
 		}
 		for position := range segments {
 			if s := &segments[position]; s.round >= w.resumeRound && s.round+MaxRowAge > table.round {
-				t.matchSegment(w, s, limits)
+				t.matchSegment(w, s, limits, table.offerTime)
 			}
 		}
 		if w.matchedRound = table.round; w.queue != nil {
@@ -32,7 +33,7 @@ func (t *Tracker) matchTable(table *Table) {
 
 // matchSegment searches one block of ordinals after another, until a block has no row. A segment at its
 // limit has lost arbitrary rows, so there it searches all ordinals.
-func (t *Tracker) matchSegment(w *watch, s *segment, limits live.Limits) {
+func (t *Tracker) matchSegment(w *watch, s *segment, limits live.Limits, offerTime time.Time) {
 	if s.round < w.firstRound || s.round > w.lastRound {
 		mailbox := w.channel.FindMailbox(s.round)
 		w.hintKey, w.firstRound, w.lastRound = live.DeriveHintKey(mailbox.Address), mailbox.FirstRound, mailbox.LastRound
@@ -45,7 +46,7 @@ func (t *Tracker) matchSegment(w *watch, s *segment, limits live.Limits) {
 			hint := binary.BigEndian.Uint32(block[offset*live.HintSize:])
 			if _, isFound := s.findHint(hint); isFound {
 				hasMore = true
-				t.addRow(w, &row{round: s.round, directorySerial: s.directorySerial, ordinal: blockIndex*live.OrdinalsPerBlock + offset, hint: hint})
+				t.addRow(w, &row{round: s.round, directorySerial: s.directorySerial, ordinal: blockIndex*live.OrdinalsPerBlock + offset, hint: hint, offerTime: offerTime})
 			}
 		}
 	}

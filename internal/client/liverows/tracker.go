@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/live"
@@ -100,6 +101,7 @@ type row struct {
 	state                  rowState
 	// These are 0 until the row is first selected.
 	firstQueryRound, lastQueryRound uint64
+	offerTime                       time.Time
 	// answer is set in rowAnswered.
 	answer *answer
 }

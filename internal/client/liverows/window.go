@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
@@ -14,8 +15,9 @@ import (
 // It is not safe for concurrent use.
 type Table struct {
 	bucket, broadcast window
-	// round is that of the newest offer.
-	round uint64
+	// round and offerTime are those of the newest offer.
+	round     uint64
+	offerTime time.Time
 }
 
 type window struct {
@@ -42,11 +44,11 @@ func (s *segment) findHint(hint uint32) (position int, isFound bool) {
 }
 
 // AddOffer copies the offer's segments. After an error, the table must not be used.
-func (t *Table) AddOffer(offer *hushpb.LiveOffer) error {
+func (t *Table) AddOffer(offer *hushpb.LiveOffer, now time.Time) error {
 	if offer.Round <= t.round {
 		return fmt.Errorf("an offer has round %d, expected more than %d", offer.Round, t.round)
 	}
-	t.round = offer.Round
+	t.round, t.offerTime = offer.Round, now
 	if err := t.bucket.addSegments(offer, offer.BucketSegments, live.BucketLimits); err != nil {
 		return err
 	}

@@ -117,7 +117,7 @@ func (f *frontConnection) handleFrame(frame *hushpb.LiveServerFrame, receivedAt 
 		*needsOpening = true
 	}
 	if frame.Answer != nil {
-		if answered := f.takeQuery(frame.Answer.Round); answered != nil && f.live.tracker.AddAnswer(&answered.selection, answered.query, frame.Answer) {
+		if answered := f.takeQuery(frame.Answer.Round); answered != nil && f.live.tracker.AddAnswer(&answered.selection, answered.query, frame.Answer, monotonicOrigin.Add(receivedAt)) {
 			*needsOpening = true
 		}
 	}
@@ -138,7 +138,7 @@ func (f *frontConnection) scheduleQuery(offer *hushpb.LiveOffer, receivedAt inst
 	if maxRound := f.maxRound.Load(); offer.Round > maxRound {
 		return nil, fmt.Errorf("an offer has round %d, expected at most %d", offer.Round, maxRound)
 	}
-	if err := f.table.AddOffer(offer); err != nil {
+	if err := f.table.AddOffer(offer, monotonicOrigin.Add(receivedAt)); err != nil {
 		return nil, err
 	}
 	f.stateMutex.Lock()
