@@ -78,10 +78,19 @@ func NewFixedPoint(u [32]byte) *FixedPoint {
 	return p
 }
 
-var getBasePoint = sync.OnceValue(func() *FixedPoint { return NewFixedPoint([32]byte{9}) })
+var (
+	libraryBasePoint = &FixedPoint{u: [32]byte{9}}
+	// getKernelBasePoint must not be called before kernels.Enable, or it would keep a point without a table.
+	getKernelBasePoint = sync.OnceValue(func() *FixedPoint { return NewFixedPoint(libraryBasePoint.u) })
+)
 
 // BasePoint returns the generator. Its product with a private key is the public key.
-func BasePoint() *FixedPoint { return getBasePoint() }
+func BasePoint() *FixedPoint {
+	if canUseKernels(minAVX2Count) {
+		return getKernelBasePoint()
+	}
+	return libraryBasePoint
+}
 
 // DerivePublicKey returns the X25519 public key of privateKey.
 func DerivePublicKey(privateKey [32]byte) [32]byte {
@@ -104,7 +113,7 @@ func X25519Fixed(outputs, scalars [][32]byte, points []*FixedPoint) {
 	for i, p := range points {
 		switch {
 		case useKernels && p.table != nil: // computed above
-		case p == BasePoint():
+		case p.u == libraryBasePoint.u:
 			x25519.KeyGen((*x25519.Key)(&outputs[i]), (*x25519.Key)(&scalars[i]))
 		default:
 			X25519(outputs[i:i+1], scalars[i:i+1], [][32]byte{p.u})
