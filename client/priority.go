@@ -74,13 +74,21 @@ func (c *Client) createToken(report *reportRecord, plan *roundPlan) *hushpb.Prio
 	return &hushpb.PriorityToken{Day: scope.Day, Rank: scope.Rank, Proof: proof}
 }
 
-// obtainCredential returns once the profile has a credential, ctx ends or the client stops.
+// isCredentialUsable is false if credential is missing, or invalid under the current directory's key: the entry relays
+// it, and can alter it. A report must not cause this check, or the new request would identify its reporter.
+func (c *Client) isCredentialUsable(credential []byte) bool {
+	keys := c.session.Store().FindNewestDirectory(c.getCurrentRound())
+	return len(credential) > 0 && (keys == nil || len(keys.PriorityKey) == 0 ||
+		ratelimit.NewHolder(c.profile.MemberSeed[:]).VerifyCredential(keys.PriorityKey, credential))
+}
+
+// obtainCredential returns once the profile has a usable credential, ctx ends or the client stops.
 func (c *Client) obtainCredential(ctx context.Context) {
 	for {
 		record, err := evaluateTransaction(c, func() (priorityRecord, error) {
 			record := c.loadPriority()
-			if record.Credential == nil && record.RequestMs == 0 {
-				record.RequestMs = c.getLocalTime().Add(rand.N(credentialRequestSpread)).UnixMilli()
+			if !c.isCredentialUsable(record.Credential) && record.RequestMs == 0 {
+				record.Credential, record.RequestMs = nil, c.getLocalTime().Add(rand.N(credentialRequestSpread)).UnixMilli()
 				c.storePriority(record)
 			}
 			return record, nil

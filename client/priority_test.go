@@ -54,7 +54,7 @@ func TestPriorityBudget(t *testing.T) {
 	expectEqual(t, "token under another issuer key", reportMessage(CategoryThreat, franking.VerdictVerified), "none")
 }
 
-func TestProfileWithoutACredentialObtainsOne(t *testing.T) {
+func TestProfileWithoutAValidCredentialObtainsOne(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles})
 	cluster.WaitReady()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -63,13 +63,19 @@ func TestProfileWithoutACredentialObtainsOne(t *testing.T) {
 	defer admin.Close()
 	c := testutil.RequireValue(Join(ctx, Options{}, testutil.RequireValue(admin.CreateInvite(ctx, &hushpb.CreateInviteRequest{})).Code, "name"))
 	defer c.Close()
-	testutil.PanicOnError(c.runTransaction(func() error { c.store.Delete(new(priorityRecord).getKey()); return nil }))
-
-	// Each reading of this clock is later by the whole spread.
-	now := time.Now()
-	c.getLocalTime = func() time.Time { now = now.Add(credentialRequestSpread); return now }
-	c.obtainCredential(ctx)
-	record := testutil.RequireValue(evaluateTransaction(c, func() (priorityRecord, error) { return c.loadPriority(), nil }))
-	_, err := ratelimit.NewHolder(c.profile.MemberSeed[:]).CreateToken(c.session.Store().FindNewestDirectory(0).PriorityKey, record.Credential, nil, nil)
-	testutil.RequireNoError(t, err)
+	keys := c.session.Store().FindNewestDirectory(0)
+	loadCredential := func() []byte {
+		return testutil.RequireValue(evaluateTransaction(c, func() (priorityRecord, error) { return c.loadPriority(), nil })).Credential
+	}
+	altered := loadCredential()
+	altered[len(altered)/2] ^= 1
+	for _, credential := range [][]byte{altered, nil} {
+		testutil.PanicOnError(c.runTransaction(func() error { c.storePriority(priorityRecord{Credential: credential}); return nil }))
+		// The first reading of this clock is earlier by the whole spread.
+		offset := credentialRequestSpread
+		c.getLocalTime = func() time.Time { defer func() { offset = 0 }(); return time.Now().Add(-offset) }
+		c.obtainCredential(ctx)
+		_, err := ratelimit.NewHolder(c.profile.MemberSeed[:]).CreateToken(keys.PriorityKey, loadCredential(), nil, nil)
+		testutil.RequireNoError(t, err)
+	}
 }

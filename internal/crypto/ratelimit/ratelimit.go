@@ -102,14 +102,28 @@ func NewHolder(seed []byte) Holder { return Holder{hashToScalar(labelHolderSecre
 // EncodeKey returns the argument of [Issuer.IssueCredential].
 func (h Holder) EncodeKey() []byte { return encodeElements(new(element).ScalarBaseMult(h.secret)) }
 
-// CreateToken verifies credential under issuerKey, and returns a token for scope that is bound to message.
-func (h Holder) CreateToken(issuerKey, credential, scope, message []byte) ([]byte, error) {
+// VerifyCredential reports whether credential was issued to this holder under issuerKey.
+func (h Holder) VerifyCredential(issuerKey, credential []byte) bool {
+	return h.parseCredential(issuerKey, credential) != nil
+}
+
+// parseCredential returns U and V, or nil if the issuer's proof is invalid.
+func (h Holder) parseCredential(issuerKey, credential []byte) []*element {
 	if len(credential) != CredentialSize {
-		return nil, ErrInvalidCredential
+		return nil
 	}
 	issuer, elements := decodeElements(issuerKey, 2), decodeElements(credential[:2*elementSize], 2)
 	if issuer == nil || elements == nil ||
 		!buildCredentialStatement(issuer, elements[0], multiplyElement(h.secret, elements[0]), elements[1]).verify(credential[2*elementSize:]) {
+		return nil
+	}
+	return elements
+}
+
+// CreateToken verifies credential under issuerKey, and returns a token for scope that is bound to message.
+func (h Holder) CreateToken(issuerKey, credential, scope, message []byte) ([]byte, error) {
+	elements := h.parseCredential(issuerKey, credential)
+	if elements == nil {
 		return nil, ErrInvalidCredential
 	}
 	blind, scopeElement := generateScalar(), hashToElement(labelScope, scope)
