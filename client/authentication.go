@@ -33,7 +33,7 @@ func deriveContext(label string, parts ...[]byte) [32]byte {
 }
 
 // precedesProofs reports whether envelope was stored while this profile's program required no proofs.
-// The mailbox can misstate a round, but the trailer covers the head's.
+// The mailbox can misstate a round, so the result holds only for content whose trailer verifies.
 func (c *Client) precedesProofs(envelope *receivedEnvelope) bool {
 	return max(envelope.head.Round, envelope.completionRound) < c.profile.FirstProofRound
 }
@@ -44,10 +44,10 @@ func (c *Client) appendContactMAC(contact *contactRecord, encoded []byte) []byte
 	return deniable.AppendMAC(encoded, c.getMemberKeyPair(), contact.MemberKey, context)
 }
 
-func (c *Client) verifyContactMAC(envelope *receivedEnvelope, plaintext []byte, memberKey, identityKey [32]byte) bool {
+func (c *Client) verifyContactMAC(plaintext []byte, memberKey, identityKey [32]byte) bool {
 	context := deriveContext(labelContactContext, identityKey[:], c.profile.Identity.Public[:])
 	_, ok := deniable.VerifyMAC(plaintext, memberKey, c.getMemberKeyPair(), context)
-	return ok || c.precedesProofs(envelope)
+	return ok
 }
 
 // appendRequestMACs proves both keys of a group request to the owner of the link with header.
@@ -67,7 +67,8 @@ func (c *Client) appendWelcomeMAC(encoded []byte, memberKey [32]byte, welcomeKey
 	return deniable.AppendMAC(encoded, c.getMemberKeyPair(), memberKey, deriveContext(labelWelcomeContext, welcomeKey[:]))
 }
 
+// verifyWelcomeMAC requires no MAC only if the request precedes proofs too, because a welcome may have no trailer.
 func (c *Client) verifyWelcomeMAC(envelope *receivedEnvelope, joining *joiningRecord) bool {
 	_, ok := deniable.VerifyMAC(envelope.data, joining.AdminKey, c.getMemberKeyPair(), deriveContext(labelWelcomeContext, joining.WelcomeKey[:]))
-	return ok || c.precedesProofs(envelope)
+	return ok || joining.RequestRound < c.profile.FirstProofRound && c.precedesProofs(envelope)
 }

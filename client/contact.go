@@ -119,7 +119,7 @@ func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *
 		}
 		return false
 	}
-	if contact.AwaitsProof && !c.verifyContactMAC(envelope, decryption.Plaintext, contact.MemberKey, contact.IdentityKey) {
+	if contact.AwaitsProof && !c.verifyContactMAC(decryption.Plaintext, contact.MemberKey, contact.IdentityKey) {
 		return false
 	}
 	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
@@ -164,12 +164,12 @@ func (c *Client) applyContactPayload(conversation *conversationRecord, payload *
 	if message != nil && conversation.State == ConversationPending {
 		c.activateContact(conversation, math.MaxUint64)
 	}
-	if state != nil {
-		round := c.getCurrentRound()
-		if message != nil {
-			round = message.Round
-		}
-		c.applyContactState(conversation, state, payload.Sequence, round)
+	switch {
+	case state == nil:
+	case message == nil:
+		c.applyContactState(conversation, state, payload.Sequence, c.getCurrentRound())
+	case message.Content.Kind == franking.KindDisplayName: // A text can be sent again, which would delay its state twice.
+		c.applyContactState(conversation, state, payload.Sequence, message.announcementRound)
 	}
 }
 

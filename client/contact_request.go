@@ -111,7 +111,8 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 	payload, _ := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
 	request := payload.GetContactRequest()
 	message := c.verifyRequest(envelope, payload, request.GetMemberKey())
-	if message == nil || link.Offer != nil && link.Offer.MemberKey != message.Author || !c.verifyContactMAC(envelope, decryption.Plaintext, message.Author, parties.Peer) {
+	if message == nil || link.Offer != nil && link.Offer.MemberKey != message.Author ||
+		!c.verifyContactMAC(decryption.Plaintext, message.Author, parties.Peer) && !c.precedesProofs(envelope) {
 		return false
 	}
 	conversation, err := c.newContactConversation(message.Author, parties.Peer, request.BucketValue)

@@ -27,6 +27,8 @@ const (
 type joiningRecord struct {
 	AdminKey   [32]byte
 	WelcomeKey channel.Key
+	// RequestRound is by the local clock, as profileRecord.FirstProofRound is. It is 0 for a request from before proofs.
+	RequestRound uint64 `cbor:",omitzero"`
 	// SnapshotKey and Round are set by the welcome.
 	SnapshotKey channel.Key
 	Round       uint64
@@ -101,6 +103,7 @@ func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 func (c *Client) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
 	// Only the owner of this link learns this key, so another link's owner cannot read the welcome.
 	joining := &joiningRecord{AdminKey: header.MemberKey, WelcomeKey: symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:])}
+	joining.RequestRound = c.network.RoundAt(c.getLocalTime())
 	authorKey := g.getAuthorKeyPair()
 	request := &hushpb.GroupRequest{
 		MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],

@@ -57,7 +57,11 @@ func (c *Client) receiveGroupRequest(link *linkRecord, envelope *receivedEnvelop
 	if request.isAuthenticated {
 		c.markAuthenticated(conversation, request.member)
 	}
-	c.insertName(conversation, message, message.Content.Name)
+	if request.isAuthenticated || !conversation.Group.hasMember(message.Author) {
+		c.insertName(conversation, message, message.Content.Name)
+	} else {
+		c.insertMessage(conversation, message)
+	}
 	c.putRequest(message, requestRecord{AuthorKey: request.member.AuthorKey, WelcomeRoute: request.welcomeRoute})
 	c.saveConversation(conversation)
 	if !c.isAdmin(conversation) {
@@ -69,6 +73,10 @@ func (c *Client) receiveGroupRequest(link *linkRecord, envelope *receivedEnvelop
 func (c *Client) approveGroupRequest(conversation *conversationRecord, memberKey [32]byte, request requestRecord) error {
 	if err := c.checkCanAdminister(conversation); err != nil {
 		return err
+	}
+	entry, isInRoster := conversation.Group.state.FindMember(memberKey)
+	if isInRoster && entry.AuthorKey != request.AuthorKey && !slices.Contains(c.loadAuthor(conversation.ID, memberKey).ProvenKeys, request.AuthorKey) {
+		return fmt.Errorf("%w: the request would replace a member, and does not prove their key: ask them to upgrade and join again", ErrNotAllowed)
 	}
 	memberCount := len(conversation.Group.state.Roster)
 	for _, pending := range conversation.Group.Intents {

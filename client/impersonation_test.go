@@ -111,7 +111,13 @@ func TestHopAndAdminCannotPostAsAnotherMember(t *testing.T) {
 			// The admin accepts an unauthenticated request, and hands over the group's state.
 			s.claimMemberKey(impostor, victim)
 			admin.profile.FirstProofRound, impostor.profile.FirstProofRound = 1000, 1000
-			s.joinGroup(id, admin, impostor)
+			testutil.RequireValue(impostor.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
+			s.runUntilIdle()
+			testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
+				admin.updateAuthor(conversation, victim.profile.MemberKey, func(author *authorRecord) { author.addProvenKey(impostor.getGroup(id).getAuthorKeyPair().Public) })
+				return nil
+			}))
+			s.acceptRequests(admin)
 			post := impostor.sendText(id, "forged")
 			s.runUntilIdle()
 			expectEqual(t, "state of the forged post", impostor.getState(post), MessageDelivered)

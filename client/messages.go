@@ -39,8 +39,9 @@ type messageRecord struct {
 	TimerSeconds uint32 `cbor:",omitzero"`
 	ExpiryMs     int64  `cbor:",omitzero"`
 
-	// evidence is set on a new incoming message.
-	evidence []byte
+	// evidence and announcementRound are set on a new incoming message.
+	evidence          []byte
+	announcementRound uint64
 	// senderTimerSeconds is set on a new incoming text that carries a timer.
 	senderTimerSeconds *uint32
 }
@@ -162,7 +163,7 @@ func (c *Client) insertName(conversation *conversationRecord, message *messageRe
 	if isRepeated && message.Round < previous.Round || !isRepeated && message.Sequence < author.NameSequence {
 		return
 	}
-	if isRepeated {
+	if isRepeated && message.Content.Kind != franking.KindContactRequest { // Events and requestRecord refer to each request.
 		c.deleteMessage(previous)
 	}
 	if author.Name != "" && author.Name != name {

@@ -134,7 +134,7 @@ func (c *Client) verifyContent(envelope *receivedEnvelope, payload *hushpb.Paylo
 	if err != nil || content.Kind == franking.KindControl || len(payload.Seed) != franking.SeedSize || c.isExpired(round) {
 		return nil
 	}
-	if round < c.getFirstTimelyRound(envelope.announcementRound) || content.Kind == franking.KindText && content.Text == "" {
+	if round < c.getFirstTimelyRound(envelope.announcementRound) || isEmptyContent(content) {
 		return nil
 	}
 	report, ok := c.verifyTrailer(round, franking.Seed(payload.Seed), payload.Content, envelope.head.Trailer, author)
@@ -148,12 +148,20 @@ func (c *Client) verifyContent(envelope *receivedEnvelope, payload *hushpb.Paylo
 	tag := report.Seed.ComputeTag(round, payload.Content)
 	message := &messageRecord{
 		ID: envelope.id, Sequence: payload.Sequence, Author: author, Content: content, State: MessageDelivered,
-		TimeMs: c.network.CloseTime(round).UnixMilli(), Round: round, Tag: tag[:], evidence: evidence,
+		TimeMs: c.network.CloseTime(round).UnixMilli(), Round: round, Tag: tag[:], evidence: evidence, announcementRound: envelope.announcementRound,
 	}
 	if len(payload.ReplyTo) == len(message.ReplyTo) {
 		message.ReplyTo = identifier(payload.ReplyTo)
 	}
 	return message
+}
+
+// isEmptyContent reports whether content is an empty text or name. An empty name would hide the next rename.
+func isEmptyContent(content franking.Content) bool {
+	if content.Kind == franking.KindContactRequest {
+		return content.Name == ""
+	}
+	return content.Text == ""
 }
 
 func (c *Client) verifyTrailer(round uint64, seed franking.Seed, content, trailer []byte, author [32]byte) (franking.Report, bool) {

@@ -92,6 +92,8 @@ func (c *Client) recordUnreadable(conversation *conversationRecord, envelope *re
 	head.Fragment = channel.Fragment{}
 	c.store.Put(key, store.Encode(unreadableRecord{ID: envelope.id, Head: head, CompletionRound: envelope.completionRound}))
 	resend.UnreadableCount++
+	// The contact's time to answer starts with the request, so the backoff of unanswered ones must not postpone that.
+	resend.DueRound = min(resend.DueRound, c.getCurrentRound()+c.network.CountRoundsCeil(firstResendTimeout))
 	c.saveConversation(conversation)
 }
 
@@ -214,7 +216,7 @@ func (c *Client) receiveResendAnswer(conversation *conversationRecord, envelope 
 		return true
 	}
 	answer, err := hushpb.Unmarshal[hushpb.ResendAnswer](plaintext)
-	if err != nil || !c.verifyContactMAC(envelope, plaintext, contact.MemberKey, contact.IdentityKey) {
+	if err != nil || !c.verifyContactMAC(plaintext, contact.MemberKey, contact.IdentityKey) {
 		return false
 	}
 	if state := answer.State; state.GetContactState() != nil {
@@ -264,9 +266,7 @@ func (c *Client) applyResentText(conversation *conversationRecord, unreadable *u
 }
 
 func (c *Client) applyHistoryAnswer(conversation *conversationRecord, resend *resendRecord, answer *hushpb.ResendAnswer) {
-	for _, text := range answer.ReturnedTexts {
-		c.applyReturnedText(conversation, text)
-	}
+	c.applyReturnedTexts(conversation, answer.ReturnedTexts)
 	// The client did not look for the hints of a contact that it learned of from the profile log.
 	if r := c.findReader(conversation.ID, conversation.Contact.ReceivingKey); r != nil {
 		for _, round := range answer.WrittenRounds {
@@ -279,6 +279,24 @@ func (c *Client) applyHistoryAnswer(conversation *conversationRecord, resend *re
 		resend.LastRound = 0
 	}
 	resend.FirstSequence = answer.NextSequence
+}
+
+// applyReturnedTexts takes each seed once. The contact chooses the IDs, and could otherwise repeat this member's text.
+func (c *Client) applyReturnedTexts(conversation *conversationRecord, texts []*hushpb.ResentText) {
+	if len(texts) == 0 {
+		return
+	}
+	idsBySeed := map[string][]byte{}
+	for message := range scanValues[messageRecord](c, store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))) {
+		idsBySeed[string(message.Seed)] = message.ID[:]
+	}
+	for _, text := range texts {
+		seed := string(text.GetPayload().GetSeed())
+		if id, isKnown := idsBySeed[seed]; !isKnown || bytes.Equal(id, text.Id) {
+			idsBySeed[seed] = text.Id
+			c.applyReturnedText(conversation, text)
+		}
+	}
 }
 
 // applyReturnedText takes a text that this member sent from another copy of its profile.

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
+)
+
+func TestEmptyNameCannotHideARename(t *testing.T) {
+	s, admin, sender, _ := newContactPair(t)
+	id := s.createGroup(admin, sender)
+	for _, name := range []string{"", "Alice"} {
+		testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
+			sender.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: name}))
+			return nil
+		}))
+		s.runUntilIdle()
+	}
+	s.expectHistory(admin, id, "Bob renamed Alice")
+}
+
+func TestRepeatedRequestKeepsEachNoteReportable(t *testing.T) {
+	s := newSimulation(t)
+	victim, sender := s.addMember("Victim"), s.addMember("Sender")
+	link := victim.createContactLink().Code
+	for range 2 {
+		testutil.RequireValue(sender.AddContact(link, "", "threat"))
+		s.runUntilIdle()
+	}
+	id := testutil.RequireValue(victim.AcceptRequest(s.getOnlyRequest(victim).ID, "")).ID
+	events := testutil.RequireValue(victim.ListHistoryEvents(id, Page{}))
+	expectEqual(t, "event count", len(events), 2)
+	for _, event := range events {
+		expectError(t, getError(victim.PreviewReport(event.MessageID)), nil)
+	}
+}
+
+func TestContactCannotDuplicateAReturnedText(t *testing.T) {
+	s, _, victim, id := newContactPair(t)
+	kept, lost := victim.findMessage(parseIdentifier(victim.sendText(id, "yes").ID)), victim.findMessage(parseIdentifier(victim.sendText(id, "no").ID))
+	s.runUntilIdle()
+	testutil.PanicOnError(victim.DeleteMessage(lost.ID.String()))
+	for range 2 {
+		answer := new(hushpb.ResendAnswer)
+		for _, replayed := range []messageRecord{*kept, *lost, *lost} {
+			replayed.ID, replayed.Round = generateIdentifier(), s.round
+			answer.ReturnedTexts = append(answer.ReturnedTexts, new(answerBuilder).buildText(&replayed, replayed.Seed))
+		}
+		testutil.PanicOnError(victim.updateContact(id, func(conversation *conversationRecord) error {
+			victim.applyHistoryAnswer(conversation, new(resendRecord), answer)
+			return nil
+		}))
+	}
+	s.expectTexts(victim, id, "yes", "no")
+}
+
+func TestResendBackoffCannotShortenTheWindow(t *testing.T) {
+	s, victim, sender, id := newContactPair(t)
+	sendUnreadable := func(body string) {
+		testutil.PanicOnError(sender.updateContact(id, func(conversation *conversationRecord) error {
+			sender.enqueueResendEnvelope(conversation, 1, []byte(body), nil)
+			return nil
+		}))
+		sender.isOffline, victim.isOffline = false, true
+		s.runRounds(1)
+		sender.isOffline, victim.isOffline = true, false
+		s.runRounds(10)
+	}
+	sendUnreadable("never answered")
+	resend := victim.recovery.resends[parseIdentifier(id)]
+	for range 12 {
+		s.round = resend.DueRound
+		s.runRounds(5)
+	}
+	sendUnreadable("threat")
+	s.skipTime(firstResendTimeout)
+	s.runRounds(2)
+	unreadable := victim.listUnreadable(parseIdentifier(id))
+	expectEqual(t, "unreadable count", len(unreadable), 2)
+	expectEqual(t, "the sender's time to answer has started", unreadable[1].RequestRound != 0, true)
+}
+
+func TestWithheldStateCannotRevealOlderTexts(t *testing.T) {
+	for delay, expected := range map[time.Duration][]string{0: {"threat"}, 23 * time.Hour: nil} {
+		s, victim, sender, id := newContactPair(t)
+		conversation := sender.conversations[parseIdentifier(id)]
+		conversation.State = ConversationPending // It writes to the daily mailbox, which a probe reads.
+		s.alterSlot = func(_ *member, slot *session.Slot) { slot.Operation.Hint = [onion.HintSize]byte{} }
+		sender.sendText(id, "threat")
+		s.runUntilIdle()
+		s.alterSlot, conversation.State = nil, ConversationActive
+		s.skipTime(47 * time.Hour)
+		var entry *outboxEntry
+		testutil.PanicOnError(sender.runTransaction(func() error {
+			payload := newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: strings.Repeat("name", 125)})
+			payload.Control = &hushpb.Payload_ContactState{ContactState: &hushpb.ContactState{FirstRound: s.network.CountRounds(time.Hour)}}
+			entry, _ = sender.sendPayload(conversation, payload)
+			entry.Fragments[1].retryRound = math.MaxUint64
+			return nil
+		}))
+		s.runRounds(10)
+		s.skipTime(delay)
+		entry.Fragments[1].retryRound = 0
+		s.runUntilIdle()
+		s.expectTexts(victim, id, expected...)
+	}
+}
