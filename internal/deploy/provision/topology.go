@@ -21,6 +21,7 @@ type topologyFile struct {
 	RoundCapacity     uint32       `toml:"round_capacity,omitempty" comment:"Most onions admitted to one round."`
 	ActiveMemberCount uint64       `toml:"active_member_count,omitempty" comment:"Daily active members. The lowest of the five hops' values sets the number of buckets."`
 	AcceptedLossRound uint64       `toml:"accepted_loss_round,omitempty" comment:"A group that lost rounds up to this one resumes without them."`
+	DiskReserveMiB    uint32       `toml:"disk_reserve_mib,omitempty" comment:"A shard refuses messages while a replica has less free disk space."`
 	Shards            []shardEntry `toml:"shard,omitempty"`
 	Nodes             []nodeEntry  `toml:"node"`
 }
@@ -42,7 +43,7 @@ func encodeTopology(t *hushpb.Topology) ([]byte, error) {
 	file := topologyFile{
 		Format: fileFormat, Operator: directory.FormatOperator(t.Operator), Control: t.Control, Workers: t.Workers,
 		PartitionCount: t.PartitionCount, RoundCapacity: t.RoundCapacity,
-		ActiveMemberCount: t.ActiveMemberCount, AcceptedLossRound: t.AcceptedLossRound,
+		ActiveMemberCount: t.ActiveMemberCount, AcceptedLossRound: t.AcceptedLossRound, DiskReserveMiB: t.DiskReserveMib,
 	}
 	for _, shard := range t.Shards {
 		file.Shards = append(file.Shards, shardEntry{shard.Number, shard.Replicas, shard.Draining})
@@ -62,7 +63,7 @@ func parseTopology(data []byte) (*hushpb.Topology, error) {
 	t := &hushpb.Topology{
 		Operator: operator, Control: file.Control, Workers: file.Workers,
 		PartitionCount: file.PartitionCount, RoundCapacity: file.RoundCapacity,
-		ActiveMemberCount: file.ActiveMemberCount, AcceptedLossRound: file.AcceptedLossRound,
+		ActiveMemberCount: file.ActiveMemberCount, AcceptedLossRound: file.AcceptedLossRound, DiskReserveMib: file.DiskReserveMiB,
 	}
 	for _, shard := range file.Shards {
 		t.Shards = append(t.Shards, &hushpb.Shard{Number: shard.Number, Replicas: shard.Replicas, Draining: shard.Draining})
@@ -87,6 +88,7 @@ func validateApplicableKeys(t *hushpb.Topology) error {
 		{"partition_count", t.PartitionCount > 0, t.Operator == directory.Entry},
 		{"round_capacity", t.RoundCapacity > 0, t.Operator == directory.Entry},
 		{"active_member_count", t.ActiveMemberCount > 0, t.Operator <= directory.Exit},
+		{"disk_reserve_mib", t.DiskReserveMib > 0, t.Operator == directory.Mailbox},
 		{"accepted_loss_round", t.AcceptedLossRound > 0, t.Operator == directory.Mailbox},
 	} {
 		if key.isSet && !key.isApplicable {

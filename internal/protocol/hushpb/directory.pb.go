@@ -342,8 +342,10 @@ type Topology struct {
 	ActiveMemberCount uint64 `protobuf:"varint,9,opt,name=active_member_count,json=activeMemberCount,proto3" json:"active_member_count,omitempty"`
 	// Mailbox only: a group that halted because it lost this round or earlier ones resumes without them.
 	AcceptedLossRound uint64 `protobuf:"varint,10,opt,name=accepted_loss_round,json=acceptedLossRound,proto3" json:"accepted_loss_round,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Mailbox only: a shard refuses messages while a replica has less free disk space. 0 means 5% of the disk, up to 8 GiB.
+	DiskReserveMib uint32 `protobuf:"varint,20,opt,name=disk_reserve_mib,json=diskReserveMib,proto3" json:"disk_reserve_mib,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -442,6 +444,13 @@ func (x *Topology) GetActiveMemberCount() uint64 {
 func (x *Topology) GetAcceptedLossRound() uint64 {
 	if x != nil {
 		return x.AcceptedLossRound
+	}
+	return 0
+}
+
+func (x *Topology) GetDiskReserveMib() uint32 {
+	if x != nil {
+		return x.DiskReserveMib
 	}
 	return 0
 }
@@ -918,7 +927,7 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x10commitment_batch\x18\x06 \x01(\rR\x0fcommitmentBatch\x12!\n" +
 	"\fepoch_rounds\x18\a \x01(\x04R\vepochRounds\x12(\n" +
 	"\x10onion_key_rounds\x18\b \x01(\x04R\x0eonionKeyRounds\x12)\n" +
-	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\x84\x03\n" +
+	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\xae\x03\n" +
 	"\bTopology\x12-\n" +
 	"\boperator\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\boperator\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -930,7 +939,8 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x0eround_capacity\x18\b \x01(\rR\rroundCapacity\x12.\n" +
 	"\x13active_member_count\x18\t \x01(\x04R\x11activeMemberCount\x12.\n" +
 	"\x13accepted_loss_round\x18\n" +
-	" \x01(\x04R\x11acceptedLossRound\"o\n" +
+	" \x01(\x04R\x11acceptedLossRound\x12(\n" +
+	"\x10disk_reserve_mib\x18\x14 \x01(\rR\x0ediskReserveMib\"o\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

@@ -23,6 +23,146 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// WriteLimit says which of the members' writes a shard stores. A greater value is stricter.
+type WriteLimit int32
+
+const (
+	// All of them.
+	WriteLimit_WRITE_LIMIT_UNSPECIFIED  WriteLimit = 0
+	WriteLimit_WRITE_LIMIT_REPORTS_ONLY WriteLimit = 1
+	WriteLimit_WRITE_LIMIT_NO_WRITES    WriteLimit = 2
+)
+
+// Enum value maps for WriteLimit.
+var (
+	WriteLimit_name = map[int32]string{
+		0: "WRITE_LIMIT_UNSPECIFIED",
+		1: "WRITE_LIMIT_REPORTS_ONLY",
+		2: "WRITE_LIMIT_NO_WRITES",
+	}
+	WriteLimit_value = map[string]int32{
+		"WRITE_LIMIT_UNSPECIFIED":  0,
+		"WRITE_LIMIT_REPORTS_ONLY": 1,
+		"WRITE_LIMIT_NO_WRITES":    2,
+	}
+)
+
+func (x WriteLimit) Enum() *WriteLimit {
+	p := new(WriteLimit)
+	*p = x
+	return p
+}
+
+func (x WriteLimit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WriteLimit) Descriptor() protoreflect.EnumDescriptor {
+	return file_hush_v1_mailbox_tier_proto_enumTypes[0].Descriptor()
+}
+
+func (WriteLimit) Type() protoreflect.EnumType {
+	return &file_hush_v1_mailbox_tier_proto_enumTypes[0]
+}
+
+func (x WriteLimit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WriteLimit.Descriptor instead.
+func (WriteLimit) EnumDescriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{0}
+}
+
+// DiskReport is the limit that the calling shard replica's free disk space requires.
+type DiskReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	WriteLimit    WriteLimit             `protobuf:"varint,2,opt,name=write_limit,json=writeLimit,proto3,enum=hush.v1.WriteLimit" json:"write_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskReport) Reset() {
+	*x = DiskReport{}
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskReport) ProtoMessage() {}
+
+func (x *DiskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
+func (*DiskReport) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *DiskReport) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *DiskReport) GetWriteLimit() WriteLimit {
+	if x != nil {
+		return x.WriteLimit
+	}
+	return WriteLimit_WRITE_LIMIT_UNSPECIFIED
+}
+
+type ReportDiskResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDiskResponse) Reset() {
+	*x = ReportDiskResponse{}
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDiskResponse) ProtoMessage() {}
+
+func (x *ReportDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDiskResponse.ProtoReflect.Descriptor instead.
+func (*ReportDiskResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{1}
+}
+
 type GetOpenedRoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -34,7 +174,7 @@ type GetOpenedRoundRequest struct {
 
 func (x *GetOpenedRoundRequest) Reset() {
 	*x = GetOpenedRoundRequest{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[0]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +186,7 @@ func (x *GetOpenedRoundRequest) String() string {
 func (*GetOpenedRoundRequest) ProtoMessage() {}
 
 func (x *GetOpenedRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[0]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +199,7 @@ func (x *GetOpenedRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenedRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenedRoundRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetOpenedRoundRequest) GetRound() uint64 {
@@ -97,7 +237,7 @@ type OpenedRound struct {
 
 func (x *OpenedRound) Reset() {
 	*x = OpenedRound{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[1]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +249,7 @@ func (x *OpenedRound) String() string {
 func (*OpenedRound) ProtoMessage() {}
 
 func (x *OpenedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[1]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +262,7 @@ func (x *OpenedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedRound.ProtoReflect.Descriptor instead.
 func (*OpenedRound) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{1}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OpenedRound) GetOpen() *MailboxControlCommand_Open {
@@ -192,7 +332,7 @@ type WatchShardRoundsRequest struct {
 
 func (x *WatchShardRoundsRequest) Reset() {
 	*x = WatchShardRoundsRequest{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[2]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +344,7 @@ func (x *WatchShardRoundsRequest) String() string {
 func (*WatchShardRoundsRequest) ProtoMessage() {}
 
 func (x *WatchShardRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[2]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +357,7 @@ func (x *WatchShardRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchShardRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchShardRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WatchShardRoundsRequest) GetShard() uint32 {
@@ -248,7 +388,7 @@ type WatchShardRoundsResponse struct {
 
 func (x *WatchShardRoundsResponse) Reset() {
 	*x = WatchShardRoundsResponse{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[3]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +400,7 @@ func (x *WatchShardRoundsResponse) String() string {
 func (*WatchShardRoundsResponse) ProtoMessage() {}
 
 func (x *WatchShardRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[3]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +413,7 @@ func (x *WatchShardRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchShardRoundsResponse.ProtoReflect.Descriptor instead.
 func (*WatchShardRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchShardRoundsResponse) GetDecisions() []*Decision {
@@ -303,13 +443,14 @@ type RoundAssignment struct {
 	Plan              *RoundPlan             `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	AddressPartitions []byte                 `protobuf:"bytes,2,opt,name=address_partitions,json=addressPartitions,proto3" json:"address_partitions,omitempty"`
 	Answers           []*AnswerRecord        `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty"`
+	WriteLimit        WriteLimit             `protobuf:"varint,10,opt,name=write_limit,json=writeLimit,proto3,enum=hush.v1.WriteLimit" json:"write_limit,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RoundAssignment) Reset() {
 	*x = RoundAssignment{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +462,7 @@ func (x *RoundAssignment) String() string {
 func (*RoundAssignment) ProtoMessage() {}
 
 func (x *RoundAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +475,7 @@ func (x *RoundAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundAssignment.ProtoReflect.Descriptor instead.
 func (*RoundAssignment) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RoundAssignment) GetPlan() *RoundPlan {
@@ -358,6 +499,13 @@ func (x *RoundAssignment) GetAnswers() []*AnswerRecord {
 	return nil
 }
 
+func (x *RoundAssignment) GetWriteLimit() WriteLimit {
+	if x != nil {
+		return x.WriteLimit
+	}
+	return WriteLimit_WRITE_LIMIT_UNSPECIFIED
+}
+
 // StagedReport says that a quorum of a shard has stored all of its writes of a round.
 type StagedReport struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -377,7 +525,7 @@ type StagedReport struct {
 
 func (x *StagedReport) Reset() {
 	*x = StagedReport{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +537,7 @@ func (x *StagedReport) String() string {
 func (*StagedReport) ProtoMessage() {}
 
 func (x *StagedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +550,7 @@ func (x *StagedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedReport.ProtoReflect.Descriptor instead.
 func (*StagedReport) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StagedReport) GetShard() uint32 {
@@ -462,7 +610,7 @@ type ReportStagedResponse struct {
 
 func (x *ReportStagedResponse) Reset() {
 	*x = ReportStagedResponse{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +622,7 @@ func (x *ReportStagedResponse) String() string {
 func (*ReportStagedResponse) ProtoMessage() {}
 
 func (x *ReportStagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +635,7 @@ func (x *ReportStagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStagedResponse.ProtoReflect.Descriptor instead.
 func (*ReportStagedResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{8}
 }
 
 // ImportedReport says that a shard has caught up with all of its sources in a migration.
@@ -501,7 +649,7 @@ type ImportedReport struct {
 
 func (x *ImportedReport) Reset() {
 	*x = ImportedReport{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +661,7 @@ func (x *ImportedReport) String() string {
 func (*ImportedReport) ProtoMessage() {}
 
 func (x *ImportedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +674,7 @@ func (x *ImportedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedReport.ProtoReflect.Descriptor instead.
 func (*ImportedReport) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportedReport) GetShard() uint32 {
@@ -551,7 +699,7 @@ type ReportImportedResponse struct {
 
 func (x *ReportImportedResponse) Reset() {
 	*x = ReportImportedResponse{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +711,7 @@ func (x *ReportImportedResponse) String() string {
 func (*ReportImportedResponse) ProtoMessage() {}
 
 func (x *ReportImportedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +724,7 @@ func (x *ReportImportedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportImportedResponse.ProtoReflect.Descriptor instead.
 func (*ReportImportedResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{10}
 }
 
 type GetShardHeadRequest struct {
@@ -588,7 +736,7 @@ type GetShardHeadRequest struct {
 
 func (x *GetShardHeadRequest) Reset() {
 	*x = GetShardHeadRequest{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +748,7 @@ func (x *GetShardHeadRequest) String() string {
 func (*GetShardHeadRequest) ProtoMessage() {}
 
 func (x *GetShardHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +761,7 @@ func (x *GetShardHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetShardHeadRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetShardHeadRequest) GetShard() uint32 {
@@ -636,7 +784,7 @@ type ExportRecordsRequest struct {
 
 func (x *ExportRecordsRequest) Reset() {
 	*x = ExportRecordsRequest{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +796,7 @@ func (x *ExportRecordsRequest) String() string {
 func (*ExportRecordsRequest) ProtoMessage() {}
 
 func (x *ExportRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +809,7 @@ func (x *ExportRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ExportRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExportRecordsRequest) GetShard() uint32 {
@@ -704,7 +852,7 @@ type ExportRecordsResponse struct {
 
 func (x *ExportRecordsResponse) Reset() {
 	*x = ExportRecordsResponse{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +864,7 @@ func (x *ExportRecordsResponse) String() string {
 func (*ExportRecordsResponse) ProtoMessage() {}
 
 func (x *ExportRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +877,7 @@ func (x *ExportRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ExportRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExportRecordsResponse) GetRecords() []*ExportedRecord {
@@ -773,7 +921,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +933,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +946,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExportCursor) GetRecordKey() []byte {
@@ -835,7 +983,7 @@ type ExportedRecord struct {
 
 func (x *ExportedRecord) Reset() {
 	*x = ExportedRecord{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +995,7 @@ func (x *ExportedRecord) String() string {
 func (*ExportedRecord) ProtoMessage() {}
 
 func (x *ExportedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1008,7 @@ func (x *ExportedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedRecord.ProtoReflect.Descriptor instead.
 func (*ExportedRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExportedRecord) GetRecord() []byte {
@@ -905,7 +1053,7 @@ type PartitionMap struct {
 
 func (x *PartitionMap) Reset() {
 	*x = PartitionMap{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1065,7 @@ func (x *PartitionMap) String() string {
 func (*PartitionMap) ProtoMessage() {}
 
 func (x *PartitionMap) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1078,7 @@ func (x *PartitionMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMap.ProtoReflect.Descriptor instead.
 func (*PartitionMap) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartitionMap) GetVersion() uint64 {
@@ -967,7 +1115,7 @@ type PartitionMigration struct {
 
 func (x *PartitionMigration) Reset() {
 	*x = PartitionMigration{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[15]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1127,7 @@ func (x *PartitionMigration) String() string {
 func (*PartitionMigration) ProtoMessage() {}
 
 func (x *PartitionMigration) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[15]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1140,7 @@ func (x *PartitionMigration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionMigration.ProtoReflect.Descriptor instead.
 func (*PartitionMigration) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{15}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionMigration) GetId() uint64 {
@@ -1035,7 +1183,7 @@ type MailboxControlCommand struct {
 
 func (x *MailboxControlCommand) Reset() {
 	*x = MailboxControlCommand{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[16]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1195,7 @@ func (x *MailboxControlCommand) String() string {
 func (*MailboxControlCommand) ProtoMessage() {}
 
 func (x *MailboxControlCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[16]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1208,7 @@ func (x *MailboxControlCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlCommand.ProtoReflect.Descriptor instead.
 func (*MailboxControlCommand) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MailboxControlCommand) GetCommand() isMailboxControlCommand_Command {
@@ -1215,7 +1363,7 @@ type MailboxControlHead struct {
 
 func (x *MailboxControlHead) Reset() {
 	*x = MailboxControlHead{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[17]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1375,7 @@ func (x *MailboxControlHead) String() string {
 func (*MailboxControlHead) ProtoMessage() {}
 
 func (x *MailboxControlHead) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[17]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1388,7 @@ func (x *MailboxControlHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlHead.ProtoReflect.Descriptor instead.
 func (*MailboxControlHead) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MailboxControlHead) GetLastDecision() *Decision {
@@ -1365,7 +1513,7 @@ type MailboxShardCommand struct {
 
 func (x *MailboxShardCommand) Reset() {
 	*x = MailboxShardCommand{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[18]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1525,7 @@ func (x *MailboxShardCommand) String() string {
 func (*MailboxShardCommand) ProtoMessage() {}
 
 func (x *MailboxShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[18]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1538,7 @@ func (x *MailboxShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MailboxShardCommand) GetCommand() isMailboxShardCommand_Command {
@@ -1510,7 +1658,7 @@ type MailboxShardHead struct {
 
 func (x *MailboxShardHead) Reset() {
 	*x = MailboxShardHead{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[19]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1670,7 @@ func (x *MailboxShardHead) String() string {
 func (*MailboxShardHead) ProtoMessage() {}
 
 func (x *MailboxShardHead) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[19]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1683,7 @@ func (x *MailboxShardHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardHead.ProtoReflect.Descriptor instead.
 func (*MailboxShardHead) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{19}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MailboxShardHead) GetLastDecision() *Decision {
@@ -1635,14 +1783,16 @@ type MailboxControlCommand_Open struct {
 	DirectoryDigest []byte   `protobuf:"bytes,7,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
 	// The size to which each member bucket's index and segment are padded. Release 1 wrote 0: its
 	// rounds have a fixed level and no segments.
-	PaddingLevel  uint32 `protobuf:"varint,8,opt,name=padding_level,json=paddingLevel,proto3" json:"padding_level,omitempty"`
+	PaddingLevel uint32 `protobuf:"varint,8,opt,name=padding_level,json=paddingLevel,proto3" json:"padding_level,omitempty"`
+	// By shard.
+	WriteLimits   map[uint32]WriteLimit `protobuf:"bytes,20,rep,name=write_limits,json=writeLimits,proto3" json:"write_limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=hush.v1.WriteLimit"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MailboxControlCommand_Open) Reset() {
 	*x = MailboxControlCommand_Open{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[20]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1804,7 @@ func (x *MailboxControlCommand_Open) String() string {
 func (*MailboxControlCommand_Open) ProtoMessage() {}
 
 func (x *MailboxControlCommand_Open) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[20]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1817,7 @@ func (x *MailboxControlCommand_Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlCommand_Open.ProtoReflect.Descriptor instead.
 func (*MailboxControlCommand_Open) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16, 0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *MailboxControlCommand_Open) GetPlan() *RoundPlan {
@@ -1726,6 +1876,13 @@ func (x *MailboxControlCommand_Open) GetPaddingLevel() uint32 {
 	return 0
 }
 
+func (x *MailboxControlCommand_Open) GetWriteLimits() map[uint32]WriteLimit {
+	if x != nil {
+		return x.WriteLimits
+	}
+	return nil
+}
+
 // Resume ends a halt with what the other groups still hold.
 type MailboxControlCommand_Resume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1739,7 +1896,7 @@ type MailboxControlCommand_Resume struct {
 
 func (x *MailboxControlCommand_Resume) Reset() {
 	*x = MailboxControlCommand_Resume{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1908,7 @@ func (x *MailboxControlCommand_Resume) String() string {
 func (*MailboxControlCommand_Resume) ProtoMessage() {}
 
 func (x *MailboxControlCommand_Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[21]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1921,7 @@ func (x *MailboxControlCommand_Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlCommand_Resume.ProtoReflect.Descriptor instead.
 func (*MailboxControlCommand_Resume) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{16, 1}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *MailboxControlCommand_Resume) GetHaltCount() uint64 {
@@ -1801,7 +1958,7 @@ type MailboxControlHead_PendingRound struct {
 
 func (x *MailboxControlHead_PendingRound) Reset() {
 	*x = MailboxControlHead_PendingRound{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[22]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1970,7 @@ func (x *MailboxControlHead_PendingRound) String() string {
 func (*MailboxControlHead_PendingRound) ProtoMessage() {}
 
 func (x *MailboxControlHead_PendingRound) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[22]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1983,7 @@ func (x *MailboxControlHead_PendingRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxControlHead_PendingRound.ProtoReflect.Descriptor instead.
 func (*MailboxControlHead_PendingRound) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17, 0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *MailboxControlHead_PendingRound) GetOpen() *MailboxControlCommand_Open {
@@ -1868,7 +2025,7 @@ type MailboxControlHead_DirectoryChange struct {
 
 func (x *MailboxControlHead_DirectoryChange) Reset() {
 	*x = MailboxControlHead_DirectoryChange{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[23]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2037,7 @@ func (x *MailboxControlHead_DirectoryChange) String() string {
 func (*MailboxControlHead_DirectoryChange) ProtoMessage() {}
 
 func (x *MailboxControlHead_DirectoryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[23]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2050,7 @@ func (x *MailboxControlHead_DirectoryChange) ProtoReflect() protoreflect.Message
 
 // Deprecated: Use MailboxControlHead_DirectoryChange.ProtoReflect.Descriptor instead.
 func (*MailboxControlHead_DirectoryChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{17, 1}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *MailboxControlHead_DirectoryChange) GetFirstRound() uint64 {
@@ -1930,7 +2087,7 @@ type MailboxShardCommand_Stage struct {
 
 func (x *MailboxShardCommand_Stage) Reset() {
 	*x = MailboxShardCommand_Stage{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[26]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2099,7 @@ func (x *MailboxShardCommand_Stage) String() string {
 func (*MailboxShardCommand_Stage) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[26]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2112,7 @@ func (x *MailboxShardCommand_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand_Stage.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand_Stage) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *MailboxShardCommand_Stage) GetRound() *MailboxShardHead_Round {
@@ -1990,7 +2147,7 @@ type MailboxShardCommand_Decide struct {
 
 func (x *MailboxShardCommand_Decide) Reset() {
 	*x = MailboxShardCommand_Decide{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[27]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2159,7 @@ func (x *MailboxShardCommand_Decide) String() string {
 func (*MailboxShardCommand_Decide) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[27]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2172,7 @@ func (x *MailboxShardCommand_Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand_Decide.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand_Decide) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 1}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *MailboxShardCommand_Decide) GetDecisions() []*Decision {
@@ -2045,7 +2202,7 @@ type MailboxShardCommand_Import struct {
 
 func (x *MailboxShardCommand_Import) Reset() {
 	*x = MailboxShardCommand_Import{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[28]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2214,7 @@ func (x *MailboxShardCommand_Import) String() string {
 func (*MailboxShardCommand_Import) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Import) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[28]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2227,7 @@ func (x *MailboxShardCommand_Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand_Import.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand_Import) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 2}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{20, 2}
 }
 
 func (x *MailboxShardCommand_Import) GetMigrationId() uint64 {
@@ -2110,7 +2267,7 @@ type MailboxShardCommand_Erase struct {
 
 func (x *MailboxShardCommand_Erase) Reset() {
 	*x = MailboxShardCommand_Erase{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[29]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2279,7 @@ func (x *MailboxShardCommand_Erase) String() string {
 func (*MailboxShardCommand_Erase) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[29]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2292,7 @@ func (x *MailboxShardCommand_Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardCommand_Erase.ProtoReflect.Descriptor instead.
 func (*MailboxShardCommand_Erase) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{18, 3}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{20, 3}
 }
 
 type MailboxShardHead_Round struct {
@@ -2154,7 +2311,7 @@ type MailboxShardHead_Round struct {
 
 func (x *MailboxShardHead_Round) Reset() {
 	*x = MailboxShardHead_Round{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2323,7 @@ func (x *MailboxShardHead_Round) String() string {
 func (*MailboxShardHead_Round) ProtoMessage() {}
 
 func (x *MailboxShardHead_Round) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2336,7 @@ func (x *MailboxShardHead_Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxShardHead_Round.ProtoReflect.Descriptor instead.
 func (*MailboxShardHead_Round) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{19, 0}
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *MailboxShardHead_Round) GetRound() uint64 {
@@ -2228,7 +2385,13 @@ var File_hush_v1_mailbox_tier_proto protoreflect.FileDescriptor
 
 const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/mailbox_tier.proto\x12\ahush.v1\x1a\x15hush/v1/mailbox.proto\x1a\x13hush/v1/round.proto\"R\n" +
+	"\x1ahush/v1/mailbox_tier.proto\x12\ahush.v1\x1a\x15hush/v1/mailbox.proto\x1a\x13hush/v1/round.proto\"X\n" +
+	"\n" +
+	"DiskReport\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
+	"\vwrite_limit\x18\x02 \x01(\x0e2\x13.hush.v1.WriteLimitR\n" +
+	"writeLimit\"\x14\n" +
+	"\x12ReportDiskResponse\"R\n" +
 	"\x15GetOpenedRoundRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x19\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
@@ -2250,11 +2413,14 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\rpartition_map\x18\x02 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x128\n" +
 	"\n" +
 	"assignment\x18\x03 \x01(\v2\x18.hush.v1.RoundAssignmentR\n" +
-	"assignment\"\x99\x01\n" +
+	"assignment\"\xcf\x01\n" +
 	"\x0fRoundAssignment\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12-\n" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12/\n" +
-	"\aanswers\x18\x03 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\"\xd7\x01\n" +
+	"\aanswers\x18\x03 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\x124\n" +
+	"\vwrite_limit\x18\n" +
+	" \x01(\x0e2\x13.hush.v1.WriteLimitR\n" +
+	"writeLimit\"\xd7\x01\n" +
 	"\fStagedReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
@@ -2302,7 +2468,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vnext_owners\x18\x02 \x03(\rR\n" +
 	"nextOwners\x12%\n" +
-	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xd6\x06\n" +
+	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\x84\b\n" +
 	"\x15MailboxControlCommand\x129\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenH\x00R\x04open\x12/\n" +
 	"\x06staged\x18\x02 \x01(\v2\x15.hush.v1.StagedReportH\x00R\x06staged\x12!\n" +
@@ -2311,7 +2477,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\x04 \x01(\v2\x1c.hush.v1.WriteAnswersRequestH\x00R\aanswers\x125\n" +
 	"\bimported\x18\x05 \x01(\v2\x17.hush.v1.ImportedReportH\x00R\bimported\x12/\n" +
 	"\bevidence\x18\x06 \x01(\v2\x11.hush.v1.DecisionH\x00R\bevidence\x12?\n" +
-	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\xa8\x02\n" +
+	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\xd6\x03\n" +
 	"\x04Open\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -2322,7 +2488,11 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x10topology_version\x18\x05 \x01(\x04R\x0ftopologyVersion\x12#\n" +
 	"\ractive_shards\x18\x06 \x03(\rR\factiveShards\x12)\n" +
 	"\x10directory_digest\x18\a \x01(\fR\x0fdirectoryDigest\x12#\n" +
-	"\rpadding_level\x18\b \x01(\rR\fpaddingLevel\x1a\x94\x01\n" +
+	"\rpadding_level\x18\b \x01(\rR\fpaddingLevel\x12W\n" +
+	"\fwrite_limits\x18\x14 \x03(\v24.hush.v1.MailboxControlCommand.Open.WriteLimitsEntryR\vwriteLimits\x1aS\n" +
+	"\x10WriteLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x13.hush.v1.WriteLimitR\x05value:\x028\x01\x1a\x94\x01\n" +
 	"\x06Resume\x12\x1d\n" +
 	"\n" +
 	"halt_count\x18\x01 \x01(\x04R\thaltCount\x12/\n" +
@@ -2414,12 +2584,19 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\rstaged_chunks\x18\x06 \x03(\rR\fstagedChunks\x1aW\n" +
 	"\x12ImportCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.hush.v1.ExportCursorR\x05value:\x028\x012\xc5\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.hush.v1.ExportCursorR\x05value:\x028\x01*b\n" +
+	"\n" +
+	"WriteLimit\x12\x1b\n" +
+	"\x17WRITE_LIMIT_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18WRITE_LIMIT_REPORTS_ONLY\x10\x01\x12\x19\n" +
+	"\x15WRITE_LIMIT_NO_WRITES\x10\x022\x85\x03\n" +
 	"\x0eMailboxControl\x12Y\n" +
 	"\x10WatchShardRounds\x12 .hush.v1.WatchShardRoundsRequest\x1a!.hush.v1.WatchShardRoundsResponse0\x01\x12D\n" +
 	"\fReportStaged\x12\x15.hush.v1.StagedReport\x1a\x1d.hush.v1.ReportStagedResponse\x12J\n" +
 	"\x0eReportImported\x12\x17.hush.v1.ImportedReport\x1a\x1f.hush.v1.ReportImportedResponse\x12F\n" +
-	"\x0eGetOpenedRound\x12\x1e.hush.v1.GetOpenedRoundRequest\x1a\x14.hush.v1.OpenedRound2\xa7\x01\n" +
+	"\x0eGetOpenedRound\x12\x1e.hush.v1.GetOpenedRoundRequest\x1a\x14.hush.v1.OpenedRound\x12>\n" +
+	"\n" +
+	"ReportDisk\x12\x13.hush.v1.DiskReport\x1a\x1b.hush.v1.ReportDiskResponse2\xa7\x01\n" +
 	"\fMailboxShard\x12G\n" +
 	"\fGetShardHead\x12\x1c.hush.v1.GetShardHeadRequest\x1a\x19.hush.v1.MailboxShardHead\x12N\n" +
 	"\rExportRecords\x12\x1d.hush.v1.ExportRecordsRequest\x1a\x1e.hush.v1.ExportRecordsResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
@@ -2436,111 +2613,122 @@ func file_hush_v1_mailbox_tier_proto_rawDescGZIP() []byte {
 	return file_hush_v1_mailbox_tier_proto_rawDescData
 }
 
-var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_hush_v1_mailbox_tier_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_hush_v1_mailbox_tier_proto_goTypes = []any{
-	(*GetOpenedRoundRequest)(nil),              // 0: hush.v1.GetOpenedRoundRequest
-	(*OpenedRound)(nil),                        // 1: hush.v1.OpenedRound
-	(*WatchShardRoundsRequest)(nil),            // 2: hush.v1.WatchShardRoundsRequest
-	(*WatchShardRoundsResponse)(nil),           // 3: hush.v1.WatchShardRoundsResponse
-	(*RoundAssignment)(nil),                    // 4: hush.v1.RoundAssignment
-	(*StagedReport)(nil),                       // 5: hush.v1.StagedReport
-	(*ReportStagedResponse)(nil),               // 6: hush.v1.ReportStagedResponse
-	(*ImportedReport)(nil),                     // 7: hush.v1.ImportedReport
-	(*ReportImportedResponse)(nil),             // 8: hush.v1.ReportImportedResponse
-	(*GetShardHeadRequest)(nil),                // 9: hush.v1.GetShardHeadRequest
-	(*ExportRecordsRequest)(nil),               // 10: hush.v1.ExportRecordsRequest
-	(*ExportRecordsResponse)(nil),              // 11: hush.v1.ExportRecordsResponse
-	(*ExportCursor)(nil),                       // 12: hush.v1.ExportCursor
-	(*ExportedRecord)(nil),                     // 13: hush.v1.ExportedRecord
-	(*PartitionMap)(nil),                       // 14: hush.v1.PartitionMap
-	(*PartitionMigration)(nil),                 // 15: hush.v1.PartitionMigration
-	(*MailboxControlCommand)(nil),              // 16: hush.v1.MailboxControlCommand
-	(*MailboxControlHead)(nil),                 // 17: hush.v1.MailboxControlHead
-	(*MailboxShardCommand)(nil),                // 18: hush.v1.MailboxShardCommand
-	(*MailboxShardHead)(nil),                   // 19: hush.v1.MailboxShardHead
-	(*MailboxControlCommand_Open)(nil),         // 20: hush.v1.MailboxControlCommand.Open
-	(*MailboxControlCommand_Resume)(nil),       // 21: hush.v1.MailboxControlCommand.Resume
-	(*MailboxControlHead_PendingRound)(nil),    // 22: hush.v1.MailboxControlHead.PendingRound
-	(*MailboxControlHead_DirectoryChange)(nil), // 23: hush.v1.MailboxControlHead.DirectoryChange
-	nil,                                // 24: hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	nil,                                // 25: hush.v1.MailboxControlHead.StagerNamesEntry
-	(*MailboxShardCommand_Stage)(nil),  // 26: hush.v1.MailboxShardCommand.Stage
-	(*MailboxShardCommand_Decide)(nil), // 27: hush.v1.MailboxShardCommand.Decide
-	(*MailboxShardCommand_Import)(nil), // 28: hush.v1.MailboxShardCommand.Import
-	(*MailboxShardCommand_Erase)(nil),  // 29: hush.v1.MailboxShardCommand.Erase
-	(*MailboxShardHead_Round)(nil),     // 30: hush.v1.MailboxShardHead.Round
-	nil,                                // 31: hush.v1.MailboxShardHead.ImportCursorsEntry
-	(*Decision)(nil),                   // 32: hush.v1.Decision
-	(*AnswerRecord)(nil),               // 33: hush.v1.AnswerRecord
-	(*RoundPlan)(nil),                  // 34: hush.v1.RoundPlan
-	(*ReportRecord)(nil),               // 35: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),        // 36: hush.v1.WriteAnswersRequest
+	(WriteLimit)(0),                            // 0: hush.v1.WriteLimit
+	(*DiskReport)(nil),                         // 1: hush.v1.DiskReport
+	(*ReportDiskResponse)(nil),                 // 2: hush.v1.ReportDiskResponse
+	(*GetOpenedRoundRequest)(nil),              // 3: hush.v1.GetOpenedRoundRequest
+	(*OpenedRound)(nil),                        // 4: hush.v1.OpenedRound
+	(*WatchShardRoundsRequest)(nil),            // 5: hush.v1.WatchShardRoundsRequest
+	(*WatchShardRoundsResponse)(nil),           // 6: hush.v1.WatchShardRoundsResponse
+	(*RoundAssignment)(nil),                    // 7: hush.v1.RoundAssignment
+	(*StagedReport)(nil),                       // 8: hush.v1.StagedReport
+	(*ReportStagedResponse)(nil),               // 9: hush.v1.ReportStagedResponse
+	(*ImportedReport)(nil),                     // 10: hush.v1.ImportedReport
+	(*ReportImportedResponse)(nil),             // 11: hush.v1.ReportImportedResponse
+	(*GetShardHeadRequest)(nil),                // 12: hush.v1.GetShardHeadRequest
+	(*ExportRecordsRequest)(nil),               // 13: hush.v1.ExportRecordsRequest
+	(*ExportRecordsResponse)(nil),              // 14: hush.v1.ExportRecordsResponse
+	(*ExportCursor)(nil),                       // 15: hush.v1.ExportCursor
+	(*ExportedRecord)(nil),                     // 16: hush.v1.ExportedRecord
+	(*PartitionMap)(nil),                       // 17: hush.v1.PartitionMap
+	(*PartitionMigration)(nil),                 // 18: hush.v1.PartitionMigration
+	(*MailboxControlCommand)(nil),              // 19: hush.v1.MailboxControlCommand
+	(*MailboxControlHead)(nil),                 // 20: hush.v1.MailboxControlHead
+	(*MailboxShardCommand)(nil),                // 21: hush.v1.MailboxShardCommand
+	(*MailboxShardHead)(nil),                   // 22: hush.v1.MailboxShardHead
+	(*MailboxControlCommand_Open)(nil),         // 23: hush.v1.MailboxControlCommand.Open
+	(*MailboxControlCommand_Resume)(nil),       // 24: hush.v1.MailboxControlCommand.Resume
+	nil,                                        // 25: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
+	(*MailboxControlHead_PendingRound)(nil),    // 26: hush.v1.MailboxControlHead.PendingRound
+	(*MailboxControlHead_DirectoryChange)(nil), // 27: hush.v1.MailboxControlHead.DirectoryChange
+	nil,                                // 28: hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
+	nil,                                // 29: hush.v1.MailboxControlHead.StagerNamesEntry
+	(*MailboxShardCommand_Stage)(nil),  // 30: hush.v1.MailboxShardCommand.Stage
+	(*MailboxShardCommand_Decide)(nil), // 31: hush.v1.MailboxShardCommand.Decide
+	(*MailboxShardCommand_Import)(nil), // 32: hush.v1.MailboxShardCommand.Import
+	(*MailboxShardCommand_Erase)(nil),  // 33: hush.v1.MailboxShardCommand.Erase
+	(*MailboxShardHead_Round)(nil),     // 34: hush.v1.MailboxShardHead.Round
+	nil,                                // 35: hush.v1.MailboxShardHead.ImportCursorsEntry
+	(*Decision)(nil),                   // 36: hush.v1.Decision
+	(*AnswerRecord)(nil),               // 37: hush.v1.AnswerRecord
+	(*RoundPlan)(nil),                  // 38: hush.v1.RoundPlan
+	(*ReportRecord)(nil),               // 39: hush.v1.ReportRecord
+	(*WriteAnswersRequest)(nil),        // 40: hush.v1.WriteAnswersRequest
 }
 var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
-	20, // 0: hush.v1.OpenedRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	32, // 1: hush.v1.OpenedRound.previous_decision:type_name -> hush.v1.Decision
-	33, // 2: hush.v1.OpenedRound.answers:type_name -> hush.v1.AnswerRecord
-	32, // 3: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
-	32, // 4: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
-	14, // 5: hush.v1.WatchShardRoundsResponse.partition_map:type_name -> hush.v1.PartitionMap
-	4,  // 6: hush.v1.WatchShardRoundsResponse.assignment:type_name -> hush.v1.RoundAssignment
-	34, // 7: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
-	33, // 8: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
-	12, // 9: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
-	13, // 10: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
-	35, // 11: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
-	12, // 12: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
-	15, // 13: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
-	20, // 14: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
-	5,  // 15: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
-	36, // 16: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
-	7,  // 17: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
-	32, // 18: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
-	21, // 19: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
-	32, // 20: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
-	22, // 21: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
-	23, // 22: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
-	14, // 23: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
-	24, // 24: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	32, // 25: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
-	20, // 26: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
-	25, // 27: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
-	26, // 28: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
-	27, // 29: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
-	14, // 30: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
-	28, // 31: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
-	29, // 32: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
-	32, // 33: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
-	30, // 34: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	30, // 35: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	14, // 36: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
-	31, // 37: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
-	34, // 38: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
-	32, // 39: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
-	14, // 40: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
-	20, // 41: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	30, // 42: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
-	32, // 43: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	10, // 44: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	11, // 45: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	12, // 46: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	2,  // 47: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	5,  // 48: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	7,  // 49: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	0,  // 50: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
-	9,  // 51: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	10, // 52: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	3,  // 53: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	6,  // 54: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	8,  // 55: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	1,  // 56: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
-	19, // 57: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	11, // 58: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	53, // [53:59] is the sub-list for method output_type
-	47, // [47:53] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	0,  // 0: hush.v1.DiskReport.write_limit:type_name -> hush.v1.WriteLimit
+	23, // 1: hush.v1.OpenedRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	36, // 2: hush.v1.OpenedRound.previous_decision:type_name -> hush.v1.Decision
+	37, // 3: hush.v1.OpenedRound.answers:type_name -> hush.v1.AnswerRecord
+	36, // 4: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
+	36, // 5: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
+	17, // 6: hush.v1.WatchShardRoundsResponse.partition_map:type_name -> hush.v1.PartitionMap
+	7,  // 7: hush.v1.WatchShardRoundsResponse.assignment:type_name -> hush.v1.RoundAssignment
+	38, // 8: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
+	37, // 9: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
+	0,  // 10: hush.v1.RoundAssignment.write_limit:type_name -> hush.v1.WriteLimit
+	15, // 11: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
+	16, // 12: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
+	39, // 13: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
+	15, // 14: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
+	18, // 15: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
+	23, // 16: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
+	8,  // 17: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
+	40, // 18: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
+	10, // 19: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
+	36, // 20: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
+	24, // 21: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
+	36, // 22: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
+	26, // 23: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
+	27, // 24: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
+	17, // 25: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
+	28, // 26: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
+	36, // 27: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
+	23, // 28: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
+	29, // 29: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
+	30, // 30: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
+	31, // 31: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
+	17, // 32: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
+	32, // 33: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
+	33, // 34: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
+	36, // 35: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
+	34, // 36: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	34, // 37: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	17, // 38: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
+	35, // 39: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
+	38, // 40: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
+	25, // 41: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
+	36, // 42: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
+	17, // 43: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
+	0,  // 44: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
+	23, // 45: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	34, // 46: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
+	36, // 47: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	13, // 48: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	14, // 49: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	15, // 50: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	5,  // 51: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	8,  // 52: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	10, // 53: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	3,  // 54: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
+	1,  // 55: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
+	12, // 56: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	13, // 57: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	6,  // 58: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	9,  // 59: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	11, // 60: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	4,  // 61: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
+	2,  // 62: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
+	22, // 63: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	14, // 64: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	58, // [58:65] is the sub-list for method output_type
+	51, // [51:58] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }
@@ -2550,8 +2738,8 @@ func file_hush_v1_mailbox_tier_proto_init() {
 	}
 	file_hush_v1_mailbox_proto_init()
 	file_hush_v1_round_proto_init()
-	file_hush_v1_mailbox_tier_proto_msgTypes[0].OneofWrappers = []any{}
-	file_hush_v1_mailbox_tier_proto_msgTypes[16].OneofWrappers = []any{
+	file_hush_v1_mailbox_tier_proto_msgTypes[2].OneofWrappers = []any{}
+	file_hush_v1_mailbox_tier_proto_msgTypes[18].OneofWrappers = []any{
 		(*MailboxControlCommand_Open_)(nil),
 		(*MailboxControlCommand_Staged)(nil),
 		(*MailboxControlCommand_AbortRound)(nil),
@@ -2560,7 +2748,7 @@ func file_hush_v1_mailbox_tier_proto_init() {
 		(*MailboxControlCommand_Evidence)(nil),
 		(*MailboxControlCommand_Resume_)(nil),
 	}
-	file_hush_v1_mailbox_tier_proto_msgTypes[18].OneofWrappers = []any{
+	file_hush_v1_mailbox_tier_proto_msgTypes[20].OneofWrappers = []any{
 		(*MailboxShardCommand_Stage_)(nil),
 		(*MailboxShardCommand_Decide_)(nil),
 		(*MailboxShardCommand_PartitionMap)(nil),
@@ -2572,13 +2760,14 @@ func file_hush_v1_mailbox_tier_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_tier_proto_rawDesc), len(file_hush_v1_mailbox_tier_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   32,
+			NumEnums:      1,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_hush_v1_mailbox_tier_proto_goTypes,
 		DependencyIndexes: file_hush_v1_mailbox_tier_proto_depIdxs,
+		EnumInfos:         file_hush_v1_mailbox_tier_proto_enumTypes,
 		MessageInfos:      file_hush_v1_mailbox_tier_proto_msgTypes,
 	}.Build()
 	File_hush_v1_mailbox_tier_proto = out.File

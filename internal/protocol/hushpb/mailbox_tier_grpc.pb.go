@@ -25,6 +25,7 @@ const (
 	MailboxControl_ReportStaged_FullMethodName     = "/hush.v1.MailboxControl/ReportStaged"
 	MailboxControl_ReportImported_FullMethodName   = "/hush.v1.MailboxControl/ReportImported"
 	MailboxControl_GetOpenedRound_FullMethodName   = "/hush.v1.MailboxControl/GetOpenedRound"
+	MailboxControl_ReportDisk_FullMethodName       = "/hush.v1.MailboxControl/ReportDisk"
 )
 
 // MailboxControlClient is the client API for MailboxControl service.
@@ -38,6 +39,8 @@ type MailboxControlClient interface {
 	ReportImported(ctx context.Context, in *ImportedReport, opts ...grpc.CallOption) (*ReportImportedResponse, error)
 	// Waits until the round is open and every earlier one is decided. It fails with ABORTED unless the round can be published.
 	GetOpenedRound(ctx context.Context, in *GetOpenedRoundRequest, opts ...grpc.CallOption) (*OpenedRound, error)
+	// It concerns only the replica that is called.
+	ReportDisk(ctx context.Context, in *DiskReport, opts ...grpc.CallOption) (*ReportDiskResponse, error)
 }
 
 type mailboxControlClient struct {
@@ -97,6 +100,16 @@ func (c *mailboxControlClient) GetOpenedRound(ctx context.Context, in *GetOpened
 	return out, nil
 }
 
+func (c *mailboxControlClient) ReportDisk(ctx context.Context, in *DiskReport, opts ...grpc.CallOption) (*ReportDiskResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportDiskResponse)
+	err := c.cc.Invoke(ctx, MailboxControl_ReportDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MailboxControlServer is the server API for MailboxControl service.
 // All implementations must embed UnimplementedMailboxControlServer
 // for forward compatibility.
@@ -108,6 +121,8 @@ type MailboxControlServer interface {
 	ReportImported(context.Context, *ImportedReport) (*ReportImportedResponse, error)
 	// Waits until the round is open and every earlier one is decided. It fails with ABORTED unless the round can be published.
 	GetOpenedRound(context.Context, *GetOpenedRoundRequest) (*OpenedRound, error)
+	// It concerns only the replica that is called.
+	ReportDisk(context.Context, *DiskReport) (*ReportDiskResponse, error)
 	mustEmbedUnimplementedMailboxControlServer()
 }
 
@@ -129,6 +144,9 @@ func (UnimplementedMailboxControlServer) ReportImported(context.Context, *Import
 }
 func (UnimplementedMailboxControlServer) GetOpenedRound(context.Context, *GetOpenedRoundRequest) (*OpenedRound, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOpenedRound not implemented")
+}
+func (UnimplementedMailboxControlServer) ReportDisk(context.Context, *DiskReport) (*ReportDiskResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportDisk not implemented")
 }
 func (UnimplementedMailboxControlServer) mustEmbedUnimplementedMailboxControlServer() {}
 func (UnimplementedMailboxControlServer) testEmbeddedByValue()                        {}
@@ -216,6 +234,24 @@ func _MailboxControl_GetOpenedRound_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MailboxControl_ReportDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DiskReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MailboxControlServer).ReportDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MailboxControl_ReportDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MailboxControlServer).ReportDisk(ctx, req.(*DiskReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MailboxControl_ServiceDesc is the grpc.ServiceDesc for MailboxControl service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -234,6 +270,10 @@ var MailboxControl_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetOpenedRound",
 			Handler:    _MailboxControl_GetOpenedRound_Handler,
+		},
+		{
+			MethodName: "ReportDisk",
+			Handler:    _MailboxControl_ReportDisk_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

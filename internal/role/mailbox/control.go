@@ -28,6 +28,7 @@ type Control struct {
 	// hasCheckedPeers is set once this process has compared the state with the entry's and the shards'.
 	hasCheckedPeers atomic.Bool
 	indexes         indexCache
+	disks           diskReports
 	// indexLookupSlots leaves half of the cores to rounds when many members return at once.
 	indexLookupSlots *semaphore.Weighted
 	futurePlanCount  prometheus.Counter
@@ -108,6 +109,7 @@ func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan) error {
 		NoiseSeed:       make([]byte, controlstate.NoiseSeedSize),
 		TopologyVersion: topology.Version,
 		ActiveShards:    topology.ListActiveShards(),
+		WriteLimits:     c.disks.collectWriteLimits(),
 	}
 	rand.Read(open.NoiseSeed)
 	if roundDirectory := c.waitForDirectory(ctx, plan); roundDirectory != nil {

@@ -62,6 +62,11 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 
 // Run implements role.Role.
 func (s *Shard) Run(ctx context.Context) error {
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	monitor.Go(func() { s.monitorDisk(ctx) })
 	s.group.RunAsLeader(ctx, func(ctx context.Context) {
 		var workers sync.WaitGroup
 		workers.Go(func() { repeatStep(ctx, s.env.Logger, "follow the control group", s.followControl) })

@@ -58,6 +58,7 @@ func (s *Shard) computeRows(ctx context.Context, plan *hushpb.RoundPlan, shard u
 	if err != nil {
 		return nil, err
 	}
+	input = input.LimitWrites(round.Opened.Open.WriteLimits[shard])
 	return round.BuildRowParts(shard, input, func(indexes []int) ([]*live.Row, error) { return s.buildRows(ctx, round.Opened, input, indexes) })
 }
 

@@ -54,6 +54,7 @@ func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssig
 	} else if err != nil {
 		return nil, err
 	}
+	input = input.LimitWrites(assignment.WriteLimit)
 	for _, operation := range input.Operations {
 		report.Hints = controlstate.AppendStagedHint(report.Hints, &operation.Operation)
 	}

@@ -40,7 +40,9 @@ func (c *ShardCursor) ReadNext(reader *kv.Reader, head *Head) *hushpb.WatchShard
 			c.assignedRound = plan.Round
 			partitions := owners.SelectPartitions(c.Shard)
 			return &hushpb.WatchShardRoundsResponse{
-				Assignment: &hushpb.RoundAssignment{Plan: plan, AddressPartitions: partitions[:], Answers: listAnswers(reader, pending, partitions, true)},
+				Assignment: &hushpb.RoundAssignment{
+					Plan: plan, AddressPartitions: partitions[:], Answers: listAnswers(reader, pending, partitions, true), WriteLimit: pending.Open.WriteLimits[c.Shard],
+				},
 			}
 		}
 	}

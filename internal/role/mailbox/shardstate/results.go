@@ -157,6 +157,8 @@ func (c Config) appendResult(destination []byte, reader *kv.Reader, s selection)
 		}
 	case s.operation.Kind == onion.OperationQuery:
 		result.Kind = onion.ResultAbsent
+	default:
+		result.Kind = onion.ResultRefused
 	}
 	encoded, err := c.Layout.AppendResult(destination, result)
 	reader.SetError(err)

@@ -1,0 +1,24 @@
+package mailbox
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+func TestWriteLimitFollowsTheFreeSpace(t *testing.T) {
+	for _, test := range []struct {
+		totalMiB, availableMiB uint64
+		reserveMiB             uint32
+		expected               hushpb.WriteLimit
+	}{
+		{20_000, 1000, 0, 0}, {20_000, 999, 0, 1}, {20_000, 249, 0, 2},
+		{2_000_000, 8192, 0, 0}, {2_000_000, 8191, 0, 1}, {2_000_000, 8191, 100, 0}, {2_000_000, 8191, 40_000, 2},
+	} {
+		if actual := computeWriteLimit(vfs.DiskUsage{TotalBytes: test.totalMiB << 20, AvailBytes: test.availableMiB << 20}, test.reserveMiB); actual != test.expected {
+			t.Errorf("%+v: the limit is %v", test, actual)
+		}
+	}
+}
