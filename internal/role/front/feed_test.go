@@ -1,0 +1,179 @@
+package front
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/live"
+	"hushmarket.example/hush/internal/role/share"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+const testRowSize = 64
+
+type testFeed struct {
+	feed
+	now    time.Time
+	rounds map[uint64]*roundFetches
+}
+
+func newTestFeed(rounds ...uint64) *testFeed {
+	f := &testFeed{feed: feed{outcomes: new(outcomeLog)}, now: time.Unix(1, 0), rounds: map[uint64]*roundFetches{}}
+	for _, round := range rounds {
+		f.openRound(round)
+	}
+	return f
+}
+
+func (f *testFeed) openRound(round uint64) {
+	f.addPlan(&hushpb.RoundPlan{Round: round})
+	f.rounds[round] = f.takeFetches()[0]
+}
+
+func (f *testFeed) addSegment(round uint64, kind, rowCount int, header *hushpb.LiveSegmentHeader) {
+	rows := testutil.RequireValue(share.NewSegment(bytes.Repeat([]byte{byte(round)}, rowCount*testRowSize), testRowSize, live.BroadcastLimits))
+	added := &segment{rows, f.rounds[round].plan, make([]byte, rowCount*live.HintSize), windowKey{isBroadcast: kind == broadcastFetch}}
+	f.addResult(f.rounds[round], kind, &fetchResult{segments: []*segment{added}, header: header, time: f.now})
+}
+
+// expectUpdate advances the clock to each wake time, and compares the next update and its delay.
+func (f *testFeed) expectUpdate(t *testing.T, expected string) {
+	t.Helper()
+	start, actual := f.now, "none"
+	for {
+		update, wakeTime := f.takeUpdate(f.now, time.Time{})
+		if update != nil {
+			actual = fmt.Sprintf("round %d after %v:", update.plan.Round, f.now.Sub(start))
+			for _, segment := range update.segments {
+				actual += fmt.Sprintf(" %s %d", map[bool]string{false: "bucket", true: "broadcast"}[segment.window.isBroadcast], segment.plan.Round)
+			}
+		}
+		if update != nil || wakeTime.IsZero() {
+			break
+		}
+		f.now = wakeTime
+	}
+	if actual != expected {
+		t.Fatalf("the update is %q, expected %q", actual, expected)
+	}
+}
+
+func TestLateSegmentsDelayNoOfferForLong(t *testing.T) {
+	f := newTestFeed(1, 2, 3, 4, 5, 6)
+	f.expectUpdate(t, "none")
+	f.addSegment(1, bucketFetch, 1, nil)
+	f.addSegment(1, broadcastFetch, 1, nil)
+	f.expectUpdate(t, "round 1 after 0s: bucket 1 broadcast 1")
+
+	f.addSegment(2, broadcastFetch, 1, nil)
+	f.expectUpdate(t, "round 2 after 150ms: broadcast 2")
+	f.addSegment(2, bucketFetch, 1, nil)
+	f.expectUpdate(t, "none")
+	f.addSegment(3, bucketFetch, 1, nil)
+	f.addSegment(3, broadcastFetch, 1, nil)
+	f.expectUpdate(t, "round 3 after 0s: bucket 2 bucket 3 broadcast 3")
+
+	// Round 4 aborts, and round 5's segments never arrive.
+	f.addResult(f.rounds[4], bucketFetch, new(fetchResult))
+	f.addResult(f.rounds[4], broadcastFetch, new(fetchResult))
+	f.expectUpdate(t, "none")
+	f.addSegment(6, bucketFetch, 1, nil)
+	f.addSegment(6, broadcastFetch, 1, nil)
+	f.expectUpdate(t, "round 6 after 700ms: bucket 6 broadcast 6")
+	f.addSegment(5, bucketFetch, 1, nil)
+	f.expectUpdate(t, "none")
+}
+
+func TestFirstSessionGetsTheLastRounds(t *testing.T) {
+	f := newTestFeed()
+	for round := range uint64(100) {
+		f.addPlan(&hushpb.RoundPlan{Round: round + 1})
+	}
+	for range 2 {
+		if started := f.takeFetches(); len(started) != backfillRoundCount+1 || started[backfillRoundCount].plan.Round != 100 || len(f.takeFetches()) != 0 {
+			t.Fatalf("%d fetches started, expected the open round and %d earlier ones, once", len(started), backfillRoundCount)
+		}
+		f.resetFetches()
+	}
+}
+
+func TestWrongOrWithheldRoundKeyIsReplacedByTheNextHeader(t *testing.T) {
+	f := newTestFeed(1, 2, 3, 4)
+	getKey := func(round uint64) []byte { return bytes.Repeat([]byte{byte(round)}, len(live.RoundKey{})) }
+	addHeader := func(round uint64) {
+		digest := live.RoundKey(getKey(round)).ComputeDigest()
+		f.addSegment(round, broadcastFetch, 1, &hushpb.LiveSegmentHeader{RoundKeyDigest: digest[:], PreviousRound: round - 1, PreviousRoundKey: getKey(round - 1)})
+	}
+	expectRounds := func(count int) {
+		t.Helper()
+		outcomes, _ := f.outcomes.listSince(0)
+		for index, outcome := range outcomes {
+			if outcome.Round != uint64(index+1) || !bytes.Equal(outcome.RoundKey, getKey(outcome.Round)) {
+				t.Fatalf("outcome %d is %v", index, outcome)
+			}
+		}
+		if len(outcomes) != count {
+			t.Fatalf("there are %d outcomes, expected %d", len(outcomes), count)
+		}
+	}
+	f.addDecision(&hushpb.Decision{Round: 1, Committed: true}, getKey(1))
+	expectRounds(0)
+	addHeader(1)
+	expectRounds(1)
+	addHeader(2)
+	f.addDecision(&hushpb.Decision{Round: 2, Committed: true}, getKey(9))
+	expectRounds(1)
+	addHeader(3)
+	expectRounds(2)
+	addHeader(4)
+	expectRounds(3)
+}
+
+// A member that applies every offer must hold the front's windows, whenever it connects and however the segments arrive.
+func TestOffersReproduceTheWindows(t *testing.T) {
+	for seed := range uint64(20) {
+		random, f, current := rand.New(rand.NewPCG(seed, 0)), newTestFeed(), new(view)
+		var running []func()
+		var members []*[2][]*hushpb.LiveHints
+		applyOffer := func(windows *[2][]*hushpb.LiveHints, offer *hushpb.LiveOffer) {
+			for kind, added := range [][]*hushpb.LiveHints{offer.BucketSegments, offer.BroadcastSegments} {
+				for _, hints := range added {
+					windows[kind] = live.TrimWindow(append(windows[kind], &hushpb.LiveHints{Age: offer.Round - hints.Age, Hints: hints.Hints}),
+						[]live.Limits{live.BucketLimits, live.BroadcastLimits}[kind], func(hints *hushpb.LiveHints) int { return len(hints.Hints) / live.HintSize })
+				}
+				if !slices.EqualFunc(windows[kind], current.windows[windowKey{isBroadcast: kind == broadcastFetch}], func(hints *hushpb.LiveHints, held *segment) bool {
+					return hints.Age == held.plan.Round && len(hints.Hints) == len(held.hints)
+				}) || !slices.IsSortedFunc(windows[kind], func(a, b *hushpb.LiveHints) int { return int(a.Age) - int(b.Age) }) {
+					t.Fatalf("seed %d: a member's window differs from the front's in round %d", seed, offer.Round)
+				}
+			}
+		}
+		for round := uint64(1); round < 200; round++ {
+			f.openRound(round)
+			for kind := range fetchKindCount {
+				running = append(running, func() { f.addSegment(round, kind, random.IntN(257)>>random.IntN(6), nil) })
+			}
+			for ; len(running) > random.IntN(8); f.now = f.now.Add(200 * time.Millisecond) {
+				index := random.IntN(len(running))
+				running[index]()
+				running = slices.Delete(running, index, index+1)
+				if update, _ := f.takeUpdate(f.now, time.Time{}); update != nil {
+					current = current.applyUpdate(update, []uint32{0}, testRowSize)
+					for _, windows := range members {
+						applyOffer(windows, current.buckets[windowKey{}]().offer)
+					}
+					members = append(members[max(len(members)-8, 0):], new([2][]*hushpb.LiveHints))
+					applyOffer(members[len(members)-1], current.buildOffer(current.windows, windowKey{}))
+				}
+			}
+		}
+		if current.round < 190 {
+			t.Fatalf("seed %d: the last offer is of round %d", seed, current.round)
+		}
+	}
+}

@@ -1,0 +1,372 @@
+package front_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/crypto/hpkebatch"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/live"
+	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
+)
+
+// testMember speaks both of the entry's protocols directly.
+type testMember struct {
+	*testNetwork
+	key ed25519.PrivateKey
+}
+
+func (n *testNetwork) newMember() *testMember {
+	_, key, err := ed25519.GenerateKey(nil)
+	testutil.PanicOnError(err)
+	return &testMember{n, key}
+}
+
+// dialNode returns a connection that closes with ctx, and a Hello for it.
+func (m *testMember) dialNode(ctx context.Context, nodeName string, isLive bool) (*memberlink.Conn, *hushpb.Hello, error) {
+	raw, err := m.pauser.NewDialer("member")(ctx, m.Store.Topology(directory.Entry).FindNode(nodeName).PublicAddress)
+	if err != nil {
+		return nil, nil, err
+	}
+	context.AfterFunc(ctx, func() { raw.Close() })
+	runHandshake := memberlink.NewClient
+	if isLive {
+		runHandshake = memberlink.NewLiveClient
+	}
+	link, err := runHandshake(ctx, raw, m.Network.IdentityKey(directory.Entry))
+	if err != nil {
+		return nil, nil, err
+	}
+	signature, err := link.SignHello(m.Network, m.key)
+	certificate := m.Network.Sign(m.IdentityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: m.key[ed25519.SeedSize:]})
+	return link, &hushpb.Hello{Certificate: certificate, Signature: signature}, err
+}
+
+// A testMailbox is an address that gets one record in each round. The record's body is the round, repeated.
+type testMailbox struct {
+	address [onion.AddressSize]byte
+	bucket  uint32
+}
+
+func newMailbox(bucket uint32) (mailbox testMailbox) {
+	mailbox.bucket = bucket
+	rand.Read(mailbox.address[:])
+	return mailbox
+}
+
+func (n *testNetwork) buildBody(round uint64) []byte {
+	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, round), n.Network.OnionLayout.RecordBodySize/8)
+}
+
+// startWriter writes to mailbox in every round, through every replica of one member's shard. It returns
+// a function that counts the rounds whose replies have acknowledged a write.
+func (n *testNetwork) startWriter(mailbox testMailbox) (countAcknowledged func() int) {
+	var mutex sync.Mutex
+	acknowledged := map[uint64]bool{}
+	submissions := map[uint64]*hushpb.Submission{}
+	member := n.newMember()
+	getSubmission := func(round uint64) *hushpb.Submission {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if submissions[round] == nil {
+			submissions[round] = member.buildWrite(mailbox, round)
+		}
+		return submissions[round]
+	}
+	for _, nodeName := range n.Store.Topology(directory.Entry).AssignShard(member.key[ed25519.SeedSize:]).Replicas {
+		n.repeatUntilCleanup(func(ctx context.Context, _ context.CancelFunc) {
+			link, hello, err := member.dialNode(ctx, nodeName, false)
+			if err != nil || link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}) != nil {
+				return
+			}
+			n.workers.Go(func() {
+				for frame := new(hushpb.ServerFrame); link.ReadFrame(frame) == nil; {
+					mutex.Lock()
+					if len(frame.Replies.GetData()) > 0 {
+						acknowledged[frame.Replies.Round] = true
+					}
+					mutex.Unlock()
+				}
+				link.Close()
+			})
+			for round := n.Network.RoundAt(time.Now()) + 1; err == nil; round++ {
+				if err = link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Submission{Submission: getSubmission(round)}}); err == nil {
+					err = notify.Sleep(ctx, time.Until(n.Network.OpenTime(round)))
+				}
+			}
+		})
+	}
+	return func() int {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return len(acknowledged)
+	}
+}
+
+func (m *testMember) buildWrite(mailbox testMailbox, round uint64) *hushpb.Submission {
+	keys, seed := m.directories.FindNewestDirectory(round), franking.NewSeed()
+	tags := []franking.SignedTag{{Round: round, Tag: seed.ComputeTag(round, nil)}}
+	franking.SignTags(m.Network.ID, []ed25519.PrivateKey{m.key}, tags)
+	write := onion.Operation{Kind: onion.OperationWrite, Address: mailbox.address, Bucket: mailbox.bucket, Body: m.buildBody(round)}
+	rand.Read(write.WriteID[:])
+	request := onion.Request{Round: round, DirectoryDigest: keys.Digest, HopKeys: *keys.OnionKeys(round), MaskSeeds: seed.DeriveMaskSeeds(round), Operation: write}
+	packet := make([]byte, m.Network.OnionLayout.OnionSize(int(directory.Entry)))
+	testutil.PanicOnError(m.Network.OnionLayout.BuildOnions(m.Network.ID, []onion.Request{request}, packet, make([]onion.ReplyKeys, 1)))
+	return &hushpb.Submission{Round: round, DirectorySerial: keys.Serial, FirstAttempt: true, Slots: memberlink.EncodeSlots(tags, packet)}
+}
+
+// A reader retrieves the rows of its mailboxes, and fails over between fronts.
+type reader struct {
+	*testMember
+	t         testing.TB
+	bucket    uint32
+	mailboxes []testMailbox
+
+	mutex     sync.Mutex
+	frontName string
+	rows      map[rowID]verifiedRow
+	// emptyCount counts the answers without rows.
+	emptyCount int
+}
+
+type rowID struct {
+	address [onion.AddressSize]byte
+	round   uint64
+}
+
+type verifiedRow struct {
+	index uint64
+	time  time.Time
+}
+
+func (n *testNetwork) startReader(t testing.TB, bucket, random uint32, mailboxes ...testMailbox) *reader {
+	r := &reader{testMember: n.newMember(), t: t, bucket: bucket, mailboxes: mailboxes, rows: map[rowID]verifiedRow{}}
+	fronts, attemptCount := live.NewRing(n.Store.Topology(directory.Entry)).ListFronts(bucketBits, bucket, random), 0
+	n.repeatUntilCleanup(func(ctx context.Context, cancel context.CancelFunc) {
+		silenceTimeout := n.Network.RoundInterval + 700*time.Millisecond
+		watchdog := time.AfterFunc(silenceTimeout, cancel)
+		defer watchdog.Stop()
+		nodeName := fronts[attemptCount%len(fronts)]
+		attemptCount++
+		link, hello, err := r.dialNode(ctx, nodeName, true)
+		if err != nil {
+			return
+		}
+		connection := newLiveConnection(r, link)
+		err = link.WriteFrame(&hushpb.LiveClientFrame{Hello: hello, BucketPrefix: bucket << (32 - bucketBits), Seeds: connection.takeSeeds()})
+		for frame := new(hushpb.LiveServerFrame); err == nil && link.ReadFrame(frame) == nil && frame.Refusal == nil; {
+			watchdog.Reset(silenceTimeout)
+			r.mutex.Lock()
+			r.frontName = nodeName
+			reply, violation := connection.handleFrame(frame)
+			r.mutex.Unlock()
+			if violation != nil {
+				t.Errorf("%s: %v", nodeName, violation)
+				return
+			}
+			if reply != nil {
+				err = link.WriteFrame(reply)
+			}
+		}
+	})
+	return r
+}
+
+// listRows returns the verified rows of mailbox, by index.
+func (r *reader) listRows(mailbox testMailbox) (rows []verifiedRow) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, row := range r.rows {
+		if id.address == mailbox.address {
+			rows = append(rows, row)
+		}
+	}
+	slices.SortFunc(rows, func(a, b verifiedRow) int { return int(a.index) - int(b.index) })
+	return rows
+}
+
+// waitForRows returns once each mailbox has count more rows.
+func (r *reader) waitForRows(count int) {
+	r.t.Helper()
+	var initialCounts []int
+	for _, mailbox := range r.mailboxes {
+		initialCounts = append(initialCounts, len(r.listRows(mailbox)))
+	}
+	for index, mailbox := range r.mailboxes {
+		nodetest.WaitUntil(r.t, "the reader has more rows", func() bool { return len(r.listRows(mailbox)) >= initialCounts[index]+count })
+	}
+}
+
+func (r *reader) getState() (frontName string, emptyCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.frontName, r.emptyCount
+}
+
+type hintedSegment struct {
+	round, directorySerial uint64
+	hints                  []byte
+}
+
+type requestedRow struct {
+	rowID
+	directorySerial uint64
+	// sealed is nil until the answer has arrived.
+	sealed []byte
+}
+
+type sentQuery struct {
+	live.Query
+	rows []*requestedRow
+}
+
+// liveConnection is a reader's state for one connection. It checks the front's side of the protocol.
+type liveConnection struct {
+	*reader
+	link      *memberlink.Conn
+	keys      map[live.Period]*live.SessionKeys
+	windows   [2][]hintedSegment
+	lastRound uint64
+	queries   map[uint64]*sentQuery
+	requested map[rowID]*requestedRow
+	roundKeys map[uint64][]byte
+}
+
+func newLiveConnection(r *reader, link *memberlink.Conn) *liveConnection {
+	return &liveConnection{
+		reader: r, link: link, keys: map[live.Period]*live.SessionKeys{},
+		queries: map[uint64]*sentQuery{}, requested: map[rowID]*requestedRow{}, roundKeys: map[uint64][]byte{},
+	}
+}
+
+// takeSeeds returns the unsent seeds of the last offer's period and the next round's.
+func (c *liveConnection) takeSeeds() (unsent []*hushpb.LiveSeeds) {
+	current := c.Network.RoundAt(time.Now())
+	for _, round := range []uint64{max(current, 3) - 2, current + 1} {
+		keys := c.directories.FindNewestDirectory(round)
+		if period := live.FindPeriod(c.Network, keys.Digest, round); c.keys[period] == nil {
+			c.keys[period] = testutil.RequireValue(live.NewSessionKeys(c.Network, keys, round, hpkebatch.NewPublicKey))
+			seeds := &hushpb.LiveSeeds{DirectorySerial: keys.Serial, Period: period.Number}
+			for _, encapsulation := range c.keys[period].Encapsulations {
+				seeds.Encapsulations = append(seeds.Encapsulations, encapsulation[:]...)
+			}
+			unsent = append(unsent, seeds)
+		}
+	}
+	return unsent
+}
+
+func (c *liveConnection) handleFrame(frame *hushpb.LiveServerFrame) (reply *hushpb.LiveClientFrame, err error) {
+	for _, outcome := range frame.Outcomes {
+		if _, found := c.roundKeys[outcome.Round]; found {
+			return nil, fmt.Errorf("round %d has a second outcome", outcome.Round)
+		}
+		c.roundKeys[outcome.Round] = outcome.RoundKey
+	}
+	if frame.Answer != nil {
+		err = c.handleAnswer(frame.Answer)
+	}
+	if err = errors.Join(err, c.openRows()); err != nil || frame.Offer == nil {
+		return nil, err
+	}
+	return c.handleOffer(frame.Offer)
+}
+
+func (c *liveConnection) handleAnswer(answer *hushpb.LiveAnswer) error {
+	query, rowSize := c.queries[answer.Round], live.GetRowSize(c.Network.OnionLayout)
+	if delete(c.queries, answer.Round); query == nil {
+		return fmt.Errorf("round %d has an answer without a query", answer.Round)
+	}
+	if len(answer.Rows) == 0 {
+		c.emptyCount++
+		for _, row := range query.rows {
+			delete(c.requested, row.rowID)
+		}
+		return nil
+	}
+	for slot, row := range slices.Collect(slices.Chunk(answer.Rows, rowSize)) {
+		if query.UnmaskRow(slot, row); slot < len(query.rows) {
+			query.rows[slot].sealed = row
+		} else if !bytes.Equal(row, make([]byte, rowSize)) {
+			return fmt.Errorf("cover slot %d of round %d is not zero", slot, answer.Round)
+		}
+	}
+	return nil
+}
+
+func (c *liveConnection) openRows() error {
+	for id, requested := range maps.Clone(c.requested) {
+		if requested.sealed == nil || len(c.roundKeys[id.round]) == 0 {
+			continue
+		}
+		delete(c.requested, id)
+		context := live.RoundContext{
+			Network: c.Network, Round: id.round, Key: live.RoundKey(c.roundKeys[id.round]), DirectoryDigest: c.directories.FindDirectory(requested.directorySerial).Digest,
+		}
+		row, isValid := context.OpenRow(id.address, 0, requested.sealed)
+		if !isValid || !bytes.Equal(row.Record.Body, c.buildBody(id.round)) {
+			return fmt.Errorf("a row of round %d is wrong", id.round)
+		}
+		c.rows[id] = verifiedRow{row.Record.Index, time.Now()}
+	}
+	return nil
+}
+
+func (c *liveConnection) handleOffer(offer *hushpb.LiveOffer) (*hushpb.LiveClientFrame, error) {
+	if offer.Round <= c.lastRound {
+		return nil, fmt.Errorf("an offer of round %d follows one of round %d", offer.Round, c.lastRound)
+	}
+	c.lastRound = offer.Round
+	for index, added := range [][]*hushpb.LiveHints{offer.BucketSegments, offer.BroadcastSegments} {
+		for _, hints := range added {
+			segment := hintedSegment{offer.Round - hints.Age, offer.DirectorySerial, hints.Hints}
+			if hints.DirectorySerial != 0 {
+				segment.directorySerial = hints.DirectorySerial
+			}
+			if window := c.windows[index]; len(window) > 0 && window[len(window)-1].round >= segment.round {
+				return nil, fmt.Errorf("the segment of round %d is out of order", segment.round)
+			}
+			c.windows[index] = live.TrimWindow(append(c.windows[index], segment), []live.Limits{live.BucketLimits, live.BroadcastLimits}[index],
+				func(segment hintedSegment) int { return len(segment.hints) / live.HintSize })
+		}
+	}
+	reply := &hushpb.LiveClientFrame{Seeds: c.takeSeeds()}
+	if len(offer.TableDigest) == 0 {
+		return reply, nil
+	}
+	query, rowCount := new(sentQuery), 0
+	selected := [live.SlotCount]int(slices.Repeat([]int{live.NoRow}, live.SlotCount))
+	for _, segment := range slices.Concat(c.windows[0], c.windows[1]) {
+		hints := slices.Collect(slices.Chunk(segment.hints, live.HintSize))
+		for _, mailbox := range c.mailboxes {
+			id, expected := rowID{mailbox.address, segment.round}, live.DeriveHintKey(mailbox.address).ComputeHint(segment.round, 0)
+			index := slices.IndexFunc(hints, func(hint []byte) bool { return bytes.Equal(hint, expected[:]) })
+			if _, isVerified := c.rows[id]; index >= 0 && !isVerified && c.requested[id] == nil && len(query.rows) < live.SlotCount {
+				c.requested[id], selected[len(query.rows)] = &requestedRow{rowID: id, directorySerial: segment.directorySerial}, rowCount+index
+				query.rows = append(query.rows, c.requested[id])
+			}
+		}
+		rowCount += live.CountTableRows(len(hints))
+	}
+	keys := c.keys[live.FindPeriod(c.Network, c.directories.FindDirectory(offer.DirectorySerial).Digest, offer.Round)]
+	reply.Query, c.queries[offer.Round] = &hushpb.LiveQuery{Round: offer.Round}, query
+	var err error
+	query.Query, reply.Query.Vectors, err = keys.BuildQuery(nil, offer.Round, live.Digest(offer.TableDigest), rowCount, selected)
+	return reply, err
+}
