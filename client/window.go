@@ -8,8 +8,8 @@ import (
 // A message is reportable from the round of its head, but its sender chooses when the recipient learns of it:
 // by the last fragment, by a hint, by a request or snapshot that points at earlier records, or by the answer to
 // a resend request. A hint counts only within its record's period of at most a day, and each of the others only
-// within maxAnnouncementDelay. One of them with a hint fits the two days by which directory.ReportWindow exceeds the
-// 30 days. A probe reads whole periods, so a sender who combines a probe with the others takes up to two days more.
+// within maxAnnouncementDelay. One hint and one other delay fit the two days by which directory.ReportWindow exceeds
+// the 30 days. A sender who adds a probe of a whole period, or a second hint, takes up to two days more.
 const maxAnnouncementDelay = 24 * time.Hour
 
 // getFirstTimelyRound returns the oldest round of a head that a record of announcementRound may lead to.

@@ -62,7 +62,7 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 			return status.Errorf(codes.FailedPrecondition, "case %s is already escalated", id)
 		case found.State == stateEscalated && !t.command.Moderator.GetSenior():
 			return status.Errorf(codes.PermissionDenied, "case %s is escalated: only a senior moderator can close it", id)
-		case slices.Contains(memberActions, request.Action) && !t.command.Moderator.GetSenior() && t.wasClosedBySenior(found):
+		case slices.Contains(memberActions, request.Action) && !t.command.Moderator.GetSenior() && t.hasSeniorCaseRuling(found):
 			return status.Errorf(codes.PermissionDenied, "a senior moderator has ruled on case %s before: dismiss or escalate it", id)
 		case found.Message.GetSender() == "" && slices.Contains(memberActions, request.Action):
 			return status.Errorf(codes.FailedPrecondition, "case %s is an entry fault and names no sender: dismiss or escalate it", id)

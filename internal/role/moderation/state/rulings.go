@@ -67,15 +67,23 @@ func (v *View) hasSeniorRuling(standing *hushpb.MemberStanding, rulings []*hushp
 	return v.includesSenior(rulings)
 }
 
-// wasClosedBySenior reports whether a senior moderator has ruled on an earlier review of c.
-func (v *View) wasClosedBySenior(c *hushpb.Case) bool {
+// hasSeniorCaseRuling reports whether a senior moderator has ruled on an earlier review of c, or has reinstated its sender since.
+func (v *View) hasSeniorCaseRuling(c *hushpb.Case) bool {
 	var rulings []*hushpb.AuditEntry
 	for _, sequence := range c.AuditSequences {
 		if entry := v.getAuditEntry(sequence); isRuling(entry) {
 			rulings = append(rulings, entry)
 		}
 	}
-	return len(rulings) > 0 && v.includesSenior(rulings)
+	if len(rulings) == 0 {
+		return false
+	}
+	for _, ruling := range v.listRulings(c.Message.GetSender()) {
+		if ruling.Action == auditReinstate && ruling.Sequence > rulings[0].Sequence {
+			rulings = append(rulings, ruling)
+		}
+	}
+	return v.includesSenior(rulings)
 }
 
 func (v *View) includesSenior(rulings []*hushpb.AuditEntry) bool {

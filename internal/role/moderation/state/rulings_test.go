@@ -154,3 +154,18 @@ func TestSearchFindsOnlyTheNamedMemberOrCase(t *testing.T) {
 		}
 	}
 }
+
+func TestReopenedCaseCannotUndoASeniorsReinstatement(t *testing.T) {
+	m := newTestMachine(t)
+	m.fileCases(1, 1)
+	m.expectCode(codes.OK, buildCaseAction(junior, suspend, 1))
+	m.expectCode(codes.OK, buildMemberAction(senior, reinstate, 1))
+	m.expectCode(codes.OK, buildFileCommand(m.buildReport(1, 1, 1, reportwire.CategoryThreat, "text")))
+	m.expectCode(codes.PermissionDenied, buildCaseAction(junior, suspend, 1))
+
+	// A reinstatement that precedes a case's first ruling was about another message.
+	m.fileCases(1, 2)
+	m.expectCode(codes.OK, buildCaseAction(junior, dismiss, 2))
+	m.expectCode(codes.OK, buildFileCommand(m.buildReport(2, 1, 1, reportwire.CategoryThreat, "text")))
+	m.expectCode(codes.OK, buildCaseAction(junior, suspend, 2))
+}
