@@ -1350,9 +1350,8 @@ type MailboxControlHead struct {
 	LostDecision *Decision `protobuf:"bytes,11,opt,name=lost_decision,json=lostDecision,proto3" json:"lost_decision,omitempty"`
 	HaltCount    uint64    `protobuf:"varint,12,opt,name=halt_count,json=haltCount,proto3" json:"halt_count,omitempty"`
 	// The operator has accepted that decisions up to this round may be missing.
-	AcceptedLossRound uint64 `protobuf:"varint,13,opt,name=accepted_loss_round,json=acceptedLossRound,proto3" json:"accepted_loss_round,omitempty"`
-	// The noised average of a round's writes to the members' buckets, in 256ths. The padding level follows it.
-	Load int64 `protobuf:"zigzag64,14,opt,name=load,proto3" json:"load,omitempty"`
+	AcceptedLossRound uint64                   `protobuf:"varint,13,opt,name=accepted_loss_round,json=acceptedLossRound,proto3" json:"accepted_loss_round,omitempty"`
+	Load              *MailboxControlHead_Load `protobuf:"bytes,14,opt,name=load,proto3" json:"load,omitempty"`
 	// Those of the last decided rounds, ascending.
 	DecidedOpens []*MailboxControlCommand_Open `protobuf:"bytes,15,rep,name=decided_opens,json=decidedOpens,proto3" json:"decided_opens,omitempty"`
 	// By shard number: the node_name of its last StagedReport.
@@ -1475,11 +1474,11 @@ func (x *MailboxControlHead) GetAcceptedLossRound() uint64 {
 	return 0
 }
 
-func (x *MailboxControlHead) GetLoad() int64 {
+func (x *MailboxControlHead) GetLoad() *MailboxControlHead_Load {
 	if x != nil {
 		return x.Load
 	}
-	return 0
+	return nil
 }
 
 func (x *MailboxControlHead) GetDecidedOpens() []*MailboxControlCommand_Open {
@@ -2074,6 +2073,69 @@ func (x *MailboxControlHead_DirectoryChange) GetDirectoryDigest() []byte {
 	return nil
 }
 
+// Load is in 256ths of a write to the members' buckets in one round.
+type MailboxControlHead_Load struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the noised totals. It can be negative.
+	Average int64 `protobuf:"zigzag64,1,opt,name=average,proto3" json:"average,omitempty"`
+	// The load that the padding level covers.
+	Planned       int64  `protobuf:"zigzag64,2,opt,name=planned,proto3" json:"planned,omitempty"`
+	RoundCount    uint64 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MailboxControlHead_Load) Reset() {
+	*x = MailboxControlHead_Load{}
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MailboxControlHead_Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MailboxControlHead_Load) ProtoMessage() {}
+
+func (x *MailboxControlHead_Load) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MailboxControlHead_Load.ProtoReflect.Descriptor instead.
+func (*MailboxControlHead_Load) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_tier_proto_rawDescGZIP(), []int{19, 3}
+}
+
+func (x *MailboxControlHead_Load) GetAverage() int64 {
+	if x != nil {
+		return x.Average
+	}
+	return 0
+}
+
+func (x *MailboxControlHead_Load) GetPlanned() int64 {
+	if x != nil {
+		return x.Planned
+	}
+	return 0
+}
+
+func (x *MailboxControlHead_Load) GetRoundCount() uint64 {
+	if x != nil {
+		return x.RoundCount
+	}
+	return 0
+}
+
 // Stage stores one chunk of a round's writes.
 type MailboxShardCommand_Stage struct {
 	state      protoimpl.MessageState  `protogen:"open.v1"`
@@ -2087,7 +2149,7 @@ type MailboxShardCommand_Stage struct {
 
 func (x *MailboxShardCommand_Stage) Reset() {
 	*x = MailboxShardCommand_Stage{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[29]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2161,7 @@ func (x *MailboxShardCommand_Stage) String() string {
 func (*MailboxShardCommand_Stage) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[29]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2209,7 @@ type MailboxShardCommand_Decide struct {
 
 func (x *MailboxShardCommand_Decide) Reset() {
 	*x = MailboxShardCommand_Decide{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2221,7 @@ func (x *MailboxShardCommand_Decide) String() string {
 func (*MailboxShardCommand_Decide) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[30]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2264,7 @@ type MailboxShardCommand_Import struct {
 
 func (x *MailboxShardCommand_Import) Reset() {
 	*x = MailboxShardCommand_Import{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2276,7 @@ func (x *MailboxShardCommand_Import) String() string {
 func (*MailboxShardCommand_Import) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Import) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[31]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2329,7 @@ type MailboxShardCommand_Erase struct {
 
 func (x *MailboxShardCommand_Erase) Reset() {
 	*x = MailboxShardCommand_Erase{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2341,7 @@ func (x *MailboxShardCommand_Erase) String() string {
 func (*MailboxShardCommand_Erase) ProtoMessage() {}
 
 func (x *MailboxShardCommand_Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[32]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2373,7 @@ type MailboxShardHead_Round struct {
 
 func (x *MailboxShardHead_Round) Reset() {
 	*x = MailboxShardHead_Round{}
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2385,7 @@ func (x *MailboxShardHead_Round) String() string {
 func (*MailboxShardHead_Round) ProtoMessage() {}
 
 func (x *MailboxShardHead_Round) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[33]
+	mi := &file_hush_v1_mailbox_tier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,8 +2560,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"halt_count\x18\x01 \x01(\x04R\thaltCount\x12/\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMapB\t\n" +
-	"\acommand\"\xcc\n" +
-	"\n" +
+	"\acommand\"\xcb\v\n" +
 	"\x12MailboxControlHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
 	"\x0epending_rounds\x18\x03 \x03(\v2(.hush.v1.MailboxControlHead.PendingRoundR\rpendingRounds\x120\n" +
@@ -2514,8 +2575,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\rlost_decision\x18\v \x01(\v2\x11.hush.v1.DecisionR\flostDecision\x12\x1d\n" +
 	"\n" +
 	"halt_count\x18\f \x01(\x04R\thaltCount\x12.\n" +
-	"\x13accepted_loss_round\x18\r \x01(\x04R\x11acceptedLossRound\x12\x12\n" +
-	"\x04load\x18\x0e \x01(\x12R\x04load\x12H\n" +
+	"\x13accepted_loss_round\x18\r \x01(\x04R\x11acceptedLossRound\x124\n" +
+	"\x04load\x18\x0e \x01(\v2 .hush.v1.MailboxControlHead.LoadR\x04load\x12H\n" +
 	"\rdecided_opens\x18\x0f \x03(\v2#.hush.v1.MailboxControlCommand.OpenR\fdecidedOpens\x12O\n" +
 	"\fstager_names\x18\x10 \x03(\v2,.hush.v1.MailboxControlHead.StagerNamesEntryR\vstagerNames\x1a\xb4\x01\n" +
 	"\fPendingRound\x127\n" +
@@ -2531,7 +2592,12 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x10directory_digest\x18\x03 \x01(\fR\x0fdirectoryDigest\x1aG\n" +
 	"\x19FirstCommittedRoundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a[\n" +
+	"\x04Load\x12\x18\n" +
+	"\aaverage\x18\x01 \x01(\x12R\aaverage\x12\x18\n" +
+	"\aplanned\x18\x02 \x01(\x12R\aplanned\x12\x1f\n" +
+	"\vround_count\x18\x03 \x01(\x04R\n" +
+	"roundCount\x1a>\n" +
 	"\x10StagerNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x06\n" +
@@ -2614,7 +2680,7 @@ func file_hush_v1_mailbox_tier_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_mailbox_tier_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_hush_v1_mailbox_tier_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_hush_v1_mailbox_tier_proto_goTypes = []any{
 	(WriteLimit)(0),                            // 0: hush.v1.WriteLimit
 	(*DiskReport)(nil),                         // 1: hush.v1.DiskReport
@@ -2645,90 +2711,92 @@ var file_hush_v1_mailbox_tier_proto_goTypes = []any{
 	(*MailboxControlHead_PendingRound)(nil),    // 26: hush.v1.MailboxControlHead.PendingRound
 	(*MailboxControlHead_DirectoryChange)(nil), // 27: hush.v1.MailboxControlHead.DirectoryChange
 	nil,                                // 28: hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	nil,                                // 29: hush.v1.MailboxControlHead.StagerNamesEntry
-	(*MailboxShardCommand_Stage)(nil),  // 30: hush.v1.MailboxShardCommand.Stage
-	(*MailboxShardCommand_Decide)(nil), // 31: hush.v1.MailboxShardCommand.Decide
-	(*MailboxShardCommand_Import)(nil), // 32: hush.v1.MailboxShardCommand.Import
-	(*MailboxShardCommand_Erase)(nil),  // 33: hush.v1.MailboxShardCommand.Erase
-	(*MailboxShardHead_Round)(nil),     // 34: hush.v1.MailboxShardHead.Round
-	nil,                                // 35: hush.v1.MailboxShardHead.ImportCursorsEntry
-	(*Decision)(nil),                   // 36: hush.v1.Decision
-	(*AnswerRecord)(nil),               // 37: hush.v1.AnswerRecord
-	(*RoundPlan)(nil),                  // 38: hush.v1.RoundPlan
-	(*ReportRecord)(nil),               // 39: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),        // 40: hush.v1.WriteAnswersRequest
+	(*MailboxControlHead_Load)(nil),    // 29: hush.v1.MailboxControlHead.Load
+	nil,                                // 30: hush.v1.MailboxControlHead.StagerNamesEntry
+	(*MailboxShardCommand_Stage)(nil),  // 31: hush.v1.MailboxShardCommand.Stage
+	(*MailboxShardCommand_Decide)(nil), // 32: hush.v1.MailboxShardCommand.Decide
+	(*MailboxShardCommand_Import)(nil), // 33: hush.v1.MailboxShardCommand.Import
+	(*MailboxShardCommand_Erase)(nil),  // 34: hush.v1.MailboxShardCommand.Erase
+	(*MailboxShardHead_Round)(nil),     // 35: hush.v1.MailboxShardHead.Round
+	nil,                                // 36: hush.v1.MailboxShardHead.ImportCursorsEntry
+	(*Decision)(nil),                   // 37: hush.v1.Decision
+	(*AnswerRecord)(nil),               // 38: hush.v1.AnswerRecord
+	(*RoundPlan)(nil),                  // 39: hush.v1.RoundPlan
+	(*ReportRecord)(nil),               // 40: hush.v1.ReportRecord
+	(*WriteAnswersRequest)(nil),        // 41: hush.v1.WriteAnswersRequest
 }
 var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	0,  // 0: hush.v1.DiskReport.write_limit:type_name -> hush.v1.WriteLimit
 	23, // 1: hush.v1.OpenedRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	36, // 2: hush.v1.OpenedRound.previous_decision:type_name -> hush.v1.Decision
-	37, // 3: hush.v1.OpenedRound.answers:type_name -> hush.v1.AnswerRecord
-	36, // 4: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
-	36, // 5: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
+	37, // 2: hush.v1.OpenedRound.previous_decision:type_name -> hush.v1.Decision
+	38, // 3: hush.v1.OpenedRound.answers:type_name -> hush.v1.AnswerRecord
+	37, // 4: hush.v1.WatchShardRoundsRequest.last_decision:type_name -> hush.v1.Decision
+	37, // 5: hush.v1.WatchShardRoundsResponse.decisions:type_name -> hush.v1.Decision
 	17, // 6: hush.v1.WatchShardRoundsResponse.partition_map:type_name -> hush.v1.PartitionMap
 	7,  // 7: hush.v1.WatchShardRoundsResponse.assignment:type_name -> hush.v1.RoundAssignment
-	38, // 8: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
-	37, // 9: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
+	39, // 8: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
+	38, // 9: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
 	0,  // 10: hush.v1.RoundAssignment.write_limit:type_name -> hush.v1.WriteLimit
 	15, // 11: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
 	16, // 12: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
-	39, // 13: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
+	40, // 13: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
 	15, // 14: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
 	18, // 15: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
 	23, // 16: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
 	8,  // 17: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
-	40, // 18: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
+	41, // 18: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
 	10, // 19: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
-	36, // 20: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
+	37, // 20: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
 	24, // 21: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
-	36, // 22: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
+	37, // 22: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
 	26, // 23: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
 	27, // 24: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
 	17, // 25: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
 	28, // 26: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	36, // 27: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
-	23, // 28: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
-	29, // 29: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
-	30, // 30: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
-	31, // 31: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
-	17, // 32: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
-	32, // 33: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
-	33, // 34: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
-	36, // 35: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
-	34, // 36: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	34, // 37: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	17, // 38: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
-	35, // 39: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
-	38, // 40: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
-	25, // 41: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
-	36, // 42: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
-	17, // 43: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
-	0,  // 44: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
-	23, // 45: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	34, // 46: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
-	36, // 47: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	13, // 48: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	14, // 49: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	15, // 50: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	5,  // 51: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	8,  // 52: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	10, // 53: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	3,  // 54: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
-	1,  // 55: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
-	12, // 56: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	13, // 57: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	6,  // 58: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	9,  // 59: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	11, // 60: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	4,  // 61: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
-	2,  // 62: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
-	22, // 63: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	14, // 64: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	58, // [58:65] is the sub-list for method output_type
-	51, // [51:58] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	37, // 27: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
+	29, // 28: hush.v1.MailboxControlHead.load:type_name -> hush.v1.MailboxControlHead.Load
+	23, // 29: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
+	30, // 30: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
+	31, // 31: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
+	32, // 32: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
+	17, // 33: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
+	33, // 34: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
+	34, // 35: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
+	37, // 36: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
+	35, // 37: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	35, // 38: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	17, // 39: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
+	36, // 40: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
+	39, // 41: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
+	25, // 42: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
+	37, // 43: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
+	17, // 44: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
+	0,  // 45: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
+	23, // 46: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	35, // 47: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
+	37, // 48: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	13, // 49: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	14, // 50: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	15, // 51: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	5,  // 52: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	8,  // 53: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	10, // 54: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	3,  // 55: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
+	1,  // 56: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
+	12, // 57: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	13, // 58: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	6,  // 59: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	9,  // 60: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	11, // 61: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	4,  // 62: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
+	2,  // 63: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
+	22, // 64: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	14, // 65: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	59, // [59:66] is the sub-list for method output_type
+	52, // [52:59] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }
@@ -2761,7 +2829,7 @@ func file_hush_v1_mailbox_tier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_tier_proto_rawDesc), len(file_hush_v1_mailbox_tier_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -114,8 +114,7 @@ func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan) error {
 	rand.Read(open.NoiseSeed)
 	if roundDirectory := c.waitForDirectory(ctx, plan); roundDirectory != nil {
 		open.BucketBits, open.DirectoryDigest = roundDirectory.BucketBits, roundDirectory.Digest[:]
-		load := controlstate.Load(c.group.head.Load().Load)
-		open.PaddingLevel = uint32(controlstate.DerivePadding(c.env.Network.RoundInterval).ComputeLevel(load, 1<<open.BucketBits))
+		open.PaddingLevel = uint32(controlstate.DerivePadding(c.env.Network.RoundInterval).ComputeLevel(c.group.head.Load().GetLoad(), 1<<open.BucketBits))
 	} else {
 		open.Invalid = true
 	}

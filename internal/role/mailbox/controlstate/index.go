@@ -2,6 +2,7 @@ package controlstate
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -92,7 +93,8 @@ func (t transaction) storeHints(decision *hushpb.Decision, open *hushpb.MailboxC
 		}
 	}
 	if open.PaddingLevel != 0 {
-		t.head.Load = int64(Load(t.head.Load).AddRound(NewNoise(open, noiseLoad, 0), memberWriteCount))
+		t.head.Load = cmp.Or(t.head.Load, new(Load))
+		t.Padding.UpdateLoad(t.head.Load, NewNoise(open, noiseLoad, 0), memberWriteCount, 1<<open.BucketBits)
 	}
 }
 

@@ -31,16 +31,19 @@ func NewNoise(open *Open, label NoiseLabel, number uint32) *rand.ChaCha8 {
 // both the size of each index and who is online, and could otherwise correlate the two.
 type Padding struct {
 	// MinHintCount is the size to which the real hints are padded first. Up to that many writes, an
-	// index's size is independent of their number. ComputeLevel raises it with the load.
+	// index's size is independent of their number. The members' buckets use ComputeLevel instead.
 	MinHintCount int
 	// MeanExtraCount is the mean of the geometric number of further dummies. They blur the count of a
 	// busier bucket, and of one that the entry has filled with writes of its own.
 	MeanExtraCount int
+	// MinBucketLoad is the least load of one bucket that ComputeLevel covers, in the unit of a Load.
+	MinBucketLoad int64
 }
 
-// DerivePadding returns the padding of an idle network, and of the broadcast bucket. See journal/dummy-hints.md.
+// DerivePadding returns a network's padding. Its level is constant up to 3.4 writes per bucket and second, a quarter
+// above the mean of a production bucket. See journal/dummy-hints.md and journal/padding-level.md.
 func DerivePadding(roundInterval time.Duration) Padding {
-	return Padding{MinHintCount: 4 + int(4*roundInterval/time.Second), MeanExtraCount: 2}
+	return Padding{MinHintCount: 4 + int(4*roundInterval/time.Second), MeanExtraCount: 2, MinBucketLoad: 34 * loadScale * roundInterval.Milliseconds() / 10_000}
 }
 
 // ComputeSize returns the size of both the index and, before its cap, the segment of a bucket. writeCount counts the
