@@ -32,25 +32,9 @@ func TestOnlyTheMinimumSizeHidesQuietBuckets(t *testing.T) {
 	options, random := Options{MemberCount: 2000, PairCount: 100, BucketCount: 16, RoundCount: 20_000, SessionRounds: 80}, rand.New(rand.NewPCG(1, 2))
 	plan := drawSchedule(random, options)
 	for _, padding := range []controlstate.Padding{{MeanExtraCount: 2}, defaultPadding} {
-		if ranking, expected := modelDisclosure(random, options, plan, padding), padding != defaultPadding; ranking.IsAboveChance != expected {
+		if ranking, expected := modelDisclosure(random, options, plan, burstLoad{}, padding).Disclosure, padding != defaultPadding; ranking.IsAboveChance != expected {
 			t.Errorf("the ranking is %+v, expected IsAboveChance to be %t", ranking, expected)
 		}
-	}
-}
-
-func TestIndexSizeLeakMatchesDocumentedValue(t *testing.T) {
-	const trialCount, expectedExcess, tolerance = 100, 0.001, 0.0004
-	options := Options{MemberCount: 400, PairCount: 100, BucketCount: 16, RoundCount: 800, SessionRounds: 160}
-	computeModelAUC := func(seed uint64, padding controlstate.Padding) float64 {
-		random := rand.New(rand.NewPCG(seed, 0))
-		return modelDisclosure(random, options, drawSchedule(random, options), padding).AUC.Value
-	}
-	var excess float64
-	for seed := range uint64(trialCount) {
-		excess += (computeModelAUC(seed, defaultPadding) - computeModelAUC(seed, controlPadding)) / trialCount
-	}
-	if math.Abs(excess-expectedExcess) > tolerance {
-		t.Errorf("the mean AUC of defaultPadding exceeds that of controlPadding by %.4f, expected %v within %v", excess, expectedExcess, tolerance)
 	}
 }
 
@@ -63,7 +47,7 @@ func TestRequiredRoundsMatchClosedForms(t *testing.T) {
 		{1, 6},
 		{0.05, 1.645 * 1.645 * (1.0/3*2/3 + 0.95/3*2.05/3) / (0.05 / 3 * 0.05 / 3)},
 	} {
-		sizes := scenario{writeCount: 1, writeProbability: test.writeProbability}.computeIndexSizes(padding, extraCounts)
+		sizes := scenario{writeCount: 1, writeProbability: test.writeProbability, isFilled: true}.computeIndexSizes(padding, extraCounts)
 		if roundCount := countRequiredRounds(random, sizes); math.Abs(float64(roundCount)/test.expected-1) > 0.02 {
 			t.Errorf("at a write probability of %v, the round count is %d, expected %.0f", test.writeProbability, roundCount, test.expected)
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"sort"
 	"time"
 
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -16,6 +15,8 @@ import (
 const (
 	// modelWriteProbability is about the rate of writes of an online, conversing member of a population.
 	modelWriteProbability = 0.2
+	// retryProbability is the rate of a write that keeps failing: a retry waits a round for the failure, and 0 to 7 more.
+	retryProbability = 1 / 4.5
 	// decisionAccuracy is what the entry must reach, and decisionQuantile is its normal quantile.
 	decisionAccuracy = 0.95
 	decisionQuantile = 1.645
@@ -30,14 +31,16 @@ const (
 
 var defaultPadding = controlstate.DerivePadding(directory.DefaultRoundInterval)
 
-// controlPadding has defaultPadding's noise, and a minimum that the default population never reaches. With
+// fixedPadding does not follow the load, and shows what that gains.
+var fixedPadding = controlstate.Padding{MinHintCount: defaultPadding.MinHintCount, MeanExtraCount: defaultPadding.MeanExtraCount}
+
+// controlPadding has defaultPadding's noise, and a level that not even a burst reaches. With
 // equal seeds, the difference between their AUCs is the leak of defaultPadding, without most of the sampling error.
-var controlPadding = controlstate.Padding{MinHintCount: 20, MeanExtraCount: defaultPadding.MeanExtraCount}
+var controlPadding = controlstate.Padding{MinHintCount: 100, MeanExtraCount: defaultPadding.MeanExtraCount}
 
 // comparedPaddings are the production padding, and alternatives that show what each of its parts gains.
 var comparedPaddings = []controlstate.Padding{
-	{}, {MeanExtraCount: 2}, {MeanExtraCount: 10}, {MinHintCount: 4, MeanExtraCount: 2}, {MinHintCount: 5, MeanExtraCount: 1},
-	defaultPadding, {MinHintCount: 8, MeanExtraCount: 2}, controlPadding,
+	{}, {MeanExtraCount: 2}, {MeanExtraCount: 10}, fixedPadding, {MinHintCount: 10, MeanExtraCount: 2}, defaultPadding, controlPadding,
 }
 
 // scenario describes a member who writes to one of two buckets. The entry must say which.
@@ -46,30 +49,38 @@ type scenario struct {
 	// In each round, the member makes writeCount writes with writeProbability.
 	writeCount       int
 	writeProbability float64
-	// otherWriteRate is the Poisson mean of the other members' writes to each bucket. If it is 0, the
-	// entry has dropped their onions, and has filled each bucket to MinHintCount with its own writes.
+	// otherWriteRate is the Poisson mean of the other members' writes to each bucket: 0 if the entry drops their onions.
 	otherWriteRate float64
+	// isFilled means that the entry fills both buckets to the level with its own writes.
+	isFilled bool
 }
 
 // roundSeconds converts the scenarios' rates, which are per second.
 const roundSeconds = float64(directory.DefaultRoundInterval) / float64(time.Second)
 
 var scenarios = []scenario{
-	{"isolated, all 4 hints of a channel in every round", 4, 1, 0},
-	{"isolated, 1 write per round", 1, 1, 0},
-	{"isolated, 1 write per second", 1, roundSeconds, 0},
-	{"isolated, 1 write in 10 s", 1, 0.1 * roundSeconds, 0},
-	{"isolated, 1 write in 100 s", 1, 0.01 * roundSeconds, 0},
-	{"passive, 1 write in 10 s, 1 other per second", 1, 0.1 * roundSeconds, roundSeconds},
-	{"passive, 1 write in 10 s, 2.7 others per second", 1, 0.1 * roundSeconds, 2.7 * roundSeconds},
-	{"passive, 1 write in 10 s, 8 others per second", 1, 0.1 * roundSeconds, 8 * roundSeconds},
-	{"passive, 1 write in 10 s, 31 others per second", 1, 0.1 * roundSeconds, 31 * roundSeconds},
+	{"isolated, all 4 hints of a channel in every round", 4, 1, 0, true},
+	{"isolated, 1 write per round", 1, 1, 0, true},
+	{"isolated, 1 write per second", 1, roundSeconds, 0, true},
+	{"isolated, 1 write in 10 s", 1, 0.1 * roundSeconds, 0, true},
+	{"isolated, 1 write in 100 s", 1, 0.01 * roundSeconds, 0, true},
+	// The entry can have one write repeated for as long as it likes, by aborting its rounds or withholding its replies.
+	{"isolated, 1 write retried", 1, retryProbability, 0, true},
+	{"filled, 1 write retried, 2.7 others per second", 1, retryProbability, 2.7 * roundSeconds, true},
+	{"1 write retried, 2.7 others per second", 1, retryProbability, 2.7 * roundSeconds, false},
+	{"1 write retried, 31 others per second", 1, retryProbability, 31 * roundSeconds, false},
+	{"passive, 1 write in 10 s, 1 other per second", 1, 0.1 * roundSeconds, roundSeconds, false},
+	{"passive, 1 write in 10 s, 2.7 others per second", 1, 0.1 * roundSeconds, 2.7 * roundSeconds, false},
+	{"passive, 1 write in 10 s, 8 others per second", 1, 0.1 * roundSeconds, 8 * roundSeconds, false},
+	{"passive, 1 write in 10 s, 31 others per second", 1, 0.1 * roundSeconds, 31 * roundSeconds, false},
 }
 
 // PaddingModel holds the modeled figures of one padding.
 type PaddingModel struct {
 	// Disclosure is the result of the index size analysis on a long recording.
-	Disclosure Ranking `json:"disclosure"`
+	Disclosure       Ranking `json:"disclosure"`
+	MeanIndexSize    float64 `json:"mean_index_size"`
+	LevelChangeCount int     `json:"level_change_count"`
 	// RequiredRounds is, for each scenario, the rounds that the entry needs, up to maxModelRounds.
 	RequiredRounds map[string]int `json:"required_rounds"`
 }
@@ -80,7 +91,8 @@ func RunModels(options Options, roundCount int) (models []PaddingModel) {
 	plan := drawSchedule(rand.New(rand.NewPCG(options.Seed, 1)), options)
 	for _, padding := range comparedPaddings {
 		random := rand.New(rand.NewPCG(options.Seed, 2))
-		model := PaddingModel{modelDisclosure(random, options, plan, padding), map[string]int{}}
+		model := modelDisclosure(random, options, plan, burstLoad{}, padding)
+		model.RequiredRounds = map[string]int{}
 		extraCounts := sampleExtraCounts(random, padding)
 		for _, modeled := range scenarios {
 			model.RequiredRounds[modeled.name] = countRequiredRounds(random, modeled.computeIndexSizes(padding, extraCounts))
@@ -90,7 +102,7 @@ func RunModels(options Options, roundCount int) (models []PaddingModel) {
 	return models
 }
 
-func modelDisclosure(random *rand.Rand, options Options, plan *schedule, padding controlstate.Padding) Ranking {
+func modelDisclosure(random *rand.Rand, options Options, plan *schedule, bursts burstLoad, padding controlstate.Padding) PaddingModel {
 	buckets, hintCounts := make([]int, options.MemberCount), make([][]int, options.RoundCount)
 	for member := range buckets {
 		buckets[member] = random.IntN(options.BucketCount)
@@ -109,19 +121,16 @@ func modelDisclosure(random *rand.Rand, options Options, plan *schedule, padding
 			}
 		}
 	}
-	for _, counts := range hintCounts {
-		for bucket, realCount := range counts {
-			counts[bucket] += padding.DrawDummyCount(random, realCount)
-		}
-	}
+	meanSize, changeCount := padCounts(random, hintCounts, bursts, padding)
 	name := fmt.Sprintf("%d + %d", padding.MinHintCount, padding.MeanExtraCount)
 	switch padding {
 	case defaultPadding:
-		name += " (default)"
+		name = fmt.Sprintf("by load + %d (default)", padding.MeanExtraCount)
 	case controlPadding:
 		name += " (control)"
 	}
-	return rankPartners(name, correlateIndexes(plan.sessions, buckets, hintCounts), plan.pairs)
+	ranking := rankPartners(name, correlateIndexes(plan.sessions, buckets, hintCounts), plan.pairs)
+	return PaddingModel{Disclosure: ranking, MeanIndexSize: meanSize, LevelChangeCount: changeCount}
 }
 
 // distribution holds the probability of each count.
@@ -136,20 +145,19 @@ func sampleExtraCounts(random *rand.Rand, padding controlstate.Padding) (extraCo
 
 // computeIndexSizes returns the distributions of the size of the other bucket's index, and of the written one's.
 func (s scenario) computeIndexSizes(padding controlstate.Padding, extraCounts distribution) (sizes [2]distribution) {
+	padding = settleLevel(padding, s.otherWriteRate)
 	addSizes := func(sizes *distribution, realCount int, probability float64) {
-		if s.otherWriteRate == 0 {
+		if s.isFilled {
 			realCount += padding.MinHintCount
 		}
 		for extraCount, extraProbability := range extraCounts {
 			sizes[min(padding.PadCount(realCount)+extraCount, maxModelHintCount-1)] += probability * extraProbability
 		}
 	}
-	probability := math.Exp(-s.otherWriteRate)
-	for otherCount := range maxModelHintCount {
+	for otherCount, probability := range newPoissonDistribution(s.otherWriteRate) {
 		addSizes(&sizes[0], otherCount, probability)
 		addSizes(&sizes[1], otherCount, probability*(1-s.writeProbability))
 		addSizes(&sizes[1], otherCount+s.writeCount, probability*s.writeProbability)
-		probability *= s.otherWriteRate / float64(otherCount+1)
 	}
 	return sizes
 }
@@ -168,22 +176,15 @@ func countRequiredRounds(random *rand.Rand, sizes [2]distribution) int {
 	}
 
 	var logRatios distribution
-	cumulative := sizes
 	for size := range maxModelHintCount {
 		const minProbability = 1e-12
 		logRatios[size] = math.Log(max(sizes[1][size], minProbability) / max(sizes[0][size], minProbability))
-		if size > 0 {
-			cumulative[0][size] += cumulative[0][size-1]
-			cumulative[1][size] += cumulative[1][size-1]
-		}
 	}
-	drawLogRatio := func(bucket int) float64 {
-		return logRatios[sort.SearchFloat64s(cumulative[bucket][:maxModelHintCount-1], random.Float64())]
-	}
+	drawOtherSize, drawWrittenSize := newSampler(random, sizes[0]), newSampler(random, sizes[1])
 	statistics := make([]float64, simulatedTestCount)
 	for roundCount := 1; ; roundCount++ {
 		for index := range statistics {
-			statistics[index] += drawLogRatio(1) - drawLogRatio(0)
+			statistics[index] += logRatios[drawWrittenSize()] - logRatios[drawOtherSize()]
 		}
 		if computeAUC(statistics, []float64{0}) >= decisionAccuracy {
 			return roundCount

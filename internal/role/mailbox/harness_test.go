@@ -29,6 +29,7 @@ type harness struct {
 	tb     testing.TB
 	ctx    context.Context
 	chain  *fakeChain
+	pauser *nodetest.Pauser
 	random *rand.Rand
 
 	bucketBits uint32
@@ -50,10 +51,11 @@ func startHarnessWithBuckets(t testing.TB, shardCount int, bucketBits uint32) *h
 	// Only a clock jump reaches this timeout, so a loaded machine aborts no round.
 	parameters.RoundIntervalMs, parameters.RoundTimeoutMs = 50, 600_000
 	chain := &fakeChain{environments: map[directory.Operator]*role.Environment{}}
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: chain.buildRoles, Parameters: parameters, ShardCount: shardCount})
+	pauser := new(nodetest.Pauser)
+	cluster := nodetest.Start(t, nodetest.Options{NewDialer: pauser.NewDialer, BuildRoles: chain.buildRoles, Parameters: parameters, ShardCount: shardCount})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	h := &harness{Cluster: cluster, tb: t, ctx: ctx, chain: chain, random: rand.New(rand.NewPCG(1, 2)), committedRounds: map[uint64][]mailboxtest.Operation{}}
+	h := &harness{Cluster: cluster, tb: t, ctx: ctx, chain: chain, pauser: pauser, random: rand.New(rand.NewPCG(1, 2)), committedRounds: map[uint64][]mailboxtest.Operation{}}
 	h.bucketBits, h.roundKeys = bucketBits, map[uint64][]byte{}
 	h.Model = mailboxtest.NewModel(t, h.Network.OnionLayout, h.Network.CountRounds(directory.MessageLifetime), func(acknowledgement *hushpb.ReportAcknowledgement) []byte {
 		return h.Network.Sign(h.IdentityKeys[directory.Mailbox], acknowledgement).Signature

@@ -138,7 +138,7 @@ func TestFloodsAreCappedAndRaiseTheLevel(t *testing.T) {
 	}
 }
 
-// The node stops while the entry's requests wait on it. Every node is a publisher, a stager or a standby of one.
+// The node goes silent while the entry's requests wait on it. Every node is a publisher, a stager or a standby of one.
 func TestLossOfAnyNodeDelaysSegmentsUnderTwoSeconds(t *testing.T) {
 	h := startHarness(t, 2)
 	for _, name := range h.ListNodes(directory.Mailbox) {
@@ -152,7 +152,7 @@ func TestLossOfAnyNodeDelaysSegmentsUnderTwoSeconds(t *testing.T) {
 		})
 		<-isRequested
 		stopTime := time.Now()
-		h.StopNode(name)
+		h.pauser.SetPausedNode(h.Store.Topology(directory.Mailbox).FindNode(name))
 		close(isStopped)
 		h.requireCommit(plan, operations)
 		delay := testutil.RequireValue(h.waitForSegments()).arrivalTime.Sub(stopTime)
@@ -162,7 +162,7 @@ func TestLossOfAnyNodeDelaysSegmentsUnderTwoSeconds(t *testing.T) {
 		if t.Logf("%s (%v): %v, and %v for the next round", name, role.ListGroups(h.Store.Topology(directory.Mailbox), name), delay, nextDelay); nextDelay > 2*time.Second {
 			t.Errorf("after the loss of %s, the next round's segments arrived in %v, expected at most 2s", name, nextDelay)
 		}
-		h.StartNode(name)
+		h.pauser.SetPausedNode(nil)
 		h.WaitReady()
 	}
 }
