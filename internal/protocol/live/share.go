@@ -2,6 +2,7 @@ package live
 
 import (
 	"slices"
+	"sync"
 
 	"hushmarket.example/hush/internal/crypto/hpkebatch"
 	"hushmarket.example/hush/internal/crypto/symmetric"
@@ -63,10 +64,17 @@ func (k shareKey) xorPad(slot int, row []byte) {
 	symmetric.XORKeyStream(k, buildCounter(uint64(1+slot)), row)
 }
 
+// queryBuffers holds buffers of zeros. The page faults of new ones cost as much as the multiplication.
+var queryBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // XORShares XORs one hop's share for each of seeds into the corresponding one of the concatenated answers.
 // A share is pseudorandom for any table and round, so a hop need not trust either.
 func (t *Table) XORShares(answers []byte, seeds []Seed, round uint64) {
-	queries := make([]byte, len(seeds)*t.QuerySize())
+	buffer := queryBuffers.Get().(*[]byte)
+	defer queryBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], len(seeds)*t.QuerySize())
+	queries := (*buffer)[:len(seeds)*t.QuerySize()]
+	defer clear(queries)
 	for index := range seeds {
 		key := seeds[index].deriveShareKey(round, t.Digest)
 		key.xorVectors(queries[index*t.QuerySize():][:t.QuerySize()])
