@@ -98,6 +98,7 @@ Language models that wrote none of the code made these. None is an audit.
 | Entry | Subject |
 | --- | --- |
 | [review-cryptography](review-cryptography.md) | The cryptographic code, against the formats and the invariants |
+| [review-forgery](review-forgery.md) | Forged identities and ignored reports, as each dishonest role |
 | [review-libraries](review-libraries.md) | What the code assumes about its libraries |
 | [review-design](review-design.md) | Structure, duplicated logic, names and documentation |
 | [model-checker](model-checker.md) | What members see, against a model and against workloads with their actions |
