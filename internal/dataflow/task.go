@@ -157,18 +157,16 @@ func (t Task) listNodes(topology *directory.Topology, plan *hushpb.RoundPlan, ca
 	if t.Stage == Segments {
 		return listPublisherNodes(topology, t.Partition)
 	}
+	placed := newPlacement(topology, plan)
 	if t.Stage == Results || t.Stage == Rows {
-		return transport.RotateNodes(topology.FindShard(t.Partition).GetReplicas(), int(plan.Round%(1<<30)))
+		return placed.sortBySite(transport.RotateNodes(topology.FindShard(t.Partition).GetReplicas(), int(plan.Round%(1<<30))))
 	}
 	if t.Operator == directory.Entry && t.Stage != Shuffle && t.Stage != Unshuffle {
-		shard, lane := SplitEntryPartition(plan, t.Partition)
-		replicas := transport.RotateNodes(topology.FindShard(shard).GetReplicas(), int(lane))
+		replicas := placed.listLaneReplicas(SplitEntryPartition(plan, t.Partition))
 		if t.Stage == Sealed {
 			return transport.PreferNode(replicas, callerName)
 		}
 		return replicas
 	}
-	// Consecutive rounds take consecutive workers, which spreads the load when P is below the worker count.
-	workers := transport.RotateNodes(topology.Workers, int((plan.Round*uint64(plan.PartitionCount)+uint64(t.Partition))%(1<<30)))
-	return workers[:min(len(workers), maxCandidateCount)]
+	return placed.listWorkers(t.Partition)
 }

@@ -149,7 +149,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	env.Replicas.Register(env.Server.AllowCallers(n.operator))
 	env.Outlier = outlier.NewDetector(outlier.Config{
 		Operator: n.operator, ListNodes: func() []string { return role.ListSimilarNodes(env.Topology(), config.Name) },
-		Server: env.Server, Pool: env.Pool, Replicas: env.Replicas, Logger: config.Logger, Metrics: metrics,
+		Store: env.Store, Server: env.Server, Pool: env.Pool, Replicas: env.Replicas, Logger: config.Logger, Metrics: metrics,
 	})
 	sharedRoles := []role.Role{gossip.New(env), env.Dataflow, env.Outlier}
 	roles, err := config.BuildRoles(env)

@@ -123,6 +123,13 @@ func (h *Host) TransferLeaderships() {
 	}
 }
 
+// RequestLeadership asks the leader of the named group for a transfer to this replica. It does not wait.
+func (h *Host) RequestLeadership(groupName string) {
+	if group := h.findGroup(groupName); group != nil {
+		group.updateNode(group.node.RequestLeadership)
+	}
+}
+
 // Failed delivers the first fatal disk or state machine error of a group, which has then stopped. Close the Host
 // and start a new one. If the error wraps ErrCorrupt, the next StartGroup discards the group's directory.
 func (h *Host) Failed() <-chan error { return h.failures }

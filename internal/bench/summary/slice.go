@@ -85,10 +85,10 @@ func (s *sliceState) AddEvent(event history.Event) {
 			s.addReceipt(event)
 		}
 	case history.TypeOutcome:
-		s.Outcomes[event.State]++
+		s.addOutcome(event)
 	case history.TypeDecision:
 		if isAfterSetup {
-			s.decisions[event.Round] = event
+			s.addDecision(event)
 		}
 	case history.TypeFault:
 		s.faults = append(s.faults, event)
@@ -131,6 +131,7 @@ func (s *sliceState) FinishFile() {
 	for _, message := range s.messages {
 		s.sampleMessage(message)
 	}
+	s.LongestGapSeconds = max(s.LongestGapSeconds, s.findLongestGap().Seconds())
 	for _, report := range s.reports {
 		s.sampleReport(report)
 	}

@@ -39,12 +39,14 @@ const (
 	LiveAnswerToDisplay = "live_4_answer_to_display"
 	// CloseToOffer follows WriteToClose.
 	CloseToOffer = "close_to_offer"
+	// CloseToDecision has one sample for each committed round and slice. It ends when a member first has the decision.
+	CloseToDecision = "close_to_decision"
 )
 
 var latencyNames = []string{
 	SendToRead, SendToReadOneFragment, SendToReadIsolated, ConnectToRead, SendToAttempt, SendToDelivered, Receipt, Verdict, FloodVerdict,
 	StageSlotWait, LiveWriteToOffer, LiveOfferToAnswer, LiveAnswerToDisplay, StageWriteToIndex, StageIndexToRead, StageReadToDisplay,
-	WriteToClose, CloseToOffer, CloseToIndex,
+	WriteToClose, CloseToDecision, CloseToOffer, CloseToIndex,
 }
 
 // Summary is the result of a run. Rates, latencies and usage cover the phases. Counts and violations
@@ -76,6 +78,11 @@ type Summary struct {
 	LateIndexShare float64 `json:"late_index_share"`
 	// LiveShare is the share of the reads by online members that live reads delivered.
 	LiveShare float64 `json:"live_share"`
+
+	// RefusedShare is the share of the submissions with real slots that were refused during the phases.
+	RefusedShare float64 `json:"refused_share"`
+	// LongestGapSeconds is the longest time during the phases in which no member of some slice read a message.
+	LongestGapSeconds float64 `json:"longest_gap_seconds"`
 
 	MessagesPerSecond float64                `json:"messages_per_second"`
 	OnionsPerSecond   float64                `json:"onions_per_second"`

@@ -27,6 +27,8 @@ type totals struct {
 	foregroundReceiptCount, lateIndexCount int
 	onlineReadCount, liveReadCount         int
 
+	outcomeCount, refusedCount int
+
 	isSliceIncluded map[int]bool
 	samples         map[string][]sample
 	references      []sample
@@ -103,6 +105,7 @@ func (t *totals) finishSummary() *Summary {
 	if len(t.sliceStarts) > 0 {
 		t.StartSkewSeconds = slices.MaxFunc(t.sliceStarts, time.Time.Compare).Sub(slices.MinFunc(t.sliceStarts, time.Time.Compare)).Round(100 * time.Millisecond).Seconds()
 	}
+	t.RefusedShare = float64(t.refusedCount) / float64(max(t.outcomeCount, 1))
 	t.LateIndexShare = float64(t.lateIndexCount) / float64(max(t.foregroundReceiptCount, 1))
 	t.LiveShare = float64(t.liveReadCount) / float64(max(t.onlineReadCount, 1))
 	t.Latencies = t.computeLatencies(latencyNames, 0, t.duration)

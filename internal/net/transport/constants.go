@@ -44,6 +44,8 @@ const (
 	// These bound the time between a failed attempt and the next on the same node.
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = time.Second
+	// maxRemoteStreamAge is how long a stream stays in another site while a replica in this one is healthy.
+	maxRemoteStreamAge = 10 * time.Second
 	// hedgeDelay is how long Call waits for a responsive node before it also asks the next.
 	hedgeDelay = 300 * time.Millisecond
 )

@@ -26,15 +26,20 @@ type Subscription[T any] struct {
 	IdleTimeout time.Duration
 }
 
-// Follow keeps one stream open, and moves to another replica when the stream fails, is idle or is
+// Follow keeps one stream open, in this node's site at first, and moves to another replica when the stream fails, is idle or is
 // on a suspected or avoided node. It calls Open and Handle on its own goroutine, until ctx ends or an error is final.
 func Follow[T any](ctx context.Context, pool *Pool, subscription Subscription[T]) error {
+	var lastName string
 	for start := rand.IntN(1 << 16); ; start++ {
 		if nodeNames := subscription.ListNodes(); len(nodeNames) > 0 {
-			nodeName := pool.sortByHealth(RotateNodes(nodeNames, start))[0]
+			nodeName := pool.sortByHealth(pool.PreferOwnSite(RotateNodes(nodeNames, start)))[0]
+			if nodeName == lastName {
+				nodeName = pool.sortByHealth(RotateNodes(nodeNames, slices.Index(nodeNames, lastName)+1+start%max(len(nodeNames)-1, 1)))[0]
+			}
 			if err := followNode(ctx, pool, nodeName, subscription); IsFinal(err) {
 				return err
 			}
+			lastName = nodeName
 		}
 		if err := notify.Sleep(ctx, pollInterval); err != nil {
 			return err
@@ -60,6 +65,15 @@ func PreferNode(nodeNames []string, preferred string) []string {
 	return RotateNodes(nodeNames, int(crc32.ChecksumIEEE([]byte(preferred))>>1))
 }
 
+// hasBetterSource reports whether a stream of the given age should leave link for another replica.
+func (p *Pool) hasBetterSource(link *link, age time.Duration, listNodes func() []string) bool {
+	isRemote := age > maxRemoteStreamAge && link.site != p.store.FindSite(p.NodeName)
+	if !isRemote && !link.isAvoided.Load() && !p.isSiteDown(link.site) {
+		return false
+	}
+	return p.sortByHealth(p.PreferOwnSite(append([]string{link.nodeName}, listNodes()...)))[0] != link.nodeName
+}
+
 func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscription Subscription[T]) error {
 	link, err := pool.getLink(nodeName)
 	if err != nil {
@@ -72,8 +86,7 @@ func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscri
 	var probeDelay atomic.Int64
 	go func() {
 		for notify.Sleep(ctx, max(computePollDelay(), time.Duration(probeDelay.Load())-time.Since(start))) == nil {
-			if time.Since(start) > time.Duration(probeDelay.Load()) && link.probe() ||
-				link.isAvoided.Load() && pool.sortByHealth(append([]string{nodeName}, subscription.ListNodes()...))[0] != nodeName {
+			if time.Since(start) > time.Duration(probeDelay.Load()) && link.probe() || pool.hasBetterSource(link, time.Since(start), subscription.ListNodes) {
 				cancel()
 			}
 		}

@@ -41,13 +41,13 @@ type Attempt struct {
 func (a *Attempt) MarkSlow() { a.isSlow.Store(true) }
 
 // isHealthy ignores avoidance: the attempt itself may be why the node lags, and a copy would repeat its work.
-func (a *Attempt) isHealthy() bool {
-	return !a.isSlow.Load() && !a.link.probe()
+func (p *Pool) isHealthy(attempt *Attempt) bool {
+	return !attempt.isSlow.Load() && !attempt.link.probe() && !p.isSiteDown(attempt.link.site)
 }
 
-// Call runs a short idempotent call on any of the named replicas, as Hedge does.
+// Call runs a short idempotent call on any of the named replicas, as Hedge does. It starts in this node's site.
 func Call[T any](ctx context.Context, pool *Pool, nodeNames []string, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
-	return Hedge(ctx, pool, nodeNames, nil, func(ctx context.Context, attempt *Attempt) (T, error) {
+	return Hedge(ctx, pool, pool.PreferOwnSite(nodeNames), nil, func(ctx context.Context, attempt *Attempt) (T, error) {
 		defer time.AfterFunc(hedgeDelay, attempt.MarkSlow).Stop()
 		return call(ctx, attempt.Connection)
 	})
@@ -64,6 +64,17 @@ type candidate struct {
 // all calls share, so that the load on an unreachable node does not grow with the number of calls.
 func (p *Pool) isReady(next candidate) bool {
 	return next.retryTime.IsZero() || time.Now().After(next.retryTime) && !p.isSuspected(next.nodeName)
+}
+
+// selectCandidate returns the index of the first of the healthiest candidates that are ready, or -1.
+func (p *Pool) selectCandidate(queue []candidate) int {
+	selected, bestRank := -1, rankSuspected+1
+	for index, next := range queue {
+		if rank := p.rankNode(next.nodeName); rank < bestRank && p.isReady(next) {
+			selected, bestRank = index, rank
+		}
+	}
+	return selected
 }
 
 // computeRetryTime backs off in proportion to a call's age, and so lengthens the call by at most that share.
@@ -97,15 +108,18 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-ch
 	if len(nodeNames) == 0 {
 		return zero, lastError
 	}
-	for _, name := range pool.sortByHealth(nodeNames) {
+	for _, name := range nodeNames {
 		queue = append(queue, candidate{nodeName: name})
 	}
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for startedCount := 0; ; {
-		isStalled := len(running) == 0 || gate == nil && !slices.ContainsFunc(running, (*Attempt).isHealthy)
-		if index := slices.IndexFunc(queue, pool.isReady); isStalled && index >= 0 {
+		index := -1
+		if isStalled := len(running) == 0 || gate == nil && !slices.ContainsFunc(running, pool.isHealthy); isStalled {
+			index = pool.selectCandidate(queue)
+		}
+		if index >= 0 {
 			attempt := &Attempt{NodeName: queue[index].nodeName}
 			queue = slices.Delete(queue, index, index+1)
 			startedCount++

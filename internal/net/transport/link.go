@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -20,7 +21,7 @@ import (
 // takes any received byte as a sign of life, because a probe can queue behind bulk data, and it
 // lengthens its timeout after silences that ended.
 type link struct {
-	nodeName, address string
+	nodeName, address, site string
 	// isLocal is true for a node's link to itself, which is never probed or suspected.
 	isLocal    bool
 	dial       Dialer
@@ -39,11 +40,18 @@ type link struct {
 	probeStart  time.Time
 	isProbing   bool
 	probeFailed bool
+	// unansweredSince is the start of the first probe after lastRead, if it is later than that.
+	unansweredSince time.Time
+	// minRoundTrip is the duration of the shortest probe, or 0.
+	minRoundTrip time.Duration
 	// longestSilence follows the longest that the node has kept a probe waiting, as of longestSilenceEnd.
 	longestSilence    time.Duration
 	longestSilenceEnd time.Time
-	// lastSlowAnswer is when a silence of probeInterval or more last ended.
+	// slowSilence is the last silence of probeInterval or more, and lastSlowAnswer its end.
+	slowSilence    time.Duration
 	lastSlowAnswer time.Time
+	// overloadMargin is the last result of computeOverloadMargin.
+	overloadMargin time.Duration
 	// warmupEnd is warmupDuration after the end of the node's last outage.
 	warmupEnd time.Time
 }
@@ -86,25 +94,25 @@ func (s monitoredSocket) Read(buffer []byte) (int, error) {
 func (l *link) recordRead(now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if silence, recalled := l.measureSilence(now), l.recallSilence(now); silence >= maxSuspicionTimeout || l.probeFailed {
+	if silence, recalled := l.measureSilence(now), l.recallSilence(now); silence >= maxSuspicionTimeout+l.overloadMargin || l.probeFailed {
 		// That was a pause, a partition or a restart, and says nothing about the node's load.
 		l.warmupEnd = now.Add(warmupDuration)
 	} else if silence > recalled {
 		// Load causes many silences. One short pause must not delay the detection of the next failure.
 		l.longestSilence, l.longestSilenceEnd = min(silence, recalled+silenceStep), now
 	}
-	if l.measureSilence(now) >= probeInterval && !l.probeFailed {
-		l.lastSlowAnswer = now
+	if silence := l.measureSilence(now); silence >= probeInterval && !l.probeFailed {
+		l.slowSilence, l.lastSlowAnswer = silence, now
 	}
 	l.lastRead = now
 }
 
-// measureSilence returns how long the node has owed an answer and sent nothing.
+// measureSilence returns how long the node has owed an answer and sent nothing. No answer is owed before a round trip.
 func (l *link) measureSilence(now time.Time) time.Duration {
 	if !l.isProbing {
 		return 0
 	}
-	return min(now.Sub(l.probeStart), now.Sub(l.lastRead))
+	return min(now.Sub(l.probeStart)-l.minRoundTrip, now.Sub(l.lastRead))
 }
 
 // recallSilence returns longestSilence, halved for each silenceHalfLife of its age.
@@ -127,7 +135,7 @@ func (l *link) isSuspectedAt(now time.Time) bool { return l.isUnresponsiveAt(now
 func (l *link) isUnresponsiveAt(now time.Time, margin time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.probeFailed || l.measureSilence(now) >= margin+min(minSuspicionTimeout+2*l.recallSilence(now), maxSuspicionTimeout)
+	return l.probeFailed || l.measureSilence(now) >= margin+l.overloadMargin+min(minSuspicionTimeout+2*l.recallSilence(now), maxSuspicionTimeout)
 }
 
 // probe starts a health check if one is due, and reports whether the node is suspected now.
@@ -135,6 +143,9 @@ func (l *link) probe() bool {
 	l.mutex.Lock()
 	if !l.isLocal && !l.isProbing && time.Since(l.probeStart) >= probeInterval && (l.probeFailed || time.Since(l.lastRead) >= probeInterval) {
 		l.isProbing, l.probeStart = true, time.Now()
+		if !l.unansweredSince.After(l.lastRead) {
+			l.unansweredSince = l.probeStart
+		}
 		go l.checkHealth()
 	}
 	if !l.probeFailed {
@@ -150,6 +161,9 @@ func (l *link) checkHealth() {
 	_, err := grpc_health_v1.NewHealthClient(l.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if roundTrip := time.Since(l.probeStart); err == nil {
+		l.minRoundTrip = min(cmp.Or(l.minRoundTrip, roundTrip), roundTrip)
+	}
 	isBusy := ctx.Err() != nil && time.Since(l.lastRead) < minSuspicionTimeout
 	if l.isProbing, l.probeFailed = false, err != nil && !isBusy; l.probeFailed {
 		// They have no HTTP/2 keepalive. If they stayed stalled after gRPC reconnected, no call on them would be hedged.

@@ -54,6 +54,14 @@ func TestOnlyRepeatedSilencesMaximizeTheSuspicionTimeout(t *testing.T) {
 	}
 }
 
+func TestDistanceAndOverloadLengthenTheSuspicionTimeout(t *testing.T) {
+	start := time.Now()
+	detector := &link{isProbing: true, probeStart: start, minRoundTrip: 150 * time.Millisecond, overloadMargin: time.Second}
+	if deadline := start.Add(minSuspicionTimeout + 1150*time.Millisecond); detector.isSuspectedAt(deadline.Add(-1)) || !detector.isSuspectedAt(deadline) {
+		t.Error("expected the timeout to include minRoundTrip and overloadMargin")
+	}
+}
+
 func TestNodeIsDeprioritizedAfterAnOutage(t *testing.T) {
 	detector := &link{isProbing: true, probeStart: time.Now()}
 	resumed := detector.probeStart.Add(maxSuspicionTimeout)
@@ -112,12 +120,12 @@ func TestOverloadNeedsSlowAnswersFromSeveralNodes(t *testing.T) {
 		links[index] = &link{isProbing: true, probeStart: start}
 	}
 	for answerCount, expected := range []bool{false, false, false, true} {
-		if isOverloaded(links, now) != expected {
+		if isOverloaded := computeOverloadMargin(links, now) == minSuspicionTimeout; isOverloaded != expected {
 			t.Errorf("after %d slow answers, expected isOverloaded to be %t", answerCount, expected)
 		}
 		links[answerCount].recordRead(now)
 	}
-	if isOverloaded(links, now.Add(slowAnswerWindow)) {
+	if computeOverloadMargin(links, now.Add(slowAnswerWindow)) != 0 {
 		t.Error("expected no overload after slowAnswerWindow")
 	}
 }

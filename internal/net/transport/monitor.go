@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -31,43 +30,54 @@ func (p *Pool) watchLink(link *link) {
 
 // monitorLinks runs until ctx ends.
 func (p *Pool) monitorLinks(ctx context.Context) {
-	var links []*link
 	for notify.WaitForTick(ctx, probeInterval) == nil {
 		// Any replica may become a leader, and then needs its operator's control group at once.
 		if operator, err := directory.ParseNodeOperator(p.NodeName); err == nil {
 			p.WatchNodes(p.store.Topology(operator).GetControl()...)
 		}
-		p.mutex.Lock()
-		links = slices.AppendSeq(links[:0], maps.Values(p.links))
-		p.mutex.Unlock()
-		if isOverloaded(links, time.Now()) {
+		links := p.listLinks()
+		margin := computeOverloadMargin(links, time.Now())
+		for _, link := range links {
+			link.mutex.Lock()
+			link.overloadMargin = margin
+			link.mutex.Unlock()
+		}
+		if margin > 0 {
+			p.downSites.Store(nil)
 			continue
 		}
+		p.monitorSites(links, time.Now())
 		for _, link := range links {
 			if link.isBackgroundProbeDue(time.Now(), p.store.Network.RoundInterval+probeInterval) {
 				if current, _ := p.getLink(link.nodeName); current == link { // The node may have left the topology.
 					link.probe()
 				}
 			}
-			if link.isUnresponsiveAt(time.Now(), gatedSuspicionMargin) {
+			if link.isUnresponsiveAt(time.Now(), gatedSuspicionMargin) || p.isSiteDown(link.site) {
 				link.unresponsive.Broadcast()
 			}
 		}
 	}
 }
 
-// isOverloaded reports whether many nodes have recently been slow to answer a probe. A failed node never
-// answers, so the cause is load, to which more probes and more copies of tasks would add.
-func isOverloaded(links []*link, now time.Time) bool {
-	slowCount := 0
+// computeOverloadMargin returns the time that many nodes have recently taken to answer a probe, or 0 if few were
+// slow. A failed node never answers, so the cause is load, to which more probes and more copies of tasks would
+// add. So background probes pause, and every suspicion timeout grows by that time.
+func computeOverloadMargin(links []*link, now time.Time) time.Duration {
+	var silences []time.Duration
 	for _, link := range links {
 		link.mutex.Lock()
 		if now.Sub(link.lastSlowAnswer) < slowAnswerWindow {
-			slowCount++
+			silences = append(silences, link.slowSilence)
 		}
 		link.mutex.Unlock()
 	}
-	return slowCount > max(len(links)/8, 2)
+	toleratedCount := max(len(links)/8, 2)
+	if len(silences) <= toleratedCount {
+		return 0
+	}
+	slices.Sort(silences)
+	return silences[len(silences)-1-toleratedCount]
 }
 
 func (l *link) isBackgroundProbeDue(now time.Time, maxSilence time.Duration) bool {

@@ -3,8 +3,10 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,6 +31,8 @@ type Pool struct {
 	links map[string]*link // nil after Close
 	// stopMonitor is set with the first link.
 	stopMonitor context.CancelFunc
+	// downSites holds the sites that are suspected as a whole.
+	downSites atomic.Pointer[[]string]
 }
 
 // NewPool returns a pool that presents certificate and finds nodes' addresses in store.
@@ -70,14 +74,14 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 		return nil, status.Errorf(codes.Unavailable, "node %s is not in the topology, or the pool is closed", nodeName)
 	}
 	if existing := p.links[nodeName]; existing != nil {
-		if existing.address == node.Address {
+		if existing.address == node.Address && existing.site == node.Site {
 			return existing, nil
 		}
 		existing.close()
 	}
 	config := NewClientTLSConfig(p.store.Network.IdentityKey(operator), nodeName)
 	config.Certificates = []tls.Certificate{p.certificate}
-	added := &link{nodeName: nodeName, address: node.Address, isLocal: nodeName == p.NodeName, bulkConfig: config.Clone()}
+	added := &link{nodeName: nodeName, address: node.Address, site: node.Site, isLocal: nodeName == p.NodeName, bulkConfig: config.Clone()}
 	added.dial, added.bulkConfig.NextProtos = added.monitorReads(p.Dialer), []string{bulkProtocol}
 	added.connection, err = grpc.NewClient("passthrough:///"+node.Address,
 		grpc.WithTransportCredentials(newCredentials(config)),
@@ -107,23 +111,41 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 	return added, nil
 }
 
-// isSuspected probes the node again if it is suspected.
-func (p *Pool) isSuspected(nodeName string) bool {
-	link, err := p.getLink(nodeName)
-	return err != nil || link.isSuspected() && link.probe()
+func (p *Pool) listLinks() []*link {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Values(p.links))
 }
+
+// healthRank orders the candidates of a call.
+type healthRank int
+
+const (
+	rankHealthy healthRank = iota
+	rankDeprioritized
+	rankSuspected
+)
+
+// rankNode probes the node again if it is suspected.
+func (p *Pool) rankNode(nodeName string) healthRank {
+	switch link, err := p.getLink(nodeName); {
+	case err != nil || link.isSuspected() && link.probe() || p.isSiteDown(link.site):
+		return rankSuspected
+	case link.isDeprioritized(time.Now()):
+		return rankDeprioritized
+	default:
+		return rankHealthy
+	}
+}
+
+func (p *Pool) isSuspected(nodeName string) bool { return p.rankNode(nodeName) == rankSuspected }
 
 // sortByHealth returns nodeNames with the deprioritized nodes after the healthy ones, and the suspected nodes last.
 func (p *Pool) sortByHealth(nodeNames []string) []string {
-	var healthy, deprioritized, suspected []string
+	var byRank [rankSuspected + 1][]string
 	for _, name := range nodeNames {
-		if p.isSuspected(name) {
-			suspected = append(suspected, name)
-		} else if link, err := p.getLink(name); err == nil && link.isDeprioritized(time.Now()) {
-			deprioritized = append(deprioritized, name)
-		} else {
-			healthy = append(healthy, name)
-		}
+		rank := p.rankNode(name)
+		byRank[rank] = append(byRank[rank], name)
 	}
-	return slices.Concat(healthy, deprioritized, suspected)
+	return slices.Concat(byRank[:]...)
 }

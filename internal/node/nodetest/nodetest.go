@@ -32,6 +32,8 @@ type Options struct {
 	PartitionCount uint32
 	// ActiveMemberCount sets the number of buckets.
 	ActiveMemberCount uint64
+	// Sites label the nodes in turn.
+	Sites []string
 	// NewDialer, if not nil, returns the named node's dialer.
 	NewDialer func(nodeName string) transport.Dialer
 }
@@ -115,7 +117,7 @@ func (c *Cluster) AddNodes(topology *hushpb.Topology, count int) []string {
 
 // PublishTopology signs topology and gives it to its operator's running nodes.
 func (c *Cluster) PublishTopology(topology *hushpb.Topology) {
-	testutil.RequireNoError(c.t, provision.AssignAddresses(topology, provision.AllocateLoopback))
+	testutil.RequireNoError(c.t, provision.AssignAddresses(topology, provision.NewLoopbackAllocator(c.options.Sites)))
 	documents := &hushpb.PublicState{Topologies: []*hushpb.Signed{c.Network.Sign(c.IdentityKeys[topology.Operator], topology)}}
 	testutil.RequireNoError(c.t, c.Store.Merge(documents))
 	for _, name := range c.ListNodes(topology.Operator) {

@@ -10,6 +10,7 @@
 package outlier
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -46,6 +47,7 @@ type Config struct {
 	Operator directory.Operator
 	// ListNodes returns the nodes that have the same work as this one, and includes it.
 	ListNodes func() []string
+	Store     *directory.Store
 	Server    *transport.Server
 	Pool      *transport.Pool
 	Replicas  *replica.Host
@@ -56,10 +58,11 @@ type Config struct {
 // Detector keeps one node's Level.
 type Detector struct {
 	hushpb.UnimplementedOutlierServer
-	config                Config
-	level                 atomic.Int32
-	responseLag, applyLag atomic.Int64
-	calls                 sync.WaitGroup
+	config                         Config
+	level                          atomic.Int32
+	isBehind                       atomic.Bool
+	responseLag, applyLag, linkLag atomic.Int64
+	calls                          sync.WaitGroup
 	// isPeerLagging requests a sample in the next interval.
 	isPeerLagging atomic.Bool
 	// peerReports holds each peer's last answer, or nil.
@@ -88,12 +91,19 @@ func NewDetector(config Config) *Detector {
 // GetLevel returns the node's current level.
 func (d *Detector) GetLevel() Level { return Level(d.level.Load()) }
 
+// IsBehind reports whether the node was cut off from its peers, and has not caught up since.
+func (d *Detector) IsBehind() bool { return d.isBehind.Load() }
+
 // GetProgress implements hushpb.OutlierServer.
-func (d *Detector) GetProgress(_ context.Context, request *hushpb.GetProgressRequest) (*hushpb.NodeProgress, error) {
+func (d *Detector) GetProgress(ctx context.Context, request *hushpb.GetProgressRequest) (*hushpb.NodeProgress, error) {
 	if request.IsLagging {
 		d.isPeerLagging.Store(true)
 	}
-	progress := &hushpb.NodeProgress{ResponseLagNs: d.responseLag.Load(), ApplyLagNs: d.applyLag.Load(), CommitIndexes: map[string]uint64{}}
+	_, callerName := transport.GetCaller(ctx)
+	progress := &hushpb.NodeProgress{
+		ResponseLagNs: d.responseLag.Load(), ApplyLagNs: d.applyLag.Load(), LinkLagNs: d.linkLag.Load(), CommitIndexes: map[string]uint64{},
+		SiteRoundTripNs: int64(d.config.Pool.FindSiteRoundTrip(d.config.Operator, d.config.Store.FindSite(callerName))),
+	}
 	for _, status := range d.config.Replicas.Statuses() {
 		progress.CommitIndexes[status.Name] = status.CommitIndex
 	}
@@ -103,27 +113,45 @@ func (d *Detector) GetProgress(_ context.Context, request *hushpb.GetProgressReq
 // Run samples the lag and applies the level until ctx ends.
 func (d *Detector) Run(ctx context.Context) error {
 	defer d.calls.Wait()
-	var response, apply classifier
-	deadline, isLagging := time.Now(), false
+	var response, apply, link classifier
+	var recovered recovery
+	deadline, isLagging, isAvoided, backoffs := time.Now(), false, false, map[string]claimBackoff{}
 	for intervalIndex := 0; ; intervalIndex++ {
 		deadline = drawDeadline(deadline)
 		if notify.Sleep(ctx, time.Until(deadline)) != nil {
 			return nil
+		}
+		if !isAvoided {
+			d.claimLeaderships(time.Now(), backoffs)
 		}
 		if !d.isPeerLagging.Swap(false) && !isLagging && intervalIndex%idleSampleDivisor != 0 {
 			continue
 		}
 		responseSample, applySample := d.measureLags(ctx, deadline, &hushpb.GetProgressRequest{IsLagging: isLagging})
 		now := time.Now()
-		peerResponseLag, peerApplyLag := d.findPeerLags()
+		peerResponseLag, peerApplyLag, peerLinkLag := d.findPeerLags()
 		level := max(response.addSample(now, responseSample, peerResponseLag), apply.addSample(now, applySample, peerApplyLag))
-		isLagging = max(applySample, apply.computeLag()) > minOutlierLag || level == LevelEjected
+		// Without a label, a replica that is merely far from both peers has a link lag too. It keeps its members.
+		if linkLevel := link.addSample(now, d.measureLinkLag(), peerLinkLag); d.config.Store.FindSite(d.config.Pool.NodeName) == "" {
+			level = max(level, min(linkLevel, LevelAvoided))
+		} else {
+			level = max(level, linkLevel)
+		}
+		reports := d.listFreshReports()
+		isRecovering := recovered.addSample(now, len(reports) == 0, d.isCurrent(applySample, reports))
+		d.isBehind.Store(recovered.isBehind)
+		isLagging = max(applySample, apply.computeLag()) > minOutlierLag || level == LevelEjected || isRecovering
+		d.linkLag.Store(int64(link.computeLag()))
 		d.responseLag.Store(int64(response.computeLag()))
 		d.applyLag.Store(int64(apply.computeLag()))
 		if Level(d.level.Swap(int32(level))) != level {
 			d.config.Logger.Warn("outlier level changed", "outlier_level", level,
-				"response_lag", response.computeLag(), "peer_response_lag", peerResponseLag, "apply_lag", apply.computeLag(), "peer_apply_lag", peerApplyLag)
-			d.config.Server.SetAvoided(level != LevelNormal)
+				"response_lag", response.computeLag(), "peer_response_lag", peerResponseLag, "apply_lag", apply.computeLag(), "peer_apply_lag", peerApplyLag, "link_lag", link.computeLag())
+		}
+		if wasAvoided := isAvoided; wasAvoided != (level != LevelNormal || isRecovering) {
+			isAvoided = !wasAvoided
+			d.config.Logger.Info("avoidance changed", "is_avoided", isAvoided, "is_recovering", isRecovering)
+			d.config.Server.SetAvoided(isAvoided)
 		}
 		if level != LevelNormal {
 			d.config.Replicas.TransferLeaderships()
@@ -191,14 +219,41 @@ func (d *Detector) fetchReport(ctx context.Context, nodeName string, request *hu
 	return &peerReport{progress, nodeName, time.Now(), time.Since(start)}, err
 }
 
-// findPeerLags returns the greatest lags of the peers, or maxLag if one is unreachable.
-func (d *Detector) findPeerLags() (responseLag, applyLag time.Duration) {
+// listFreshReports returns the last answer of each peer that is reachable.
+func (d *Detector) listFreshReports() (reports []*peerReport) {
 	for index := range d.peerReports {
-		report := d.peerReports[index].Load()
-		if report == nil || time.Since(report.received) > peerTimeout {
-			return maxLag, maxLag
+		if report := d.peerReports[index].Load(); report != nil && time.Since(report.received) <= peerTimeout {
+			reports = append(reports, report)
 		}
-		responseLag, applyLag = max(responseLag, time.Duration(report.ResponseLagNs)), max(applyLag, time.Duration(report.ApplyLagNs))
 	}
-	return responseLag, applyLag
+	return reports
+}
+
+// findPeerLags returns the greatest lags of the peers, or maxLag if one is unreachable.
+func (d *Detector) findPeerLags() (responseLag, applyLag, linkLag time.Duration) {
+	reports := d.listFreshReports()
+	if len(reports) < peerCount {
+		return maxLag, maxLag, maxLag
+	}
+	for _, report := range reports {
+		responseLag, applyLag = max(responseLag, time.Duration(report.ResponseLagNs)), max(applyLag, time.Duration(report.ApplyLagNs))
+		linkLag = max(linkLag, time.Duration(report.LinkLagNs))
+	}
+	return responseLag, applyLag, linkLag
+}
+
+// measureLinkLag returns by how much this node's least round trip to a peer exceeds that peer's to this node's
+// site, for the peer for which that is less. It shows a link that has been slow since the node started.
+func (d *Detector) measureLinkLag() time.Duration {
+	lag := maxLag
+	for _, report := range d.listFreshReports() {
+		lag = min(lag, report.minRoundTrip-cmp.Or(time.Duration(report.SiteRoundTripNs), report.minRoundTrip))
+	}
+	return max(lag, 0)
+}
+
+// isCurrent reports whether every replica has a leader, and the node applies commits in time or no later than a peer.
+func (d *Detector) isCurrent(applySample time.Duration, reports []*peerReport) bool {
+	return !slices.ContainsFunc(d.config.Replicas.Statuses(), func(status replica.Status) bool { return !status.Ready }) &&
+		(applySample < maxLag || slices.ContainsFunc(reports, func(report *peerReport) bool { return time.Duration(report.ApplyLagNs) >= maxLag }))
 }

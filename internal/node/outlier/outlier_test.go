@@ -63,18 +63,19 @@ func (c distantConn) Close() error {
 	return c.Conn.Close()
 }
 
-func TestDistantNodeIsAnOutlierOnlyOnceItsLinkDegrades(t *testing.T) {
-	const distantName = "hop2-1"
-	var (
-		environments sync.Map
-		latency      atomic.Int64
-	)
-	getEnvironment := func(nodeName string) *role.Environment {
+const distantName = "hop2-1"
+
+// startDistantNetwork starts hop 2 and one other node. The links of distantName have latency, which starts at 80 ms.
+func startDistantNetwork(t *testing.T, sites ...string) (cluster *nodetest.Cluster, getEnvironment func(string) *role.Environment, latency *atomic.Int64) {
+	var environments sync.Map
+	latency = new(atomic.Int64)
+	getEnvironment = func(nodeName string) *role.Environment {
 		env, _ := environments.Load(nodeName)
 		return env.(*role.Environment)
 	}
 	latency.Store(int64(80 * time.Millisecond))
-	cluster := nodetest.Start(t, nodetest.Options{
+	cluster = nodetest.Start(t, nodetest.Options{
+		Sites: sites,
 		BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 			environments.Store(env.Pool.NodeName, env)
 			return nil, nil
@@ -99,6 +100,25 @@ func TestDistantNodeIsAnOutlierOnlyOnceItsLinkDegrades(t *testing.T) {
 	for _, name := range usedNames {
 		nodetest.WaitUntil(t, name+" has started", func() bool { _, isStarted := environments.Load(name); return isStarted })
 	}
+	return cluster, getEnvironment, latency
+}
+
+func TestLinkThatIsSlowFromTheStartMakesAnOutlier(t *testing.T) {
+	for site, expected := range map[string]outlier.Level{"": outlier.LevelAvoided, "a": outlier.LevelEjected} {
+		t.Run("site="+site, func(t *testing.T) {
+			_, getEnvironment, _ := startDistantNetwork(t, site)
+			nodetest.WaitUntil(t, "the node is an outlier", func() bool { return getEnvironment(distantName).Outlier.GetLevel() == expected })
+			for _, name := range []string{"hop2-2", "hop2-3"} {
+				if level := getEnvironment(name).Outlier.GetLevel(); level != outlier.LevelNormal {
+					t.Errorf("the level of %s is %d, expected LevelNormal", name, level)
+				}
+			}
+		})
+	}
+}
+
+func TestDistantNodeIsAnOutlierOnlyOnceItsLinkDegrades(t *testing.T) {
+	cluster, getEnvironment, latency := startDistantNetwork(t, "far", "near", "near")
 	detector := getEnvironment(distantName).Outlier
 	if testutil.PollUntil(5*time.Second, 20*time.Millisecond, func() bool { return detector.GetLevel() != outlier.LevelNormal }) {
 		t.Fatal("a constant round trip of 80 ms made the node an outlier")

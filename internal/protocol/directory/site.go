@@ -8,3 +8,6 @@ func (s *Store) FindSite(nodeName string) string {
 	}
 	return s.Topology(operator).FindNode(nodeName).GetSite()
 }
+
+// ListSites returns the distinct sites of the nodes, sorted by name. The caller must not modify the result.
+func (t *Topology) ListSites() []string { return t.sites }

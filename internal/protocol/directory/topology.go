@@ -33,6 +33,7 @@ type Topology struct {
 	Signed *hushpb.Signed
 
 	nodesByName map[string]*hushpb.Node
+	sites       []string
 }
 
 // ParseTopology verifies the signature of the operator that a topology names, and validates it.
@@ -47,7 +48,10 @@ func (n *Network) ParseTopology(signed *hushpb.Signed) (*Topology, error) {
 	topology := &Topology{Topology: document, Signed: signed, nodesByName: map[string]*hushpb.Node{}}
 	for _, node := range document.Nodes {
 		topology.nodesByName[node.Name] = node
+		topology.sites = append(topology.sites, node.Site)
 	}
+	slices.Sort(topology.sites)
+	topology.sites = slices.Compact(topology.sites)
 	if err := topology.validate(); err != nil {
 		return nil, fmt.Errorf("topology of %s: %w", FormatOperator(document.Operator), err)
 	}

@@ -73,8 +73,11 @@ type NodeProgress struct {
 	// The medians of the node's recent samples.
 	ResponseLagNs int64 `protobuf:"varint,2,opt,name=response_lag_ns,json=responseLagNs,proto3" json:"response_lag_ns,omitempty"`
 	ApplyLagNs    int64 `protobuf:"varint,3,opt,name=apply_lag_ns,json=applyLagNs,proto3" json:"apply_lag_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LinkLagNs     int64 `protobuf:"varint,4,opt,name=link_lag_ns,json=linkLagNs,proto3" json:"link_lag_ns,omitempty"`
+	// The shortest round trip from this node to any other of its operator in the caller's site, or 0.
+	SiteRoundTripNs int64 `protobuf:"varint,5,opt,name=site_round_trip_ns,json=siteRoundTripNs,proto3" json:"site_round_trip_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeProgress) Reset() {
@@ -128,6 +131,20 @@ func (x *NodeProgress) GetApplyLagNs() int64 {
 	return 0
 }
 
+func (x *NodeProgress) GetLinkLagNs() int64 {
+	if x != nil {
+		return x.LinkLagNs
+	}
+	return 0
+}
+
+func (x *NodeProgress) GetSiteRoundTripNs() int64 {
+	if x != nil {
+		return x.SiteRoundTripNs
+	}
+	return 0
+}
+
 var File_hush_v1_outlier_proto protoreflect.FileDescriptor
 
 const file_hush_v1_outlier_proto_rawDesc = "" +
@@ -135,12 +152,14 @@ const file_hush_v1_outlier_proto_rawDesc = "" +
 	"\x15hush/v1/outlier.proto\x12\ahush.v1\"3\n" +
 	"\x12GetProgressRequest\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18\x01 \x01(\bR\tisLagging\"\xeb\x01\n" +
+	"is_lagging\x18\x01 \x01(\bR\tisLagging\"\xb8\x02\n" +
 	"\fNodeProgress\x12O\n" +
 	"\x0ecommit_indexes\x18\x01 \x03(\v2(.hush.v1.NodeProgress.CommitIndexesEntryR\rcommitIndexes\x12&\n" +
 	"\x0fresponse_lag_ns\x18\x02 \x01(\x03R\rresponseLagNs\x12 \n" +
 	"\fapply_lag_ns\x18\x03 \x01(\x03R\n" +
-	"applyLagNs\x1a@\n" +
+	"applyLagNs\x12\x1e\n" +
+	"\vlink_lag_ns\x18\x04 \x01(\x03R\tlinkLagNs\x12+\n" +
+	"\x12site_round_trip_ns\x18\x05 \x01(\x03R\x0fsiteRoundTripNs\x1a@\n" +
 	"\x12CommitIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012L\n" +

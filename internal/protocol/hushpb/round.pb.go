@@ -109,7 +109,9 @@ type RoundPlan struct {
 	// Numbers of the entry shards that take part, ascending.
 	EntryShards []uint32 `protobuf:"varint,5,rep,packed,name=entry_shards,json=entryShards,proto3" json:"entry_shards,omitempty"`
 	// The most onions that each of those shards admits.
-	ShardQuota    uint32 `protobuf:"varint,6,opt,name=shard_quota,json=shardQuota,proto3" json:"shard_quota,omitempty"`
+	ShardQuota uint32 `protobuf:"varint,6,opt,name=shard_quota,json=shardQuota,proto3" json:"shard_quota,omitempty"`
+	// Consecutive rounds prefer consecutive sites, instead of all preferring the first. It affects no output.
+	RotatesSites  bool `protobuf:"varint,7,opt,name=rotates_sites,json=rotatesSites,proto3" json:"rotates_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *RoundPlan) GetShardQuota() uint32 {
 		return x.ShardQuota
 	}
 	return 0
+}
+
+func (x *RoundPlan) GetRotatesSites() bool {
+	if x != nil {
+		return x.RotatesSites
+	}
+	return false
 }
 
 // Decision is the outcome of an opened round. The mailbox operator signs it.
@@ -560,7 +569,7 @@ var File_hush_v1_round_proto protoreflect.FileDescriptor
 
 const file_hush_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x13hush/v1/round.proto\x12\ahush.v1\"\xe0\x01\n" +
+	"\x13hush/v1/round.proto\x12\ahush.v1\"\x85\x02\n" +
 	"\tRoundPlan\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12)\n" +
@@ -568,7 +577,8 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x04 \x01(\rR\x0epartitionCount\x12!\n" +
 	"\fentry_shards\x18\x05 \x03(\rR\ventryShards\x12\x1f\n" +
 	"\vshard_quota\x18\x06 \x01(\rR\n" +
-	"shardQuota\"\x8c\x01\n" +
+	"shardQuota\x12#\n" +
+	"\rrotates_sites\x18\a \x01(\bR\frotatesSites\"\x8c\x01\n" +
 	"\bDecision\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12\x1c\n" +

@@ -59,6 +59,13 @@ func (n *Node) TransferLeadership() bool {
 	return n.isLeader() && n.transferLeadership(1)
 }
 
+// RequestLeadership asks the leader for a transfer to this replica, if it may campaign.
+func (n *Node) RequestLeadership() {
+	if n.isCurrent() && n.hasLeader() && !n.isLeader() {
+		n.raft.TransferLeader(n.id)
+	}
+}
+
 func (n *Node) transferLeadership(minMatchIndex uint64) bool {
 	target := n.findSuccessor(minMatchIndex)
 	if target != raft.None && n.raft.BasicStatus().LeadTransferee == raft.None {

@@ -86,7 +86,7 @@ func (c *Control) Run(ctx context.Context) error {
 }
 
 // planLimits gives the governor the rounds that have finished, and returns its limits for the next one.
-func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, slotAllowance uint32) {
+func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, slotAllowance uint32, needsAllSites bool) {
 	c.governorMutex.Lock()
 	defer c.governorMutex.Unlock()
 	if skippedCount > 0 {
@@ -102,7 +102,8 @@ func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, 
 		}
 	}
 	maxRoundSize := c.env.Network.Parameters.MaxRoundSize
-	return c.governor.planRound(min(cmp.Or(c.env.Topology().RoundCapacity, maxRoundSize), maxRoundSize), reports.sumDemand())
+	quota, slotAllowance = c.governor.planRound(min(cmp.Or(c.env.Topology().RoundCapacity, maxRoundSize), maxRoundSize), reports.sumDemand())
+	return quota, slotAllowance, c.governor.needsAllSites()
 }
 
 // ReportShard implements hushpb.EntryControlServer.

@@ -174,6 +174,12 @@ func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllo
 	return quota, computeAllowance(g.schedule, lower, limit)
 }
 
+// needsAllSites reports whether the load delays rounds by more than a quarter of delayBudget. That exceeds what
+// a round loses by running in another site than its leaders.
+func (g *governor) needsAllSites() bool {
+	return g.isThrottling || g.lastDemand.slotCount > max(g.capacity/2, minCapacity)
+}
+
 // computeAllowance divides capacity with max-min fairness: it slows the members at the slot limit,
 // and the others only if their own slots exceed capacity.
 func computeAllowance(schedule directory.Schedule, offered demand, capacity float64) uint32 {

@@ -15,7 +15,7 @@ func (s *Shard) monitorHealth(ctx context.Context) {
 	var lastHealthy time.Time
 	for {
 		timeout := evictionTimeout
-		if s.group.Status().Ready && s.decisions.isSettled(s.state.GetReleasedRound()) {
+		if s.group.Status().Ready && !s.env.Outlier.IsBehind() && s.decisions.isSettled(s.state.GetReleasedRound()) {
 			lastHealthy = time.Now()
 		} else if s.env.Pool.IsIsolatedFrom(s.env.Topology().FindShard(s.number).GetReplicas()) {
 			timeout = isolatedEvictionTimeout

@@ -72,7 +72,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		}
 	}
 
-	capacity, slotAllowance := o.planLimits(reports, round-state.LastRound-1)
+	capacity, slotAllowance, needsAllSites := o.planLimits(reports, round-state.LastRound-1)
 	command := &hushpb.EntryControlCommand{LastDecision: state.LastDecision, SlotAllowance: slotAllowance, Plan: &hushpb.RoundPlan{
 		Round:           round,
 		PreviousRound:   state.LastRound,
@@ -80,6 +80,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		PartitionCount:  topology.PartitionCount,
 		EntryShards:     shards,
 		ShardQuota:      capacity / uint32(len(shards)),
+		RotatesSites:    needsAllSites,
 	}}
 	if err := proposeCommand(ctx, o.group, entrystate.EncodeCommand(command)); err != nil || o.state.GetState().LastRound != round {
 		return err

@@ -103,7 +103,8 @@ func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chu
 	}
 
 	workers := c.env.Store.Topology(c.env.Operator + 1).GetWorkers()
-	workers = transport.RotateNodes(workers, int(uint64(batch.Position)*uint64(len(workers))>>32))
+	// Fronts are in every site, so each site's workers get a share of the requests.
+	workers = c.env.Pool.PreferOwnSite(transport.RotateNodes(workers, int(uint64(batch.Position)*uint64(len(workers))>>32)))
 	var attemptCount atomic.Int32
 	_, err := transport.Hedge(transport.WithIsolationHandler(ctx, func() { cancel(errIsolated) }), c.env.Pool, workers, nil,
 		func(ctx context.Context, attempt *transport.Attempt) (struct{}, error) {

@@ -1,0 +1,40 @@
+package summary
+
+import (
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/internal/bench/history"
+)
+
+const stateRefused = "refused"
+
+func (s *sliceState) addOutcome(event history.Event) {
+	s.Outcomes[event.State]++
+	if 0 <= event.Time && event.Time < s.duration {
+		if s.outcomeCount++; event.State == stateRefused {
+			s.refusedCount++
+		}
+	}
+}
+
+func (s *sliceState) addDecision(event history.Event) {
+	if s.decisions[event.Round] = event; event.IsCommitted {
+		s.addSample(CloseToDecision, s.network.CloseTime(event.Round).Sub(s.origin)-s.start, event.Time)
+	}
+}
+
+// findLongestGap returns the longest part of the phases without a read.
+func (s *sliceState) findLongestGap() (longest time.Duration) {
+	times := []time.Duration{0, s.duration}
+	for _, message := range s.messages {
+		for _, readAt := range message.readAt {
+			times = append(times, min(max(readAt, 0), s.duration))
+		}
+	}
+	slices.Sort(times)
+	for index, end := range times[1:] {
+		longest = max(longest, end-times[index])
+	}
+	return longest
+}
