@@ -50,7 +50,9 @@ type mailboxShard struct {
 	leaders      [replicaCount]shardLeader
 	intakeCursor shardstate.IntakeCursor
 	// checkedCount is the number of opened rounds whose decisions the shard has applied.
-	checkedCount int
+	checkedCount  int
+	rowStepCount  int
+	uncheckedRows []builtRows
 }
 
 // shardLeader is the memory of a replica that acts as the leader.
@@ -93,7 +95,10 @@ func (n *network) listMailboxSteps() []func() {
 	// Every shard follows control before any imports, because an export here does not wait for its source to catch up.
 	for _, step := range []func(*mailboxShard, *shardLeader){n.followControl, n.importRecords, n.stageRounds, n.eraseExpired} {
 		for _, shard := range n.mailboxShards {
-			steps = append(steps, func() { step(shard, shard.drawLeader()) })
+			steps = append(steps, func() {
+				step(shard, shard.drawLeader())
+				n.buildRows(shard)
+			})
 		}
 	}
 	return append(steps, n.checkPastRound, n.readIntake)
@@ -120,7 +125,7 @@ func (n *network) followPlans() {
 		}
 		open := &hushpb.MailboxControlCommand_Open{
 			Plan: plan, BucketBits: n.getRound(plan.Round).bucketBits, NoiseSeed: mailboxtest.GenerateBytes(n.random, controlstate.NoiseSeedSize),
-			TopologyVersion: n.topologyVersion, ActiveShards: n.activeShards,
+			TopologyVersion: n.topologyVersion, ActiveShards: n.activeShards, PaddingLevel: 1,
 		}
 		if !n.proposeToControl(&controlstate.Command{Command: &hushpb.MailboxControlCommand_Open_{Open: open}}) && n.bug != bugPlansOutOfOrder {
 			return
@@ -228,7 +233,7 @@ func (n *network) importRecords(shard *mailboxShard, leader *shardLeader) {
 			if request == nil || request.LastRound > exporter.Head.LastDecision.GetRound() {
 				break
 			}
-			batch := &hushpb.MailboxShardCommand_Import{MigrationId: migration.Id, Request: request}
+			batch := &hushpb.MailboxShardCommand_Import{MigrationId: migration.Id, Request: request, DefersLoss: true}
 			batch.Response = mailboxtest.ReadState(exporter, func(reader *kv.Reader) *hushpb.ExportRecordsResponse {
 				return source.config.ExportRecords(reader, exporter.Head, request)
 			})

@@ -56,6 +56,7 @@ func TestRoundsAcrossOperators(t *testing.T) {
 		"aborted rounds", "abandoned rounds", "timeouts", "abort requests", "clock jumps",
 		"receipts in committed rounds", "receipts in aborted rounds", "refused submissions", "refused inputs",
 		"lost commands", "delayed commands", "repeated commands", "restores", "stalls", "exported records", "erase commands", "reports",
+		"rows built before their commit", "rows built after their commit",
 	} {
 		if t.Logf("%s: %d", name, counts[name]); counts[name] == 0 && *scheduleCount >= 20 {
 			t.Errorf("%d schedules had no %s", *scheduleCount, name)

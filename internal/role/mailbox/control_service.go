@@ -90,6 +90,9 @@ func (s controlService) GetOpenedRound(ctx context.Context, request *hushpb.GetO
 	err = s.group.readState(func(reader *kv.Reader, head *controlstate.Head) {
 		opened = controlstate.DescribeRound(reader, head, request)
 	})
+	if err == nil && opened == nil {
+		err = status.Errorf(codes.Aborted, "round %d has aborted, was not opened or is no longer published", request.Round)
+	}
 	return opened, err
 }
 

@@ -1,9 +1,6 @@
 package controlstate
 
 import (
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/role/mailbox/partitionmap"
@@ -36,8 +33,8 @@ func HasDecidedBefore(head *Head, round uint64) bool {
 	return GetLastOpenedRound(head) >= round && (len(head.PendingRounds) == 0 || head.PendingRounds[0].Open.Plan.Round >= round)
 }
 
-// DescribeRound returns what is needed to publish a round for which HasDecidedBefore holds. If the round has
-// aborted, is too old or was never opened, it sets an error on reader that no other replica would avoid.
+// DescribeRound returns what is needed to publish a round for which HasDecidedBefore holds.
+// It returns nil if the round has aborted, is too old or was never opened.
 func DescribeRound(reader *kv.Reader, head *Head, request *hushpb.GetOpenedRoundRequest) *hushpb.OpenedRound {
 	owners := partitionmap.GetOwners(head.PartitionMap, request.Round)
 	partitions := owners.SelectPartitions(request.GetShard())
@@ -60,7 +57,7 @@ func DescribeRound(reader *kv.Reader, head *Head, request *hushpb.GetOpenedRound
 		}
 	}
 	if opened.Open.GetPaddingLevel() == 0 {
-		reader.SetError(status.Errorf(codes.Aborted, "round %d has aborted, was not opened or is no longer published", request.Round))
+		return nil
 	}
 	return opened
 }
