@@ -50,8 +50,9 @@ type Client struct {
 	recovery        recoveryState
 	sessionStatus   session.Status
 	publishedStatus Status
-	isBackground    bool
-	readCount       uint64
+	// isBackground is set by applyDataUsage.
+	isBackground, isBackgroundRequested bool
+	readCount                           uint64
 
 	// An idle round reads none of the remaining fields.
 	storedProgress progressRecord // It equals the store's record. progress may be newer.
@@ -81,6 +82,7 @@ type profileRecord struct {
 	BlockedMembers []string
 	BlockHistory   blockHistory `cbor:",omitempty"`
 	WarnedUnixMs   uint64
+	DataUsage      DataUsage `cbor:",omitzero"`
 	// IsSuspended holds from the entry's refusal until the session is online again.
 	IsSuspended bool     `cbor:",omitzero"`
 	Suspension  Sanction `cbor:",omitzero"`
@@ -107,6 +109,8 @@ type progressRecord struct {
 	// FilledRound is the newest round whose slots were filled.
 	FilledRound uint64
 	SweepRound  uint64
+	// CatchUpCredit is what the last session had not spent.
+	CatchUpCredit int `cbor:",omitzero"`
 }
 
 func (*progressRecord) getKey() []byte { return tableProgress.buildKey() }
@@ -238,13 +242,14 @@ func (c *Client) createSession(shared *session.Shared) (err error) {
 	c.session, err = session.New(session.Config{
 		Shared: shared, Membership: membership, MemberKey: ed25519.NewKeyFromSeed(c.profile.MemberSeed[:]),
 		Handler: sessionHandler{c}, BucketValue: c.profile.BucketValue,
-		NextIndexRound: c.progress.IndexRound + 1, LastFilledRound: c.progress.FilledRound,
+		NextIndexRound: c.progress.IndexRound + 1, LastFilledRound: c.progress.FilledRound, CatchUpCredit: c.progress.CatchUpCredit,
 	})
 	if err != nil {
 		return err
 	}
 	c.network = c.session.Store().Network
 	c.createLiveReads()
+	c.applyDataUsage()
 	return nil
 }
 

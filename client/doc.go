@@ -11,7 +11,7 @@
 //     member given as its sender;
 //   - a message is shown at most once, and never if its sender was told that it failed;
 //   - a crash at any point loses no change that a method has returned;
-//   - only [Client.SetBackground] and [Client.Boost] change the traffic that the network sees.
+//   - only [Client.SetDataUsage], [Client.SetBackground] and [Client.Boost] change the traffic that the network sees.
 //
 // Text from other members is byte-exact and untrusted. It may hold control characters or invalid
 // UTF-8, which the code that displays it must escape. All methods are safe for concurrent use.

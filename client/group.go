@@ -14,8 +14,8 @@ import (
 
 // maxGroupLag is how far behind in a group's channel a member may be when it posts. So a
 // superseded channel gets its last honest post within that time of the change. It exceeds
-// the time between two background slots.
-const maxGroupLag = directory.BackgroundPeriod + 8*time.Second
+// two background slots: an announcement and a post.
+const maxGroupLag = 2*directory.BackgroundPeriod + 8*time.Second
 
 type groupRecord struct {
 	// AuthorSeed is the private half of this member's group.Member.AuthorKey.

@@ -17,6 +17,9 @@ func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotC
 		if round > h.progress.FilledRound+1 {
 			h.clampBlockHistory(round)
 		}
+		if h.progress.CatchUpCredit > 0 {
+			h.progress.CatchUpCredit = h.session.GetCatchUpCredit()
+		}
 		return h.fillSlots(round, keys, slotCount), nil
 	})
 }
@@ -90,7 +93,7 @@ func (h sessionHandler) HandleStatus(status session.Status) error {
 		if status.State != h.sessionStatus.State {
 			h.readCount = 0
 		}
-		h.sessionStatus = status
+		h.sessionStatus, h.progress.CatchUpCredit = status, h.session.GetCatchUpCredit()
 		h.updateLiveReads()
 		if status.State != session.StateOnline {
 			for _, plan := range h.scheduler.plans {

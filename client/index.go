@@ -2,7 +2,6 @@ package client
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -13,7 +12,7 @@ import (
 const (
 	// progressSaveInterval bounds the time whose indexes are downloaded again after a crash.
 	progressSaveInterval = 256 * time.Second
-	// backgroundProbeInterval is the least time between probes of the groups in the background.
+	// backgroundProbeInterval is the least time between probes of all broadcast channels in the background.
 	backgroundProbeInterval = 10 * time.Minute
 )
 
@@ -35,6 +34,8 @@ func (c *Client) applyBucketIndex(index session.Index) {
 	}
 	if c.isBackground && c.needsBackgroundProbe() {
 		c.probeBroadcastChannels(c.progress.IndexRound)
+	}
+	if c.isBackground {
 		c.maintainGroups()
 	}
 	c.releaseGroupLinks()
@@ -80,10 +81,7 @@ func (c *Client) probeBroadcastChannels(lastRound uint64) {
 func (c *Client) needsBackgroundProbe() bool {
 	interval := c.network.CountRounds(backgroundProbeInterval + rand.N(backgroundProbeInterval))
 	return c.syncCount > 0 || c.progress.BroadcastRound < c.sessionStatus.SyncRound ||
-		c.progress.BroadcastRound+interval < c.progress.IndexRound ||
-		slices.ContainsFunc(c.outbox, func(entry *outboxEntry) bool {
-			return entry.Route.Kind == routePost || entry.Route.Kind == routeAnnouncement
-		})
+		c.progress.BroadcastRound+interval < c.progress.IndexRound || c.hasDayEnded()
 }
 
 // getFirstLiveRound returns the oldest round whose messages may first be shown in currentRound.

@@ -43,7 +43,7 @@ func (c *Client) createLiveReads() {
 
 // needsLiveReads must depend only on what the entry sees anyway (I10).
 func (c *Client) needsLiveReads() bool {
-	return c.sessionStatus.State == session.StateOnline && !c.isBackground
+	return c.sessionStatus.State == session.StateOnline && !c.isBackground && c.profile.DataUsage != DataLow
 }
 
 // updateLiveReads must follow each change of needsLiveReads.

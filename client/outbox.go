@@ -15,6 +15,9 @@ import (
 // maxBackoffRounds bounds the random delay of a retry.
 const maxBackoffRounds = 8
 
+// refusalPauseRounds is the time between the attempts of a flow that a full mailbox shard refuses. Reads get the other slots.
+const refusalPauseRounds = 8
+
 // routeKind values are part of the disk format.
 type routeKind uint8
 
@@ -58,7 +61,9 @@ type outboxEntry struct {
 	IsResend bool `cbor:",omitzero"`
 
 	readyRound uint64
-	isRemoved  bool
+	// refusedRound is 0, or the round of the last attempt since a refusal that no acknowledgement has followed.
+	refusedRound uint64
+	isRemoved    bool
 	// message is nil, or equals the stored record of MessageID. Only updateMessage changes that
 	// record while the entry exists.
 	message *messageRecord
@@ -137,13 +142,13 @@ func (c *Client) appendWriteFlows(flows []flow) []flow {
 		conversationID identifier
 		isBulk         bool
 	}
-	queues := map[flowKey]*[]*outboxEntry{}
+	queues, isUrgent := map[flowKey]*[]*outboxEntry{}, c.isCatchingUp()
 	for _, entry := range c.outbox {
 		key := flowKey{entry.ConversationID, entry.Route.Kind == routeWelcome || entry.Route.Kind == routeSnapshot || entry.Route.Kind == routeCheck}
 		if queues[key] == nil {
 			queue, conversation := new([]*outboxEntry), c.conversations[entry.ConversationID]
 			queues[key] = queue
-			flows = append(flows, flow{key.isBulk, entry.readyRound, &conversation.servedRound, func(plan *roundPlan) *task {
+			flows = append(flows, flow{key.isBulk, !key.isBulk && (isUrgent || c.isBackground), entry.readyRound, &conversation.servedRound, func(plan *roundPlan) *task {
 				return c.startNextFragment(plan, conversation, *queue)
 			}})
 		}
@@ -155,6 +160,9 @@ func (c *Client) appendWriteFlows(flows []flow) []flow {
 // startNextFragment returns a write or a query for the first fragment of entries that needs one.
 func (c *Client) startNextFragment(plan *roundPlan, conversation *conversationRecord, entries []*outboxEntry) *task {
 	for _, entry := range entries {
+		if entry.refusedRound != 0 && plan.round < entry.refusedRound+refusalPauseRounds {
+			return nil
+		}
 		for index, fragment := range entry.Fragments {
 			if fragment.IsStored || fragment.isInFlight || plan.round < fragment.retryRound || plan.round <= fragment.AttemptRound {
 				continue
@@ -189,7 +197,9 @@ func (c *Client) findMailbox(conversation *conversationRecord, destination route
 }
 
 func (c *Client) startOperation(plan *roundPlan, entry *outboxEntry, fragment *outboxFragment, kind onion.OperationKind) *task {
-	fragment.isInFlight = true
+	if fragment.isInFlight = true; entry.refusedRound != 0 {
+		entry.refusedRound = plan.round
+	}
 	started := &task{handleResult: func(result *onion.Result) { c.finishOperation(entry, fragment, kind, plan.round, result) }}
 	operation := &started.slot.Operation
 	operation.Kind, operation.Address = kind, fragment.Mailbox.DeriveAddress()
@@ -231,7 +241,11 @@ func (c *Client) finishOperation(entry *outboxEntry, fragment *outboxFragment, k
 	switch {
 	case entry.isRemoved:
 	case result.Kind == onion.ResultStored:
+		entry.refusedRound = 0
 		c.acknowledgeFragment(entry, fragment, result)
+	case result.Kind == onion.ResultRefused:
+		entry.refusedRound = max(entry.refusedRound, round)
+		c.markRetrying(entry, fragment)
 	case result.Kind == onion.ResultAbsent && kind == onion.OperationQuery:
 		fragment.AttemptRound = 0
 		c.saveRecord(entry)

@@ -38,7 +38,7 @@ type reader struct {
 	watch
 	ownerID identifier
 	// cursors holds exactly the cursors with pending reads, oldest period first. Records are consumed
-	// from the first only, so every reader of a channel sees them in the same order.
+	// from the first only, so every reader of a channel sees them in the same order, but see findOvertakingCursor.
 	cursors []*channel.Cursor
 	// countRound is the newest round in which a read told the size of that round's mailbox.
 	countRound  uint64
@@ -136,12 +136,13 @@ func (c *Client) isPaused(r *reader) bool {
 // appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
 // among the probes of a catch-up.
 func (c *Client) appendReadFlows(flows []flow) []flow {
-	unpinned := make([]flow, 0, 4)
+	unpinned, isCatchingUp := make([]flow, 0, 4), len(c.readers.pending) > 0 && c.isCatchingUp()
 	for _, r := range c.readers.pending {
 		if c.isPaused(r) {
 			continue
 		}
-		reads := flow{r.kind != channelContact, r.cursors[0].OldestRound, &r.servedRound, func(plan *roundPlan) *task { return c.startRead(r, plan.round) }}
+		reads := flow{r.kind != channelContact, false, r.cursors[0].OldestRound, &r.servedRound, func(plan *roundPlan) *task { return c.startRead(r, plan.round) }}
+		c.prioritizeReads(&reads, r, isCatchingUp)
 		if conversation := c.conversations[r.ownerID]; conversation != nil && conversation.IsPinned {
 			flows = append(flows, reads)
 		} else {
@@ -153,7 +154,11 @@ func (c *Client) appendReadFlows(flows []flow) []flow {
 }
 
 func (c *Client) startRead(r *reader, round uint64) *task {
-	for _, cursor := range r.cursors {
+	cursors := r.cursors
+	if overtaking := c.findOvertakingCursor(r); overtaking != nil {
+		cursors = append([]*channel.Cursor{overtaking}, cursors...)
+	}
+	for _, cursor := range cursors {
 		startIndex, ok := cursor.StartRead(c.network.OnionLayout.RecordsPerReply, c.buildReadFilter(r, cursor))
 		if !ok {
 			continue
@@ -182,21 +187,21 @@ func (c *Client) startRead(r *reader, round uint64) *task {
 // consumeRecords processes the records that are next in order. A record's effects and the advance
 // of its cursor are in one transaction, so a crash neither loses nor repeats it.
 func (c *Client) consumeRecords(r *reader) {
-	for len(r.cursors) > 0 && r.cursors[0].PeekRecord() != nil && !c.isReaderBlocked(r) && !c.awaitsLog(r) {
-		period, next := r.cursors[0].Period, r.cursors[0].PeekRecord()
+	for cursor := c.findNextCursor(r); cursor != nil && !c.isReaderBlocked(r) && !c.awaitsLog(r); cursor = c.findNextCursor(r) {
+		period, next := cursor.Period, cursor.PeekRecord()
 		if next.Round < period.FirstRound || next.Round > period.LastRound {
 			c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
 			continue // No honest client writes outside the period, and such a record has no agreed order.
 		}
-		if endRound := max(c.findReaderBlockEnd(r, next.Round), r.cursors[0].RereadRound); next.Round < endRound {
+		if endRound := max(c.findReaderBlockEnd(r, next.Round), cursor.RereadRound); next.Round < endRound {
 			c.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.SkipRecords(endRound) })
 			continue
 		}
-		if c.awaitsIndex(r, r.cursors[0]) || c.awaitsGroupChannel(r, next.Round) {
+		if c.awaitsIndex(r, cursor) || c.awaitsGroupChannel(r, next.Round) {
 			return // Discarding it would lose a delivered message. resumeReaders tries again.
 		}
 		if c.trace.Record != nil {
-			c.trace.Record(next.Round, r.cursors[0].IsNextRecordLive())
+			c.trace.Record(next.Round, cursor.IsNextRecordLive())
 		}
 		c.scheduler.replyRound = max(c.scheduler.replyRound, next.Round)
 		c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)

@@ -29,7 +29,8 @@ type task struct {
 }
 
 type flow struct {
-	isBulk bool
+	// Urgent flows, which are not bulk, have the first half of a round's slots to themselves.
+	isBulk, isUrgent bool
 	// readyRound is the round since which the flow has had work. *servedRound is its last turn.
 	readyRound  uint64
 	servedRound *uint64
@@ -80,8 +81,11 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 	}
 	c.progress.FilledRound = round
 	c.advanceRecovery(round)
+	if c.isBackground {
+		c.probeDueGroups(round)
+	}
 	flows := c.appendReportFlows(c.appendWriteFlows(c.appendReadFlows(make([]flow, 0, 4))), round)
-	if flows = c.appendLogFlow(flows, round); len(flows) == 0 {
+	if flows = c.appendLogFlow(flows, round); len(flows) == 0 && !c.isBackground {
 		c.scheduler.starvedRoundCount = 0
 		return nil
 	}
@@ -89,13 +93,21 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 		return cmp.Compare(max(a.readyRound, *a.servedRound), max(b.readyRound, *b.servedRound))
 	})
 	plan := &roundPlan{round: round, keys: keys}
-	isBulkServed := c.scheduler.starvedRoundCount >= maxStarvedRounds && plan.serveFlows(flows, true, min(slotCount, 1))
+	if isUrgent := func(candidate flow) bool { return candidate.isUrgent }; slices.ContainsFunc(flows, isUrgent) {
+		plan.serveFlows(slices.DeleteFunc(slices.Clone(flows), func(candidate flow) bool { return !isUrgent(candidate) }), false, (slotCount+1)/2)
+	}
+	isBulkServed := c.scheduler.starvedRoundCount >= maxStarvedRounds && plan.serveFlows(flows, true, min(slotCount, len(plan.tasks)+1))
 	plan.serveFlows(flows, false, slotCount)
 	hasBulkFlow := slices.ContainsFunc(flows, func(candidate flow) bool { return candidate.isBulk })
 	if c.scheduler.starvedRoundCount++; !hasBulkFlow || isBulkServed || len(plan.tasks) < slotCount {
 		c.scheduler.starvedRoundCount = 0
 	}
 	plan.serveFlows(flows, true, slotCount)
+	if c.isBackground && len(plan.tasks) < slotCount {
+		if probe := c.startSpareProbe(round); probe != nil {
+			plan.tasks = append(plan.tasks, probe)
+		}
+	}
 	if len(plan.tasks) == 0 {
 		return nil
 	}

@@ -19,20 +19,10 @@ func (c *Client) GetStatus() Status {
 // GetTraffic returns the totals since the client was opened.
 func (c *Client) GetTraffic() Traffic { return Traffic(c.session.Traffic()) }
 
-// SetBackground selects the background schedule, with one slot in 64 s, or the foreground
-// schedule, which is the default. The entry sees which one a member uses.
-func (c *Client) SetBackground(isBackground bool) {
-	_ = c.runTransaction(func() error { // A stopped client has no schedule.
-		c.isBackground = isBackground
-		c.session.SetBackground(isBackground)
-		c.updateLiveReads()
-		return nil
-	})
-}
-
-// Boost uses the most slots that a member may have, for duration. Call it only at the user's request:
+// Boost uses 16 slots a second for duration, or until the day's budget of about 19 minutes is spent. It
+// returns the shorter of the two. Call it only at the user's request:
 // it shows the entry that the member probably has much to send or to read at that time.
-func (c *Client) Boost(duration time.Duration) { c.session.Boost(duration) }
+func (c *Client) Boost(duration time.Duration) time.Duration { return c.session.Boost(duration) }
 
 // Sync blocks until everything that was delivered to this member before the call has been read. It needs Run.
 // It returns ErrSuspended while the entry refuses the member.
@@ -89,12 +79,14 @@ func (c *Client) computeStatus() Status {
 		IsBackground: c.isBackground, IsBoosted: c.sessionStatus.IsBoosted, IsOverloaded: c.sessionStatus.IsOverloaded,
 		IsLive: c.isLive(), IsStalled: c.sessionStatus.IsStalled, IsSuspended: c.profile.IsSuspended, Suspension: c.profile.Suspension,
 	}
+	status.DataUsage, status.IsBudgetSpent = cmp.Or(c.profile.DataUsage, DataNormal), c.sessionStatus.IsBudgetSpent
+	status.IsStorageFull = slices.ContainsFunc(c.outbox, func(entry *outboxEntry) bool { return entry.refusedRound != 0 })
 	for _, r := range c.readers.pending {
 		for _, cursor := range r.cursors {
 			status.PendingReadCount += cursor.CountPending()
 		}
 	}
-	if syncRound := c.sessionStatus.SyncRound; c.sessionStatus.State == session.StateOnline && !c.hasReadThrough(syncRound) {
+	if syncRound := c.sessionStatus.SyncRound; c.isCatchingUp() {
 		status.IsCatchingUp, status.PendingIndexRounds = true, syncRound-min(syncRound, c.progress.IndexRound)
 	}
 	return status

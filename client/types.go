@@ -386,6 +386,12 @@ type Status struct {
 	IsBoosted          bool   `json:"is_boosted"`
 	// IsLive means that live reads are in use. Without them, new messages are read through the mix, which is slower.
 	IsLive bool `json:"is_live"`
+	// IsBudgetSpent means that the day's slots for boosts and catch-ups are used up. They refill gradually.
+	IsBudgetSpent bool `json:"is_budget_spent"`
+	// DataUsage is the profile's setting.
+	DataUsage DataUsage `json:"data_usage"`
+	// IsStorageFull means that the servers have refused an unsent message for lack of disk space. The client keeps trying.
+	IsStorageFull bool `json:"is_storage_full"`
 	// IsOverloaded means that the entry has reduced every member's slot rate.
 	IsOverloaded bool `json:"is_overloaded"`
 	// IsStalled means that the client is online and the network is not delivering: no round has committed for 5 s.

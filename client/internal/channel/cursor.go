@@ -11,7 +11,8 @@ const (
 	// maxHintCount bounds Cursor.HintRounds. The next reply's record count accounts for dropped hints.
 	maxHintCount = 256
 	// readWindow bounds how far past Cursor.NextIndex a read may start, and so the buffered records.
-	readWindow = 64
+	// It covers four rounds of a catch-up, whose replies take up to three.
+	readWindow = 256
 )
 
 // Cursor decides which records of one mailbox to read, and yields each once, in the mailbox's order,

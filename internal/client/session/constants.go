@@ -31,7 +31,7 @@ const (
 	// outcomeTimeout is how long after the round timeout a submission still waits for its replies.
 	outcomeTimeout = 5 * time.Second
 	// maxUnsignedLead is how far real slots may be ahead of the newest decision or index.
-	maxUnsignedLead = 2 * directory.BackgroundPeriod
+	maxUnsignedLead = 4 * directory.BackgroundPeriod
 
 	// The entry's clock is sampled in each of a connection's first rounds, and then periodically,
 	// which also keeps the connection alive.

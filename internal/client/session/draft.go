@@ -76,6 +76,7 @@ func (s *Session) scheduleRound(spareSlots []preparedSlot) {
 	s.draft, s.lastScheduledRound, next.keys = next, next.round, s.store.FindNewestDirectory(next.round)
 	s.updateStatus(func(status *Status) {
 		status.IsCatchingUp, status.IsBoosted = s.schedule.catchUpRoundsLeft > 0, now < s.schedule.boostEnd
+		status.IsBudgetSpent = s.schedule.CountBudgetSlots(s.schedule.budget, next.round) < 2*s.schedule.SlotLimit
 	})
 	if slotCount := s.schedule.takeSlots(next.round, now); slotCount > 0 && next.keys != nil {
 		next.slots = resizeSlice(spareSlots, slotCount)

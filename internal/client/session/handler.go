@@ -132,6 +132,8 @@ type Status struct {
 	IsCatchingUp bool
 	// IsBoosted is true during the period requested with Session.Boost.
 	IsBoosted bool
+	// IsBudgetSpent is true while the slot budget permits fewer than two boosted rounds.
+	IsBudgetSpent bool
 	// IsOverloaded is true while the entry reduces every member's slot rate.
 	IsOverloaded bool
 	// IsStalled is true while the session is online and submits, and no round commits.

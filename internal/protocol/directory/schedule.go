@@ -15,7 +15,7 @@ const (
 	maxPeakOnionBytes = 112 << 10
 	catchUpDuration   = 12 * time.Second
 	// BackgroundPeriod is the time between two slots of a background member.
-	BackgroundPeriod = 64 * time.Second
+	BackgroundPeriod = 32 * time.Second
 )
 
 // Schedule is the slot schedule in a network's rounds.
@@ -50,7 +50,7 @@ func (n *Network) deriveSchedule() Schedule {
 		DayRounds:             n.CountRoundsCeil(24 * time.Hour),
 		CatchUpRounds:         int(n.CountRoundsCeil(catchUpDuration)),
 		BackgroundRounds:      backgroundRounds,
-		BackgroundIndexRounds: 1 << bits.Len64(backgroundRounds/4), // The largest that is at most half of the period.
+		BackgroundIndexRounds: 1 << bits.Len64(backgroundRounds/2), // The largest that is at most the period.
 	}
 }
 

@@ -11,10 +11,10 @@ import (
 
 func TestScheduleAndKeyPeriodsFollowTheRoundInterval(t *testing.T) {
 	for intervalMs, expected := range map[uint32]Schedule{
-		50:     {1, 1, 6, 1_728_000, 240, 1280, 512},
-		500:    {1, 8, 64, 172_800, 24, 128, 64},
-		1000:   {1, 16, 64, 86_400, 12, 64, 32},
-		60_000: {1, 16, 64, 1440, 1, 2, 1},
+		50:     {1, 1, 6, 1_728_000, 240, 640, 512},
+		500:    {1, 8, 64, 172_800, 24, 64, 64},
+		1000:   {1, 16, 64, 86_400, 12, 32, 32},
+		60_000: {1, 16, 64, 1440, 1, 1, 1},
 	} {
 		parameters := NewDefaultParameters()
 		parameters.RoundIntervalMs, parameters.RoundTimeoutMs = intervalMs, 60_000
