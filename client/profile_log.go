@@ -117,7 +117,7 @@ func (c *Client) appendLogFlow(flows []flow, round uint64) []flow {
 	if log.write == nil {
 		return flows
 	}
-	return append(flows, flow{c.profile.Replay == nil && log.storedRound != 0, 0, &log.servedRound, c.startLogWrite})
+	return append(flows, flow{c.profile.Replay == nil && log.storedRound != 0, false, 0, &log.servedRound, c.startLogWrite})
 }
 
 func (c *Client) buildLogEntry(round uint64) {

@@ -104,10 +104,10 @@ func (r *reportRecord) isProbeDue(round uint64) bool {
 // appendReportFlows makes the wait for a verdict interactive, and the wait for a resolution bulk work.
 func (c *Client) appendReportFlows(flows []flow, round uint64) []flow {
 	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return !report.isFiled() }) {
-		flows = append(flows, flow{false, 0, &c.scheduler.verdictServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, false) }})
+		flows = append(flows, flow{false, false, 0, &c.scheduler.verdictServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, false) }})
 	}
 	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return report.isFiled() && report.isProbeDue(round) }) {
-		flows = append(flows, flow{true, 0, &c.scheduler.resolutionServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, true) }})
+		flows = append(flows, flow{true, false, 0, &c.scheduler.resolutionServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, true) }})
 	}
 	return flows
 }
