@@ -114,13 +114,14 @@ func (c *Client) insertText(conversation *conversationRecord, message *messageRe
 }
 
 // findOvertakingPosition returns the position of the author's first text that follows late, or 0.
-// A recovered text also precedes the other member's later texts.
+// late also precedes what this member wrote after it was stored. A recovered text precedes the other member's later texts.
 func (c *Client) findOvertakingPosition(conversation *conversationRecord, late *messageRecord) (position uint64) {
 	for other := range c.scanNewestTexts(conversation) {
 		if other.Author == late.Author && other.Sequence <= late.Sequence {
 			break
 		}
-		if other.Author == late.Author || late.IsRecovered && other.Sequence > late.Sequence {
+		isNewerOwn := other.Author == c.profile.MemberKey && other.TimeMs > late.TimeMs && !late.IsRecovered
+		if other.Author == late.Author || isNewerOwn || late.IsRecovered && other.Sequence > late.Sequence {
 			position = other.Position
 		}
 	}

@@ -74,6 +74,9 @@ func formatConnection(status client.Status) string {
 	if status.IsStalled {
 		return status.State + ", but the network is not delivering"
 	}
+	if status.IsStorageFull {
+		return status.State + ", but the servers' disks are full and they refuse new messages"
+	}
 	return status.State
 }
 
@@ -90,7 +93,7 @@ func (i *invocation) syncUnlessOffline() error {
 	if i.getBool("offline") {
 		return nil
 	}
-	err := i.Sync(i.connectClient())
+	err := i.syncWithProgress()
 	if errors.Is(err, client.ErrSuspended) {
 		i.command.PrintErrln("A moderator has suspended this account, so nothing new arrives.", formatSanction(i.GetStatus().Suspension))
 		return nil
@@ -111,6 +114,9 @@ func (i *invocation) sendQueued(waitSent func(context.Context) error) error {
 	defer cancel()
 	err := i.Flush(ctx)
 	if errors.Is(err, context.DeadlineExceeded) {
+		if i.GetStatus().IsStorageFull {
+			i.command.PrintErrln("The servers' disks are full, and they refuse new messages.")
+		}
 		i.command.PrintErrln("Not sent yet. It is queued for the next time this profile is online ('hush run').")
 		return nil
 	}

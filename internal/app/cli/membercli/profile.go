@@ -138,6 +138,13 @@ func newProfileCommand() *cobra.Command {
 			use: "confirm", short: "After a restore, use the backup's links and display name again", example: "profile confirm", addFlags: addWaitFlag,
 			run: func(i *invocation) error { return i.confirmSent(i.ConfirmRestore(), "Confirmed.") },
 		},
+		action{
+			use: "data normal|low|saver", short: "Choose between speed and data use: low is 25 MB an hour, and saver 15 MB a day", example: "profile data low",
+			run: func(i *invocation) error {
+				usage := client.DataUsage(strings.ToLower(strings.TrimSpace(i.arguments[0])))
+				return i.confirmChange(i.SetDataUsage(usage), "Saved. The entry server can tell which setting you use.")
+			},
+		},
 		action{use: "boost DURATION", short: "Make the running client send and read faster for a fixed time", example: "profile boost 1m", run: boostClient},
 		action{
 			use: "backup FILE", short: "Write an encrypted backup (passphrase: prompt or " + backupPassphraseVariable + ")", example: "profile backup hush.backup",
@@ -168,6 +175,12 @@ func showProfile(i *invocation) error {
 	}{i.GetProfile(), i.GetStatus(), notices}
 	return cli.Print(i.command, view, func(output io.Writer) {
 		fmt.Fprintf(output, "Name\t%s\nMember\t%s\nConnection\t%s\nUnsent\t%d\n", safetext.Escape(view.Name), view.Member, formatConnection(view.Status), view.Status.OutboxSize)
+		if view.Status.DataUsage != client.DataNormal {
+			fmt.Fprintf(output, "Data use\t%s\n", view.Status.DataUsage)
+		}
+		if view.Status.IsCatchingUp {
+			fmt.Fprintf(output, "Catching up\t%s\n", formatProgress(view.Status))
+		}
 		if view.Status.IsSuspended {
 			fmt.Fprintln(output, "A moderator has suspended this account.", formatSanction(view.Status.Suspension))
 		}
@@ -199,7 +212,9 @@ func boostClient(i *invocation) error {
 	}
 	duration, err := parseDuration(i.arguments[0])
 	if err == nil {
-		i.Boost(duration)
+		if granted := i.Boost(duration); granted < duration {
+			i.command.PrintErrf("The daily budget ends this boost after about %v.\n", granted.Round(time.Second))
+		}
 	}
 	return i.confirmChange(err, "Boosted. The entry server can tell that you probably have much to send or read now, but not with whom.")
 }

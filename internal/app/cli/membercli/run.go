@@ -41,7 +41,7 @@ func newRunCommand() *cobra.Command {
 			return errors.Join(explainDamage(RunAgent(command.Context(), home, member)), member.Close())
 		},
 	}
-	command.Flags().BoolVar(&isBackground, "background", false, "use far less data; messages take a minute or more")
+	command.Flags().BoolVar(&isBackground, "background", false, "use far less data in this run; messages take up to 3 minutes ('hush profile data saver' lasts)")
 	return command
 }
 

@@ -129,7 +129,7 @@ func TestFromInviteToResolution(t *testing.T) {
 	tenant.waitForText("main .fingerprint", sender)
 
 	for _, member := range []*tab{steward, tenant} {
-		for path, expected := range map[string]bool{"api/sendMessage": true, "api/setBackground": false, "api/boost": false} {
+		for path, expected := range map[string]bool{"api/sendMessage": true, "api/setDataUsage": false, "api/boost": false} {
 			if _, isRequested := member.requestedPaths.Load(path); isRequested != expected {
 				t.Errorf("%s requested: %t, expected %t", path, isRequested, expected)
 			}

@@ -1,7 +1,7 @@
 // Package memberapi is the API of the member's page. Keys stay in this process.
 //
 // Each method is "POST /api/NAME" with JSON arguments; assets/member/api.js in package webui declares
-// their types. Only the methods setBackground and boost change the slot schedule.
+// their types. Only the methods setDataUsage and boost change the slot schedule.
 package memberapi
 
 import (

@@ -24,20 +24,21 @@ type call struct {
 	ctx            context.Context
 
 	// ID names the object in the method's name.
-	ID             string          `json:"id"`
-	ConversationID string          `json:"conversation_id"`
-	Member         string          `json:"member"`
-	Name           string          `json:"name"`
-	Text           string          `json:"text"`
-	Link           string          `json:"link"`
-	ReplyTo        string          `json:"reply_to"`
-	Passphrase     string          `json:"passphrase"`
-	IsEnabled      bool            `json:"is_enabled"`
-	Seconds        uint32          `json:"seconds"`
-	AnchorIDs      []string        `json:"anchor_ids"`
-	MessageIDs     []string        `json:"message_ids"`
-	Category       client.Category `json:"category"`
-	Evidence       []byte          `json:"evidence"`
+	ID             string           `json:"id"`
+	ConversationID string           `json:"conversation_id"`
+	Member         string           `json:"member"`
+	Name           string           `json:"name"`
+	Text           string           `json:"text"`
+	Link           string           `json:"link"`
+	ReplyTo        string           `json:"reply_to"`
+	Passphrase     string           `json:"passphrase"`
+	IsEnabled      bool             `json:"is_enabled"`
+	Seconds        uint32           `json:"seconds"`
+	AnchorIDs      []string         `json:"anchor_ids"`
+	MessageIDs     []string         `json:"message_ids"`
+	Category       client.Category  `json:"category"`
+	DataUsage      client.DataUsage `json:"data_usage"`
+	Evidence       []byte           `json:"evidence"`
 	client.LinkOptions
 }
 
@@ -46,7 +47,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"setDisplayName": func(c call) (any, error) { return nil, c.SetDisplayName(c.Name) },
 	"dismissNotice":  func(c call) (any, error) { return nil, c.DismissNotice(c.ID) },
 	"setBlocked":     func(c call) (any, error) { return nil, c.SetBlocked(c.Member, c.IsEnabled) },
-	"setBackground":  func(c call) (any, error) { c.SetBackground(c.IsEnabled); return nil, nil },
+	"setDataUsage":   func(c call) (any, error) { return nil, c.SetDataUsage(c.DataUsage) },
 	"boost":          func(c call) (any, error) { c.Boost(boostDuration); return nil, nil },
 	"createBackup":   createBackup,
 	"confirmRestore": func(c call) (any, error) { return nil, c.ConfirmRestore() },

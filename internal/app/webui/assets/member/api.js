@@ -10,7 +10,7 @@ import { postJSON } from '../shared/rpc.js';
  * @typedef {{
  *   state: 'connecting' | 'online' | 'offline' | 'suspended', is_catching_up: boolean, pending_index_rounds: number,
  *   completed_read_count: number, pending_read_count: number, is_background: boolean, is_boosted: boolean, is_overloaded: boolean,
- *   is_stalled: boolean, is_suspended: boolean, suspension?: Sanction,
+ *   data_usage: string, is_budget_spent: boolean, is_storage_full: boolean, is_stalled: boolean, is_suspended: boolean, suspension?: Sanction,
  * }} Status
  */
 /**
@@ -84,7 +84,7 @@ import { postJSON } from '../shared/rpc.js';
  *   setDisplayName: [{name: string}, null],
  *   dismissNotice: [ById, null],
  *   setBlocked: [Toggle & {member: string}, null],
- *   setBackground: [Toggle, null],
+ *   setDataUsage: [{ data_usage: string }, null],
  *   boost: [{}, null],
  *   createLink: [LinkOptions, Link],
  *   revokeLink: [ById, null],

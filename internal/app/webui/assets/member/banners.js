@@ -22,6 +22,7 @@ function renderStatusBanner(status) {
   if (status.state === 'suspended') return renderBanner('danger', `${strings.suspendedBanner} ${formatSanction(status.suspension)}`);
   if (status.state === 'offline') return renderBanner('warning', strings.offlineBanner);
   if (status.is_stalled) return renderBanner('warning', strings.stalledBanner);
+  if (status.is_storage_full) return renderBanner('warning', strings.storageFullBanner);
   if (status.is_catching_up) {
     const max = status.completed_read_count + status.pending_read_count;
     const range = max && !status.pending_index_rounds ? { key: 'determinate', max, value: status.completed_read_count } : {};

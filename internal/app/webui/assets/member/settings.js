@@ -32,9 +32,10 @@ export function renderSettings() {
       html.div({ class: 'row wrap' }, renderButton(strings.saveBackup, openBackupDialog), renderButton(strings.changePassphrase, openPassphraseDialog))),
     renderSection(strings.speedAndData,
       html.p({}, strings.coverTrafficHint),
-      renderSwitch(strings.dataSaver, status?.is_background, (is_enabled) => callMethod('setBackground', { is_enabled }), strings.dataSaverHint),
-      html.div({}, renderButton(status?.is_boosted ? strings.boosted : strings.boost, () => callMethod('boost', {}), { disabled: status?.is_boosted })),
-      html.small({}, strings.boostHint)),
+      renderSelect(strings.dataUsage, status?.data_usage ?? 'normal', Object.entries(strings.dataUsages), (data_usage) => callMethod('setDataUsage', { data_usage })),
+      html.small({}, strings.dataUsageHint),
+      html.div({}, renderButton(status?.is_boosted ? strings.boosted : strings.boost, () => callMethod('boost', {}), { disabled: status?.is_boosted || status?.is_budget_spent })),
+      html.small({}, status?.is_budget_spent ? strings.boostSpentHint : strings.boostHint)),
     renderSection(strings.blockedMembers, blocked.length ? html.ul({ class: 'stack compact' }, blocked.map(renderBlockedMember)) : html.small({}, strings.nobodyBlocked)));
 }
 
