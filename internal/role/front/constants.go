@@ -16,8 +16,9 @@ const (
 	skipTimeout = 700 * time.Millisecond
 	// maxOffersPerRound limits the rate of offers while the rounds catch up.
 	maxOffersPerRound = 4
-	// heartbeatMargin is how much longer than a round interval a connection may be silent.
-	heartbeatMargin = 150 * time.Millisecond
+	// A connection gets a heartbeat within heartbeatInterval of being silent for heartbeatMargin more than a round interval.
+	heartbeatMargin   = 150 * time.Millisecond
+	heartbeatInterval = 100 * time.Millisecond
 
 	// queryTimeout is how much longer than a round interval an offer accepts a query.
 	queryTimeout = 1500 * time.Millisecond

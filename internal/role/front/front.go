@@ -1,8 +1,8 @@
 // Package front implements the entry's side of live reads, on each shard replica.
 //
 // A front fetches each round's segments (fetch.go, relay.go), and orders them into windows (feed.go). For each
-// new view of the windows (view.go) it requests the later hops' shares and sends an offer to every session
-// (session.go). It answers the queries in batches (exchange.go).
+// new view of the windows (view.go) it requests the later hops' shares and sends an offer (publisher.go) to every
+// session (session.go). It answers the queries in batches (exchange.go).
 //
 // A front is a cache: it writes nothing to disk, and no round waits for it. docs/live-reads.md has the protocol.
 package front
@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/netpoll"
@@ -74,82 +73,9 @@ func (f *Front) AddDecision(decision *hushpb.Decision, roundKey []byte) {
 func (f *Front) Run(ctx context.Context) {
 	defer f.workers.Wait()
 	for f.changed.WaitUntil(ctx, func() bool { return f.sessions.countSessions() > 0 }) == nil && ctx.Err() == nil {
-		f.publishViews(ctx)
+		(&publisher{Front: f, view: new(view)}).publishViews(ctx)
 		f.feed.resetFetches()
 	}
-}
-
-// publishViews returns when ctx ends, or when there has been no session for idleDelay.
-func (f *Front) publishViews(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var (
-		current               = new(view)
-		held                  []*exchange
-		flushedOutcomeCount   int
-		lastOffer, lastFrame  time.Time
-		lastSession, interval = time.Now(), f.env.Network.RoundInterval
-		timer                 = time.NewTimer(0)
-	)
-	for ctx.Err() == nil {
-		changed, now := f.changed.Changed(), time.Now()
-		f.startFetches(ctx)
-		if f.sessions.countSessions() > 0 {
-			lastSession = now
-		} else if now.Sub(lastSession) > idleDelay && f.sessions.clearViewIfEmpty() {
-			return
-		}
-		outcomes, outcomeCount := f.outcomes.listSince(flushedOutcomeCount)
-		update, wakeTime := f.feed.takeUpdate(now, lastOffer.Add(interval/maxOffersPerRound))
-		if update != nil || now.Sub(lastOffer) >= interval || slices.ContainsFunc(outcomes, current.isDecidedBy) {
-			// The answers carry the outcome, so that it needs no write of its own.
-			if len(held) > 0 {
-				outcomes = slices.DeleteFunc(outcomes, current.isDecidedBy)
-			}
-			held = releaseAnswers(held)
-		}
-		switch {
-		case update != nil:
-			current = current.applyUpdate(update, live.NewRing(f.env.Topology()).ListBuckets(f.env.NodeName, update.bucketBits), f.rowSize)
-			held, lastOffer, lastFrame = f.offerView(ctx, current), now, now
-			f.metrics.offerLatency.Observe(f.env.Clock.Now().Sub(f.env.Network.CloseTime(current.round)).Seconds())
-		case now.Sub(lastFrame) >= interval+heartbeatMargin || slices.ContainsFunc(outcomes, current.includesRoundOf):
-			lastFrame = now
-			f.sendToSessions(f.sessions.listSessions(), func(session *session) { session.sendFrame(new(hushpb.LiveServerFrame)) })
-		}
-		flushedOutcomeCount = outcomeCount
-		f.sessions.updateReserve(f.hasFailedNeighbour)
-
-		if heartbeatTime := lastFrame.Add(interval + heartbeatMargin); wakeTime.IsZero() || heartbeatTime.Before(wakeTime) {
-			wakeTime = heartbeatTime
-		}
-		timer.Reset(time.Until(wakeTime))
-		select {
-		case <-changed:
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// offerView requests the shares, and then sends the offers. It returns the exchanges that hold their answers for the decision.
-func (f *Front) offerView(ctx context.Context, current *view) (held []*exchange) {
-	sessions := f.sessions.replaceView(current)
-	held = f.startExchanges(ctx, current, sessions)
-	if f.outcomes.hasRound(current.round) {
-		held = releaseAnswers(held)
-	}
-	f.sendToSessions(sessions, func(session *session) { session.sendOffer(current) })
-	f.metrics.offerDuration.Observe(time.Since(current.createTime).Seconds())
-	return held
-}
-
-// releaseAnswers returns nil.
-func releaseAnswers(held []*exchange) []*exchange {
-	for _, released := range held {
-		released.releaseAnswers()
-	}
-	return nil
 }
 
 // sendToSessions calls send in parallel for each session that may continue, and refuses the others.

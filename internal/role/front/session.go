@@ -60,6 +60,7 @@ type session struct {
 	unansweredOfferCount int
 	// outcomeCount is the session's position in the outcomeLog.
 	outcomeCount int
+	lastWrite    time.Time
 	isClosed     bool
 }
 
@@ -242,6 +243,15 @@ func (s *session) sendFrame(frame *hushpb.LiveServerFrame) {
 	s.writeLocked(frame)
 }
 
+// sendHeartbeat writes only if the last write precedes silenceStart, or the session lacks one of the first outcomeCount outcomes.
+func (s *session) sendHeartbeat(silenceStart time.Time, outcomeCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lastWrite.Before(silenceStart) || s.outcomeCount < outcomeCount {
+		s.writeLocked(new(hushpb.LiveServerFrame))
+	}
+}
+
 func (s *session) writeLocked(frame *hushpb.LiveServerFrame) {
 	if s.isClosed {
 		return
@@ -250,7 +260,7 @@ func (s *session) writeLocked(frame *hushpb.LiveServerFrame) {
 		frame.Outcomes, s.outcomeCount = s.front.outcomes.listSince(s.outcomeCount)
 	}
 	s.front.metrics.frames.Inc()
-	if s.link.WriteFrame(frame) != nil {
+	if s.lastWrite = time.Now(); s.link.WriteFrame(frame) != nil {
 		s.isClosed = true
 		s.link.Close()
 	}

@@ -73,6 +73,3 @@ func (v *view) buildOffer(segments map[windowKey][]*segment, bucket windowKey) *
 	}
 	return &hushpb.LiveOffer{Round: v.round, DirectorySerial: v.directorySerial, BucketSegments: describeSegments(bucket), BroadcastSegments: describeSegments(broadcastWindow)}
 }
-
-func (v *view) isDecidedBy(outcome *hushpb.LiveOutcome) bool     { return outcome.Round == v.round }
-func (v *view) includesRoundOf(outcome *hushpb.LiveOutcome) bool { return outcome.Round <= v.round }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -102,11 +103,8 @@ func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chu
 		return nil
 	}
 
-	workers := c.env.Store.Topology(c.env.Operator + 1).GetWorkers()
-	// Fronts are in every site, so each site's workers get a share of the requests.
-	workers = c.env.Pool.PreferOwnSite(transport.RotateNodes(workers, int(uint64(batch.Position)*uint64(len(workers))>>32)))
 	var attemptCount atomic.Int32
-	_, err := transport.Hedge(transport.WithIsolationHandler(ctx, func() { cancel(errIsolated) }), c.env.Pool, workers, nil,
+	_, err := transport.Hedge(transport.WithIsolationHandler(ctx, func() { cancel(errIsolated) }), c.env.Pool, c.listCandidates(batch.Position), nil,
 		func(ctx context.Context, attempt *transport.Attempt) (struct{}, error) {
 			switch count := attemptCount.Add(1); {
 			case count > maxAttemptCount:
@@ -130,6 +128,17 @@ func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chu
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// listCandidates returns a few workers of the next hop, because the pool keeps a connection to each. Fronts are in
+// every site, so each site's workers get a part of the requests. The last candidates are in other sites, if there are any.
+func (c *Client) listCandidates(position uint32) []string {
+	workers := c.env.Store.Topology(c.env.Operator + 1).GetWorkers()
+	workers = c.env.Pool.PreferOwnSite(transport.RotateNodes(workers, int(uint64(position)*uint64(len(workers))>>32)))
+	if len(workers) > maxCandidateCount {
+		workers = slices.Delete(workers, maxCandidateCount/2, len(workers)-maxCandidateCount/2)
+	}
+	return workers
 }
 
 func (c *Client) callWorker(ctx context.Context, attempt *transport.Attempt, batch *Batch, hasAllRows bool, consume func(int, *Chunk) error) error {

@@ -26,7 +26,8 @@ const (
 	// Timeout bounds a request, including failovers.
 	Timeout = 2 * time.Second
 	// maxAttemptCount bounds the workers that one request is sent to, and so its copies down the chain.
-	maxAttemptCount = 3
+	maxAttemptCount   = 3
+	maxCandidateCount = 6
 	// segmentWait is how long a worker waits for rows that a concurrent request carries.
 	segmentWait     = 100 * time.Millisecond
 	maxRequestCount = 512
