@@ -1,7 +1,9 @@
 package entrystate
 
 import (
+	"bytes"
 	"maps"
+	"slices"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -49,6 +51,8 @@ func (l *budgetLedger) saveBudgets(state *hushpb.EntryShardState) {
 	for member, budget := range l.budgets {
 		state.Budgets = append(state.Budgets, &hushpb.EntryShardState_Budget{MemberKey: member[:], SlotBudget: uint64(budget)})
 	}
+	// Equal states must give equal snapshots.
+	slices.SortFunc(state.Budgets, func(a, b *hushpb.EntryShardState_Budget) int { return bytes.Compare(a.MemberKey, b.MemberKey) })
 }
 
 func (l *budgetLedger) restoreBudgets(state *hushpb.EntryShardState) {
