@@ -35,6 +35,20 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is not ready. 'hush node status' gives the cause."}
+      - alert: HushPeerUnreachable
+        expr: hush_node_unreachable_peers > 0 or hush_node_unreachable_operators > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot reach a peer or an operator. 'hush node status' names it."}
+      - alert: HushDiskFilling
+        expr: hush_disk_free_bytes / hush_disk_size_bytes < 0.2 or predict_linear(hush_disk_free_bytes[6h], 3 * 86400) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} is over 80% full, or will be full within 3 days."}
+      - alert: HushDiskFull
+        expr: hush_disk_free_bytes / hush_disk_size_bytes < 0.05
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is over 95% full."}
       - alert: HushSlowDisk
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(hush_replica_duration_seconds_bucket{operation="log_write"}[5m]))) > 0.1
         for: 10m

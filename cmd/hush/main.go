@@ -3,7 +3,6 @@ package main
 
 import (
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -11,10 +10,8 @@ import (
 	"hushmarket.example/hush/internal/app/cli/membercli"
 	"hushmarket.example/hush/internal/app/cli/modcli"
 	"hushmarket.example/hush/internal/app/cli/operatorcli"
+	"hushmarket.example/hush/internal/base/version"
 )
-
-// version is set by the linker in a release archive.
-var version string
 
 func main() {
 	cobra.EnableCommandSorting = false
@@ -26,10 +23,7 @@ func newRootCommand() *cobra.Command {
 		Use:     "hush",
 		Short:   "A messenger that hides who talks to whom, and lets any recipient prove abuse",
 		Example: "  hush demo",
-		Version: version,
-	}
-	if build, found := debug.ReadBuildInfo(); found && version == "" {
-		root.Version = build.Main.Version
+		Version: version.Get(),
 	}
 	root.AddGroup(&cobra.Group{ID: "member", Title: "For members:"}, &cobra.Group{ID: "staff", Title: "For moderators and operators:"})
 	membercli.AddCommands(root, "member")

@@ -62,13 +62,19 @@ type Node struct {
 	// current is nil while the roles are not running.
 	current atomic.Pointer[generation]
 	// lastFailure is the error that ended the previous generation.
-	lastFailure atomic.Pointer[error]
+	lastFailure atomic.Pointer[failure]
+}
+
+type failure struct {
+	cause error
+	time  time.Time
 }
 
 // generation is one start of a node's roles.
 type generation struct {
 	env     *role.Environment
 	metrics *prometheus.Registry
+	gossip  *gossip.Gossip
 }
 
 // New validates config.
@@ -92,8 +98,8 @@ func (n *Node) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if err != nil {
-			n.lastFailure.Store(&err)
+		if err != nil && !errors.Is(err, errRolesChanged) {
+			n.lastFailure.Store(&failure{err, time.Now()})
 		}
 		n.config.Logger.Warn("restarting roles", "cause", err)
 		if !errors.Is(err, errRolesChanged) && notify.Sleep(ctx, restartDelay) != nil {
@@ -151,7 +157,8 @@ func (n *Node) runGeneration(ctx context.Context) error {
 		Operator: n.operator, ListNodes: func() []string { return role.ListSimilarNodes(env.Topology(), config.Name) },
 		Store: env.Store, Server: env.Server, Pool: env.Pool, Replicas: env.Replicas, Logger: config.Logger, Metrics: metrics,
 	})
-	sharedRoles := []role.Role{gossip.New(env), env.Dataflow, env.Outlier}
+	documents := gossip.New(env)
+	sharedRoles := []role.Role{documents, env.Dataflow, env.Outlier}
 	roles, err := config.BuildRoles(env)
 	if err != nil {
 		return errors.Join(err, env.Replicas.Close())
@@ -161,7 +168,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	serverContext, stopServer := context.WithCancel(context.WithoutCancel(ctx))
 	var server errgroup.Group
 	server.Go(func() error { return env.Server.Serve(serverContext, listener) })
-	n.current.Store(&generation{env, metrics})
+	n.current.Store(&generation{env, metrics, documents})
 	err = runRoles(ctx, env, topology, append(sharedRoles, roles...))
 	n.current.Store(nil)
 	err = errors.Join(err, env.Replicas.Close())

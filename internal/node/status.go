@@ -1,14 +1,13 @@
 package node
 
 import (
-	"net/http"
 	"slices"
+	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/replica"
 )
 
@@ -16,27 +15,30 @@ import (
 type Status struct {
 	// Ready means that the node has the agreed time and the current directory, and that all of
 	// its replicas have recovered.
-	Ready  bool                `json:"ready"`
-	Round  uint64              `json:"round"`
-	Groups []replica.Status    `json:"groups"`
-	Tasks  []dataflow.Progress `json:"tasks"`
-	// Failure says why the roles are not running.
-	Failure string `json:"failure,omitempty"`
+	Ready  bool
+	Round  uint64
+	Groups []replica.Status
+	Tasks  []dataflow.Progress
+	// Failure is the recent error since which the node has not become ready.
+	Failure                     string
+	HasAgreedTime, HasDirectory bool
+	gossip.Unreachable
 }
 
+// failureRetention spans the starts of a node that keeps failing, so that its status always has the cause.
+const failureRetention = 30 * restartDelay
+
 // GetStatus returns the node's current status.
-func (n *Node) GetStatus() Status {
-	current := n.current.Load()
-	if current == nil {
-		if failure := n.lastFailure.Load(); failure != nil {
-			return Status{Failure: (*failure).Error()}
-		}
-		return Status{}
+func (n *Node) GetStatus() (status Status) {
+	if current := n.current.Load(); current != nil {
+		env := current.env
+		status = Status{Round: env.CurrentRound(), Groups: env.Replicas.Statuses(), Tasks: env.Dataflow.ListRunningTasks(), Unreachable: current.gossip.ListUnreachable()}
+		status.HasAgreedTime, status.HasDirectory = env.Clock.IsAgreed(), env.Store.FindNewestDirectory(status.Round) != nil
+		status.Ready = status.HasAgreedTime && status.HasDirectory && !slices.ContainsFunc(status.Groups, func(group replica.Status) bool { return !group.Ready })
 	}
-	env := current.env
-	status := Status{Round: env.CurrentRound(), Groups: env.Replicas.Statuses(), Tasks: env.Dataflow.ListRunningTasks()}
-	status.Ready = env.Clock.IsAgreed() && env.Store.FindNewestDirectory(status.Round) != nil &&
-		!slices.ContainsFunc(status.Groups, func(group replica.Status) bool { return !group.Ready })
+	if last := n.lastFailure.Load(); last != nil && !status.Ready && time.Since(last.time) < failureRetention {
+		status.Failure = last.cause.Error()
+	}
 	return status
 }
 
@@ -46,12 +48,4 @@ func (n *Node) Gather() ([]*dto.MetricFamily, error) {
 		return current.metrics.Gather()
 	}
 	return nil, nil
-}
-
-// NewAdminHandler returns a handler that serves /healthz, and /metrics with those of extra.
-func (n *Node) NewAdminHandler(extra ...prometheus.Gatherer) *http.ServeMux {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(append(prometheus.Gatherers{prometheus.DefaultGatherer, n}, extra...), promhttp.HandlerOpts{}))
-	return mux
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -29,17 +29,17 @@ const (
 // newAdminHandler returns the admin endpoint. It needs no authentication: it reveals nothing about
 // members, and its only write admits only documents that an operator has signed.
 func (d *daemon) newAdminHandler() http.Handler {
-	registry := prometheus.NewRegistry()
-	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "hush_node_ready", Help: "1 if /readyz succeeds."}, func() float64 {
-		if d.getStatus().Ready {
-			return 1
+	registry, mux := prometheus.NewRegistry(), http.NewServeMux()
+	registry.MustRegister(prometheus.CollectorFunc(d.collectMetrics))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, d.node, registry}, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		if status := d.getStatus(); status.Failure != "" {
+			http.Error(writer, status.Failure, http.StatusServiceUnavailable)
 		}
-		return 0
 	})
-	mux := d.node.NewAdminHandler(registry)
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if !d.getStatus().Ready {
-			http.Error(writer, "recovering", http.StatusServiceUnavailable)
+		if status := d.getStatus(); !status.Ready {
+			http.Error(writer, status.ExplainRecovery(), http.StatusServiceUnavailable)
 		}
 	})
 	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {

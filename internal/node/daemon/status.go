@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	dto "github.com/prometheus/client_model/go"
 
+	"hushmarket.example/hush/internal/base/version"
 	"hushmarket.example/hush/internal/dataflow"
+	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/node/outlier"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
@@ -18,11 +22,18 @@ import (
 type Status struct {
 	Name      string `json:"name"`
 	NetworkID string `json:"network_id"`
+	Version   string `json:"version"`
 	// Ready means that the node has the agreed time and the current directory, and that all of its
-	// replicas have recovered and none is halted.
+	// replicas have recovered and none is halted, and that its disk is not full.
 	Ready bool `json:"ready"`
-	// Failure says why the roles are not running.
-	Failure string `json:"failure,omitempty"`
+	// Failure names a full disk, or the recent error since which the node has not become ready.
+	Failure       string `json:"failure,omitempty"`
+	HasAgreedTime bool   `json:"has_agreed_time"`
+	HasDirectory  bool   `json:"has_directory"`
+	gossip.Unreachable
+	// DiskFreeBytes and DiskSizeBytes describe the file system of data_dir.
+	DiskFreeBytes uint64 `json:"disk_free_bytes"`
+	DiskSizeBytes uint64 `json:"disk_size_bytes"`
 	// Round accepts submissions now, by the operator's agreed clock.
 	Round uint64 `json:"round"`
 	// DecidedRound and CommittedRound are the newest that a control replica has observed.
@@ -71,7 +82,11 @@ func (d *daemon) getStatus() *Status {
 	status := &Status{
 		Name: d.config.Name, NetworkID: hex.EncodeToString(d.store.Network.ID[:]), Failure: current.Failure,
 		Round: current.Round, DecidedRound: d.rounds.decidedRound.Load(), CommittedRound: d.rounds.committedRound.Load(),
+		Version: version.Get(), HasAgreedTime: current.HasAgreedTime, HasDirectory: current.HasDirectory, Unreachable: current.Unreachable,
 		TopologyVersions: map[string]uint64{},
+	}
+	if usage, err := vfs.Default.GetDiskUsage(d.config.DataDirectory); err == nil {
+		status.setDisk(usage)
 	}
 	for _, operator := range directory.Operators {
 		status.TopologyVersions[directory.FormatOperator(operator)] = d.store.Topology(operator).Version
@@ -88,8 +103,17 @@ func (d *daemon) getStatus() *Status {
 			status.readGauge(family.GetName(), metric)
 		}
 	}
-	status.Ready = current.Ready && status.LostRound == 0
+	status.Ready = current.Ready && status.LostRound == 0 && status.Failure == ""
 	return status
+}
+
+// minFreeBytes is the size of a log segment, without which a replica cannot append.
+const minFreeBytes = 16 << 20
+
+func (s *Status) setDisk(usage vfs.DiskUsage) {
+	if s.DiskFreeBytes, s.DiskSizeBytes = usage.AvailBytes, usage.TotalBytes; s.DiskFreeBytes < minFreeBytes {
+		s.Failure = fmt.Sprintf("the disk of data_dir is full: %d bytes are free, expected at least %d", s.DiskFreeBytes, minFreeBytes)
+	}
 }
 
 // readGauge copies the state that the roles export as metrics.
@@ -132,6 +156,17 @@ func (s *Status) ExplainRecovery() string {
 	if s.LostRound != 0 {
 		return fmt.Sprintf("halted, because it lost round %d: restore its disks, or publish accepted_loss_round = %d", s.LostRound, s.Round)
 	}
+	cause := s.describeWait()
+	if len(s.Peers) > 0 {
+		cause += "; no answer from " + strings.Join(s.Peers, ", ")
+	}
+	if len(s.Operators) > 0 {
+		cause += "; no answer from any control replica of " + strings.Join(s.Operators, ", ")
+	}
+	return cause
+}
+
+func (s *Status) describeWait() string {
 	for _, replica := range s.Replicas {
 		switch {
 		case replica.Ready:
@@ -143,5 +178,8 @@ func (s *Status) ExplainRecovery() string {
 			return replica.RaftGroup + " is catching up"
 		}
 	}
-	return "waits for the agreed time or for the current directory"
+	if !s.HasAgreedTime {
+		return "waits for a majority of its control replicas to answer, with clocks within 1 s of each other"
+	}
+	return "waits for the current directory, which moderation issues once all five hops run ('hush node status' on a control replica names those that do not)"
 }

@@ -1,12 +1,23 @@
 package daemon
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	dto "github.com/prometheus/client_model/go"
 
 	"hushmarket.example/hush/internal/node/outlier"
 )
+
+func TestFullDiskIsTheCause(t *testing.T) {
+	for freeBytes, isFull := range map[uint64]bool{minFreeBytes - 1: true, minFreeBytes: false} {
+		var status Status
+		if status.setDisk(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: 1 << 30}); strings.Contains(status.ExplainRecovery(), "is full") != isFull {
+			t.Errorf("with %d free bytes, the cause is %q", freeBytes, status.ExplainRecovery())
+		}
+	}
+}
 
 func TestReadGaugeCopiesOutlierLevel(t *testing.T) {
 	var status Status

@@ -1,6 +1,7 @@
 // Package gossip keeps a node's topologies, directories and agreed clock current.
 //
-// Every node pulls from its own operator's control replicas, which also sample its clock, and each
+// Every node pulls from its own operator's control replicas, which also sample its clock, and from
+// its shard's other replicas, which shows whether they run. Each
 // control replica pulls from one control replica of every other operator. Traffic is therefore linear
 // in the node count. The documents are signed, so their source does not matter.
 package gossip
@@ -43,6 +44,8 @@ type Gossip struct {
 	env *role.Environment
 	// inFlight holds the names of the nodes that have an outstanding call.
 	inFlight sync.Map
+	// failedNodes holds the names of the nodes whose last call failed.
+	failedNodes sync.Map
 }
 
 // New loads the cached documents and registers the gossip service.
@@ -70,7 +73,11 @@ func (g *Gossip) Run(ctx context.Context) error {
 			if _, isBusy := g.inFlight.LoadOrStore(nodeName, true); !isBusy {
 				workers.Go(func() {
 					defer g.inFlight.Delete(nodeName)
-					g.pullFrom(ctx, nodeName)
+					if g.pullFrom(ctx, nodeName) == nil {
+						g.failedNodes.Delete(nodeName)
+					} else {
+						g.failedNodes.Store(nodeName, true)
+					}
 				})
 			}
 		}
@@ -88,8 +95,8 @@ func (g *Gossip) Run(ctx context.Context) error {
 }
 
 func (g *Gossip) choosePeers() []string {
-	peers := slices.Clone(g.env.Topology().Control)
-	if slices.Contains(peers, g.env.NodeName) {
+	peers := g.listOwnPeers()
+	if slices.Contains(g.env.Topology().Control, g.env.NodeName) {
 		for _, operator := range directory.Operators {
 			if control := g.env.Store.Topology(operator).Control; operator != g.env.Operator && len(control) > 0 {
 				peers = append(peers, control[rand.IntN(len(control))])
@@ -99,17 +106,17 @@ func (g *Gossip) choosePeers() []string {
 	return peers
 }
 
-func (g *Gossip) pullFrom(ctx context.Context, nodeName string) {
+func (g *Gossip) pullFrom(ctx context.Context, nodeName string) error {
 	connection, err := g.env.Pool.Dial(nodeName)
 	if err != nil {
-		return
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	requested := time.Now()
 	response, err := hushpb.NewGossipClient(connection).Sync(ctx, g.env.Store.Summarize())
 	if err != nil {
-		return
+		return err
 	}
 	if voters := g.env.Topology().Control; slices.Contains(voters, nodeName) {
 		g.env.Clock.AddSample(voters, nodeName, time.Unix(0, response.WallUnixNs), requested)
@@ -117,6 +124,7 @@ func (g *Gossip) pullFrom(ctx context.Context, nodeName string) {
 	if err := g.env.Store.Merge(response.Missing); err != nil {
 		g.env.Logger.Warn("peer sent an invalid document", "peer", nodeName, "error", err)
 	}
+	return nil
 }
 
 func (g *Gossip) loadCache() error {

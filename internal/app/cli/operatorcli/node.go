@@ -168,7 +168,14 @@ func newNodeStatusCommand() *cobra.Command {
 }
 
 func writeNodeStatus(output io.Writer, status *daemon.Status) {
-	fmt.Fprintf(output, "Node\t%s\nReady\t%t\nOpen round\t%d\n", status.Name, status.Ready, status.Round)
+	fmt.Fprintf(output, "Node\t%s\nVersion\t%s\nReady\t%t\nOpen round\t%d\n", status.Name, status.Version, status.Ready, status.Round)
+	fmt.Fprintf(output, "Free disk\t%d of %d MiB\n", status.DiskFreeBytes>>20, status.DiskSizeBytes>>20)
+	if len(status.Peers) > 0 {
+		fmt.Fprintf(output, "Unreachable peers\t%s: bring them back before you restart another replica\n", strings.Join(status.Peers, " "))
+	}
+	if len(status.Operators) > 0 {
+		fmt.Fprintf(output, "Unreachable operators\t%s\n", strings.Join(status.Operators, " "))
+	}
 	if status.IsControlReplica() {
 		fmt.Fprintf(output, "Decided round\t%d\nCommitted round\t%d\n", status.DecidedRound, status.CommittedRound)
 	}

@@ -88,14 +88,30 @@ func (s *separateOperators) startNetwork() {
 		s.runAs(group, "sign", group)
 		s.sharePublicFile(group, group+".topology")
 	}
+	// The status names the operator that has not started, and then its missing replica.
 	for _, group := range s.groups {
-		for number := 1; number <= 3; number++ {
+		for number := 1; number <= 3 && group != "hop3"; number++ {
 			s.startNode(group, fmt.Sprintf("%s-%d", group, number))
 		}
 	}
+	s.waitForCause("hop2-1", "waits for the current directory.*; no answer from any control replica of hop3\n")
+	s.startNode("hop3", "hop3-1")
+	s.startNode("hop3", "hop3-2")
+	s.waitForCause("hop3-1", "; no answer from hop3-3\n")
+	s.startNode("hop3", "hop3-3")
 	for nodeName := range s.adminAddresses {
 		s.waitForNode(nodeName)
 	}
+}
+
+func (s *separateOperators) waitForCause(nodeName, pattern string) {
+	nodetest.WaitUntil(s.T, nodeName+" reports "+pattern, func() bool {
+		if _, err := daemon.FetchStatus(s.Context(), s.adminAddresses[nodeName]); err != nil {
+			return false
+		}
+		_, body := s.fetchAdminPage(nodeName, "/readyz")
+		return regexp.MustCompile(pattern).MatchString(body)
+	})
 }
 
 func (s *separateOperators) fetchAdminPage(nodeName, path string) (statusCode int, body string) {
@@ -104,14 +120,15 @@ func (s *separateOperators) fetchAdminPage(nodeName, path string) (statusCode in
 	return response.StatusCode, string(testutil.RequireValue(io.ReadAll(response.Body)))
 }
 
-// checkAlertRules checks that some node exports each metric of the alert rules, with the label that the rule selects.
+// checkAlertRules checks that some node exports each metric of the alert rules and the dashboard, with the label that the rule selects.
 func (s *separateOperators) checkAlertRules() {
 	var exported strings.Builder
 	for nodeName := range s.adminAddresses {
 		_, body := s.fetchAdminPage(nodeName, "/metrics")
 		exported.WriteString(body)
 	}
-	selectors := regexp.MustCompile(`(hush_\w+)(?:\{(.*?)\})?`).FindAllStringSubmatch(string(testutil.RequireValue(os.ReadFile("../../../../deploy/alerts.yml"))), -1)
+	rules, dashboard := testutil.RequireValue(os.ReadFile("../../../../deploy/alerts.yml")), testutil.RequireValue(os.ReadFile("../../../../deploy/dashboard.json"))
+	selectors := regexp.MustCompile(`(hush_\w+)(?:\{(.*?)\})?`).FindAllStringSubmatch(string(rules)+string(dashboard), -1)
 	if len(selectors) == 0 {
 		s.Error("the alert rules name no metric")
 	}
