@@ -20,7 +20,7 @@ func TestLiveReadsSurviveEachEntryReplica(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	var liveCount atomic.Int64
-	trace := &client.Trace{Record: func(_ uint64, isLive bool) {
+	trace := &client.Trace{Record: func(_ uint64, isLive bool, _ []client.Event) {
 		if isLive {
 			liveCount.Add(1)
 		}

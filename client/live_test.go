@@ -116,7 +116,7 @@ func TestMixSharesLiveBacklog(t *testing.T) {
 	s, reader, writers, groupID := newLiveGroup(t, 5)
 	reader.slotCount = 1
 	recordCount := 0
-	reader.trace.Record = func(uint64, bool) { recordCount++ }
+	reader.trace.Record = func(uint64, bool, []Event) { recordCount++ }
 	const roundCount = 60
 	for _, writer := range writers {
 		writer.slotCount = 4
@@ -220,7 +220,7 @@ func TestRandomLiveFaultsKeepOrder(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s.front.chooseFault = func(*member) liveFault { return liveFault(random.IntN(2) * random.IntN(int(liveFaultCount))) }
 		var rounds []uint64
-		reader.trace.Record = func(round uint64, _ bool) { rounds = append(rounds, round) }
+		reader.trace.Record = func(round uint64, _ bool, _ []Event) { rounds = append(rounds, round) }
 		for index := range 90 {
 			if writers[index%3].sendText(groupID, fmt.Sprint(index)); random.IntN(3) == 0 {
 				s.runRound()

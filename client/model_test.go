@@ -99,9 +99,30 @@ func reportModelViolation(kind, format string, arguments ...any) {
 	panic(&modelViolation{kind, fmt.Sprintf(format, arguments...)})
 }
 
+// modelSetup is the state in which a schedule starts.
+type modelSetup struct{ areContacts, hasLiveReads bool }
+
+// enableLiveReads makes live reads fail in every way while the network is lossy, and stop during an outage.
+func (w *modelWorld) enableLiveReads() {
+	w.simulation.enableLiveReads()
+	random := rand.New(rand.NewPCG(0, 1))
+	w.front.chooseFault = func(*member) liveFault {
+		switch {
+		case w.isOutage:
+			return liveFaultDisconnected
+		case w.isLossy:
+			return liveFault(random.IntN(int(liveFaultCount)))
+		}
+		return liveFaultNone
+	}
+}
+
 // runModelSchedule returns the first violation, or nil.
-func runModelSchedule(areContacts bool, schedule []modelAction) (transcript []string, violation *modelViolation) {
-	w := newModelWorld(areContacts)
+func runModelSchedule(setup modelSetup, schedule []modelAction) (transcript []string, violation *modelViolation) {
+	w := newModelWorld(setup.areContacts)
+	if setup.hasLiveReads {
+		w.enableLiveReads()
+	}
 	defer func() {
 		recovered := recover()
 		if violation, _ = recovered.(*modelViolation); recovered != nil && violation == nil {
@@ -118,11 +139,11 @@ func runModelSchedule(areContacts bool, schedule []modelAction) (transcript []st
 
 // minimizeModelSchedule removes ever shorter spans while a violation of the given kind remains. Keys and
 // retry delays are not seeded, so the result may keep actions that the violation does not need.
-func minimizeModelSchedule(areContacts bool, schedule []modelAction, transcript []string, violation *modelViolation) ([]string, *modelViolation) {
+func minimizeModelSchedule(setup modelSetup, schedule []modelAction, transcript []string, violation *modelViolation) ([]string, *modelViolation) {
 	for _, length := range []int{16, 8, 4, 2, 1, 1} {
 		for end := len(schedule); end > 0; end -= length {
 			shorter := slices.Concat(schedule[:max(end-length, 0)], schedule[end:])
-			if shorterTranscript, found := runModelSchedule(areContacts, shorter); found != nil && found.kind == violation.kind {
+			if shorterTranscript, found := runModelSchedule(setup, shorter); found != nil && found.kind == violation.kind {
 				schedule, transcript, violation = shorter, shorterTranscript, found
 			}
 		}
@@ -134,18 +155,20 @@ func TestModel(t *testing.T) {
 	t.Parallel()
 	for name, weights := range modelMixes {
 		for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
-			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
-				t.Parallel()
-				schedule, areContacts := drawModelSchedule(seed, weights), weights["addContact"] == 0 || seed/2%2 == 0
-				transcript, violation := runModelSchedule(areContacts, schedule)
-				if violation == nil {
-					return
-				}
-				if *modelMinimize {
-					transcript, violation = minimizeModelSchedule(areContacts, schedule, transcript, violation)
-				}
-				t.Fatalf("%s: %s\nthe members start as contacts: %t\n%s", violation.kind, violation.description, areContacts, strings.Join(transcript, "\n"))
-			})
+			for reads, hasLiveReads := range map[string]bool{"mix": false, "live": true} {
+				t.Run(fmt.Sprintf("%s/%d/%s", name, seed, reads), func(t *testing.T) {
+					t.Parallel()
+					schedule, setup := drawModelSchedule(seed, weights), modelSetup{weights["addContact"] == 0 || seed/2%2 == 0, hasLiveReads}
+					transcript, violation := runModelSchedule(setup, schedule)
+					if violation == nil {
+						return
+					}
+					if *modelMinimize {
+						transcript, violation = minimizeModelSchedule(setup, schedule, transcript, violation)
+					}
+					t.Fatalf("%s: %s\nthe members start as contacts: %t\n%s", violation.kind, violation.description, setup.areContacts, strings.Join(transcript, "\n"))
+				})
+			}
 		}
 	}
 }

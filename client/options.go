@@ -47,8 +47,9 @@ type Trace struct {
 	Index func(lastRound uint64)
 	// LiveRow reports a verified row of round, with the arrival times of its offer and of its answer.
 	LiveRow func(round uint64, offerTime, answerTime time.Time)
-	// Record reports that a record of round is about to be processed, and whether live reads delivered it.
-	Record func(round uint64, isLive bool)
+	// Record reports a processed record of round, whether live reads delivered it, and the events that
+	// it caused, which Event receives later. It must not retain the slice.
+	Record func(round uint64, isLive bool, events []Event)
 }
 
 // Attempt is one try to write one fragment of a text message.

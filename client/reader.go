@@ -200,13 +200,14 @@ func (c *Client) consumeRecords(r *reader) {
 		if c.awaitsIndex(r, cursor) || c.awaitsGroupChannel(r, next.Round) {
 			return // Discarding it would lose a delivered message. resumeReaders tries again.
 		}
-		if c.trace.Record != nil {
-			c.trace.Record(next.Round, cursor.IsNextRecordLive())
-		}
+		isLive, eventCount := cursor.IsNextRecordLive(), len(c.transaction.events)
 		c.scheduler.replyRound = max(c.scheduler.replyRound, next.Round)
 		c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
 		c.readCount++
 		c.receiveRecord(r, channel.Mailbox{Key: r.key, Period: period}, next)
+		if c.trace.Record != nil {
+			c.trace.Record(next.Round, isLive, c.transaction.events[eventCount:])
+		}
 	}
 }
 

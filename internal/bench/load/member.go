@@ -195,7 +195,7 @@ func (m *member) handleState(message *client.Message) {
 
 func (m *member) handleRead(message *client.Message) {
 	g, number := m.generator, workload.ParseMessageNumber(message.Text)
-	m.recordEvent(m.stages.addReadStages(g.History.ReadClock(), history.Event{
+	m.recordEvent(m.stages.addReadStages(message, g.History.ReadClock(), history.Event{
 		Type:        history.TypeRead,
 		Message:     number,
 		Fingerprint: message.Sender,

@@ -1,8 +1,10 @@
 package load
 
 import (
+	"slices"
 	"time"
 
+	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
 )
@@ -33,12 +35,15 @@ type stageTracker struct {
 	// timelyRounds holds the recent rounds that were filled after the previous round's index.
 	timelyRounds          [8]uint64
 	indexTimes, fillTimes roundTimes
-	// offerTimes and answerTimes are those of each round's latest live row. A round is in liveTimes if its latest record came live.
-	offerTimes, answerTimes, liveTimes roundTimes
+	// offerTimes and answerTimes are those of each round's latest live row.
+	offerTimes, answerTimes roundTimes
+	// liveMessages holds the texts that a live record completed, in order, until their events are published.
+	liveMessages []*client.Message
 }
 
-func (t *stageTracker) addReadStages(now time.Duration, read history.Event) history.Event {
-	if read.IsLive = t.liveTimes.computeAge(read.Round, now+1) > 0; read.IsLive {
+func (t *stageTracker) addReadStages(message *client.Message, now time.Duration, read history.Event) history.Event {
+	if read.IsLive = len(t.liveMessages) > 0 && t.liveMessages[0] == message; read.IsLive {
+		t.liveMessages = slices.Delete(t.liveMessages, 0, 1)
 		read.OfferAge, read.Latency = t.offerTimes.computeAge(read.Round, now), t.answerTimes.computeAge(read.Round, now)
 	} else {
 		read.IndexAge, read.Latency = t.indexTimes.computeAge(read.Round, now), t.fillTimes.computeAge(t.lastOutcomeRound, now)
@@ -52,11 +57,11 @@ func (m *member) handleLiveRow(round uint64, offerTime, answerTime time.Time) {
 	m.stages.answerTimes.setTime(round, now-time.Since(answerTime))
 }
 
-func (m *member) handleRecord(round uint64, isLive bool) {
-	if isLive {
-		m.stages.liveTimes.setTime(round, m.generator.History.ReadClock())
-	} else {
-		m.stages.liveTimes[round%trackedRoundCount].round = 0
+func (m *member) handleRecord(_ uint64, isLive bool, events []client.Event) {
+	for _, event := range events {
+		if isLive && event.Kind == client.EventMessageReceived && event.Message.Kind == "text" {
+			m.stages.liveMessages = append(m.stages.liveMessages, event.Message)
+		}
 	}
 }
 

@@ -141,3 +141,18 @@ func TestIsolatedLatencyOmitsMessagesThatMayQueue(t *testing.T) {
 		t.Errorf("%s is %+v, expected one sample of 1 s", SendToReadIsolated, actual)
 	}
 }
+
+func TestLiveStagesAddUpToTheLatency(t *testing.T) {
+	delivery := buildDelivery(1, 2, time.Second, 2*time.Second)
+	delivery[2].IsLive, delivery[2].OfferAge, delivery[2].Latency = true, 700*time.Millisecond, 400*time.Millisecond
+	events := slices.Insert(delivery, 1, history.Event{Time: 1100 * time.Millisecond, Type: history.TypeAttempt, Member: 1, Message: 1, Round: 5, FragmentCount: 1})
+	summary := testutil.RequireValue(SummarizeFiles([]string{writeHistory(t, 0, 1, append(events, buildDelivery(2, 2, 3*time.Second, 4*time.Second)...)...)}))
+	for index, name := range []string{StageSlotWait, LiveWriteToOffer, LiveOfferToAnswer, LiveAnswerToDisplay} {
+		if expected := Latency(index+1) * Latency(100*time.Millisecond); summary.Latencies[name].Max != expected {
+			t.Errorf("%s is %v ms, expected %v", name, summary.Latencies[name].Max, expected)
+		}
+	}
+	if summary.LiveShare != 0.5 {
+		t.Errorf("LiveShare is %v, expected 0.5", summary.LiveShare)
+	}
+}

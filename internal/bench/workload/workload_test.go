@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
 	"unicode/utf8"
 
 	"pgregory.net/rapid"
@@ -173,4 +176,26 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("%s\nbecame\n%s", encoded, reencoded)
 		}
 	})
+}
+
+func TestInboxAndSimultaneousPosts(t *testing.T) {
+	parsed := testutil.RequireValue(Parse(`version = 1
+		members.count = 30
+		groups = { count = 2, size = 10 }
+		inbox = { senders = 5, delivery_share = 1 }
+		phase = [{ duration = "100s", rate = 10 }, { duration = "1s", simultaneous_posts = 7 }]`, `warmup = "0s"`))
+	senders, posters, directCount := map[int]bool{}, map[[2]int]bool{}, 0
+	for _, send := range testutil.RequireValue(parsed.BuildPlan(Slice{Count: 1})).Sends {
+		switch {
+		case send.Group == NoGroup && send.Recipient == 0:
+			senders[send.Sender], directCount = true, directCount+1
+		case send.Group != NoGroup && send.At == 100*time.Second:
+			posters[[2]int{send.Group, send.Sender}] = true
+		default:
+			t.Fatalf("unexpected send %+v", send)
+		}
+	}
+	if len(senders) != 5 || senders[0] || len(posters) != 14 || directCount < 900 || directCount > 1100 {
+		t.Fatalf("%d messages from %v and %d posters, expected about 1000 from 5 other members, and 14 posters", directCount, senders, len(posters))
+	}
 }

@@ -41,6 +41,8 @@ type fakeEntry struct {
 
 	submissions   chan received[*hushpb.Submission]
 	subscriptions chan received[*hushpb.IndexRequest]
+	// liveLinks gets each live connection, which the test serves.
+	liveLinks chan *fakeLink
 }
 
 type fakeLink struct {
@@ -61,6 +63,7 @@ func startFakeEntry(t testing.TB) *fakeEntry {
 		t:             t,
 		identityKeys:  map[directory.Operator]ed25519.PrivateKey{},
 		submissions:   make(chan received[*hushpb.Submission], 4096),
+		liveLinks:     make(chan *fakeLink, 4096),
 		subscriptions: make(chan received[*hushpb.IndexRequest], 4096),
 	}
 	var publicKeys []ed25519.PublicKey
@@ -114,7 +117,9 @@ func (e *fakeEntry) startReplica(name string) (address string) {
 				return
 			}
 			go func() {
-				if link, err := memberlink.NewServer(context.Background(), raw, certificate); err == nil {
+				if link, err := memberlink.NewServer(context.Background(), raw, certificate); err == nil && link.IsLive() {
+					e.liveLinks <- &fakeLink{Conn: link, replicaName: name}
+				} else if err == nil {
 					e.serveLink(&fakeLink{Conn: link, replicaName: name})
 				}
 			}()
