@@ -17,6 +17,9 @@ import (
 // A session has two goroutines. One is responsible for Session.connection and the other for
 // Session.standby, and they exchange those roles whenever the standby is promoted.
 
+// backgroundFailbackDivisor makes a background member try its home replica about every 5 minutes.
+const backgroundFailbackDivisor = 10
+
 var (
 	errFailback       = errors.New("the member is returning to its home replica")
 	errStandbyRetired = errors.New("the standby connection is no longer needed")
@@ -28,11 +31,14 @@ func (s *Session) maintainStandby(ctx context.Context, dialer *dialer, delay tim
 		s.mutex.Lock()
 		primary, isNeeded := s.connection, s.needsStandby()
 		s.mutex.Unlock()
-		if primary == nil || !isNeeded {
+		// A member that needs no standby opens one only to return to its home replica, and rarely, to save data.
+		if primary == nil || !isNeeded && (s.isHomeConnection(primary) || rand.N(backgroundFailbackDivisor) != 0) {
 			continue
 		}
 		shardNumber, addresses := s.selectShard(dialer)
-		connection, err := dialer.dialAny(ctx, slices.DeleteFunc(addresses, func(address string) bool { return address == primary.address }))
+		connection, err := dialer.dialAny(ctx, slices.DeleteFunc(addresses, func(address string) bool {
+			return address == primary.address || !isNeeded && address != dialer.homeAddress
+		}))
 		if err != nil {
 			continue
 		}

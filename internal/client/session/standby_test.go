@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -76,6 +77,32 @@ func TestFailoverToTheStandbyNeedsNoHandshake(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBackgroundMemberReturnsToItsHomeReplica(t *testing.T) {
+	t.Parallel()
+	entry, shared := startFakeEntry(t), NewShared()
+	shared.maxStandbyDelay = 100 * time.Millisecond
+	session, _ := runRecordedSession(t, entry.configureMember(shared, 0), fillRead)
+	waitForConnection := func(isAtHome bool) {
+		nodetest.WaitUntil(t, fmt.Sprintf("the only connection has isAtHome = %t", isAtHome), func() bool {
+			session.mutex.Lock()
+			defer session.mutex.Unlock()
+			if session.schedule.isBackground = true; session.needsStandby() {
+				session.modeChangedAt -= standbyRetention
+			}
+			return session.connection != nil && session.standby == nil && session.isHomeConnection(session.connection) == isAtHome
+		})
+	}
+	waitForConnection(true)
+	replicas := session.store.Topology(directory.Entry).AssignShard(session.memberKey[:]).Replicas
+	entry.unavailableName.Store(replicas[session.homeIndex%len(replicas)])
+	session.mutex.Lock()
+	session.connection.close(errUnresponsive)
+	session.mutex.Unlock()
+	waitForConnection(false)
+	entry.unavailableName.Store("")
+	waitForConnection(true)
 }
 
 func TestBackgroundMemberHoldsNoStandby(t *testing.T) {

@@ -74,6 +74,7 @@ func (l *link) monitorReads(dial Dialer) Dialer {
 		if err != nil {
 			return nil, err
 		}
+		setUserTimeout(socket)
 		return monitoredSocket{socket, l}, nil
 	}
 }
@@ -168,5 +169,7 @@ func (l *link) checkHealth() {
 	if l.isProbing, l.probeFailed = false, err != nil && !isBusy; l.probeFailed {
 		// They have no HTTP/2 keepalive. If they stayed stalled after gRPC reconnected, no call on them would be hedged.
 		l.closeIdleConnsLocked()
+	} else if !l.isClosed {
+		l.startStatusStream() // A node that returns from an outage asks to be avoided.
 	}
 }

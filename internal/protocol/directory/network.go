@@ -31,6 +31,8 @@ const (
 	RoundSizeLimit = 1_800_000
 	// MaxUndecidedRounds is the most rounds that are opened and not yet decided.
 	MaxUndecidedRounds = 3
+	// MaxExtraRounds is by how much a network whose distances delay every round may exceed MaxUndecidedRounds.
+	MaxExtraRounds = 2
 	// PublishedEpochs is the number of epochs with a directory: the current one and those after it.
 	PublishedEpochs = 3
 )

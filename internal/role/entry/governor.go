@@ -10,8 +10,6 @@ import (
 const (
 	// minCapacity keeps the governor from throttling rounds whose cost hardly depends on their size.
 	minCapacity = 512
-	// failoverRoundCount is the most rounds that a failover delays: those in flight, and the next one.
-	failoverRoundCount = directory.MaxUndecidedRounds + 1
 	// idleCongestion is the congestion up to which a delay is noise.
 	idleCongestion = 0.125
 	// The first rounds of a burst open before any feedback. They may exceed a recent estimate by
@@ -42,6 +40,9 @@ type roundSample struct {
 // the congestion is 1. journal/entry-overload.md compares the alternatives.
 type governor struct {
 	schedule directory.Schedule
+	// hasSites means that the entry's nodes have site labels. Every replica then applies extra rounds, which the
+	// first release would refuse.
+	hasSites bool
 	// baseDelay is the part of the delay that load does not cause: the least delay observed.
 	baseDelay, delayBudget, roundInterval, roundTimeout time.Duration
 	// capacity limits rounds while isThrottling, and burstLimit, unless it is 0, otherwise.
@@ -85,6 +86,7 @@ func (g *governor) observeRound(sample roundSample) {
 	if g.deficitCount++; congestion == idleCongestion || quotaMargin*estimate >= g.sustainedDemand.slotCount {
 		g.deficitCount = 0
 	}
+	failoverRoundCount := g.countPipelineRounds() + 1 // A failover delays the rounds in flight, and the next one.
 	// A failover throttles nobody, because the capacity from before it still covers the demand.
 	if !g.isThrottling && g.deficitCount > 0 && g.deficitCount <= failoverRoundCount {
 		g.capacity = max(g.capacity, estimate)
@@ -111,14 +113,29 @@ func (g *governor) observeSkippedRounds(skippedCount uint64) {
 	if g.capacity == 0 {
 		return
 	}
-	throughput := g.lastSize * directory.MaxUndecidedRounds / float64(directory.MaxUndecidedRounds+skippedCount)
+	roundCount := float64(g.countPipelineRounds())
+	throughput := g.lastSize * roundCount / (roundCount + float64(skippedCount))
 	g.burstLimit = max(quotaMargin*g.capacity, throughput)
+}
+
+// countExtraRounds returns the number of rounds that are undecided because of baseDelay. Without them, distance
+// would use up the time that the limit on undecided rounds leaves for load, and rounds would be skipped.
+func (g *governor) countExtraRounds() int {
+	if !g.hasSites {
+		return 0
+	}
+	overhead := directory.MaxUndecidedRounds * g.roundInterval / overheadDivisor
+	return min(int((g.baseDelay-overhead+g.roundInterval)/g.roundInterval), directory.MaxExtraRounds)
+}
+
+func (g *governor) countPipelineRounds() int {
+	return directory.MaxUndecidedRounds + g.countExtraRounds()
 }
 
 // computeDelayBudget aligns the target delay of a throttled network to the round interval. A round
 // counts as undecided for whole intervals, so a delay just above a multiple wastes most of one.
 func (g *governor) computeDelayBudget() time.Duration {
-	if !g.isThrottling {
+	if !g.isThrottling || g.countExtraRounds() > 0 {
 		return g.delayBudget
 	}
 	// No round is skipped at this target. If baseDelay takes a large share of it, larger rounds gain more than that.
