@@ -56,7 +56,9 @@ type Engine struct {
 
 // roundState holds a round's memoized tasks. Engine.mutex guards its mutable fields.
 type roundState struct {
-	number uint64
+	number   uint64
+	deadline time.Time
+	// ctx ends expiryMargin after deadline, or when the round is released.
 	ctx    context.Context
 	cancel context.CancelFunc
 
@@ -144,7 +146,7 @@ func (e *Engine) releaseRounds(isFinished func(*roundState) bool) {
 // A reply task uses it to get the private state of its forward task.
 func (e *Engine) Compute(ctx context.Context, plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32) (Output, error) {
 	defer StartInputWait(ctx)()
-	forward, err := e.startTask(plan, Task{e.operator, stage, partition})
+	forward, err := e.startTask(plan, Task{e.operator, stage, partition}, getTimeoutMs(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +170,7 @@ func (e *Engine) scaleOverdueTimeout(running *execution) time.Duration {
 	return max(timeout, min(time.Duration(sizeRatio*float64(timeout)), e.store.Network.RoundTimeout/2))
 }
 
-func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error) {
+func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) (*execution, error) {
 	handler := e.handlers[task.Stage]
 	if handler == nil {
 		return nil, status.Errorf(codes.Unavailable, "node %s does not run %s", e.nodeName, task.Stage)
@@ -179,16 +181,19 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error
 	digest := HashPlan(plan)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	round, err := e.getRound(digest, plan.Round)
+	round, err := e.getRound(digest, plan.Round, timeoutMs)
 	if err != nil {
 		return nil, err
+	}
+	if time.Now().After(round.deadline) {
+		return nil, errRoundExpired
 	}
 	round.lastUsed = time.Now()
 	if existing := round.executions[task]; existing != nil {
 		return existing, nil
 	}
 	started := newExecution()
-	started.usualElementCount = e.usualElementCounts[task.Stage]
+	started.deadline, started.usualElementCount = round.deadline, e.usualElementCounts[task.Stage]
 	round.executions[task] = started
 	round.runningCount++
 	e.workers.Go(func() {
@@ -212,7 +217,7 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task) (*execution, error
 	return started, nil
 }
 
-func (e *Engine) getRound(digest [32]byte, number uint64) (*roundState, error) {
+func (e *Engine) getRound(digest [32]byte, number uint64, timeoutMs uint32) (*roundState, error) {
 	if round := e.rounds[digest]; round != nil {
 		return round, nil
 	}
@@ -228,10 +233,9 @@ func (e *Engine) getRound(digest [32]byte, number uint64) (*roundState, error) {
 		}
 		e.releaseRounds(func(round *roundState) bool { return round == leastRecent })
 	}
-	// A round may first be asked for when it opens, and its reply pass follows its decision.
-	network := e.store.Network
-	ctx, cancel := context.WithTimeout(context.Background(), network.RoundTimeout+4*network.RoundInterval)
-	e.rounds[digest] = &roundState{number: number, ctx: ctx, cancel: cancel, executions: map[Task]*execution{}}
+	deadline := e.computeDeadline(timeoutMs)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(expiryMargin))
+	e.rounds[digest] = &roundState{number: number, deadline: deadline, ctx: ctx, cancel: cancel, executions: map[Task]*execution{}}
 	return e.rounds[digest], nil
 }
 

@@ -14,6 +14,8 @@ type execution struct {
 	done   chan struct{}
 	output Output
 	err    error
+	// deadline is that of the round.
+	deadline time.Time
 	// isolated is closed by markIsolated, once this node can reach no source of some input.
 	isolated     chan struct{}
 	markIsolated func()
@@ -70,17 +72,21 @@ func (e *execution) measureComputeTime() time.Duration {
 	return time.Since(e.lastInputTime)
 }
 
-// wait returns the task's result. It makes at most one report: that the compute time exceeds
+// wait returns the task's result, or errRoundExpired. It makes at most one report: that the compute time exceeds
 // getTimeout(), or that the node is isolated.
 func (e *execution) wait(ctx context.Context, getTimeout func() time.Duration, reportOverdue, reportIsolated func()) (Output, error) {
 	timer := time.NewTimer(max(getTimeout()-e.measureComputeTime(), time.Millisecond))
 	defer timer.Stop()
+	expiry := time.NewTimer(time.Until(e.deadline))
+	defer expiry.Stop()
 	for isolated := e.isolated; ; {
 		select {
 		case <-e.done:
 			return e.output, e.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-expiry.C:
+			return nil, errRoundExpired
 		case <-isolated:
 			isolated = nil
 			timer.Stop()

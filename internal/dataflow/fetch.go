@@ -88,7 +88,6 @@ func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source s
 	if !task.existsIn(plan) {
 		return newUnknownTaskError(task)
 	}
-	request := &hushpb.FetchRequest{Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: source.selector, StripeCount: uint32(stripeCount)}
 	var hasStarted atomic.Bool
 	var slowAttempt atomic.Pointer[transport.Attempt]
 	nodeNames := task.listNodes(e.store.Topology(task.Operator), plan, e.nodeName)
@@ -103,6 +102,9 @@ func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source s
 	winner, err := transport.Hedge(ctx, e.pool, nodeNames, gate, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
 		if hasStarted.Swap(true) {
 			e.hedgeCount.Inc()
+		}
+		request := &hushpb.FetchRequest{
+			Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: source.selector, StripeCount: uint32(stripeCount), TimeoutMs: getTimeoutMs(ctx),
 		}
 		reportOverdue := func() {
 			if plan.Round >= e.nextSlowHedgeRound.Load() && slowAttempt.CompareAndSwap(nil, attempt) {

@@ -64,7 +64,7 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 
 // computePart returns the requested part of a task on this node, with a complete manifest.
 func (e *Engine) computePart(ctx context.Context, request *hushpb.FetchRequest, reportOverdue func()) (Part, error) {
-	execution, err := e.startTask(request.Plan, Task{e.operator, request.Stage, request.Partition})
+	execution, err := e.startTask(request.Plan, Task{e.operator, request.Stage, request.Partition}, request.TimeoutMs)
 	if err != nil {
 		return Part{}, err
 	}
