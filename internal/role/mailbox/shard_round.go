@@ -43,7 +43,9 @@ func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignme
 func (s *Shard) fetchAndStage(ctx context.Context, assignment *hushpb.RoundAssignment) (*hushpb.StagedReport, error) {
 	round, planDigest := assignment.Plan.Round, dataflow.HashPlan(assignment.Plan)
 	report := &hushpb.StagedReport{Shard: s.config.Shard, Round: round, PlanDigest: planDigest[:], AddressPartitions: assignment.AddressPartitions}
-	if err := s.env.Clock.WaitUntil(ctx, s.env.Network.CloseTime(round)); err != nil {
+	// The request crosses every stage, and must be waiting at each before the data exists. If it
+	// left when the round opens, it would meet the previous round's forward pass.
+	if err := s.env.Clock.WaitUntil(ctx, s.env.Network.CloseTime(round).Add(-s.env.Network.RoundInterval/2)); err != nil {
 		return nil, err
 	}
 	input, err := s.fetchInput(ctx, assignment.Plan, assignment.AddressPartitions)
