@@ -274,8 +274,10 @@ type FetchRequest struct {
 	Partition uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Selector  *Selector              `protobuf:"bytes,4,opt,name=selector,proto3" json:"selector,omitempty"`
 	// Selects the chunks whose index, modulo stripe_count, is stripe.
-	Stripe        uint32 `protobuf:"varint,5,opt,name=stripe,proto3" json:"stripe,omitempty"`
-	StripeCount   uint32 `protobuf:"varint,6,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	Stripe      uint32 `protobuf:"varint,5,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	StripeCount uint32 `protobuf:"varint,6,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	// How long until the round expires at the caller, if the caller is a task. Otherwise 0.
+	TimeoutMs     uint32 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +350,13 @@ func (x *FetchRequest) GetStripe() uint32 {
 func (x *FetchRequest) GetStripeCount() uint32 {
 	if x != nil {
 		return x.StripeCount
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -583,14 +592,16 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\bR\tcommitted\x12%\n" +
-	"\x0emailbox_shards\x18\x04 \x03(\rR\rmailboxShards\"\xe4\x01\n" +
+	"\x0emailbox_shards\x18\x04 \x03(\rR\rmailboxShards\"\x83\x02\n" +
 	"\fFetchRequest\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12$\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x0e.hush.v1.StageR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\x12-\n" +
 	"\bselector\x18\x04 \x01(\v2\x11.hush.v1.SelectorR\bselector\x12\x16\n" +
 	"\x06stripe\x18\x05 \x01(\rR\x06stripe\x12!\n" +
-	"\fstripe_count\x18\x06 \x01(\rR\vstripeCount\"e\n" +
+	"\fstripe_count\x18\x06 \x01(\rR\vstripeCount\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\a \x01(\rR\ttimeoutMs\"e\n" +
 	"\bSelector\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12\x14\n" +
