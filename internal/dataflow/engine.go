@@ -49,7 +49,8 @@ type Engine struct {
 	mutex   sync.Mutex
 	// rounds is keyed by plan digest, so that a false plan cannot displace a true one's results.
 	// It is nil once Run has returned.
-	rounds map[[32]byte]*roundState
+	rounds   map[[32]byte]*roundState
+	released releasedRounds
 	// usualElementCounts holds a moving average of the input size of each stage's completed tasks.
 	usualElementCounts map[hushpb.Stage]float64
 }
@@ -138,6 +139,9 @@ func (e *Engine) releaseRounds(isFinished func(*roundState) bool) {
 		if isFinished(round) {
 			round.cancel()
 			delete(e.rounds, digest)
+			if round.hasReplied {
+				e.released.addDigest(digest)
+			}
 		}
 	}
 }

@@ -48,6 +48,11 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 	if caller != task.findConsumer() {
 		return status.Errorf(codes.PermissionDenied, "node %s may not fetch the %s stage", nodeName, FormatStage(task.Stage))
 	}
+	if caller == e.operator+1 { // Only the forward pass goes to the next operator.
+		if err := e.checkRetained(request.Plan); err != nil {
+			return err
+		}
+	}
 	part, err := e.computePart(ctx, request, func() {
 		// A later write reports a broken connection.
 		_ = response.WriteFrame((&chunk{isOverdue: true}).encodeHeader())
