@@ -11,6 +11,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [commitment-trees](commitment-trees.md) | Sharing one signature among onions without linking them |
 | [onion-format](onion-format.md) | Nested HPKE instead of Sphinx, and deterministic replies |
 | [dummy-hints](dummy-hints.md) | Why additive noise in index sizes leaked, and the padding that replaced it |
+| [padding-level](padding-level.md) | A padding level that follows the load without showing who writes |
 | [privacy-statistics](privacy-statistics.md) | Two intervals that excluded chance: sampling error, a confounded test, and the size of the real leak |
 | [time-and-directories](time-and-directories.md) | Agreed time, and directories that survive a rollback |
 
@@ -26,6 +27,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [entry-admission](entry-admission.md) | Receipts, true refusals, and shards that lost their log |
 | [entry-overload](entry-overload.md) | A capacity controller that distinguishes overload from a failover |
 | [mailbox-storage](mailbox-storage.md) | The layout of records in Pebble |
+| [early-rows](early-rows.md) | Sending the rows of live reads before their round commits |
 | [mailbox-resharding-and-loss](mailbox-resharding-and-loss.md) | Moving partitions while rounds commit, and losing a whole group |
 | [restore-of-every-server](restore-of-every-server.md) | How clients notice a restore that no server can, and what they send again |
 
