@@ -219,7 +219,7 @@ func (c *Client) presentConversation(stored *conversationRecord) Conversation {
 		conversation.TimerChange = contact.findTimerChange()
 	} else if g := stored.Group; stored.State == ConversationActive {
 		conversation.MemberCount, conversation.IsAdmin = len(g.state.Roster)-len(g.Departed), c.isAdmin(stored)
-		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.state.IsAnnouncementOnly, g.MayBeStale
+		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.state.IsAnnouncementOnly, g.isPossiblyStale()
 		conversation.PendingChangeCount = len(g.Intents)
 	}
 	return conversation

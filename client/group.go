@@ -37,6 +37,7 @@ type groupRecord struct {
 	ProposalID identifier
 	announcementRecord
 	splitRecord
+	forkRecord
 
 	// state is set in ConversationActive, and in ConversationLeft until the group has accepted the departure.
 	state *group.State
@@ -90,6 +91,9 @@ func (c *Client) listGroupWatches(conversation *conversationRecord) (watches []w
 	for _, retired := range g.Retired {
 		watches = append(watches, watch{channelGroup, retired.Key})
 	}
+	for _, w := range g.ForkWatches {
+		watches = append(watches, watch{channelFork, w.Key})
+	}
 	if c.isAdmin(conversation) {
 		watches = append(watches, watch{channelCheck, c.buildLinkHeader(deriveCheckLink(conversation)).deriveChannelKey()})
 	}
@@ -128,11 +132,13 @@ func (c *Client) setGroupState(conversation *conversationRecord, state *group.St
 	c.saveConversation(conversation)
 	c.updateReaders(conversation)
 	c.probeChannel(c.findReader(conversation.ID, state.Key), round+1, c.progress.BroadcastRound)
+	c.watchCurrentFork(conversation)
 }
 
 // retireVersion keeps what is needed to judge the remaining posts on the current channel, which a change in round superseded.
 func (c *Client) retireVersion(conversation *conversationRecord, successor *group.State, round uint64) {
 	g := conversation.Group
+	c.recordSuccession(conversation, successor.Key, round)
 	g.Retired = append(g.Retired, retiredChannel{g.state.Key, round + c.network.CountRoundsCeil(maxGroupLag), g.state, successor})
 	c.store.Put(buildRetiredKey(conversation, g.state.Key), store.Encode(retiredStates{g.state.EncodeSnapshot(), successor.EncodeSnapshot()}))
 	c.store.Put(buildVersionKey(conversation, deriveIdentifier(g.state.Key[:])), store.Encode(round))
@@ -192,12 +198,13 @@ func (c *Client) closeGroup(conversation *conversationRecord, state Conversation
 	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents}
 	c.deletePrefix(tableGroupStates.buildKey(conversation.ID[:]))
 	c.deletePrefix(tableGroupVersions.buildKey(conversation.ID[:]))
+	c.clearSuccessions(conversation)
 	c.finishIntents(conversation, "", func(i intent) bool { return i.Kind == intentLeave })
 	c.saveConversation(conversation)
 	c.updateReaders(conversation)
 	c.dropAdminState(conversation)
 	for _, entry := range c.listEntries(conversation) {
-		if kind := entry.Route.Kind; kind != routeWelcome && kind != routeSnapshot {
+		if kind := entry.Route.Kind; kind != routeWelcome && kind != routeSnapshot && kind != routeFork {
 			c.abandonEntry(entry, MessageFailed)
 		}
 	}
@@ -255,6 +262,7 @@ func (c *Client) maintainGroups() {
 		}
 	}
 	for _, conversation := range conversations {
+		c.reconcileForks(conversation)
 		if conversation.Group.Removal != nil {
 			c.finishRemoval(conversation)
 			continue

@@ -82,7 +82,7 @@ func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
 		switch {
 		case conversation.State == ConversationLeft && g.state != nil:
 			return Conversation{}, fmt.Errorf("%w: you are still leaving this group; stay online until that is sent", ErrNotAllowed)
-		case conversation.State == ConversationActive && !g.MayBeStale && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
+		case conversation.State == ConversationActive && !g.isPossiblyStale() && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
 			return Conversation{}, fmt.Errorf("your membership of this group %w", ErrExists)
 		case conversation.State != ConversationActive && conversation.State != ConversationPending:
 			g = new(groupRecord)
@@ -187,6 +187,7 @@ func (c *Client) receiveSnapshot(conversation *conversationRecord, key channel.K
 		conversation.State = ConversationActive
 	}
 	g.Departed, g.MayBeStale = nil, false
+	c.clearSuccessions(conversation)
 	c.setGroupState(conversation, state, joining.Round)
 	if admin, isInRoster := state.FindMember(joining.AdminKey); isInRoster { // The welcome's MAC covers the snapshot.
 		c.markAuthenticated(conversation, admin)

@@ -60,11 +60,12 @@ func (c *Client) recordGap(conversation *conversationRecord, firstRound, lastRou
 	}
 }
 
-// recoverGroups follows a rollback that ended at lastRound, and may have lost a change or an announcement.
-func (c *Client) recoverGroups(lastRound uint64) {
+// recoverGroups follows the loss of records in lost, which may include a change or an announcement.
+func (c *Client) recoverGroups(lost roundRange) {
+	c.watchAllForks(lost)
 	for _, conversation := range c.conversations {
 		if g := conversation.Group; g != nil && g.state != nil {
-			g.GapRound, g.IsCheckDue = max(g.GapRound, lastRound), true
+			g.GapRound, g.IsCheckDue = max(g.GapRound, lost.LastRound), true
 			c.invalidateAnnouncement(conversation)
 		}
 	}
@@ -76,6 +77,7 @@ func (c *Client) recordInterruptions(index session.Index) {
 	firstIdleRound := index.FirstRound - index.IdleRoundCount
 	for _, committed := range index.Rounds {
 		if committed.Round >= firstIdleRound+c.network.CountRoundsCeil(minInterruption) {
+			c.watchAllForks(roundRange{firstIdleRound, committed.Round - 1})
 			for _, conversation := range c.conversations {
 				if g := conversation.Group; g != nil && g.state != nil {
 					g.InterruptionRound = firstIdleRound
@@ -112,11 +114,11 @@ func (c *Client) checkVersion(conversation *conversationRecord) {
 	c.updateReaders(conversation)
 }
 
-// awaitsGroupChannel reports whether r has checks or requests to join, and this admin has yet to read the
-// changes that precede one of round. It would otherwise answer with an older version than the requester's.
+// awaitsGroupChannel reports whether r has checks, claims or requests to join, and this member has yet to read
+// the changes that precede one of round. It would otherwise compare an older version with the writer's.
 func (c *Client) awaitsGroupChannel(r *reader, round uint64) bool {
 	switch r.kind {
-	case channelCheck:
+	case channelCheck, channelFork:
 		conversation := c.conversations[r.ownerID]
 		return !c.hasReadChannel(conversation, conversation.Group.state.Key, round-1)
 	case channelLink: // It waits for no index, which an admin in the background does not stream.
@@ -180,6 +182,7 @@ func (c *Client) applyCheckRefusal(conversation *conversationRecord, adminKey [3
 	switch admin, _ := g.state.FindMember(adminKey); {
 	case !admin.IsAdmin:
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED:
+		c.addNotice(NoticeResynchronized, conversation.ID, c.network.CloseTime(round)) // Its posts since the removal reached nobody.
 		c.applyRemoval(conversation, admin, postDeadline{Key: g.state.Key, Round: round})
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED:
 		g.MayBeStale = true

@@ -52,7 +52,6 @@ var modelMixes = func() map[string]map[string]int {
 		}
 		return weights
 	}
-	// No mix has both rollbacks and group changes: docs/guarantees.md states that limit.
 	return map[string]map[string]int{
 		"faults":           mergeWeights(send, post, faults),
 		"contacts":         mergeWeights(send, contacts),
@@ -64,6 +63,7 @@ var modelMixes = func() map[string]map[string]int {
 		"memberRestores":   mergeWeights(send, post, faults, contacts, groups, restores),
 		"rollbacks":        mergeWeights(send, post, faults, rollbacks),
 		"contactRollbacks": mergeWeights(send, contacts, rollbacks),
+		"groupRollbacks":   mergeWeights(post, groups, rollbacks),
 	}
 }()
 

@@ -30,6 +30,7 @@ const (
 	routeSnapshot     routeKind = 6  // A snapshot's channel.
 	routeAnnouncement routeKind = 30 // The channel of the group version that an announcement's proof is for.
 	routeCheck        routeKind = 31 // The channel on which a group's admin receives version checks.
+	routeFork         routeKind = 35 // The fork channel of a group's version.
 )
 
 // route says where an envelope goes.
@@ -144,7 +145,7 @@ func (c *Client) appendWriteFlows(flows []flow) []flow {
 	}
 	queues, isUrgent := map[flowKey]*[]*outboxEntry{}, c.isCatchingUp()
 	for _, entry := range c.outbox {
-		key := flowKey{entry.ConversationID, entry.Route.Kind == routeWelcome || entry.Route.Kind == routeSnapshot || entry.Route.Kind == routeCheck}
+		key := flowKey{entry.ConversationID, entry.Route.Kind == routeWelcome || entry.Route.Kind == routeSnapshot || entry.Route.Kind == routeCheck || entry.Route.Kind == routeFork}
 		if queues[key] == nil {
 			queue, conversation := new([]*outboxEntry), c.conversations[entry.ConversationID]
 			queues[key] = queue
@@ -182,7 +183,7 @@ func (c *Client) startNextFragment(plan *roundPlan, conversation *conversationRe
 
 // findMailbox returns the mailbox to which destination leads in round, and false if the write must wait.
 func (c *Client) findMailbox(conversation *conversationRecord, destination route, round uint64) (channel.Mailbox, bool) {
-	if destination.Kind == routeAnnouncement && !c.isVersionRecent(conversation, round) {
+	if c.isUnlogged(conversation) || destination.Kind == routeAnnouncement && !c.isVersionRecent(conversation, round) {
 		return channel.Mailbox{}, false
 	}
 	if destination.Kind == routePost {
@@ -220,7 +221,7 @@ func (c *Client) startWrite(plan *roundPlan, entry *outboxEntry, index int) *tas
 	}
 	operation := &started.slot.Operation
 	switch entry.Route.Kind {
-	case routePost, routeChange, routeSnapshot, routeAnnouncement, routeCheck:
+	case routePost, routeChange, routeSnapshot, routeAnnouncement, routeCheck, routeFork:
 		operation.Bucket = onion.BucketBroadcast
 	default:
 		operation.Bucket = directory.BucketOf(entry.Route.BucketValue, plan.keys.BucketBits)

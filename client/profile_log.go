@@ -117,7 +117,31 @@ func (c *Client) appendLogFlow(flows []flow, round uint64) []flow {
 	if log.write == nil {
 		return flows
 	}
-	return append(flows, flow{c.profile.Replay == nil && log.storedRound != 0, false, 0, &log.servedRound, c.startLogWrite})
+	isAwaited := slices.ContainsFunc(c.outbox, func(entry *outboxEntry) bool { return c.isUnlogged(c.conversations[entry.ConversationID]) })
+	return append(flows, flow{c.profile.Replay == nil && log.storedRound != 0 && !isAwaited, false, 0, &log.servedRound, c.startLogWrite})
+}
+
+// isUnlogged reports whether the log lacks the conversation's settings, so that its envelopes must wait.
+// The other side would otherwise write to a conversation that no older copy of the profile can recover.
+func (c *Client) isUnlogged(conversation *conversationRecord) bool {
+	if len(c.recovery.unloggedKeys) == 0 {
+		return false
+	}
+	if g := conversation.Group; g != nil {
+		seedID := deriveIdentifier(g.AuthorSeed[:])
+		return c.recovery.unloggedKeys[settingGroup.buildKey(conversation.ID[:], seedID[:])]
+	}
+	return c.recovery.unloggedKeys[settingContact.buildKey(conversation.ID[:])]
+}
+
+// relogSettings follows the loss of the records in lost.
+func (c *Client) relogSettings(lost roundRange) {
+	for _, stored := range c.recovery.settings {
+		if !stored.IsUnapplied && lost.containsRound(stored.LoggedRound) {
+			stored.LoggedRound = 0
+			c.putSetting(stored)
+		}
+	}
 }
 
 func (c *Client) buildLogEntry(round uint64) {

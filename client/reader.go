@@ -21,6 +21,7 @@ const (
 	channelGroup
 	channelCheck
 	channelLog
+	channelFork
 )
 
 // watch names a channel to read.
@@ -30,7 +31,7 @@ type watch struct {
 }
 
 func (w watch) isBroadcast() bool {
-	return w.kind == channelSnapshot || w.kind == channelGroup || w.kind == channelCheck
+	return w.kind == channelSnapshot || w.kind == channelGroup || w.kind == channelCheck || w.kind == channelFork
 }
 
 // reader follows one channel for a conversation or a link, its owner.

@@ -111,6 +111,8 @@ func (c *Client) receiveEnvelope(r *reader, envelope *receivedEnvelope) bool {
 		return c.receiveWelcome(conversation, r.key, envelope)
 	case channelSnapshot:
 		return c.receiveSnapshot(conversation, r.key, envelope)
+	case channelFork:
+		return c.receiveForkClaim(conversation, r.key, envelope)
 	case channelCheck:
 		return c.receiveCheck(conversation, envelope)
 	default:

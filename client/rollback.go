@@ -82,7 +82,8 @@ func (c *Client) recoverFromRollback(firstRound, lastRound uint64) {
 	for _, envelope := range lost {
 		c.resendEnvelope(envelope)
 	}
-	c.recoverGroups(lastRound)
+	c.recoverGroups(roundRange{firstRound, lastRound})
+	c.relogSettings(roundRange{firstRound, lastRound})
 	c.addNotice(NoticeRollback, identifier{}, c.network.OpenTime(firstRound))
 }
 

@@ -20,34 +20,35 @@ type table byte
 
 // Each comment gives the rest of the key, and the value.
 const (
-	tableProfile       table = 1  // -> profileRecord
-	tableProgress      table = 2  // -> progressRecord
-	tableConversations table = 3  // conversation -> conversationRecord
-	tableGroupStates   table = 4  // conversation -> encoded snapshot; conversation, channel key -> retiredStates
-	tableAuthors       table = 5  // conversation, member key -> authorRecord
-	tableRequests      table = 6  // conversation, member key -> requestRecord
-	tableLinks         table = 7  // link -> linkRecord
-	tableOutbox        table = 8  // number -> outboxEntry
-	tableCursors       table = 9  // owner, channel key, period -> channel.Cursor with pending reads
-	tableOpenReports   table = 10 // report -> reportRecord
-	tableFinalReports  table = 11 // report -> reportRecord
-	tableNotices       table = 12 // notice -> Notice
-	tableHistory       table = 13 // conversation, position, sequence, message -> messageRecord of a text
-	tableNames         table = 14 // the same -> messageRecord of a name or a request
-	tableUnread        table = 15 // key in tableHistory -> message
-	tableMessageKeys   table = 16 // message -> key in tableHistory or tableNames
-	tableEvidence      table = 17 // message -> encoded franking.Report
-	tableExpiries      table = 18 // Unix milliseconds, message -> message
-	tableDocuments     table = 19 // "genesis" or "public-state" -> that field of session.Membership
-	tableReplyLog      table = 29 // -> replyLog
-	tableHistoryEvents table = 30 // conversation, position -> historyEventRecord
-	tableGroupOutcomes table = 31 // conversation, intent kind, member key -> finished GroupChange
-	tableGroupVersions table = 32 // conversation, ID of a superseded key -> round of the change
-	tableUnreadable    table = 40 // conversation, envelope -> unreadableRecord
-	tableResends       table = 41 // conversation -> resendRecord
-	tableGaps          table = 42 // conversation, period, kind -> gapRecord
-	tableSettings      table = 43 // setting.Key -> settingRecord
-	tableHeld          table = 44 // conversation, message or number -> outboxEntry
+	tableProfile          table = 1  // -> profileRecord
+	tableProgress         table = 2  // -> progressRecord
+	tableConversations    table = 3  // conversation -> conversationRecord
+	tableGroupStates      table = 4  // conversation -> encoded snapshot; conversation, channel key -> retiredStates
+	tableAuthors          table = 5  // conversation, member key -> authorRecord
+	tableRequests         table = 6  // conversation, member key -> requestRecord
+	tableLinks            table = 7  // link -> linkRecord
+	tableOutbox           table = 8  // number -> outboxEntry
+	tableCursors          table = 9  // owner, channel key, period -> channel.Cursor with pending reads
+	tableOpenReports      table = 10 // report -> reportRecord
+	tableFinalReports     table = 11 // report -> reportRecord
+	tableNotices          table = 12 // notice -> Notice
+	tableHistory          table = 13 // conversation, position, sequence, message -> messageRecord of a text
+	tableNames            table = 14 // the same -> messageRecord of a name or a request
+	tableUnread           table = 15 // key in tableHistory -> message
+	tableMessageKeys      table = 16 // message -> key in tableHistory or tableNames
+	tableEvidence         table = 17 // message -> encoded franking.Report
+	tableExpiries         table = 18 // Unix milliseconds, message -> message
+	tableDocuments        table = 19 // "genesis" or "public-state" -> that field of session.Membership
+	tableReplyLog         table = 29 // -> replyLog
+	tableHistoryEvents    table = 30 // conversation, position -> historyEventRecord
+	tableGroupOutcomes    table = 31 // conversation, intent kind, member key -> finished GroupChange
+	tableGroupVersions    table = 32 // conversation, ID of a superseded key -> round of the change
+	tableGroupSuccessions table = 36 // conversation, round, ID of the next key -> succession
+	tableUnreadable       table = 40 // conversation, envelope -> unreadableRecord
+	tableResends          table = 41 // conversation -> resendRecord
+	tableGaps             table = 42 // conversation, period, kind -> gapRecord
+	tableSettings         table = 43 // setting.Key -> settingRecord
+	tableHeld             table = 44 // conversation, message or number -> outboxEntry
 
 	// The values of the remaining tables are transientValues.
 	tableIdleCursors   table = 20 // owner, channel key, period -> channel.Cursor

@@ -353,7 +353,7 @@ const (
 	NoticeRequestReturned NoticeKind = "request_returned"
 	// NoticeResynchronized accompanies HistoryResynchronized.
 	NoticeResynchronized NoticeKind = "resynchronized"
-	// NoticeGroupDiverged means that this member and an admin have different keys for the group. [Client.JoinGroup] adopts an admin's.
+	// NoticeGroupDiverged means that this member and another have different keys for the group. [Client.JoinGroup] adopts an admin's.
 	NoticeGroupDiverged NoticeKind = "group_diverged"
 )
 
