@@ -71,9 +71,11 @@ func (t *Tracker) ClaimRecord(progress Progress, index, hintRound, decidedRound 
 		case rowIndex != index:
 		case r.state == rowFinished:
 			return true
+		case r.state == rowOpening:
+			return false
 		case r.firstQueryRound != 0:
 			return r.firstQueryRound+graceRounds <= decidedRound
-		case t.countTurns(w.queue, r) > maxQueueLength:
+		case t.countEarlierRows(w.queue, r) >= maxQueueLength:
 			r.state = rowFinished
 			return true
 		default:
@@ -84,23 +86,13 @@ func (t *Tracker) ClaimRecord(progress Progress, index, hintRound, decidedRound 
 	return hintRound <= w.matchedRound && w.matchedRound != 0 || hintRound+graceRounds <= decidedRound
 }
 
-// countTurns returns the number of slots that are used until target has had one, at most.
-func (t *Tracker) countTurns(owner *queue, target *row) (turnCount int) {
-	countQueued := func(rows []*row) (count int) {
-		for _, r := range rows {
-			if r.state == rowQueued {
-				count++
-			}
-		}
-		return count
-	}
-	rank := countQueued(owner.rows[:slices.Index(owner.rows, target)])
+// countEarlierRows estimates how many queued rows get a slot before target.
+func (t *Tracker) countEarlierRows(owner *queue, target *row) int {
+	count := countQueuedRows(owner.rows[:slices.Index(owner.rows, target)], target.round)
 	for _, q := range t.queues {
-		if q.lastTurn <= owner.lastTurn {
-			turnCount += min(countQueued(q.rows), rank+1)
-		} else {
-			turnCount += min(countQueued(q.rows), rank)
+		if q != owner && !q.hasBacklog() {
+			count += countQueuedRows(q.rows, target.round)
 		}
 	}
-	return turnCount
+	return count
 }

@@ -1,6 +1,7 @@
 package liverows
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -24,19 +25,22 @@ func (s *Selection) ListPositions() [live.SlotCount]int {
 	return positions
 }
 
-// MatchOffer must follow each Table.AddOffer. If hasQuery, it returns the rows to ask for: channels take turns,
-// the one that has waited longest first, and each gives its oldest row. The order of the slots is random, so
-// that a hop that corrupts one slot learns nothing about the other channels.
-func (t *Tracker) MatchOffer(table *Table, hasQuery bool) (selection Selection) {
+// MatchOffer must follow each Table.AddOffer. If hasQuery, it returns the rows to ask for.
+func (t *Tracker) MatchOffer(table *Table, hasQuery bool) Selection {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.matchTable(table)
 	if !hasQuery || len(t.queues) == 0 {
-		return selection
+		return Selection{}
 	}
+	return t.selectRows(table, t.findNextRow)
+}
+
+// selectRows puts the rows in random slots, so that a hop that corrupts one slot learns nothing about the other channels.
+func (t *Tracker) selectRows(table *Table, findNextRow func(selectedCount int) (*queue, *row)) (selection Selection) {
 	slots := rand.Perm(live.SlotCount)
-	for len(slots) > 0 {
-		q, selected := t.findNextRow()
+	for selectedCount := 0; selectedCount < live.SlotCount; {
+		q, selected := findNextRow(selectedCount)
 		if selected == nil {
 			break
 		}
@@ -50,21 +54,51 @@ func (t *Tracker) MatchOffer(table *Table, hasQuery bool) (selection Selection) 
 		if selected.firstQueryRound == 0 {
 			selected.firstQueryRound = table.round
 		}
-		selection.rows[slots[0]], selection.positions[slots[0]], slots = selected, position, slots[1:]
+		selection.rows[slots[selectedCount]], selection.positions[slots[selectedCount]] = selected, position
+		selectedCount++
 	}
 	return selection
 }
 
-func (t *Tracker) findNextRow() (next *queue, oldest *row) {
-	for _, q := range t.queues {
-		if next != nil && q.lastTurn >= next.lastTurn {
-			continue
+// findNextRow prefers the oldest row, which shortens the longest wait. A channel with a backlog comes after all others,
+// so that a flood delays no other channel. The last slot goes to each channel in turn, so that none is starved.
+func (t *Tracker) findNextRow(selectedCount int) (*queue, *row) {
+	if selectedCount == live.SlotCount-1 {
+		return t.findLeastRow(rankByTurn)
+	}
+	return t.findLeastRow(func(q *queue, r *row) uint64 {
+		if q.hasBacklog() {
+			return 1<<63 | q.lastTurn
 		}
-		if index := slices.IndexFunc(q.rows, func(r *row) bool { return r.state == rowQueued }); index >= 0 {
-			next, oldest = q, q.rows[index]
+		return r.round
+	})
+}
+
+func rankByTurn(q *queue, _ *row) uint64 { return q.lastTurn }
+
+func (q *queue) hasBacklog() bool {
+	return countQueuedRows(q.rows, math.MaxUint64) > maxChannelQueueLength
+}
+
+// countQueuedRows counts those up to lastRound.
+func countQueuedRows(rows []*row, lastRound uint64) (count int) {
+	for _, r := range rows {
+		if r.state == rowQueued && r.round <= lastRound {
+			count++
 		}
 	}
-	return next, oldest
+	return count
+}
+
+// findLeastRow compares the oldest queued row of each queue.
+func (t *Tracker) findLeastRow(getRank func(*queue, *row) uint64) (owner *queue, least *row) {
+	for _, q := range t.queues {
+		index := slices.IndexFunc(q.rows, func(r *row) bool { return r.state == rowQueued })
+		if index >= 0 && (least == nil || getRank(q, q.rows[index]) < getRank(owner, least)) {
+			owner, least = q, q.rows[index]
+		}
+	}
+	return owner, least
 }
 
 func (t *Table) findRow(isBroadcast bool, r *row) (position int, isFound bool) {

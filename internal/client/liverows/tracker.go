@@ -29,6 +29,8 @@ const (
 	graceRounds = 3
 	// maxQueueLength is the number of rows that wait for a slot before the mix shares the work.
 	maxQueueLength = 2 * live.SlotCount
+	// maxChannelQueueLength is the number of one channel's waiting rows above which it has a backlog.
+	maxChannelQueueLength = 4 * live.SlotCount
 )
 
 // A Channel is a sequence of mailboxes, of which one is written in each round. Its dynamic type must be comparable.
