@@ -20,7 +20,7 @@ func TestReleasedControlLogReplaysUnchanged(t *testing.T) {
 	const expectedDigest = "c8a77226515d5cdba100998df052fe9bad784c1176bc0866ca7738cbe60578d2"
 	control, random := newControlMachine(t)
 	for round := range uint64(20) {
-		command := openSingleShardRound(control, random, round+1)
+		command := openRoundWithLevel(control, random, round+1, 0)
 		for range random.IntN(4000) {
 			write := &onion.Operation{Kind: onion.OperationWrite, Bucket: random.Uint32N(260) - 3, Hint: [onion.HintSize]byte{byte(random.IntN(30))}}
 			command.GetStaged().Hints = controlstate.AppendStagedHint(command.GetStaged().Hints, write)

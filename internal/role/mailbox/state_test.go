@@ -1,6 +1,7 @@
 package mailbox_test
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -20,9 +21,17 @@ import (
 
 var allPartitions = slices.Repeat([]byte{0xff}, len(dataflow.AddressPartitions{}))
 
+const testPaddingLevel = 12
+
 // openSingleShardRound opens a round with 256 buckets, and returns the command that commits it.
 func openSingleShardRound(control *mailboxtest.Machine[controlstate.Head], random *rand.Rand, round uint64) *controlstate.Command {
-	open := &hushpb.MailboxControlCommand_Open{Plan: &hushpb.RoundPlan{Round: round}, BucketBits: 8, NoiseSeed: mailboxtest.GenerateBytes(random, 32), ActiveShards: []uint32{1}}
+	return openRoundWithLevel(control, random, round, testPaddingLevel)
+}
+
+func openRoundWithLevel(control *mailboxtest.Machine[controlstate.Head], random *rand.Rand, round uint64, paddingLevel uint32) *controlstate.Command {
+	open := &hushpb.MailboxControlCommand_Open{
+		Plan: &hushpb.RoundPlan{Round: round}, BucketBits: 8, NoiseSeed: mailboxtest.GenerateBytes(random, 32), ActiveShards: []uint32{1}, PaddingLevel: paddingLevel,
+	}
 	control.ApplyCommand(&controlstate.Command{Command: &hushpb.MailboxControlCommand_Open_{Open: open}})
 	planDigest := dataflow.HashPlan(open.Plan)
 	return &controlstate.Command{Command: &hushpb.MailboxControlCommand_Staged{
@@ -55,14 +64,14 @@ func TestIndexSizeIsPaddedAndThenGeometric(t *testing.T) {
 	const roundCount, bucketCount = 100, 256
 	padding := controlstate.DerivePadding(time.Second)
 	continueProbability := float64(padding.MeanExtraCount) / float64(padding.MeanExtraCount+1)
-	for _, realCount := range []int{0, 1, padding.MinHintCount, padding.MinHintCount + 3} {
+	for _, realCount := range []int{0, 1, testPaddingLevel / 2, testPaddingLevel/2 + 3} {
 		control, random := newControlMachine(t)
 		frequencies := map[int]float64{}
 		for round := range uint64(roundCount) {
 			command := openSingleShardRound(control, random, round+1)
 			for index := range bucketCount * realCount {
 				write := &onion.Operation{Kind: onion.OperationWrite, Bucket: uint32(index % bucketCount), Hint: [onion.HintSize]byte(mailboxtest.GenerateBytes(random, onion.HintSize))}
-				// A repeated hint must count once.
+				// A repeated hint is listed once, but counts twice towards the size, as it does for the segment.
 				command.GetStaged().Hints = controlstate.AppendStagedHint(controlstate.AppendStagedHint(command.GetStaged().Hints, write), write)
 			}
 			control.ApplyCommand(command)
@@ -70,7 +79,10 @@ func TestIndexSizeIsPaddedAndThenGeometric(t *testing.T) {
 				return controlstate.BuildRoundIndexes(reader, control.Head, control.Head.LastDecision)
 			})
 			for _, index := range indexes[:bucketCount] {
-				frequencies[len(index.Hints)/onion.HintSize-max(realCount, padding.MinHintCount)] += 1.0 / (roundCount * bucketCount)
+				if hints := slices.Collect(slices.Chunk(index.Hints, onion.HintSize)); len(slices.CompactFunc(hints, bytes.Equal)) != len(hints) {
+					t.Fatalf("the hints are %x, expected distinct ones", index.Hints)
+				}
+				frequencies[len(index.Hints)/onion.HintSize-max(2*realCount, testPaddingLevel)] += 1.0 / (roundCount * bucketCount)
 			}
 		}
 		for count := range 10 {
