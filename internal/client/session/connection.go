@@ -22,6 +22,8 @@ var (
 	pingFrame         = &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Ping{Ping: new(hushpb.Ping)}}
 )
 
+var serverFramePool = sync.Pool{New: func() any { return new(hushpb.ServerFrame) }}
+
 // Traffic counts a session's bytes on the wire, TLS included.
 type Traffic struct{ SentBytes, ReceivedBytes uint64 }
 
@@ -107,22 +109,15 @@ func (c *connection) readFrame() (*hushpb.ServerFrame, error) {
 
 // serveFrames calls handleFrame for each frame, until that or the link fails, and returns the cause. While calls
 // is full, it waits outside poller, which also reads the connections of other sessions.
-// handleFrame must not retain what frameDecoder.decodeFrame aliases.
+// handleFrame may retain the fields of a frame, but not the frame.
 func (c *connection) serveFrames(ctx context.Context, poller *netpoll.Poller, calls *dispatcher, handleFrame func(*hushpb.ServerFrame) error) (err error) {
 	readFrames := func() (err error) {
-		decoder := decoderPool.Get().(*frameDecoder)
-		defer decoderPool.Put(decoder)
+		frame := serverFramePool.Get().(*hushpb.ServerFrame)
+		defer serverFramePool.Put(frame)
 		for err == nil && calls.hasCapacity() {
-			var handlerError error
-			err = c.link.ReadFrameFunc(func(body []byte) error {
-				frame, err := decoder.decodeFrame(body)
-				if err != nil {
-					return err
-				}
-				handlerError = handleFrame(frame)
-				return nil
-			})
-			err = cmp.Or(err, handlerError)
+			if err = c.link.ReadFrame(frame); err == nil {
+				err = handleFrame(frame)
+			}
 		}
 		return cmp.Or(err, errDispatcherFull)
 	}

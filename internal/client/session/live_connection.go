@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -86,19 +85,11 @@ func (f *frontConnection) sendHello() {
 
 // readFrames gives one timestamp to all frames that are available at once.
 func (f *frontConnection) readFrames() (err error) {
-	receivedAt, decoder := readMonotonic(), liveDecoderPool.Get().(*liveFrameDecoder)
-	defer liveDecoderPool.Put(decoder)
-	needsOpening := false
+	receivedAt, frame, needsOpening := readMonotonic(), new(hushpb.LiveServerFrame), false
 	for err == nil {
-		var handlerError error
-		err = f.link.ReadFrameFunc(func(body []byte) error {
-			frame, err := decoder.decodeFrame(body)
-			if err == nil {
-				handlerError = f.handleFrame(frame, receivedAt, &needsOpening)
-			}
-			return err
-		})
-		err = cmp.Or(err, handlerError)
+		if err = f.link.ReadFrame(frame); err == nil {
+			err = f.handleFrame(frame, receivedAt, &needsOpening)
+		}
 	}
 	if needsOpening {
 		f.live.session.config.Shared.handlerWorkers.StartJob(f.live.openRows)

@@ -5,11 +5,8 @@ import (
 	"errors"
 	"net"
 	"os"
-	"slices"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/client/liverows"
 	"hushmarket.example/hush/internal/node/nodetest"
@@ -231,41 +228,5 @@ func TestSilentFrontIsReplacedAndThenPreferredAgain(t *testing.T) {
 	preferred.runRound(entry.getPastRound(), false, false)
 	if link.SetEnabled(false); preferred.readQuery() != nil {
 		t.Fatal("the connection is open after SetEnabled(false)")
-	}
-}
-
-func encodeLiveRoundFrame() []byte {
-	return hushpb.Marshal(&hushpb.LiveServerFrame{
-		Outcomes: []*hushpb.LiveOutcome{{Round: 299}, {Round: 300, RoundKey: []byte("key")}},
-		Answer:   &hushpb.LiveAnswer{Round: 300, Rows: []byte("rows")},
-		Offer: &hushpb.LiveOffer{
-			Round: 301, DirectorySerial: 2, TableDigest: []byte("digest"),
-			BucketSegments: []*hushpb.LiveHints{{Age: 1, Hints: []byte("late")}, {Hints: []byte("hint")}}, BroadcastSegments: []*hushpb.LiveHints{{}},
-		},
-	})
-}
-
-func FuzzDecodeLiveFrame(f *testing.F) {
-	roundFrame := encodeLiveRoundFrame()
-	f.Add(roundFrame)
-	f.Add(roundFrame[:len(roundFrame)/2])
-	f.Add(slices.Concat(roundFrame, roundFrame))
-	f.Add(bytes.Repeat(hushpb.Marshal(&hushpb.LiveServerFrame{Outcomes: []*hushpb.LiveOutcome{{Round: 1}}}), 20))
-	f.Add(hushpb.Marshal(&hushpb.LiveServerFrame{Offer: &hushpb.LiveOffer{BucketSegments: []*hushpb.LiveHints{{DirectorySerial: 1}}}}))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		var decoder liveFrameDecoder
-		testutil.RequireValue(decoder.decodeFrame(roundFrame)) // No field of this frame may remain.
-		actual, err := decoder.decodeFrame(body)
-		expected, expectedErr := hushpb.Unmarshal[hushpb.LiveServerFrame](body)
-		if (err == nil) != (expectedErr == nil) || err == nil && !proto.Equal(actual, expected) {
-			t.Errorf("decoded %v with error %v, expected %v with error %v", actual, err, expected, expectedErr)
-		}
-	})
-}
-
-func TestDecodingALiveRoundFrameDoesNotAllocate(t *testing.T) {
-	decoder, body := new(liveFrameDecoder), encodeLiveRoundFrame()
-	if count := testing.AllocsPerRun(1000, func() { testutil.RequireValue(decoder.decodeFrame(body)) }); count != 0 {
-		t.Errorf("decodeFrame allocated %v times, expected 0", count)
 	}
 }

@@ -107,12 +107,7 @@ func runHandshake(ctx context.Context, secure func(net.Conn, *tls.Config) *tls.C
 // ReadFrame decodes the next frame into message. It returns io.EOF if the peer closed between frames.
 // After netpoll.ErrWouldBlock, the next call continues the frame.
 func (c *Conn) ReadFrame(message proto.Message) error {
-	return c.ReadFrameFunc(func(body []byte) error { return proto.Unmarshal(body, message) })
-}
-
-// ReadFrameFunc is ReadFrame with another decoder, which must not retain body.
-func (c *Conn) ReadFrameFunc(decode func(body []byte) error) error {
-	return c.partial.readFrame(c.stream, c.ReadLimit, decode)
+	return c.partial.readFrame(c.stream, c.ReadLimit, func(body []byte) error { return proto.Unmarshal(body, message) })
 }
 
 // partialFrame holds the bytes that have been read of the next frame.
