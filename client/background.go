@@ -11,9 +11,9 @@ import (
 
 const (
 	// A group is active for activeGroupDuration after another member's post. Its probe is due after
-	// activeProbeInterval, which leaves two slots within 3 minutes: one for other work, and one for the index.
+	// activeProbeInterval, which leaves a slot for other work within 3 minutes.
 	activeGroupDuration = 24 * time.Hour
-	activeProbeInterval = 96 * time.Second
+	activeProbeInterval = 120 * time.Second
 )
 
 func (c *Client) isActiveGroup(r *reader) bool {

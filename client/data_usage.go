@@ -28,7 +28,7 @@ func (c *Client) SetDataUsage(usage DataUsage) error {
 	})
 }
 
-// SetBackground selects the background schedule, with one slot in 32 s, until the client is closed or the
+// SetBackground selects the background schedule, with one slot in 40 s, until the client is closed or the
 // next call. The entry sees which schedule a member uses. With DataSaver, it is always that one.
 func (c *Client) SetBackground(isBackground bool) {
 	_ = c.runTransaction(func() error { // A stopped client has no schedule.

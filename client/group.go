@@ -9,13 +9,12 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // maxGroupLag is how far behind in a group's channel a member may be when it posts. So a
 // superseded channel gets its last honest post within that time of the change. It exceeds
-// two background slots: an announcement and a post.
-const maxGroupLag = 2*directory.BackgroundPeriod + 8*time.Second
+// the time between two background slots.
+const maxGroupLag = 72 * time.Second
 
 type groupRecord struct {
 	// AuthorSeed is the private half of this member's group.Member.AuthorKey.

@@ -15,7 +15,7 @@ const (
 	maxPeakOnionBytes = 112 << 10
 	catchUpDuration   = 12 * time.Second
 	// BackgroundPeriod is the time between two slots of a background member.
-	BackgroundPeriod = 32 * time.Second
+	BackgroundPeriod = 40 * time.Second
 )
 
 // Schedule is the slot schedule in a network's rounds.
