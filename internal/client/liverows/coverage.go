@@ -82,7 +82,7 @@ func (t *Tracker) ClaimRecord(progress Progress, index, hintRound, decidedRound 
 			return r.round+MaxRowAge/2 <= decidedRound
 		}
 	}
-	// The hint's round may not have been offered yet. IsHealthy bounds that wait.
+	// The segment of the hint's round may still be offered.
 	return hintRound <= w.matchedRound && w.matchedRound != 0 || hintRound+graceRounds <= decidedRound
 }
 

@@ -21,11 +21,12 @@ func (t *Tracker) matchTable(table *Table) {
 			segments = segments[len(segments)-window.newCount:]
 		}
 		for position := range segments {
-			if s := &segments[position]; s.round >= w.resumeRound && s.round+MaxRowAge > table.round {
+			s := &segments[position]
+			if w.matchedRound = max(w.matchedRound, s.round); s.round >= w.resumeRound && s.round+MaxRowAge > table.round {
 				t.matchSegment(w, s, limits, table.offerTime)
 			}
 		}
-		if w.matchedRound = table.round; w.queue != nil {
+		if w.queue != nil {
 			t.dropRows(w, window, table.round)
 		}
 	}

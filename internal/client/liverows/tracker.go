@@ -70,7 +70,7 @@ type watch struct {
 	// hintKey is that of the mailbox of the rounds from firstRound to lastRound.
 	hintKey               live.HintKey
 	firstRound, lastRound uint64
-	// matchedRound is the round of the last offer that was searched, or 0. The rows before resumeRound are ignored.
+	// matchedRound is the round of the newest segment that was searched, or 0. The rows before resumeRound are ignored.
 	matchedRound, resumeRound uint64
 	// queue is nil while the channel has no row.
 	queue *queue

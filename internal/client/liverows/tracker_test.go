@@ -100,3 +100,21 @@ func FuzzOffers(f *testing.F) {
 		}
 	})
 }
+
+func TestHintWaitsForALateSegment(t *testing.T) {
+	tracker, table, channel := NewTracker(nil), new(Table), new(modelChannel)
+	tracker.AddChannel(channel, false)
+	offerOrdinals(table, channel, 10, 8)
+	tracker.MatchOffer(table, true)
+	testutil.PanicOnError(table.AddOffer(&hushpb.LiveOffer{Round: 11}, time.Time{}))
+	tracker.MatchOffer(table, true)
+	tracker.answeredRound.Store(11)
+	for _, test := range []struct {
+		hintRound, decidedRound uint64
+		isClaimed               bool
+	}{{10, 11, true}, {11, 11, false}, {11, 11 + graceRounds, true}} {
+		if isClaimed := tracker.ClaimRecord(Progress{Channel: channel, LastRound: 100}, 0, test.hintRound, test.decidedRound); isClaimed != test.isClaimed {
+			t.Errorf("ClaimRecord returned %t for %+v", isClaimed, test)
+		}
+	}
+}
