@@ -23,6 +23,7 @@ func (c *Client) applyBucketIndex(index session.Index) {
 		c.addNotice(NoticeMissedMessages, identifier{}, c.network.OpenTime(firstRound))
 	}
 	c.detectRollback(index)
+	c.applyAcceptedLosses(index, previousRound)
 	c.live.recordCommittedRounds(index, previousRound)
 	c.recordInterruptions(index)
 	c.matchHints(index, previousRound)

@@ -6,6 +6,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/store"
@@ -21,6 +22,9 @@ const (
 	credentialRequestSpread  = 10 * time.Minute
 	credentialRetrySpread    = time.Hour
 	credentialRequestTimeout = time.Minute
+
+	// priorityRenewalDelay follows the end of a token's day.
+	priorityRenewalDelay = 18 * time.Hour
 )
 
 // priorityRecord is loaded for each use.
@@ -72,6 +76,20 @@ func (c *Client) createToken(report *reportRecord, plan *roundPlan) *hushpb.Prio
 	report.TokenScope = scope
 	c.storePriority(record)
 	return &hushpb.PriorityToken{Day: scope.Day, Rank: scope.Rank, Proof: proof}
+}
+
+// isRenewalDue reports whether an unresolved report should be filed again in round, with that day's first token.
+// The queue serves newer tokens first, so a flood's would otherwise pass it on the second day after its own. It waits
+// for priorityRenewalDelay, so that a new report can have the first token for most of the following day.
+func (c *Client) isRenewalDue(report *reportRecord, round uint64) bool {
+	scope, day := report.TokenScope, reportwire.ComputeTokenDay(c.network, round)
+	if scope == nil || scope.Day >= reportwire.ComputeTokenDay(c.network, round-min(round, c.network.CountRounds(priorityRenewalDelay))) ||
+		reportwire.ComputeTokenDay(c.network, report.SubmittedRound) == day {
+		return false
+	}
+	record := c.loadPriority()
+	isRenewing := func(other *reportRecord) bool { return other.LostRound != 0 && other.Filing.Category == scope.Category }
+	return (record.Day < day || record.SpentCounts[scope.Category] == 0) && !slices.ContainsFunc(c.openReports, isRenewing)
 }
 
 // isCredentialUsable is false if credential is missing, or invalid under the current directory's key: the entry relays

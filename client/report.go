@@ -28,6 +28,18 @@ func (c *Client) ExportReport(messageID string) ([]byte, error) {
 	})
 }
 
+// ExportReportFile is ExportReport with the directory under which the report is valid, so that moderation
+// can verify it even after losing its own copy.
+func (c *Client) ExportReportFile(messageID string) ([]byte, error) {
+	return evaluateTransaction(c, func() ([]byte, error) {
+		_, evidence, err := c.getEvidence(messageID)
+		if err != nil {
+			return nil, err
+		}
+		return reportwire.EncodeFile(evidence, c.describeKeys(evidence, true)), nil
+	})
+}
+
 func (c *Client) getEvidence(messageID string) (ReportPreview, []byte, error) {
 	stored, err := c.getMessage(messageID)
 	if err != nil {
@@ -75,7 +87,8 @@ func (c *Client) repeatReport(existing *reportRecord, category Category) (Report
 // SubmitEncodedReport queues an exported report, or any other bytes, without checking them.
 func (c *Client) SubmitEncodedReport(encoded []byte, category Category) (Report, error) {
 	return evaluateTransaction(c, func() (Report, error) {
-		return c.addReport(&reportRecord{ID: generateIdentifier()}, bytes.Clone(encoded), category)
+		report, attachments := reportwire.ParseFile(encoded)
+		return c.addReport(&reportRecord{ID: generateIdentifier(), FileKeysID: attachments.GetKeysId()}, bytes.Clone(report), category)
 	})
 }
 

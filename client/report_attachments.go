@@ -9,20 +9,26 @@ import (
 
 // buildAttachments returns the encoded attachments of an attempt of report in plan's round.
 func (c *Client) buildAttachments(report *reportRecord, plan *roundPlan) []byte {
-	matches := c.listVerifyingDirectories(report.Filing.Report)
+	attachments := c.describeKeys(report.Filing.Report, report.IsDirectoryRequested)
+	if attachments == nil { // No token is spent on a report that may not open a case.
+		return hushpb.Marshal(&hushpb.ReportAttachments{KeysId: report.FileKeysID})
+	}
+	attachments.Token = c.createToken(report, plan)
+	return reportwire.EncodeAttachments(attachments)
+}
+
+// describeKeys names the keys under which the chain of an encoded report is valid. It returns nil if none are held.
+func (c *Client) describeKeys(encoded []byte, withDirectory bool) *hushpb.ReportAttachments {
+	matches := c.listVerifyingDirectories(encoded)
 	if len(matches) == 0 {
-		return nil // No token is spent on a report that cannot open a case.
+		return nil
 	}
-	attachments := &hushpb.ReportAttachments{KeysId: reportwire.ComputeKeysID(matches[0]), Token: c.createToken(report, plan)}
-	encoded := hushpb.Marshal(attachments)
+	attachments := &hushpb.ReportAttachments{KeysId: reportwire.ComputeKeysID(matches[0])}
 	// Of two directories with the same franking keys, one may have been given to this member alone.
-	if report.IsDirectoryRequested && len(matches) == 1 {
+	if withDirectory && len(matches) == 1 {
 		attachments.Directory = matches[0].Signed
-		if extended := hushpb.Marshal(attachments); len(extended) <= reportwire.MaxAttachmentsSize {
-			return extended
-		}
 	}
-	return encoded
+	return attachments
 }
 
 // listVerifyingDirectories returns the held directories under which the chain of an encoded report is valid.

@@ -41,11 +41,13 @@ type reportRecord struct {
 	// Answer is the highest-ranking answer so far. It is never "unavailable".
 	Answer    reportwire.Answer
 	IsOverdue bool
-	// LostRound is when the client learned that a rollback may have lost the report's case. It is 0
+	// LostRound is when the client learned that a rollback may have lost the report's case, or began a renewal. It is 0
 	// again once a later attempt has a verdict.
 	LostRound uint64 `cbor:",omitzero"`
 	// IsDirectoryRequested holds once moderation has answered "unavailable".
 	IsDirectoryRequested bool `cbor:",omitzero"`
+	// FileKeysID names the keys of an exported report, for which this profile may have no directory.
+	FileKeysID uint64 `cbor:",omitzero"`
 	// TokenScope is that of the report's newest priority token, if any.
 	TokenScope *reportwire.TokenScope `cbor:",omitempty"`
 
@@ -218,7 +220,7 @@ func (c *Client) finishProbe(report *reportRecord, round uint64, result *onion.R
 		return
 	}
 	// A mailbox that was rolled back, or whose records have all expired, starts again at a lower index.
-	if result.RecordCount < report.NextAnswerIndex {
+	if result.RecordCount < report.NextAnswerIndex || c.isRenewalDue(report, round) {
 		report.markLost(round)
 	}
 	report.NextAnswerIndex, report.probedRound = min(report.NextAnswerIndex, result.RecordCount), round

@@ -62,7 +62,22 @@ func (c *Client) recoverFromRollback(firstRound, lastRound uint64) {
 			c.updateCursor(r, channel.FindPeriod(c.network, lastRound, isDaily), func(cursor *channel.Cursor) { cursor.Rewind(firstRound) })
 		}
 	}
-	isLost := func(round uint64) bool { return firstRound <= round && round <= lastRound }
+	c.recoverLostRecords(firstRound, lastRound)
+}
+
+// applyAcceptedLosses takes the losses of shards that were announced after previousRound. A shard reuses no
+// index afterwards, so cursors stay. The index names no shard, so each envelope of those rounds is written again.
+func (c *Client) applyAcceptedLosses(index session.Index, previousRound uint64) {
+	for _, loss := range index.Losses {
+		if loss.AnnouncedRound > previousRound && loss.FirstRound <= loss.LastRound && loss.LastRound <= index.LastRound {
+			c.recoverLostRecords(max(loss.FirstRound, c.getFirstLiveRound(loss.LastRound)), loss.LastRound)
+		}
+	}
+}
+
+// recoverLostRecords writes again what was stored from firstRound to lastRound, and tells the member.
+func (c *Client) recoverLostRecords(firstRound, lastRound uint64) {
+	isLost := roundRange{firstRound, lastRound}.containsRound
 	for _, entry := range c.outbox {
 		for _, fragment := range entry.Fragments {
 			if fragment.IsStored && isLost(fragment.StoredRound) {
@@ -79,12 +94,29 @@ func (c *Client) recoverFromRollback(firstRound, lastRound uint64) {
 		}
 	}
 	slices.SortFunc(lost, func(a, b sentEnvelope) int { return cmp.Compare(a.FirstRound, b.FirstRound) })
+	additionTimes := c.mapAdditionTimes()
 	for _, envelope := range lost {
-		c.resendEnvelope(envelope)
+		// A member must not read the posts from before it joined.
+		if c.network.CloseTime(envelope.FirstRound).UnixMilli() >= additionTimes[envelope.ConversationID] {
+			c.resendEnvelope(envelope)
+		}
 	}
 	c.recoverGroups(roundRange{firstRound, lastRound})
 	c.relogSettings(roundRange{firstRound, lastRound})
 	c.addNotice(NoticeRollback, identifier{}, c.network.OpenTime(firstRound))
+}
+
+// mapAdditionTimes returns the Unix milliseconds at which each group last gained a member.
+func (c *Client) mapAdditionTimes() map[identifier]int64 {
+	times := map[identifier]int64{}
+	for id := range c.conversations {
+		for _, event := range listValues[historyEventRecord](c, tableHistoryEvents.buildKey(id[:])) {
+			if event.Kind == HistoryAdded {
+				times[id] = max(times[id], event.TimeMs)
+			}
+		}
+	}
+	return times
 }
 
 // sentEnvelope is what remains of a stored outboxEntry. It is deleted with its message.

@@ -1,5 +1,5 @@
 // Package reportfile reads the two files in which a member hands over a report: the output of
-// client.ExportReport, and a client.ReportProof as JSON.
+// client.ExportReportFile, and a client.ReportProof as JSON.
 package reportfile
 
 import (
@@ -17,6 +17,7 @@ import (
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/base/textfile"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 )
 
 // MaxSize is the limit of a file in bytes, as UTF-8.
@@ -33,7 +34,7 @@ func ParseProof(contents string) (proof client.ReportProof, err error) {
 	return proof, nil
 }
 
-// readReport returns the encoded report in either file. That starts with its version byte, which is
+// readReport returns either file as an exported report. That starts with its version byte, which is
 // neither a byte order mark nor a brace.
 func readReport(file io.Reader) ([]byte, error) {
 	contents, err := textfile.Read(file, MaxSize)
@@ -41,6 +42,9 @@ func readReport(file io.Reader) ([]byte, error) {
 		return []byte(contents), err
 	}
 	proof, err := ParseProof(contents)
+	if attachments, parseErr := hushpb.Unmarshal[hushpb.ReportAttachments](proof.Attachments); parseErr == nil && attachments.KeysId != 0 {
+		return reportwire.EncodeFile(proof.Report, &hushpb.ReportAttachments{KeysId: attachments.KeysId, Directory: attachments.Directory}), err
+	}
 	return proof.Report, err
 }
 
@@ -50,8 +54,13 @@ func Verify(ctx context.Context, console hushpb.ModerationConsoleClient, file io
 	if err != nil {
 		return nil, modclient.NewError(codes.InvalidArgument, err.Error())
 	}
-	if len(report) > franking.MaxReportSize {
+	if len(report) > reportwire.MaxFileSize {
 		return &hushpb.VerifyReportResponse{Verdict: uint32(franking.VerdictRejected)}, nil
 	}
-	return console.VerifyReport(ctx, &hushpb.VerifyReportRequest{Report: report}, options...)
+	response, err := console.VerifyReport(ctx, &hushpb.VerifyReportRequest{Report: report}, options...)
+	// A version 1 file names no keys, so its invalid chain may be valid under a lost directory.
+	if _, parseErr := franking.ParseReport(report); parseErr == nil && response.GetVerdict() == uint32(franking.VerdictRejected) {
+		response.Verdict = uint32(franking.VerdictUnavailable)
+	}
+	return response, err
 }

@@ -100,6 +100,8 @@ type Index struct {
 	FollowsGap bool
 	// IdleRoundCount rounds just before FirstRound did not commit.
 	IdleRoundCount uint64
+	// Losses may include some that were announced before FirstRound. It is shared, and must not be changed.
+	Losses []*hushpb.AcceptedLoss
 	// Rounds is ascending. It omits the rounds that did not commit, which are those without hints.
 	Rounds []RoundHints
 }

@@ -33,7 +33,7 @@ func parseIndex(network *directory.Network, signed *hushpb.Signed) (*bucketIndex
 		return nil, err
 	}
 	index := Index{IsBroadcast: document.Bucket == onion.BucketBroadcast, FirstRound: document.FirstRound, LastRound: document.LastRound, Rounds: rounds}
-	index.IdleRoundCount = min(document.IdleRoundCount, document.FirstRound)
+	index.IdleRoundCount, index.Losses = min(document.IdleRoundCount, document.FirstRound), document.Losses
 	return &bucketIndex{index, document.Bucket, document.BucketBits, document.DirectoryDigest}, nil
 }
 

@@ -414,7 +414,9 @@ type Case struct {
 	// The case was dismissed, and then reported with neither a token nor a higher category. It is last in the queue.
 	IsRepeat bool `protobuf:"varint,24,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	// The number of reviews that started as such a repeat.
-	RepeatCount   uint32 `protobuf:"varint,25,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	RepeatCount uint32 `protobuf:"varint,25,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
+	// The newest day of a token with that priority. A later day precedes an earlier one in the queue.
+	PriorityDay   uint32 `protobuf:"varint,26,opt,name=priority_day,json=priorityDay,proto3" json:"priority_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (x *Case) GetIsRepeat() bool {
 func (x *Case) GetRepeatCount() uint32 {
 	if x != nil {
 		return x.RepeatCount
+	}
+	return 0
+}
+
+func (x *Case) GetPriorityDay() uint32 {
+	if x != nil {
+		return x.PriorityDay
 	}
 	return 0
 }
@@ -1594,8 +1603,9 @@ func (x *IntakeInterval) GetCounts() []uint64 {
 }
 
 type VerifyReportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An exported report of any version.
+	Report        []byte `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2391,7 +2401,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\fR\x04text\x12\x14\n" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\x12 \n" +
 	"\fsent_unix_ms\x18\x06 \x01(\x04R\n" +
-	"sentUnixMs\"\xd3\x04\n" +
+	"sentUnixMs\"\xf6\x04\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.hush.v1.ReportedMessageR\amessage\x12(\n" +
@@ -2411,7 +2421,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x13previous_resolution\x18\x16 \x01(\rR\x12previousResolution\x125\n" +
 	"\x17previous_closed_unix_ms\x18\x17 \x01(\x04R\x14previousClosedUnixMs\x12\x1b\n" +
 	"\tis_repeat\x18\x18 \x01(\bR\bisRepeat\x12!\n" +
-	"\frepeat_count\x18\x19 \x01(\rR\vrepeatCount\"d\n" +
+	"\frepeat_count\x18\x19 \x01(\rR\vrepeatCount\x12!\n" +
+	"\fpriority_day\x18\x1a \x01(\rR\vpriorityDay\"d\n" +
 	"\rHopCommitment\x12!\n" +
 	"\ffranking_key\x18\x01 \x01(\fR\vfrankingKey\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +

@@ -39,8 +39,10 @@ type Index struct {
 	// None of this many rounds before first_round committed. It spans the unopened rounds that a restore from a
 	// backup leaves, so a client that had a reply in one of them learns of the loss.
 	IdleRoundCount uint64 `protobuf:"varint,8,opt,name=idle_round_count,json=idleRoundCount,proto3" json:"idle_round_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those whose announced_round is in the range.
+	Losses        []*AcceptedLoss `protobuf:"bytes,20,rep,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -129,6 +131,75 @@ func (x *Index) GetIdleRoundCount() uint64 {
 	return 0
 }
 
+func (x *Index) GetLosses() []*AcceptedLoss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// AcceptedLoss says that a shard has lost its records of the committed rounds from first_round to last_round.
+type AcceptedLoss struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstRound uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	LastRound  uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// The first round that the shard staged afterwards.
+	AnnouncedRound uint64 `protobuf:"varint,3,opt,name=announced_round,json=announcedRound,proto3" json:"announced_round,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AcceptedLoss) Reset() {
+	*x = AcceptedLoss{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptedLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptedLoss) ProtoMessage() {}
+
+func (x *AcceptedLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptedLoss.ProtoReflect.Descriptor instead.
+func (*AcceptedLoss) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AcceptedLoss) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *AcceptedLoss) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+func (x *AcceptedLoss) GetAnnouncedRound() uint64 {
+	if x != nil {
+		return x.AnnouncedRound
+	}
+	return 0
+}
+
 type WatchDecisionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 starts at the newest decision.
@@ -140,7 +211,7 @@ type WatchDecisionsRequest struct {
 
 func (x *WatchDecisionsRequest) Reset() {
 	*x = WatchDecisionsRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[1]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +223,7 @@ func (x *WatchDecisionsRequest) String() string {
 func (*WatchDecisionsRequest) ProtoMessage() {}
 
 func (x *WatchDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[1]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +236,7 @@ func (x *WatchDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*WatchDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{1}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WatchDecisionsRequest) GetAfterRound() uint64 {
@@ -196,7 +267,7 @@ type WatchDecisionsResponse struct {
 
 func (x *WatchDecisionsResponse) Reset() {
 	*x = WatchDecisionsResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[2]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +279,7 @@ func (x *WatchDecisionsResponse) String() string {
 func (*WatchDecisionsResponse) ProtoMessage() {}
 
 func (x *WatchDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[2]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +292,7 @@ func (x *WatchDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*WatchDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WatchDecisionsResponse) GetDecision() *Signed {
@@ -261,7 +332,7 @@ type AbortRoundRequest struct {
 
 func (x *AbortRoundRequest) Reset() {
 	*x = AbortRoundRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[3]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +344,7 @@ func (x *AbortRoundRequest) String() string {
 func (*AbortRoundRequest) ProtoMessage() {}
 
 func (x *AbortRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[3]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +357,7 @@ func (x *AbortRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRoundRequest.ProtoReflect.Descriptor instead.
 func (*AbortRoundRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AbortRoundRequest) GetRound() uint64 {
@@ -304,7 +375,7 @@ type AbortRoundResponse struct {
 
 func (x *AbortRoundResponse) Reset() {
 	*x = AbortRoundResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +387,7 @@ func (x *AbortRoundResponse) String() string {
 func (*AbortRoundResponse) ProtoMessage() {}
 
 func (x *AbortRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +400,7 @@ func (x *AbortRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRoundResponse.ProtoReflect.Descriptor instead.
 func (*AbortRoundResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{5}
 }
 
 type GetIndexesRequest struct {
@@ -344,7 +415,7 @@ type GetIndexesRequest struct {
 
 func (x *GetIndexesRequest) Reset() {
 	*x = GetIndexesRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +427,7 @@ func (x *GetIndexesRequest) String() string {
 func (*GetIndexesRequest) ProtoMessage() {}
 
 func (x *GetIndexesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +440,7 @@ func (x *GetIndexesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexesRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexesRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetIndexesRequest) GetBucketPrefix() uint32 {
@@ -404,7 +475,7 @@ type GetIndexesResponse struct {
 
 func (x *GetIndexesResponse) Reset() {
 	*x = GetIndexesResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +487,7 @@ func (x *GetIndexesResponse) String() string {
 func (*GetIndexesResponse) ProtoMessage() {}
 
 func (x *GetIndexesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +500,7 @@ func (x *GetIndexesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexesResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetIndexesResponse) GetIndexes() []*Signed {
@@ -460,7 +531,7 @@ type ReportAcknowledgement struct {
 
 func (x *ReportAcknowledgement) Reset() {
 	*x = ReportAcknowledgement{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +543,7 @@ func (x *ReportAcknowledgement) String() string {
 func (*ReportAcknowledgement) ProtoMessage() {}
 
 func (x *ReportAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +556,7 @@ func (x *ReportAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAcknowledgement.ProtoReflect.Descriptor instead.
 func (*ReportAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportAcknowledgement) GetBodyHash() []byte {
@@ -519,7 +590,7 @@ type WatchReportsRequest struct {
 
 func (x *WatchReportsRequest) Reset() {
 	*x = WatchReportsRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +602,7 @@ func (x *WatchReportsRequest) String() string {
 func (*WatchReportsRequest) ProtoMessage() {}
 
 func (x *WatchReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +615,7 @@ func (x *WatchReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReportsRequest.ProtoReflect.Descriptor instead.
 func (*WatchReportsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchReportsRequest) GetShard() uint32 {
@@ -573,7 +644,7 @@ type WatchReportsResponse struct {
 
 func (x *WatchReportsResponse) Reset() {
 	*x = WatchReportsResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +656,7 @@ func (x *WatchReportsResponse) String() string {
 func (*WatchReportsResponse) ProtoMessage() {}
 
 func (x *WatchReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +669,7 @@ func (x *WatchReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReportsResponse.ProtoReflect.Descriptor instead.
 func (*WatchReportsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchReportsResponse) GetRecords() []*ReportRecord {
@@ -629,7 +700,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +712,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +725,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportRecord) GetRound() uint64 {
@@ -688,7 +759,7 @@ type WriteAnswersRequest struct {
 
 func (x *WriteAnswersRequest) Reset() {
 	*x = WriteAnswersRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +771,7 @@ func (x *WriteAnswersRequest) String() string {
 func (*WriteAnswersRequest) ProtoMessage() {}
 
 func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +784,7 @@ func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersRequest.ProtoReflect.Descriptor instead.
 func (*WriteAnswersRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteAnswersRequest) GetAnswers() []*AnswerRecord {
@@ -737,7 +808,7 @@ type AnswerRecord struct {
 
 func (x *AnswerRecord) Reset() {
 	*x = AnswerRecord{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +820,7 @@ func (x *AnswerRecord) String() string {
 func (*AnswerRecord) ProtoMessage() {}
 
 func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +833,7 @@ func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerRecord.ProtoReflect.Descriptor instead.
 func (*AnswerRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AnswerRecord) GetAddress() []byte {
@@ -801,7 +872,7 @@ type WriteAnswersResponse struct {
 
 func (x *WriteAnswersResponse) Reset() {
 	*x = WriteAnswersResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +884,7 @@ func (x *WriteAnswersResponse) String() string {
 func (*WriteAnswersResponse) ProtoMessage() {}
 
 func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,14 +897,14 @@ func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersResponse.ProtoReflect.Descriptor instead.
 func (*WriteAnswersResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{14}
 }
 
 var File_hush_v1_mailbox_proto protoreflect.FileDescriptor
 
 const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\x8c\x02\n" +
+	"\x15hush/v1/mailbox.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xbb\x02\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -846,7 +917,14 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"hintCounts\x12)\n" +
 	"\x10directory_digest\x18\x06 \x01(\fR\x0fdirectoryDigest\x12\x14\n" +
 	"\x05hints\x18\a \x01(\fR\x05hints\x12(\n" +
-	"\x10idle_round_count\x18\b \x01(\x04R\x0eidleRoundCount\"[\n" +
+	"\x10idle_round_count\x18\b \x01(\x04R\x0eidleRoundCount\x12-\n" +
+	"\x06losses\x18\x14 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\"w\n" +
+	"\fAcceptedLoss\x12\x1f\n" +
+	"\vfirst_round\x18\x01 \x01(\x04R\n" +
+	"firstRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\x12'\n" +
+	"\x0fannounced_round\x18\x03 \x01(\x04R\x0eannouncedRound\"[\n" +
 	"\x15WatchDecisionsRequest\x12\x1f\n" +
 	"\vafter_round\x18\x01 \x01(\x04R\n" +
 	"afterRound\x12!\n" +
@@ -916,46 +994,48 @@ func file_hush_v1_mailbox_proto_rawDescGZIP() []byte {
 	return file_hush_v1_mailbox_proto_rawDescData
 }
 
-var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_hush_v1_mailbox_proto_goTypes = []any{
 	(*Index)(nil),                  // 0: hush.v1.Index
-	(*WatchDecisionsRequest)(nil),  // 1: hush.v1.WatchDecisionsRequest
-	(*WatchDecisionsResponse)(nil), // 2: hush.v1.WatchDecisionsResponse
-	(*AbortRoundRequest)(nil),      // 3: hush.v1.AbortRoundRequest
-	(*AbortRoundResponse)(nil),     // 4: hush.v1.AbortRoundResponse
-	(*GetIndexesRequest)(nil),      // 5: hush.v1.GetIndexesRequest
-	(*GetIndexesResponse)(nil),     // 6: hush.v1.GetIndexesResponse
-	(*ReportAcknowledgement)(nil),  // 7: hush.v1.ReportAcknowledgement
-	(*WatchReportsRequest)(nil),    // 8: hush.v1.WatchReportsRequest
-	(*WatchReportsResponse)(nil),   // 9: hush.v1.WatchReportsResponse
-	(*ReportRecord)(nil),           // 10: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),    // 11: hush.v1.WriteAnswersRequest
-	(*AnswerRecord)(nil),           // 12: hush.v1.AnswerRecord
-	(*WriteAnswersResponse)(nil),   // 13: hush.v1.WriteAnswersResponse
-	(*Signed)(nil),                 // 14: hush.v1.Signed
+	(*AcceptedLoss)(nil),           // 1: hush.v1.AcceptedLoss
+	(*WatchDecisionsRequest)(nil),  // 2: hush.v1.WatchDecisionsRequest
+	(*WatchDecisionsResponse)(nil), // 3: hush.v1.WatchDecisionsResponse
+	(*AbortRoundRequest)(nil),      // 4: hush.v1.AbortRoundRequest
+	(*AbortRoundResponse)(nil),     // 5: hush.v1.AbortRoundResponse
+	(*GetIndexesRequest)(nil),      // 6: hush.v1.GetIndexesRequest
+	(*GetIndexesResponse)(nil),     // 7: hush.v1.GetIndexesResponse
+	(*ReportAcknowledgement)(nil),  // 8: hush.v1.ReportAcknowledgement
+	(*WatchReportsRequest)(nil),    // 9: hush.v1.WatchReportsRequest
+	(*WatchReportsResponse)(nil),   // 10: hush.v1.WatchReportsResponse
+	(*ReportRecord)(nil),           // 11: hush.v1.ReportRecord
+	(*WriteAnswersRequest)(nil),    // 12: hush.v1.WriteAnswersRequest
+	(*AnswerRecord)(nil),           // 13: hush.v1.AnswerRecord
+	(*WriteAnswersResponse)(nil),   // 14: hush.v1.WriteAnswersResponse
+	(*Signed)(nil),                 // 15: hush.v1.Signed
 }
 var file_hush_v1_mailbox_proto_depIdxs = []int32{
-	14, // 0: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
-	14, // 1: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
-	14, // 2: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
-	14, // 3: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
-	10, // 4: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
-	12, // 5: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
-	1,  // 6: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
-	3,  // 7: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
-	5,  // 8: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
-	8,  // 9: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
-	11, // 10: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
-	2,  // 11: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
-	4,  // 12: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
-	6,  // 13: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
-	9,  // 14: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
-	13, // 15: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	1,  // 0: hush.v1.Index.losses:type_name -> hush.v1.AcceptedLoss
+	15, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
+	15, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
+	15, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
+	15, // 4: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
+	11, // 5: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
+	13, // 6: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
+	2,  // 7: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
+	4,  // 8: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
+	6,  // 9: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
+	9,  // 10: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
+	12, // 11: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
+	3,  // 12: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
+	5,  // 13: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
+	7,  // 14: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
+	10, // 15: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
+	14, // 16: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_proto_init() }
@@ -970,7 +1050,7 @@ func file_hush_v1_mailbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_proto_rawDesc), len(file_hush_v1_mailbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

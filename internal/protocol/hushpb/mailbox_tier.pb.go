@@ -518,7 +518,9 @@ type StagedReport struct {
 	// A hop refused the round, so it cannot be staged and must abort.
 	Refused bool `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The replica that reports. Control sets it.
-	NodeName      string `protobuf:"bytes,7,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	NodeName string `protobuf:"bytes,7,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// The shard's MailboxShardHead.own_loss.
+	Loss          *AcceptedLoss `protobuf:"bytes,20,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +602,13 @@ func (x *StagedReport) GetNodeName() string {
 		return x.NodeName
 	}
 	return ""
+}
+
+func (x *StagedReport) GetLoss() *AcceptedLoss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
 }
 
 type ReportStagedResponse struct {
@@ -1355,7 +1364,9 @@ type MailboxControlHead struct {
 	// Those of the last decided rounds, ascending.
 	DecidedOpens []*MailboxControlCommand_Open `protobuf:"bytes,15,rep,name=decided_opens,json=decidedOpens,proto3" json:"decided_opens,omitempty"`
 	// By shard number: the node_name of its last StagedReport.
-	StagerNames   map[uint32]string `protobuf:"bytes,16,rep,name=stager_names,json=stagerNames,proto3" json:"stager_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	StagerNames map[uint32]string `protobuf:"bytes,16,rep,name=stager_names,json=stagerNames,proto3" json:"stager_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The shards' losses whose last_round is retained.
+	Losses        []*AcceptedLoss `protobuf:"bytes,30,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,6 +1502,13 @@ func (x *MailboxControlHead) GetDecidedOpens() []*MailboxControlCommand_Open {
 func (x *MailboxControlHead) GetStagerNames() map[uint32]string {
 	if x != nil {
 		return x.StagerNames
+	}
+	return nil
+}
+
+func (x *MailboxControlHead) GetLosses() []*AcceptedLoss {
+	if x != nil {
+		return x.Losses
 	}
 	return nil
 }
@@ -1651,8 +1669,10 @@ type MailboxShardHead struct {
 	// The last_loss_round of the current migration's sources. It takes effect at the handover, so that an
 	// import never changes the indexes of a round whose rows have left.
 	ImportedLossRound uint64 `protobuf:"varint,13,opt,name=imported_loss_round,json=importedLossRound,proto3" json:"imported_loss_round,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The newest run of committed rounds that this shard has skipped. Control sets announced_round.
+	OwnLoss       *AcceptedLoss `protobuf:"bytes,30,opt,name=own_loss,json=ownLoss,proto3" json:"own_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MailboxShardHead) Reset() {
@@ -1767,6 +1787,13 @@ func (x *MailboxShardHead) GetImportedLossRound() uint64 {
 		return x.ImportedLossRound
 	}
 	return 0
+}
+
+func (x *MailboxShardHead) GetOwnLoss() *AcceptedLoss {
+	if x != nil {
+		return x.OwnLoss
+	}
+	return nil
 }
 
 type MailboxControlCommand_Open struct {
@@ -2482,7 +2509,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\x03 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\x124\n" +
 	"\vwrite_limit\x18\n" +
 	" \x01(\x0e2\x13.hush.v1.WriteLimitR\n" +
-	"writeLimit\"\xd7\x01\n" +
+	"writeLimit\"\x82\x02\n" +
 	"\fStagedReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
@@ -2491,7 +2518,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x12address_partitions\x18\x04 \x01(\fR\x11addressPartitions\x12\x14\n" +
 	"\x05hints\x18\x05 \x01(\fR\x05hints\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x1b\n" +
-	"\tnode_name\x18\a \x01(\tR\bnodeName\"\x16\n" +
+	"\tnode_name\x18\a \x01(\tR\bnodeName\x12)\n" +
+	"\x04loss\x18\x14 \x01(\v2\x15.hush.v1.AcceptedLossR\x04loss\"\x16\n" +
 	"\x14ReportStagedResponse\"I\n" +
 	"\x0eImportedReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
@@ -2560,7 +2588,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"halt_count\x18\x01 \x01(\x04R\thaltCount\x12/\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMapB\t\n" +
-	"\acommand\"\xcb\v\n" +
+	"\acommand\"\xfa\v\n" +
 	"\x12MailboxControlHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
 	"\x0epending_rounds\x18\x03 \x03(\v2(.hush.v1.MailboxControlHead.PendingRoundR\rpendingRounds\x120\n" +
@@ -2578,7 +2606,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x13accepted_loss_round\x18\r \x01(\x04R\x11acceptedLossRound\x124\n" +
 	"\x04load\x18\x0e \x01(\v2 .hush.v1.MailboxControlHead.LoadR\x04load\x12H\n" +
 	"\rdecided_opens\x18\x0f \x03(\v2#.hush.v1.MailboxControlCommand.OpenR\fdecidedOpens\x12O\n" +
-	"\fstager_names\x18\x10 \x03(\v2,.hush.v1.MailboxControlHead.StagerNamesEntryR\vstagerNames\x1a\xb4\x01\n" +
+	"\fstager_names\x18\x10 \x03(\v2,.hush.v1.MailboxControlHead.StagerNamesEntryR\vstagerNames\x12-\n" +
+	"\x06losses\x18\x1e \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x1a\xb4\x01\n" +
 	"\fPendingRound\x127\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenR\x04open\x12,\n" +
 	"\x12first_answer_round\x18\x02 \x01(\x04R\x10firstAnswerRound\x12#\n" +
@@ -2622,7 +2651,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\vdefers_loss\x18\x04 \x01(\bR\n" +
 	"defersLoss\x1a\a\n" +
 	"\x05EraseB\t\n" +
-	"\acommand\"\xa8\a\n" +
+	"\acommand\"\xda\a\n" +
 	"\x10MailboxShardHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12D\n" +
 	"\rstaged_rounds\x18\x03 \x03(\v2\x1f.hush.v1.MailboxShardHead.RoundR\fstagedRounds\x12J\n" +
@@ -2637,7 +2666,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	" \x03(\v2,.hush.v1.MailboxShardHead.ImportCursorsEntryR\rimportCursors\x12!\n" +
 	"\fimport_count\x18\f \x01(\x04R\vimportCount\x12&\n" +
 	"\x0flast_loss_round\x18\v \x01(\x04R\rlastLossRound\x12.\n" +
-	"\x13imported_loss_round\x18\r \x01(\x04R\x11importedLossRound\x1a\xd2\x01\n" +
+	"\x13imported_loss_round\x18\r \x01(\x04R\x11importedLossRound\x120\n" +
+	"\bown_loss\x18\x1e \x01(\v2\x15.hush.v1.AcceptedLossR\aownLoss\x1a\xd2\x01\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vplan_digest\x18\x02 \x01(\fR\n" +
@@ -2722,8 +2752,9 @@ var file_hush_v1_mailbox_tier_proto_goTypes = []any{
 	(*Decision)(nil),                   // 37: hush.v1.Decision
 	(*AnswerRecord)(nil),               // 38: hush.v1.AnswerRecord
 	(*RoundPlan)(nil),                  // 39: hush.v1.RoundPlan
-	(*ReportRecord)(nil),               // 40: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),        // 41: hush.v1.WriteAnswersRequest
+	(*AcceptedLoss)(nil),               // 40: hush.v1.AcceptedLoss
+	(*ReportRecord)(nil),               // 41: hush.v1.ReportRecord
+	(*WriteAnswersRequest)(nil),        // 42: hush.v1.WriteAnswersRequest
 }
 var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	0,  // 0: hush.v1.DiskReport.write_limit:type_name -> hush.v1.WriteLimit
@@ -2737,66 +2768,69 @@ var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	39, // 8: hush.v1.RoundAssignment.plan:type_name -> hush.v1.RoundPlan
 	38, // 9: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
 	0,  // 10: hush.v1.RoundAssignment.write_limit:type_name -> hush.v1.WriteLimit
-	15, // 11: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
-	16, // 12: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
-	40, // 13: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
-	15, // 14: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
-	18, // 15: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
-	23, // 16: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
-	8,  // 17: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
-	41, // 18: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
-	10, // 19: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
-	37, // 20: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
-	24, // 21: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
-	37, // 22: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
-	26, // 23: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
-	27, // 24: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
-	17, // 25: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
-	28, // 26: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	37, // 27: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
-	29, // 28: hush.v1.MailboxControlHead.load:type_name -> hush.v1.MailboxControlHead.Load
-	23, // 29: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
-	30, // 30: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
-	31, // 31: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
-	32, // 32: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
-	17, // 33: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
-	33, // 34: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
-	34, // 35: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
-	37, // 36: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
-	35, // 37: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	35, // 38: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	17, // 39: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
-	36, // 40: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
-	39, // 41: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
-	25, // 42: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
-	37, // 43: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
-	17, // 44: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
-	0,  // 45: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
-	23, // 46: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	35, // 47: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
-	37, // 48: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	13, // 49: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	14, // 50: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	15, // 51: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	5,  // 52: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	8,  // 53: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	10, // 54: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	3,  // 55: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
-	1,  // 56: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
-	12, // 57: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	13, // 58: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	6,  // 59: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	9,  // 60: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	11, // 61: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	4,  // 62: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
-	2,  // 63: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
-	22, // 64: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	14, // 65: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	59, // [59:66] is the sub-list for method output_type
-	52, // [52:59] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	40, // 11: hush.v1.StagedReport.loss:type_name -> hush.v1.AcceptedLoss
+	15, // 12: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
+	16, // 13: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
+	41, // 14: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
+	15, // 15: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
+	18, // 16: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
+	23, // 17: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
+	8,  // 18: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
+	42, // 19: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
+	10, // 20: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
+	37, // 21: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
+	24, // 22: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
+	37, // 23: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
+	26, // 24: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
+	27, // 25: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
+	17, // 26: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
+	28, // 27: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
+	37, // 28: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
+	29, // 29: hush.v1.MailboxControlHead.load:type_name -> hush.v1.MailboxControlHead.Load
+	23, // 30: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
+	30, // 31: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
+	40, // 32: hush.v1.MailboxControlHead.losses:type_name -> hush.v1.AcceptedLoss
+	31, // 33: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
+	32, // 34: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
+	17, // 35: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
+	33, // 36: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
+	34, // 37: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
+	37, // 38: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
+	35, // 39: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	35, // 40: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	17, // 41: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
+	36, // 42: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
+	40, // 43: hush.v1.MailboxShardHead.own_loss:type_name -> hush.v1.AcceptedLoss
+	39, // 44: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
+	25, // 45: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
+	37, // 46: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
+	17, // 47: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
+	0,  // 48: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
+	23, // 49: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	35, // 50: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
+	37, // 51: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	13, // 52: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	14, // 53: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	15, // 54: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	5,  // 55: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	8,  // 56: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	10, // 57: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	3,  // 58: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
+	1,  // 59: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
+	12, // 60: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	13, // 61: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	6,  // 62: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	9,  // 63: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	11, // 64: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	4,  // 65: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
+	2,  // 66: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
+	22, // 67: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	14, // 68: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	62, // [62:69] is the sub-list for method output_type
+	55, // [55:62] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }

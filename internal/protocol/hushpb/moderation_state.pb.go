@@ -478,6 +478,9 @@ type ModerationTotals struct {
 	// When a member was last admitted, and that time as the suspension list has it.
 	LastAdmissionUnixMs   uint64 `protobuf:"varint,20,opt,name=last_admission_unix_ms,json=lastAdmissionUnixMs,proto3" json:"last_admission_unix_ms,omitempty"`
 	ListedAdmissionUnixMs uint64 `protobuf:"varint,21,opt,name=listed_admission_unix_ms,json=listedAdmissionUnixMs,proto3" json:"listed_admission_unix_ms,omitempty"`
+	// The time of the last RunTimers, and when the last single-use invite expires.
+	HeartbeatUnixMs       uint64 `protobuf:"varint,30,opt,name=heartbeat_unix_ms,json=heartbeatUnixMs,proto3" json:"heartbeat_unix_ms,omitempty"`
+	SingleUseExpiryUnixMs uint64 `protobuf:"varint,31,opt,name=single_use_expiry_unix_ms,json=singleUseExpiryUnixMs,proto3" json:"single_use_expiry_unix_ms,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -571,6 +574,20 @@ func (x *ModerationTotals) GetLastAdmissionUnixMs() uint64 {
 func (x *ModerationTotals) GetListedAdmissionUnixMs() uint64 {
 	if x != nil {
 		return x.ListedAdmissionUnixMs
+	}
+	return 0
+}
+
+func (x *ModerationTotals) GetHeartbeatUnixMs() uint64 {
+	if x != nil {
+		return x.HeartbeatUnixMs
+	}
+	return 0
+}
+
+func (x *ModerationTotals) GetSingleUseExpiryUnixMs() uint64 {
+	if x != nil {
+		return x.SingleUseExpiryUnixMs
 	}
 	return 0
 }
@@ -967,7 +984,9 @@ func (x *SenderQueueEntry) GetQueueKey() []byte {
 
 // RunTimers makes the changes that are due at the command's time.
 type ModerationCommand_RunTimers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The proposer has just started.
+	IsAfterStart  bool `protobuf:"varint,1,opt,name=is_after_start,json=isAfterStart,proto3" json:"is_after_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1019,13 @@ func (x *ModerationCommand_RunTimers) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ModerationCommand_RunTimers.ProtoReflect.Descriptor instead.
 func (*ModerationCommand_RunTimers) Descriptor() ([]byte, []int) {
 	return file_hush_v1_moderation_state_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *ModerationCommand_RunTimers) GetIsAfterStart() bool {
+	if x != nil {
+		return x.IsAfterStart
+	}
+	return false
 }
 
 type ModerationCommand_AddRatchets struct {
@@ -1494,7 +1520,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xc2\x10\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xe8\x10\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1520,8 +1546,9 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\vset_contact\x18\x18 \x01(\tH\x00R\n" +
 	"setContact\x12E\n" +
 	"\n" +
-	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x1a\v\n" +
-	"\tRunTimers\x1a_\n" +
+	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x1a1\n" +
+	"\tRunTimers\x12$\n" +
+	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a_\n" +
 	"\vAddRatchets\x12,\n" +
 	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\x12\"\n" +
 	"\ronly_if_empty\x18\x02 \x01(\bR\vonlyIfEmpty\x1a\xb0\x01\n" +
@@ -1561,7 +1588,7 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"7\n" +
 	"\aKeyring\x12,\n" +
-	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\"\x8c\x03\n" +
+	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\"\xf2\x03\n" +
 	"\x10ModerationTotals\x12\x1f\n" +
 	"\vfloor_epoch\x18\x01 \x01(\x04R\n" +
 	"floorEpoch\x12%\n" +
@@ -1574,7 +1601,9 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\vcase_counts\x18\a \x03(\x04R\n" +
 	"caseCounts\x123\n" +
 	"\x16last_admission_unix_ms\x18\x14 \x01(\x04R\x13lastAdmissionUnixMs\x127\n" +
-	"\x18listed_admission_unix_ms\x18\x15 \x01(\x04R\x15listedAdmissionUnixMs\"q\n" +
+	"\x18listed_admission_unix_ms\x18\x15 \x01(\x04R\x15listedAdmissionUnixMs\x12*\n" +
+	"\x11heartbeat_unix_ms\x18\x1e \x01(\x04R\x0fheartbeatUnixMs\x128\n" +
+	"\x19single_use_expiry_unix_ms\x18\x1f \x01(\x04R\x15singleUseExpiryUnixMs\"q\n" +
 	"\x10EpochDirectories\x12*\n" +
 	"\bhop_keys\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x121\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"K\n" +

@@ -32,6 +32,7 @@ func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignme
 			if err != nil {
 				return err
 			}
+			report.Loss = s.group.head.Load().OwnLoss
 			_, err = role.CallPreferredControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
 				return hushpb.NewMailboxControlClient(connection).ReportStaged(ctx, report)
 			})

@@ -95,14 +95,16 @@ func (c *console) VerifyReport(ctx context.Context, request *hushpb.VerifyReport
 	if err != nil {
 		return nil, err
 	}
-	found := verifier.decideReport(request.Report, verifier.currentRound)
+	encoded, attachments := reportwire.ParseFile(request.Report)
+	c.mergeSuppliedDirectory(attachments)
+	found := verifier.decideReport(writtenReport{encoded, verifier.currentRound, attachments.GetKeysId()})
 	if found.Verdict == franking.VerdictExpired {
 		// All of this operator's clocks may be ahead, so expiry also needs another operator's round.
 		committedRound, err := c.fetchCommittedRound(ctx)
 		if err != nil {
 			return nil, err
 		}
-		found = verifier.decideReport(request.Report, min(committedRound, verifier.currentRound))
+		found = verifier.decideReport(writtenReport{encoded, min(committedRound, verifier.currentRound), attachments.GetKeysId()})
 	}
 	response := &hushpb.VerifyReportResponse{Verdict: uint32(found.Verdict)}
 	if !found.opensCase() {

@@ -169,7 +169,7 @@ func (m *Moderation) decideRecords(verifier verifier, records []*hushpb.ReportRe
 	var written []writtenReport
 	for index, opened := range reportwire.OpenRecords(network, verifier.findSealingKeys, records) {
 		if reports[index] = (&decidedReport{opened: opened}); opened != nil {
-			m.mergeSuppliedDirectory(opened)
+			m.mergeSuppliedDirectory(opened.Attachments)
 			answerable = append(answerable, reports[index])
 			written = append(written, writtenReport{opened.Report, records[index].Round, opened.Attachments.GetKeysId()})
 		}
@@ -220,6 +220,7 @@ func (r *decidedReport) buildFiledReport(network *directory.Network, withEvidenc
 			Id:             r.formatCaseID(),
 			Category:       uint32(r.opened.Category),
 			Priority:       r.token.priority,
+			PriorityDay:    r.token.day,
 			ReportedUnixMs: convertRoundToUnixMs(network, r.answer.ReportRound),
 			DueUnixMs:      convertRoundToUnixMs(network, r.answer.DueRound),
 		},

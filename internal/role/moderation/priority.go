@@ -9,7 +9,7 @@ import (
 
 // verifiedToken is a valid priority token, which the state machine may yet find spent. It is zero for none.
 type verifiedToken struct {
-	priority      uint32
+	priority, day uint32
 	tag           []byte
 	expiresUnixMs uint64
 }
@@ -28,7 +28,7 @@ func (m *Moderation) verifyToken(opened *reportwire.Opened, reportRound uint64) 
 	if !isValid {
 		return verifiedToken{}
 	}
-	return verifiedToken{priority, tag[:], convertRoundToUnixMs(network, scope.ComputeExpiryRound(network))}
+	return verifiedToken{priority, token.Day, tag[:], convertRoundToUnixMs(network, scope.ComputeExpiryRound(network))}
 }
 
 // issueCredentials sets the credential of each result whose committed join offers its member's priority key.

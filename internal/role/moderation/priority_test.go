@@ -136,15 +136,21 @@ func TestDishonestMemberGetsOneBudget(t *testing.T) {
 	}
 }
 
+// buildDirectory returns a directory with the keys of chain, which moderation does not hold.
+func (n *fakeNetwork) buildDirectory(chain *frankingtest.Chain, recipient *directory.Directory) *directory.Directory {
+	document := &hushpb.Directory{Serial: 1, ModerationKey: recipient.ModerationKey[:]}
+	for _, hop := range directory.Hops {
+		document.HopKeys = append(document.HopKeys, n.Network.Sign(n.IdentityKeys[hop], moderationtest.BuildHopKeys(n.Network, chain, hop, 0)))
+	}
+	return testutil.RequireValue(n.Network.ParseDirectory(n.Network.Sign(n.IdentityKeys[directory.Moderation], document)))
+}
+
 func TestUnknownKeysAreUnavailableUntilSupplied(t *testing.T) {
 	n := startFakeNetwork(t)
 	recipient, lostChain := n.waitForDirectory(), *n.chain
 	lostChain.PrivateKeys[2][0] ^= 1
-	document := &hushpb.Directory{Serial: 1, ModerationKey: recipient.ModerationKey[:]}
-	for _, hop := range directory.Hops {
-		document.HopKeys = append(document.HopKeys, n.Network.Sign(n.IdentityKeys[hop], moderationtest.BuildHopKeys(n.Network, &lostChain, hop, 0)))
-	}
-	lost := testutil.RequireValue(n.Network.ParseDirectory(n.Network.Sign(n.IdentityKeys[directory.Moderation], document)))
+	lost := n.buildDirectory(&lostChain, recipient)
+	document := testutil.RequireValue(hushpb.Unmarshal[hushpb.Directory](lost.Signed.Payload))
 	sender, _ := frankingtest.NewMember()
 	report, keysID := moderationtest.BuildReport(&lostChain, sender, 1, "text"), reportwire.ComputeKeysID(lost)
 	for _, test := range []struct {

@@ -20,9 +20,9 @@ import (
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
-	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation/keyring"
+	"hushmarket.example/hush/internal/role/moderation/state"
 )
 
 const (
@@ -49,7 +49,20 @@ func (m *Moderation) recoverState(ctx context.Context) error {
 	if err := m.importSeed(ctx); err != nil {
 		return err
 	}
-	return m.env.Clock.WaitUntilAgreed(ctx)
+	if err := m.env.Clock.WaitUntilAgreed(ctx); err != nil {
+		return err
+	}
+	return m.checkHeartbeat(ctx)
+}
+
+// checkHeartbeat revokes the single-use invites if the state may be from a backup. importSeed has made the local state current.
+func (m *Moderation) checkHeartbeat(ctx context.Context) error {
+	var hasGap bool
+	if err := m.readState(func(view *state.View) { hasGap = view.HasHeartbeatGap(m.getNowUnixMs()) }); err != nil || !hasGap {
+		return err
+	}
+	command := &hushpb.ModerationCommand_RunTimers{IsAfterStart: true}
+	return m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RunTimers_{RunTimers: command}})
 }
 
 // fetchDirectories merges the directories of a majority of the hops. A starting replica cannot know
@@ -100,8 +113,8 @@ func (m *Moderation) fetchFromNode(ctx context.Context, connection grpc.ClientCo
 }
 
 // mergeSuppliedDirectory adds the directory that a reporter attached, if all six operators signed it.
-func (m *Moderation) mergeSuppliedDirectory(opened *reportwire.Opened) {
-	if signed := opened.Attachments.GetDirectory(); signed != nil && !m.isInStore(signed) {
+func (m *Moderation) mergeSuppliedDirectory(attachments *hushpb.ReportAttachments) {
+	if signed := attachments.GetDirectory(); signed != nil && !m.isInStore(signed) {
 		_ = m.env.Store.Merge(&hushpb.PublicState{Directories: []*hushpb.Signed{signed}}) // The report is decided without an invalid one.
 	}
 }

@@ -70,8 +70,8 @@ type verification struct {
 	best finding
 }
 
-func (v verifier) decideReport(encoded []byte, reportRound uint64) finding {
-	return v.decideReports([]writtenReport{{encoded: encoded, round: reportRound}})[0]
+func (v verifier) decideReport(written writtenReport) finding {
+	return v.decideReports([]writtenReport{written})[0]
 }
 
 func (v verifier) decideReports(written []writtenReport) []finding {

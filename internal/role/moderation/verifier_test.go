@@ -66,7 +66,7 @@ func TestDecideReport(t *testing.T) {
 		"every ratchet lost":         {older, nil, round, round, round, franking.VerdictUnavailable},
 	} {
 		report := moderationtest.BuildReport(test.chain, sender, test.messageRound, "text")
-		found := verifier{store, keyring.NewCache(test.ratchets), test.currentRound}.decideReport(report, test.reportRound)
+		found := verifier{store, keyring.NewCache(test.ratchets), test.currentRound}.decideReport(writtenReport{encoded: report, round: test.reportRound})
 		if found.Verdict != test.expected || (found.Sender == memberKey) != (test.expected == franking.VerdictVerified) {
 			t.Errorf("%s: verdict is %v with sender %x, expected %v", name, found.Verdict, found.Sender, test.expected)
 		}
@@ -125,7 +125,7 @@ func FuzzDecideReport(f *testing.F) {
 		if bytes.Equal(report, genuine) {
 			expected = franking.VerdictVerified
 		}
-		if verdict := decider.decideReport(report, 200).Verdict; verdict != expected {
+		if verdict := decider.decideReport(writtenReport{encoded: report, round: 200}).Verdict; verdict != expected {
 			t.Fatalf("verdict is %v, expected %v", verdict, expected)
 		}
 	})

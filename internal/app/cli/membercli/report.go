@@ -38,7 +38,7 @@ func newReportCommand() *cobra.Command {
 func reportMessage(i *invocation) error {
 	messageID := i.arguments[0]
 	if i.command.Flags().Changed("export") {
-		encoded, err := i.ExportReport(messageID)
+		encoded, err := i.ExportReportFile(messageID)
 		return i.writeEvidence(i.getString("export"), encoded, err)
 	}
 	if i.command.Flags().Changed("proof") {

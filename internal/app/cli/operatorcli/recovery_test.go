@@ -3,9 +3,11 @@ package operatorcli_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -107,16 +109,41 @@ func TestMailboxResumesAfterAcceptedLoss(t *testing.T) {
 		func() { testutil.PanicOnError(cluster.Rebootstrap(directory.Mailbox, "", 3)) },
 	} {
 		loseData()
-		var currentRound uint64
-		nodetest.WaitUntil(t, "the mailbox tier halts", func() bool {
-			if detail := testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "mailbox-1")).Detail; detail != nil && detail.LostRound > 0 {
-				currentRound = detail.Round
-			}
-			return currentRound > 0
-		})
-		testutil.PanicOnError(cluster.ChangeTopology(f.ctx, directory.Mailbox, func(topology *hushpb.Topology) { topology.AcceptedLossRound = currentRound }))
-		testutil.PanicOnError(cluster.WaitReady(f.ctx))
+		f.acceptLoss(cluster)
 		c.deliverMessage()
 		c.checkReceived()
 	}
+}
+
+func TestAcceptedLossOfOneShardIsSentAgain(t *testing.T) {
+	f := newFixture(t)
+	cluster, _ := f.startCluster()
+	inviteCode := f.createInvite(cluster)
+	c := &conversation{fixture: f, sender: f.startConversation(inviteCode).sender}
+	c.recipient = testutil.RequireValue(client.Join(f.ctx, client.Options{}, inviteCode, "Absent"))
+	defer c.recipient.Close()
+	c.id = testutil.RequireValue(client.Introduce(c.sender, c.recipient))
+	c.deliverMessage()
+	testutil.PanicOnError(cluster.Rebootstrap(directory.Mailbox, "shard-1", 2))
+	f.acceptLoss(cluster)
+	go func() { _ = c.recipient.Run(f.ctx) }()
+	c.checkReceived()
+	for _, member := range []*client.Client{c.sender, c.recipient} {
+		if notices := testutil.RequireValue(member.ListNotices()); !slices.ContainsFunc(notices, func(n client.Notice) bool { return n.Kind == client.NoticeRollback }) {
+			t.Errorf("the notices are %v, expected one of the loss", notices)
+		}
+	}
+}
+
+// acceptLoss waits for the mailbox tier to halt, and resumes it.
+func (f fixture) acceptLoss(cluster *localcluster.Cluster) {
+	var currentRound uint64
+	nodetest.WaitUntil(f, "the mailbox tier halts", func() bool {
+		if detail := testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "mailbox-1")).Detail; detail != nil && detail.LostRound > 0 {
+			currentRound = detail.Round
+		}
+		return currentRound > 0
+	})
+	testutil.PanicOnError(cluster.ChangeTopology(f.ctx, directory.Mailbox, func(topology *hushpb.Topology) { topology.AcceptedLossRound = currentRound }))
+	testutil.PanicOnError(cluster.WaitReady(f.ctx))
 }

@@ -139,6 +139,7 @@ func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision)
 		index := &hushpb.Index{
 			Bucket: bucket, BucketBits: current.GetBucketBits(), DirectoryDigest: current.GetDirectoryDigest(),
 			FirstRound: decision.PreviousRound + 1, LastRound: decision.Round, IdleRoundCount: idleRoundCount,
+			Losses: listLosses(head, decision.PreviousRound+1, decision.Round),
 		}
 		if hints := reader.Get(buildIndexKey(bucket, decision.Round)); hints != nil {
 			appendHints(index, decision.Round, hints)
@@ -167,6 +168,7 @@ func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRo
 		LastRound:       min(lastRound, lastDirectoryRound, segmentStart+SegmentRounds-1),
 		IdleRoundCount:  countIdleRounds(reader, decisions[0].PreviousRound, firstRound),
 	}
+	index.Losses = listLosses(head, firstRound, index.LastRound)
 	for key, loadValue := range reader.Scan(buildIndexKey(index.Bucket, decisions[0].Round), append(buildIndexKey(index.Bucket, index.LastRound), 0)) {
 		appendHints(index, segmentStart+uint64(binary.BigEndian.Uint16(key[len(key)-2:])), loadValue())
 	}

@@ -26,6 +26,27 @@ func (t transaction) haltIfLost(evidence *hushpb.Decision) {
 	}
 }
 
+// recordLoss lists the loss in the report of a pending round, so no round commits before members can learn of it.
+func (t transaction) recordLoss(report *hushpb.StagedReport) {
+	isErased := func(loss *hushpb.AcceptedLoss) bool { return loss.LastRound < t.head.FirstRetainedRound }
+	t.head.Losses = slices.DeleteFunc(t.head.Losses, isErased)
+	if loss := report.Loss; loss != nil && !isErased(loss) && !slices.ContainsFunc(t.head.Losses, func(listed *hushpb.AcceptedLoss) bool {
+		return listed.FirstRound <= loss.FirstRound && loss.LastRound <= listed.LastRound
+	}) {
+		t.head.Losses = append(t.head.Losses, &hushpb.AcceptedLoss{FirstRound: loss.FirstRound, LastRound: loss.LastRound, AnnouncedRound: report.Round})
+	}
+}
+
+// listLosses returns the losses that were announced from firstRound to lastRound.
+func listLosses(head *Head, firstRound, lastRound uint64) (losses []*hushpb.AcceptedLoss) {
+	for _, loss := range head.Losses {
+		if firstRound <= loss.AnnouncedRound && loss.AnnouncedRound <= lastRound {
+			losses = append(losses, loss)
+		}
+	}
+	return losses
+}
+
 // resumeAfterLoss adopts the decisions that other groups hold. The rounds between them get no
 // second decision. Pending rounds are dropped: the entry sends the plans of undecided ones again.
 func (t transaction) resumeAfterLoss(resume *hushpb.MailboxControlCommand_Resume) {

@@ -71,6 +71,7 @@ func (t transaction) recordStaged(report *hushpb.StagedReport) {
 	}
 	pending.StagedShards = append(pending.StagedShards, report.Shard)
 	t.recordStager(report)
+	t.recordLoss(report)
 	if len(report.Hints) > 0 {
 		t.Set(kv.BuildKey(stagedHintTable, report.Round, binary.BigEndian.AppendUint32(nil, report.Shard)), report.Hints)
 	}

@@ -69,6 +69,7 @@ func (t transaction) applyDecisions(decide *hushpb.MailboxShardCommand_Decide) {
 			case isComplete(round):
 				t.commitRound(round)
 			case decision.Round <= decide.AcceptedLossRound:
+				t.extendLoss(decision.Round)
 				t.dropResults(decision.Round)
 				t.head.LastLossRound = decision.Round
 			default:
@@ -79,6 +80,14 @@ func (t transaction) applyDecisions(decide *hushpb.MailboxShardCommand_Decide) {
 		t.discardStagedRounds(func(round *Round) bool { return round.Round <= decision.Round })
 		t.head.LastDecision, t.head.LostRound = decision, 0
 	}
+}
+
+// extendLoss adds a skipped round to Head.OwnLoss, or starts a new run if a commit has followed that one.
+func (t transaction) extendLoss(round uint64) {
+	if t.head.OwnLoss == nil || len(t.head.CommittedRounds) > 0 {
+		t.head.OwnLoss = &hushpb.AcceptedLoss{FirstRound: round}
+	}
+	t.head.OwnLoss.LastRound = round
 }
 
 func (t transaction) discardStagedRounds(isDiscarded func(*Round) bool) {

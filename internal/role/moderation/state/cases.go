@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -40,14 +39,9 @@ func buildSenderPrefix(sender string) []byte {
 	return senderCaseTable.buildKey([]byte(sender), []byte{0})
 }
 
-// buildSenderCaseKey ends with the case's urgency: state, descending computeUrgency, time and ID.
+// buildSenderCaseKey ends with the case's urgency: state, encodeUrgency, time and ID.
 func buildSenderCaseKey(c *hushpb.Case) []byte {
-	return slices.Concat(buildSenderPrefix(c.Message.GetSender()), []byte{byte(c.State), ^computeUrgency(c)}, buildCaseKey(c)[2:])
-}
-
-// parseUrgency decodes the end of a key in senderCaseTable. dueUnixMs is valid only for an unresolved case.
-func parseUrgency(urgency []byte) (state hushpb.CaseState, dueUnixMs uint64) {
-	return hushpb.CaseState(urgency[0]), binary.BigEndian.Uint64(urgency[2:])
+	return slices.Concat(buildSenderPrefix(c.Message.GetSender()), []byte{byte(c.State)}, encodeUrgency(c), buildCaseKey(c)[2:])
 }
 
 // FindExistingCases reports for each of ids whether its case exists.

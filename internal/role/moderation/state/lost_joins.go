@@ -2,11 +2,19 @@ package state
 
 // The suspension list carries the time of the last admission, so the entry's copy shows whether a
 // rollback has lost a join. It does not name the invite: the entry could then group the members by invite.
+//
+// If the entry is rolled back too, only a gap in the state's own time remains. So the state records a heartbeat
+// while a single-use invite is valid, and a replica that starts after a gap revokes the unused ones.
 
 import "hushmarket.example/hush/internal/protocol/hushpb"
 
-// admissionPublishIntervalMs bounds how often joins change the suspension list.
-const admissionPublishIntervalMs = 1000
+const (
+	// admissionPublishIntervalMs bounds how often joins change the suspension list.
+	admissionPublishIntervalMs = 1000
+	heartbeatIntervalMs        = 60_000
+	// maxHeartbeatGapMs is more than a restart takes, and less than a backup's age and its restore take together.
+	maxHeartbeatGapMs = 600_000
+)
 
 func (t *transaction) recordAdmissionTime() {
 	if t.command.Version >= 2 {
@@ -31,10 +39,39 @@ func (t *transaction) revokeUncountedInvites(admissionUnixMs uint64) {
 		return
 	}
 	t.Totals.LastAdmissionUnixMs, t.Totals.ListedAdmissionUnixMs = admissionUnixMs, admissionUnixMs
+	t.revokeUsableInvites(func(invite *hushpb.Invite) bool { return invite.CreatedUnixMs <= admissionUnixMs })
+}
+
+func (t *transaction) revokeUsableInvites(isMatch func(*hushpb.Invite) bool) {
 	for _, value := range t.scanPrefix(inviteTable.buildKey()) {
 		invite := decode[hushpb.Invite](t.View, value)
-		if !invite.Revoked && invite.UseCount < invite.UseLimit && invite.CreatedUnixMs <= admissionUnixMs && t.command.UnixMs < invite.ExpiresUnixMs {
+		if !invite.Revoked && invite.UseCount < invite.UseLimit && t.command.UnixMs < invite.ExpiresUnixMs && isMatch(invite) {
 			t.markInviteRevoked(invite)
 		}
 	}
+}
+
+// startHeartbeats follows the creation of invite.
+func (t *transaction) startHeartbeats(invite *hushpb.Invite) {
+	if t.command.Version >= 2 && invite.UseLimit == 1 {
+		t.Totals.HeartbeatUnixMs, t.Totals.SingleUseExpiryUnixMs = t.command.UnixMs, max(t.Totals.SingleUseExpiryUnixMs, invite.ExpiresUnixMs)
+	}
+}
+
+// isHeartbeatDue also holds after the clock was set back.
+func (v *View) isHeartbeatDue(nowUnixMs uint64) bool {
+	last := v.Totals.HeartbeatUnixMs
+	return nowUnixMs < v.Totals.SingleUseExpiryUnixMs && max(nowUnixMs, last)-min(nowUnixMs, last) >= heartbeatIntervalMs
+}
+
+// HasHeartbeatGap reports whether a starting replica must propose RunTimers with IsAfterStart.
+func (v *View) HasHeartbeatGap(nowUnixMs uint64) bool {
+	return nowUnixMs < v.Totals.SingleUseExpiryUnixMs && nowUnixMs > v.Totals.HeartbeatUnixMs+maxHeartbeatGapMs
+}
+
+func (t *transaction) recordHeartbeat(isAfterStart bool) {
+	if isAfterStart && t.HasHeartbeatGap(t.command.UnixMs) {
+		t.revokeUsableInvites(func(invite *hushpb.Invite) bool { return invite.UseLimit == 1 })
+	}
+	t.Totals.HeartbeatUnixMs = t.command.UnixMs
 }

@@ -49,6 +49,7 @@ func (t *transaction) putInvite(invite *hushpb.Invite) {
 func (t *transaction) createInvite(invite *hushpb.Invite) {
 	t.putInvite(invite)
 	t.indexInvite(invite)
+	t.startHeartbeats(invite)
 	t.appendAudit(&hushpb.AuditEntry{Action: "create_invite", Target: invite.Id, Note: invite.Label})
 }
 

@@ -75,7 +75,7 @@ func (t *transaction) reopenCase(closed *hushpb.Case, dueUnixMs uint64) *hushpb.
 	reopened.ReopenCount++
 	reopened.PreviousResolution, reopened.PreviousClosedUnixMs = closed.Resolution, closed.ClosedUnixMs
 	reopened.State, reopened.DueUnixMs = stateOpen, dueUnixMs
-	reopened.Resolution, reopened.ClosedUnixMs, reopened.Priority, reopened.IsRepeat = 0, 0, 0, false
+	reopened.Resolution, reopened.ClosedUnixMs, reopened.Priority, reopened.PriorityDay, reopened.IsRepeat = 0, 0, 0, 0, false
 	return reopened
 }
 
