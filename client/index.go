@@ -55,6 +55,7 @@ func (c *Client) applyBroadcastIndex(index session.Index) {
 // matchHints gives the readers their hints of the rounds after previousRound.
 func (c *Client) matchHints(index session.Index, previousRound uint64) {
 	readers := c.readers.selectIndex(index.IsBroadcast)
+	readers.matcher.PrepareIndex(len(index.Rounds))
 	for _, hints := range index.Rounds {
 		if hints.Round <= previousRound {
 			continue

@@ -47,16 +47,28 @@ func (k HintKey) ComputeHint(round uint64, ordinal int, isDaily bool) [onion.Hin
 	return hint
 }
 
-// windowRounds is the number of rounds whose keystreams a Matcher computes at a time.
-const windowRounds = 16
+// A Matcher computes the keystreams of windowRounds rounds at a time, or of longWindowRounds for a long
+// index. Each window costs a key expansion for every channel.
+const (
+	windowRounds     = 16
+	longWindowRounds = 256
+)
 
 // Matcher searches indexes for the hints of a list of channels. The zero value has no channels.
 type Matcher struct {
 	keys []HintKey
-	// streams is empty, or holds the keystreams of the windowRounds rounds from firstRound, by round and
+	// streams is empty, or holds the keystreams of one window of rounds from firstRound, by round and
 	// then by key. A round thus reads adjacent bytes.
 	streams    []keystream
 	firstRound uint64
+	isLong     bool
+}
+
+// PrepareIndex says how many rounds the next calls of Match cover. It affects only speed and memory.
+func (m *Matcher) PrepareIndex(roundCount int) {
+	if isLong := roundCount >= longWindowRounds; isLong != m.isLong {
+		m.isLong, m.streams = isLong, nil
+	}
 }
 
 // AppendKey adds a channel to the end of the list.
@@ -74,12 +86,16 @@ func (m *Matcher) Match(round uint64, hints []byte, handleMatch func(keyIndex in
 	if keyCount == 0 {
 		return
 	}
-	if len(m.streams) == 0 || round < m.firstRound || round-m.firstRound >= windowRounds {
-		m.firstRound, m.streams = round, slices.Grow(m.streams[:0], windowRounds*keyCount)[:windowRounds*keyCount]
-		var window [windowRounds * aes.BlockSize]byte
+	if len(m.streams) == 0 || round < m.firstRound || round-m.firstRound >= uint64(len(m.streams)/keyCount) {
+		roundCount := windowRounds
+		if m.isLong {
+			roundCount = longWindowRounds
+		}
+		m.firstRound, m.streams = round, slices.Grow(m.streams[:0], roundCount*keyCount)[:roundCount*keyCount]
+		window := make([]byte, roundCount*aes.BlockSize)
 		for keyIndex, key := range m.keys {
-			key.fillKeystreams(window[:], round)
-			for offset := range windowRounds {
+			key.fillKeystreams(window, round)
+			for offset := range roundCount {
 				m.streams[offset*keyCount+keyIndex] = keystream(window[offset*aes.BlockSize:])
 			}
 		}
