@@ -11,6 +11,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
 
+	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -31,7 +32,7 @@ func TestScripts(t *testing.T) {
 			})
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitForOutput, "extract-release": extractRelease, "save-utf16": saveAsUTF16},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitForOutput, "extract-release": extractRelease, "save-utf16": saveAsUTF16, "cmp-report": compareReports},
 	})
 }
 
@@ -61,4 +62,12 @@ func captureOutput(script *testscript.TestScript, _ bool, arguments []string) {
 		script.Fatalf("stdout has no match for %s", arguments[1])
 	}
 	script.Setenv(arguments[0], matches[len(matches)-1][1])
+}
+
+// compareReports implements "cmp-report NEW OLD". NEW must be a version 2 export of the version 1 report in OLD.
+func compareReports(script *testscript.TestScript, _ bool, arguments []string) {
+	report, attachments := reportwire.ParseFile([]byte(script.ReadFile(arguments[0])))
+	if string(report) != script.ReadFile(arguments[1]) || attachments.GetDirectory() == nil {
+		script.Fatalf("%s does not hold the report in %s and its directory", arguments[0], arguments[1])
+	}
 }
