@@ -79,6 +79,10 @@ groups:
         expr: hush_mailbox_control_lost_round > 0 or hush_mailbox_shard_lost_round > 0
         labels: {severity: page}
         annotations: {summary: "A mailbox group lost committed rounds. Restore its disks, or set accepted_loss_round."}
+      - alert: HushMailboxDiskFull
+        expr: hush_mailbox_write_limit > 0
+        labels: {severity: page}
+        annotations: {summary: "A mailbox shard refuses new messages. Enlarge this node's disk, or drain the shard."}
       - alert: HushOperatorClocksDisagree
         expr: rate(hush_mailbox_future_plans_total[5m]) > 0
         for: 1m
