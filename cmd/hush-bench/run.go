@@ -24,8 +24,8 @@ import (
 const (
 	// generatorGCPercent trades memory for fewer collections, each of which scans every member's state.
 	generatorGCPercent = 300
-	// defaultSliceSize keeps a process within a limit of 16,384 file descriptors. Each member has two connections.
-	defaultSliceSize = 7_500
+	// defaultSliceSize keeps a process within a limit of 16,384 file descriptors. Each member has three connections.
+	defaultSliceSize = 5_200
 	allSlices        = -1
 )
 
@@ -66,7 +66,7 @@ It exits non-zero if any answer is wrong or missing. See docs/benchmarking.md.`,
 	set.StringArrayVar(&options.overrides, "set", nil, "override a key of the workload, as TOML `KEY=VALUE` (repeatable)")
 	set.StringVar(&options.clusterDirectory, "dir", "", "use the running local cluster in this `directory`")
 	set.StringVar(&options.inviteCode, "invite", "", "use the network of this invite `code`, without faults or server figures")
-	set.IntVar(&options.slice.Count, "slices", 0, "number of processes that share the workload (default one for each 7,500 online members)")
+	set.IntVar(&options.slice.Count, "slices", 0, "number of processes that share the workload (default one for each 5,200 online members)")
 	set.IntVar(&options.slice.Index, "slice", allSlices, "run only the slice with this index, from 0; -1 runs all on this host")
 	set.Int64Var(&options.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix `time`, to align the slices")
 	set.StringVar(&options.historyPath, "history", "", "write the history to this `file`, or to FILE.0, FILE.1 and so on for several slices")

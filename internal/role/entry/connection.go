@@ -28,6 +28,8 @@ type connection struct {
 	// member is set once, by Hello.
 	member       entrystate.MemberKey
 	subscription indexSubscription
+	// isStandby is true from a Hello with standby until a frame other than Ping. The reader owns it.
+	isStandby bool
 	// lastDemandRound is the last round in whose demand the connection was counted. The reader owns it.
 	lastDemandRound uint64
 

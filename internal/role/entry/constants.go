@@ -68,8 +68,10 @@ const (
 // Connections.
 const (
 	maxConnectionCount = 1 << 18
-	// standbyPercent is the share of maxConnectionCount, or of the file descriptors, up to which a standby is accepted.
-	standbyPercent = 90
+	// These are shares of maxConnectionCount, or of the file descriptors. At evictionPercent, a new connection displaces a standby
+	// or a live connection. At acceptPercent none is accepted, because a node that cannot open a file restarts its roles.
+	evictionPercent = 90
+	acceptPercent   = 96
 	// maxAnonymousCount bounds the connections that have not sent a valid Hello.
 	maxAnonymousCount = 1 << 13
 	// maxAnonymousFrames bounds the frames up to and including Hello, but for those that admit a new member.

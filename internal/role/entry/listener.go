@@ -23,6 +23,10 @@ const (
 	maxJoinRequestSize     = 1 << 10
 )
 
+func scaleConnectionLimit(percent int) int {
+	return min(connlimit.GetDescriptorLimit(), maxConnectionCount) * percent / 100
+}
+
 // acceptConnections serves members until ctx ends, and then closes listener.
 func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 	s.workers.Go(func() {
@@ -31,7 +35,7 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 	})
 	s.workers.Go(func() { s.joins.serveQueue(ctx) })
 	anonymous := connlimit.NewTable(maxAnonymousCount) // The connections that are not in the memberTable.
-	connectionSlots := semaphore.NewWeighted(maxConnectionCount)
+	connectionSlots := semaphore.NewWeighted(int64(scaleConnectionLimit(acceptPercent)))
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -50,13 +54,12 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 			connectionSlots.Release(1)
 			continue
 		}
-		s.connectionCount.Add(1)
 		s.workers.Add(1)
 		stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
 		go s.startConnection(ctx, socket, func() { anonymous.RemoveConnection(socket) }, func() {
 			stopClosing()
 			anonymous.RemoveConnection(socket)
-			s.connectionCount.Add(-1)
+			s.connections.RemoveConnection(socket)
 			connectionSlots.Release(1)
 			s.workers.Done()
 		})
@@ -81,7 +84,13 @@ func (s *Shard) startConnection(ctx context.Context, socket *netpoll.Socket, onR
 		return
 	}
 	if link.IsLive() {
-		s.front.ServeConnection(socket, link, onRegistered, onClosed)
+		s.front.ServeConnection(socket, link, func(evict func()) bool {
+			isAdmitted := s.connections.AdmitConnection(socket, connlimit.Optional, evict)
+			if isAdmitted {
+				onRegistered()
+			}
+			return isAdmitted
+		}, onClosed)
 		return
 	}
 	conn := &connection{socket: socket, link: link}
@@ -179,6 +188,10 @@ func (s *Shard) startReader(ctx context.Context, link *memberlink.Conn, conn *co
 }
 
 func (s *Shard) handleRequest(ctx context.Context, conn *connection, frame *hushpb.ClientFrame) error {
+	if conn.isStandby && frame.GetPing() == nil {
+		conn.isStandby = false
+		s.admitConnection(conn)
+	}
 	switch request := frame.Frame.(type) {
 	case *hushpb.ClientFrame_Submission:
 		s.receiveSubmission(ctx, conn, request.Submission)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
@@ -56,7 +57,7 @@ func (s *Shard) registerMember(conn *connection, hello *hushpb.Hello) error {
 		conn.sendFrames(s.buildPublicStateFrames(held)...)
 		return cause
 	}
-	if hello.Standby && s.connectionCount.Load() >= s.standbyLimit {
+	if conn.isStandby = hello.Standby; !s.admitConnection(conn) {
 		return errNoStandby
 	}
 	sent := s.env.Store.Summarize()
@@ -75,6 +76,14 @@ func (s *Shard) registerMember(conn *connection, hello *hushpb.Hello) error {
 		conn.closeWithRefusal(cause)
 	}
 	return nil
+}
+
+// admitConnection fails only for a standby. It may evict one, or else a live connection.
+func (s *Shard) admitConnection(conn *connection) bool {
+	if conn.isStandby {
+		return s.connections.AdmitConnection(conn.socket, connlimit.Spare, func() { conn.closeWithRefusal(errNoStandby) })
+	}
+	return s.connections.AdmitConnection(conn.socket, connlimit.Required, nil)
 }
 
 func (s *Shard) unregisterMember(conn *connection) {

@@ -43,9 +43,8 @@ type Shard struct {
 	members   memberTable
 	flushes   flushSchedule
 	poller    netpoll.Poller
-	// A standby is refused while connectionCount is at least standbyLimit, which leaves room for other connections.
-	connectionCount atomic.Int64
-	standbyLimit    int64
+	// connections holds the authenticated connections, including the front's.
+	connections connlimit.Budget
 	// hasRecovered is true once the state includes everything committed before this replica started.
 	hasRecovered atomic.Bool
 	// isServing is true while this replica accepts members.
@@ -86,7 +85,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		bufferSlots: semaphore.NewWeighted(maxBufferedSlots),
 		rounds:      map[uint64]*liveRound{},
 
-		standbyLimit:     int64(min(connlimit.GetDescriptorLimit(), maxConnectionCount) * standbyPercent / 100),
+		connections:      connlimit.Budget{Limit: scaleConnectionLimit(evictionPercent)},
 		earlySubmissions: map[uint64][]*submission{},
 	}
 	s.slotAllowance.Store(directory.MaxSlotAllowance)

@@ -248,18 +248,30 @@ func TestClosingConnectionsCountAgainstTheirMember(t *testing.T) {
 	})
 }
 
-func TestNearlyFullReplicaRefusesOnlyStandbys(t *testing.T) {
+func TestFullReplicaRefusesAndEvictsOnlyUnusedStandbys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newServingShard(t)
-		s.standbyLimit = 100
-		for _, test := range []struct {
-			connectionCount       int64
-			isStandby, isAccepted bool
-		}{{99, true, true}, {100, true, false}, {100, false, true}} {
-			s.connectionCount.Store(test.connectionCount)
-			if _, answer := sendHello(t, s, test.isStandby, func() {}); (answer.Welcome != nil) != test.isAccepted {
-				t.Errorf("%+v: the answer is %v", test, answer)
+		s.connections.Limit = 2
+		connect := func(isStandby, isAccepted bool) *memberlink.Conn {
+			link, answer := sendHello(t, s, isStandby, func() {})
+			if (answer.Welcome != nil) != isAccepted {
+				t.Fatalf("the answer is %v, expected acceptance: %t", answer, isAccepted)
 			}
+			return link
+		}
+		unused, promoted := connect(true, true), connect(true, true)
+		connect(true, false)
+		testutil.RequireNoError(t, promoted.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_IndexRequest{IndexRequest: new(hushpb.IndexRequest)}}))
+		synctest.Wait()
+		connect(false, true)
+		connect(false, true)
+		var frame hushpb.ServerFrame
+		if testutil.RequireNoError(t, unused.ReadFrame(&frame)); frame.Refusal.GetReason() != hushpb.Refusal_REASON_OVERLOADED {
+			t.Errorf("the unused standby got %v, expected OVERLOADED", &frame)
+		}
+		testutil.RequireNoError(t, promoted.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Ping{Ping: new(hushpb.Ping)}}))
+		if testutil.RequireNoError(t, promoted.ReadFrame(&frame)); frame.Pong == nil {
+			t.Errorf("the promoted standby got %v, expected Pong", &frame)
 		}
 	})
 }

@@ -71,8 +71,9 @@ type ticket struct {
 }
 
 // ServeConnection takes over a connection that negotiated live.Protocol, and returns after its Hello, which socket's read deadline
-// must bound. It calls onRegistered if it accepts the session, and onClosed once socket is closed. The caller closes socket on shutdown.
-func (f *Front) ServeConnection(socket *netpoll.Socket, link *memberlink.Conn, onRegistered, onClosed func()) {
+// must bound. It asks admit to accept an authenticated connection, which evict ends, and calls onClosed once socket is closed.
+// The caller closes socket on shutdown.
+func (f *Front) ServeConnection(socket *netpoll.Socket, link *memberlink.Conn, admit func(evict func()) bool, onClosed func()) {
 	served := &session{front: f, link: link}
 	finishConnection := func(err error) {
 		if errors.Is(err, memberlink.ErrMalformedFrame) {
@@ -90,12 +91,11 @@ func (f *Front) ServeConnection(socket *netpoll.Socket, link *memberlink.Conn, o
 	}
 	link.ReadLimit = memberlink.MaxLiveClientFrameSize
 	socket.SetReadLimit(2 * link.ReadLimit)
-	if err := f.openSession(served, link); err != nil {
+	if err := f.openSession(served, link, admit); err != nil {
 		finishConnection(err)
 		return
 	}
 	socket.SetReadLimit(math.MaxInt)
-	onRegistered()
 	limiter, frame := rate.NewLimiter(rate.Every(f.env.Network.RoundInterval/framesPerRound), frameBurst), new(hushpb.LiveClientFrame)
 	f.poller.StartServing(socket, func() error {
 		for {
@@ -117,7 +117,7 @@ func (f *Front) ServeConnection(socket *netpoll.Socket, link *memberlink.Conn, o
 }
 
 // openSession reads the first frame, and answers it with the whole windows.
-func (f *Front) openSession(opened *session, link *memberlink.Conn) (err error) {
+func (f *Front) openSession(opened *session, link *memberlink.Conn, admit func(evict func()) bool) (err error) {
 	var frame hushpb.LiveClientFrame
 	if err := link.ReadFrame(&frame); err != nil {
 		return err
@@ -141,6 +141,9 @@ func (f *Front) openSession(opened *session, link *memberlink.Conn) (err error) 
 	}
 	if err := opened.handleFrame(&frame, time.Now()); err != nil {
 		return err
+	}
+	if !admit(func() { opened.closeWithRefusal(errFull.Refusal) }) {
+		return errFull
 	}
 	replaced, err := opened.registerSession()
 	if replaced != nil {
