@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -13,8 +15,17 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"hush-bench": main})
 }
 
+// evaluateCondition defines [tun], which holds if this user may create the device of network.sites.
+func evaluateCondition(name string) (bool, error) {
+	if name != "tun" {
+		return false, fmt.Errorf("the condition is %q, expected tun", name)
+	}
+	device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
+	return err == nil && device.Close() == nil, nil
+}
+
 func TestScripts(t *testing.T) {
-	testscript.Run(t, testscript.Params{Dir: "testdata", Setup: func(env *testscript.Env) error {
+	testscript.Run(t, testscript.Params{Dir: "testdata", Condition: evaluateCondition, Setup: func(env *testscript.Env) error {
 		env.Defer(testutil.AcquireClusterSlot())
 		workloads, err := filepath.Abs("../../workloads")
 		env.Setenv("WORKLOADS", workloads)

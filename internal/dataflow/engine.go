@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/gctune"
@@ -27,8 +28,8 @@ const (
 	sweepInterval = 100 * time.Millisecond
 	// Below minUsualElementCount, a task's duration hardly depends on its size.
 	minUsualElementCount = 1024
-	// usualCountWeight is the weight of one task in its stage's usual input size.
-	usualCountWeight = 0.125
+	// usualTaskCount is about the number of tasks that make up a stage's usual input size.
+	usualTaskCount = 8
 )
 
 // Engine runs and serves one node's tasks, and fetches the output of other nodes' tasks.
@@ -52,7 +53,7 @@ type Engine struct {
 	rounds   map[[32]byte]*roundState
 	released releasedRounds
 	// usualElementCounts holds a moving average of the input size of each stage's completed tasks.
-	usualElementCounts map[hushpb.Stage]float64
+	usualElementCounts map[hushpb.Stage]health.Estimator[float64]
 }
 
 // roundState holds a round's memoized tasks. Engine.mutex guards its mutable fields.
@@ -80,7 +81,7 @@ func NewEngine(nodeName string, operator directory.Operator, store *directory.St
 		pool:               pool,
 		handlers:           map[hushpb.Stage]Handler{},
 		rounds:             map[[32]byte]*roundState{},
-		usualElementCounts: map[hushpb.Stage]float64{},
+		usualElementCounts: map[hushpb.Stage]health.Estimator[float64]{},
 		taskDuration: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "hush_task_duration_seconds",
 			Help:    "Time from the first byte of a task's last input to its completion.",
@@ -197,7 +198,7 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 		return existing, nil
 	}
 	started := newExecution()
-	started.deadline, started.usualElementCount = round.deadline, e.usualElementCounts[task.Stage]
+	started.deadline, started.usualElementCount = round.deadline, e.usualElementCounts[task.Stage].Value
 	round.executions[task] = started
 	round.runningCount++
 	e.workers.Go(func() {
@@ -214,7 +215,9 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 			delete(round.executions, task)
 			return
 		}
-		e.usualElementCounts[task.Stage] += usualCountWeight * (float64(started.elementCount.Load()) - e.usualElementCounts[task.Stage])
+		usual := e.usualElementCounts[task.Stage]
+		usual.AddSample(float64(started.elementCount.Load()), health.Mean(usualTaskCount))
+		e.usualElementCounts[task.Stage] = usual
 		e.taskDuration.WithLabelValues(FormatStage(task.Stage)).Observe(started.measureComputeTime().Seconds())
 		e.taskLatency.WithLabelValues(FormatStage(task.Stage)).Observe(time.Since(e.store.Network.CloseTime(plan.Round)).Seconds())
 	})

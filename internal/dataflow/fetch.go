@@ -99,7 +99,9 @@ func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source s
 			nodeNames = transport.PreferNode(nodeNames, name)
 		}
 	}
-	winner, err := transport.Hedge(ctx, e.pool, nodeNames, gate, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
+	// The bounds limit the effect of a wrong local clock.
+	roundAge := min(max(time.Since(e.store.Network.OpenTime(plan.Round)), 0), e.store.Network.RoundTimeout)
+	winner, err := transport.Hedge(transport.WithWorkAge(ctx, roundAge), e.pool, nodeNames, gate, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
 		if hasStarted.Swap(true) {
 			e.hedgeCount.Inc()
 		}

@@ -70,7 +70,7 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	node, err := consensus.NewNode(consensus.Config{
-		Name: host.config.NodeName, Members: config.Members, Stored: stored, AppliedIndex: storage.appliedIndex,
+		Name: host.config.NodeName, Members: config.Members, Successors: config.Successors, Stored: stored, AppliedIndex: storage.appliedIndex,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: logger,
 	})
 	if err != nil {

@@ -36,6 +36,8 @@ type GroupConfig struct {
 	// Members returns the desired node names. The result may change at run time: the leader adds new names as
 	// learners, promotes them, and removes the others. It is called often, and must not block or call the Group.
 	Members func() []string
+	// Successors is optional, and as in consensus.Config. The same rules apply as to Members.
+	Successors func() []string
 	// Open opens the state machine. If the error wraps ErrCorrupt, StartGroup discards Directory and calls Open again.
 	Open func(stateDirectory string) (StateMachine, error)
 }

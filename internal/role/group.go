@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/replica"
@@ -56,6 +57,16 @@ func (g Group) ListMembers(topology *directory.Topology) []string {
 		return topology.Control
 	}
 	return topology.FindShard(g.Shard).GetReplicas()
+}
+
+// listSuccessors returns the group's replicas in the order of their sites, or nil if the operator has only one site.
+func (g Group) listSuccessors(topology *directory.Topology) []string {
+	if len(topology.ListSites()) < 2 {
+		return nil
+	}
+	return slices.SortedStableFunc(slices.Values(g.ListMembers(topology)), func(a, b string) int {
+		return strings.Compare(topology.FindNode(a).Site, topology.FindNode(b).Site)
+	})
 }
 
 // Bootstrap writes the initial state of a new group into one node's data directory. All of the

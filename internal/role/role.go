@@ -64,9 +64,10 @@ func (e *Environment) CurrentRound() uint64 {
 // StartGroup starts this node's replica of group. The node closes it.
 func (e *Environment) StartGroup(group Group, open func(stateDirectory string) (replica.StateMachine, error)) (*replica.Group, error) {
 	return e.Replicas.StartGroup(replica.GroupConfig{
-		Name:      group.Name,
-		Directory: filepath.Join(e.DataDirectory, group.Name),
-		Members:   func() []string { return group.ListMembers(e.Topology()) },
-		Open:      open,
+		Name:       group.Name,
+		Directory:  filepath.Join(e.DataDirectory, group.Name),
+		Members:    func() []string { return group.ListMembers(e.Topology()) },
+		Successors: func() []string { return group.listSuccessors(e.Topology()) },
+		Open:       open,
 	})
 }

@@ -190,7 +190,7 @@ func (s *Session) detachConnection(cause error) (wasAttached, isReplaced bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if errors.Is(cause, errUnresponsive) {
-		s.suspicionTimeout = min(2*s.suspicionTimeout, ioTimeout)
+		s.suspicionTimeout.Value = min(2*s.suspicionTimeout.Value, ioTimeout)
 	}
 	s.expireSubmissions()
 	wasAttached, s.connection = s.connection != nil, nil
@@ -204,12 +204,12 @@ func (s *Session) updateFailureDetector(connection *connection) {
 		probeDelay = receiptProbeDelay + s.network.RoundInterval
 	} else if count > 0 {
 		// A ping costs the replica as much I/O as a submission, so pings back off while receipts are slow.
-		lateness := max(time.Duration(s.timing.answerDelay), readMonotonic()-s.pending[count-1].sentAt)
+		lateness := max(s.timing.answerDelay.Value, readMonotonic()-s.pending[count-1].sentAt)
 		probeDelay = min(max(lateness+min(lateness, receiptProbeDelay), receiptProbeDelay), maxReceiptProbeDelay) + 2*s.clock.estimateRoundTrip()
 	}
 	connection.expectAnswer(probeDelay, s.computeSuspicionTimeout())
 }
 
 func (s *Session) computeSuspicionTimeout() time.Duration {
-	return s.suspicionTimeout + 2*s.clock.estimateRoundTrip()
+	return s.suspicionTimeout.Value + 2*s.clock.estimateRoundTrip()
 }

@@ -160,7 +160,7 @@ func (s *Session) requestFill(d *draft) {
 func (s *Session) fillSlots(d *draft) error {
 	startedAt := readMonotonic()
 	s.mutex.Lock()
-	s.timing.queueDelay.addSample(startedAt - d.fillAt)
+	addDelaySample(&s.timing.queueDelay, startedAt-d.fillAt)
 	isClosed := d.isClosed
 	s.mutex.Unlock()
 	if isClosed {

@@ -23,7 +23,7 @@ func TestSlotsAreCountedIndependentlyOfTheFill(t *testing.T) {
 	}
 	session.clock.addSample(time.Now().UnixNano(), readMonotonic(), readMonotonic())
 	scheduleAfter := func(round uint64, fillDuration time.Duration) *draft {
-		session.lastScheduledRound, session.timing.fillDuration = round, delayEstimate(fillDuration)
+		session.lastScheduledRound, session.timing.fillDuration = round, delayEstimate{Value: fillDuration}
 		session.scheduleRound(nil)
 		return session.draft
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
@@ -142,7 +143,7 @@ func (s *Session) handleReceipt(proof *hushpb.Receipt, submissionAge time.Durati
 	}
 	pending.hasReceipt = true
 	s.sampleAnswerDelay(pending, submissionAge)
-	s.suspicionTimeout -= (s.suspicionTimeout - minSuspicionTimeout) / 8
+	s.suspicionTimeout.AddSample(minSuspicionTimeout, health.Peak(decaySampleCount))
 	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt}
 	s.dispatcher.deferCall(func() error { return s.config.Handler.HandleReceipt(receipt) })
 	if pending.filledCount > 0 {
@@ -155,8 +156,8 @@ func (s *Session) sampleAnswerDelay(answered *submission, submissionAge time.Dur
 	if !answered.isDelayedByFailover {
 		// The send lead is bounded, so a larger sample would only lengthen the decay.
 		delay, maxDelay := readMonotonic()-answered.sendAt, s.clock.estimateRoundTrip()+s.network.RoundInterval
-		s.timing.answerDelay.addSample(min(delay, maxDelay))
-		s.timing.transitDelay.addSample(min(max(delay-submissionAge, 0), maxDelay))
+		addDelaySample(&s.timing.answerDelay, min(delay, maxDelay))
+		addDelaySample(&s.timing.transitDelay, min(max(delay-submissionAge, 0), maxDelay))
 	}
 }
 

@@ -77,7 +77,7 @@ type Session struct {
 	schedule      schedule
 	timing        timing
 	// suspicionTimeout is at least minSuspicionTimeout.
-	suspicionTimeout time.Duration
+	suspicionTimeout delayEstimate
 	// draft is not nil while the session is online.
 	draft *draft
 	// pending holds the submissions without an outcome, ascending by round.
@@ -116,7 +116,7 @@ func New(config Config) (*Session, error) {
 		homeIndex:        rand.Int(),
 		schedule:         newSchedule(store.Network.Schedule, config.IsBackground),
 		timing:           newTiming(store.Network.RoundInterval, &config.Shared.fillDuration),
-		suspicionTimeout: minSuspicionTimeout,
+		suspicionTimeout: delayEstimate{Value: minSuspicionTimeout},
 		lastFilledRound:  config.LastFilledRound,
 		nextIndexRound:   max(config.NextIndexRound, config.Membership.JoinRound, 1),
 		publicState:      config.Membership.PublicState,

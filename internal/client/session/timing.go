@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"hushmarket.example/hush/internal/base/health"
 )
 
 // plan says when the steps of one round's submission start. fillAt depends on the Handler's past work,
@@ -36,7 +38,7 @@ type timing struct {
 }
 
 func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) timing {
-	initialDelay := delayEstimate(roundInterval / 10)
+	initialDelay := delayEstimate{Value: roundInterval / 10}
 	return timing{roundInterval: roundInterval, spreadPosition: rand.Float64(), answerDelay: initialDelay, transitDelay: initialDelay, sharedFillDuration: sharedFillDuration}
 }
 
@@ -44,7 +46,7 @@ func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) ti
 // sum, a delay from load would move all members into the previous round's mixing, and so persist.
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	spreadOffset := time.Duration(t.spreadPosition * sendSpread * float64(t.roundInterval))
-	loadDelay := time.Duration(t.transitDelay) - roundTrip
+	loadDelay := t.transitDelay.Value - roundTrip
 	return minSendAllowance + roundTrip + min(max(spreadOffset, loadDelay), t.roundInterval)
 }
 
@@ -52,49 +54,43 @@ func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 // the submission and the index also wait in queues, which transitDelay includes. The entry sees the
 // result, so it is coarse, and a fixed eighth of a round stands for the fill allowance.
 func (t *timing) computeIndexDelay(untilNextSend, roundTrip time.Duration) time.Duration {
-	margin := t.roundInterval/8 + max(roundTrip, time.Duration(t.transitDelay))
+	margin := t.roundInterval/8 + max(roundTrip, t.transitDelay.Value)
 	return max(untilNextSend-margin, 0).Truncate(t.roundInterval / 20)
 }
 
 // planSteps prepares while the previous round is mixed. During the spread, a process with many sessions
 // needs its cores for sends and replies.
 func (t *timing) planSteps(round uint64, now, sendAt instant) plan {
-	allowance := min(minFillAllowance+time.Duration(t.queueDelay+t.getFillDuration())*5/4, t.roundInterval*3/4)
+	allowance := min(minFillAllowance+(t.queueDelay.Value+t.getFillDuration())*5/4, t.roundInterval*3/4)
 	return plan{round: round, prepareAt: sendAt - t.roundInterval/4 - rand.N(t.roundInterval/16), fillAt: max(sendAt-allowance, now), sendAt: sendAt}
 }
 
-func (t *timing) getFillDuration() delayEstimate {
-	return cmp.Or(t.fillDuration, delayEstimate(t.sharedFillDuration.Load()), delayEstimate(initialFillDuration))
+func (t *timing) getFillDuration() time.Duration {
+	return cmp.Or(t.fillDuration.Value, time.Duration(t.sharedFillDuration.Load()), initialFillDuration)
 }
 
 func (t *timing) addFillDuration(sample time.Duration) {
-	t.fillDuration = t.getFillDuration()
-	t.fillDuration.addSample(sample)
-	t.sharedFillDuration.Store(int64(t.fillDuration))
+	t.fillDuration.Value = t.getFillDuration()
+	addDelaySample(&t.fillDuration, sample)
+	t.sharedFillDuration.Store(int64(t.fillDuration.Value))
 }
 
 // delayEstimate follows the recent maximum of a delay.
-type delayEstimate time.Duration
+type delayEstimate = health.Estimator[time.Duration]
 
-// Above maxSlowDecayEstimate, slots are filled before the previous round's index arrives, which adds a
-// round to every read. So such an estimate, which an overload or an outage leaves behind, decays quickly.
-// So does one that exceeds four times the sample by more than maxSlowDecayExcess.
 const (
-	maxSlowDecayEstimate = 200 * time.Millisecond
-	maxSlowDecayExcess   = 100 * time.Millisecond
+	// An estimate that exceeds four times the sample by more than maxSlowDecayExcess was left by an overload or an outage.
+	maxSlowDecayExcess = 100 * time.Millisecond
+	maxEstimateStep    = 20 * time.Millisecond
+	// decaySampleCount is about the number of samples over which any other estimate falls.
+	decaySampleCount = 8
 )
 
-const maxEstimateStep = 20 * time.Millisecond
-
-// addSample decays slowly toward a smaller sample. A larger one at most doubles the estimate (plus
-// maxEstimateStep), so that one leader election does not make the following rounds early.
-func (e *delayEstimate) addSample(sample time.Duration) {
-	estimate := time.Duration(*e)
-	if sample > estimate {
-		*e = delayEstimate(min(sample, 2*estimate+maxEstimateStep))
-	} else if estimate > min(maxSlowDecayEstimate, 4*sample+maxSlowDecayExcess) {
-		*e = delayEstimate(estimate - (estimate-sample)/2)
-	} else {
-		*e = delayEstimate(estimate - (estimate-sample)/8)
+// addDelaySample at most doubles estimate (plus maxEstimateStep), so that one leader election does not make the following rounds early.
+func addDelaySample(estimate *delayEstimate, sample time.Duration) {
+	gains := health.Peak(decaySampleCount)
+	if estimate.Value > 4*sample+maxSlowDecayExcess {
+		gains = health.Peak(2)
 	}
+	estimate.AddSample(min(sample, 2*estimate.Value+maxEstimateStep), gains)
 }

@@ -6,9 +6,9 @@ import (
 )
 
 func TestSendLeadRecoversWithinFiveRoundsOfAnOverload(t *testing.T) {
-	timing := timing{roundInterval: time.Second, transitDelay: delayEstimate(4 * time.Second)}
+	timing := timing{roundInterval: time.Second, transitDelay: delayEstimate{Value: 4 * time.Second}}
 	for range 5 {
-		timing.transitDelay.addSample(20 * time.Millisecond)
+		addDelaySample(&timing.transitDelay, 20 * time.Millisecond)
 	}
 	if lead := timing.computeSendLead(0); lead > timing.roundInterval/2 {
 		t.Errorf("the send lead is %v, expected at most half a round", lead)
@@ -24,7 +24,7 @@ func TestSlowReceiptsMoveOnlyTheSendsThatWouldBeLate(t *testing.T) {
 		{1, 0, 20 * ms, 180 * ms}, {1, 0, 150 * ms, 180 * ms}, {1, 0, 300 * ms, 305 * ms},
 		{0, 0, 20 * ms, 25 * ms}, {0, 0, 150 * ms, 155 * ms}, {1, 300 * ms, 320 * ms, 480 * ms},
 	} {
-		steps := timing{roundInterval: 500 * ms, spreadPosition: test.spreadPosition, transitDelay: delayEstimate(test.transitDelay)}
+		steps := timing{roundInterval: 500 * ms, spreadPosition: test.spreadPosition, transitDelay: delayEstimate{Value: test.transitDelay}}
 		if actual := steps.computeSendLead(test.roundTrip); actual != test.expected {
 			t.Errorf("%+v: send lead is %v", test, actual)
 		}
@@ -32,12 +32,12 @@ func TestSlowReceiptsMoveOnlyTheSendsThatWouldBeLate(t *testing.T) {
 }
 
 func TestDelayEstimateHalvesWhileFarAboveItsSamples(t *testing.T) {
-	estimate := delayEstimate(time.Second)
+	estimate := delayEstimate{Value: time.Second}
 	for range 3 {
-		estimate.addSample(20 * time.Millisecond)
+		addDelaySample(&estimate, 20*time.Millisecond)
 	}
-	if time.Duration(estimate) > 150*time.Millisecond {
-		t.Errorf("the estimate is %v after 3 samples of 20ms, expected at most 150ms", time.Duration(estimate))
+	if estimate.Value > 150*time.Millisecond {
+		t.Errorf("the estimate is %v after 3 samples of 20ms, expected at most 150ms", estimate.Value)
 	}
 }
 
@@ -46,7 +46,7 @@ func TestIndexDelayLeavesTimeForQueues(t *testing.T) {
 	for _, test := range []struct{ roundTrip, transitDelay, expected time.Duration }{
 		{5 * ms, 20 * ms, 400 * ms}, {5 * ms, 255 * ms, 175 * ms}, {150 * ms, 50 * ms, 275 * ms}, {5 * ms, 450 * ms, 0},
 	} {
-		steps := timing{roundInterval: 500 * ms, transitDelay: delayEstimate(test.transitDelay)}
+		steps := timing{roundInterval: 500 * ms, transitDelay: delayEstimate{Value: test.transitDelay}}
 		if actual := steps.computeIndexDelay(500*ms, test.roundTrip); actual != test.expected {
 			t.Errorf("%+v: index delay is %v", test, actual)
 		}

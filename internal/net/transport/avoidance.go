@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 )
@@ -18,7 +19,7 @@ func (s *Server) SetAvoided(isAvoided bool) {
 	}
 }
 
-// startStatusStream keeps l.isAvoided current until the connection fails. It does nothing if a stream is open.
+// startStatusStream passes the status to l.detector until the connection fails. It does nothing if a stream is open.
 func (l *link) startStatusStream() {
 	if l.hasStatusStream.Swap(true) {
 		return
@@ -29,7 +30,7 @@ func (l *link) startStatusStream() {
 		for err == nil {
 			var response *grpc_health_v1.HealthCheckResponse
 			response, err = stream.Recv()
-			l.isAvoided.Store(response.GetStatus() == grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+			l.detector.SetAvoided(time.Now(), response.GetStatus() == grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 		}
 	}()
 }

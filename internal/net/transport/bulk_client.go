@@ -80,10 +80,6 @@ func (l *link) takeIdleConn() (conn *BulkConn) {
 func (l *link) closeIdleConns() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.closeIdleConnsLocked()
-}
-
-func (l *link) closeIdleConnsLocked() {
 	for _, idle := range l.idleConns {
 		idle.conn.Close()
 	}

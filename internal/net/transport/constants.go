@@ -21,23 +21,8 @@ const (
 	// redialDelay is how long a dial may take before a second one starts. TCP resends a lost SYN only after 1 s.
 	redialDelay = 150 * time.Millisecond
 
-	// A node is probed when it has been silent for probeInterval during a call. It is suspected once
-	// a probe has failed, or the silence has continued for the suspicion timeout.
-	probeInterval       = 100 * time.Millisecond
-	minSuspicionTimeout = 200 * time.Millisecond
-	maxSuspicionTimeout = time.Second
-	silenceHalfLife     = 15 * time.Second
-	probeTimeout        = 2 * time.Second
-	// silenceStep is the most that one silence adds to a link's longestSilence.
-	silenceStep = 100 * time.Millisecond
-	// warmupDuration is how long after an outage a node is asked only after the other responsive ones.
-	warmupDuration = 2 * time.Second
-	// gatedSuspicionMargin lengthens the suspicion timeout of a call whose gate is still pending. Many
-	// nodes make such calls to the same node, and a false suspicion on any of them repeats a task.
-	gatedSuspicionMargin = 150 * time.Millisecond
-	watchRoundCount      = 6
-	// slowAnswerWindow is how long a slow answer to a probe counts as evidence of overload.
-	slowAnswerWindow = 5 * time.Second
+	// watchRoundCount is how long after a call its node is probed in the background.
+	watchRoundCount = 6
 
 	// pollInterval is how often a waiting call looks at the failure detector.
 	pollInterval = 50 * time.Millisecond

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 )
 
@@ -67,8 +68,8 @@ func PreferNode(nodeNames []string, preferred string) []string {
 
 // hasBetterSource reports whether a stream of the given age should leave link for another replica.
 func (p *Pool) hasBetterSource(link *link, age time.Duration, listNodes func() []string) bool {
-	isRemote := age > maxRemoteStreamAge && link.site != p.store.FindSite(p.NodeName)
-	if !isRemote && !link.isAvoided.Load() && !p.isSiteDown(link.site) {
+	isRemote := age > maxRemoteStreamAge && link.detector.Site != p.store.FindSite(p.NodeName)
+	if !isRemote && !link.detector.IsAvoided() && !p.isSiteDown(link) {
 		return false
 	}
 	return p.sortByHealth(p.PreferOwnSite(append([]string{link.nodeName}, listNodes()...)))[0] != link.nodeName
@@ -104,7 +105,7 @@ func followNode[T any](ctx context.Context, pool *Pool, nodeName string, subscri
 		}
 		idleTimer.Stop()
 		pool.WatchNodes(subscription.ListNodes()...) // Otherwise the next stream could be opened on a failed replica.
-		probeDelay.Store(int64(time.Since(start) + pool.store.Network.RoundInterval - minSuspicionTimeout))
+		probeDelay.Store(int64(time.Since(start) + pool.store.Network.RoundInterval - health.MinSuspicionTimeout))
 		if err := subscription.Handle(message); err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ func (a *Attempt) MarkSlow() { a.isSlow.Store(true) }
 
 // isHealthy ignores avoidance: the attempt itself may be why the node lags, and a copy would repeat its work.
 func (p *Pool) isHealthy(attempt *Attempt) bool {
-	return !attempt.isSlow.Load() && !attempt.link.probe() && !p.isSiteDown(attempt.link.site)
+	return !attempt.isSlow.Load() && !attempt.link.probe() && !p.isSiteDown(attempt.link)
 }
 
 // Call runs a short idempotent call on any of the named replicas, as Hedge does. It starts in this node's site.
@@ -60,21 +60,26 @@ type candidate struct {
 	retryTime time.Time
 }
 
-// isReady reports whether an attempt may start. A retry also waits for the node to answer a probe, which
-// all calls share, so that the load on an unreachable node does not grow with the number of calls.
-func (p *Pool) isReady(next candidate) bool {
-	return next.retryTime.IsZero() || time.Now().After(next.retryTime) && !p.isSuspected(next.nodeName)
-}
-
-// selectCandidate returns the index of the first of the healthiest candidates that are ready, or -1.
-func (p *Pool) selectCandidate(queue []candidate) int {
+// selectCandidate returns the index of the first of the healthiest candidates on which an attempt may start, or -1.
+// A retry also waits for the node to answer a probe, which all calls share, so that the load on an unreachable node
+// does not grow with the number of calls.
+func (p *Pool) selectCandidate(queue []candidate, workStart time.Time) int {
 	selected, bestRank := -1, rankSuspected+1
 	for index, next := range queue {
-		if rank := p.rankNode(next.nodeName); rank < bestRank && p.isReady(next) {
+		rank := p.rankNode(next.nodeName, workStart)
+		if isReady := next.retryTime.IsZero() || time.Now().After(next.retryTime) && rank != rankSuspected; isReady && rank < bestRank {
 			selected, bestRank = index, rank
 		}
 	}
 	return selected
+}
+
+type workAgeKey struct{}
+
+// WithWorkAge returns a context under which Hedge prefers the nodes that have been available for at least age. The
+// steps of one piece of work then stay with the nodes that hold its state, when another node returns.
+func WithWorkAge(ctx context.Context, age time.Duration) context.Context {
+	return context.WithValue(ctx, workAgeKey{}, age)
 }
 
 // computeRetryTime backs off in proportion to a call's age, and so lengthens the call by at most that share.
@@ -111,13 +116,14 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-ch
 	for _, name := range nodeNames {
 		queue = append(queue, candidate{nodeName: name})
 	}
+	workAge, _ := ctx.Value(workAgeKey{}).(time.Duration)
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for startedCount := 0; ; {
 		index := -1
 		if isStalled := len(running) == 0 || gate == nil && !slices.ContainsFunc(running, pool.isHealthy); isStalled {
-			index = pool.selectCandidate(queue)
+			index = pool.selectCandidate(queue, time.Now().Add(-workAge))
 		}
 		if index >= 0 {
 			attempt := &Attempt{NodeName: queue[index].nodeName}

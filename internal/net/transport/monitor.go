@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
@@ -23,66 +24,36 @@ func (p *Pool) WatchNodes(nodeNames ...string) {
 }
 
 func (p *Pool) watchLink(link *link) {
-	link.mutex.Lock()
-	defer link.mutex.Unlock()
-	link.watchEnd = time.Now().Add(watchRoundCount * p.store.Network.RoundInterval)
+	link.detector.WatchUntil(time.Now().Add(watchRoundCount * p.store.Network.RoundInterval))
 }
 
-// monitorLinks runs until ctx ends.
+// monitorLinks runs until ctx ends. It sends no probe under overload.
 func (p *Pool) monitorLinks(ctx context.Context) {
-	for notify.WaitForTick(ctx, probeInterval) == nil {
+	for notify.WaitForTick(ctx, health.ProbeInterval) == nil {
 		// Any replica may become a leader, and then needs its operator's control group at once.
 		if operator, err := directory.ParseNodeOperator(p.NodeName); err == nil {
 			p.WatchNodes(p.store.Topology(operator).GetControl()...)
 		}
-		links := p.listLinks()
-		margin := computeOverloadMargin(links, time.Now())
-		for _, link := range links {
-			link.mutex.Lock()
-			link.overloadMargin = margin
-			link.mutex.Unlock()
+		// A node that has left the topology would be silent for ever.
+		links := slices.DeleteFunc(p.listLinks(), func(link *link) bool {
+			current, _ := p.getLink(link.nodeName)
+			return current != link
+		})
+		detectors, now := make([]*health.Detector, len(links)), time.Now()
+		for index, link := range links {
+			detectors[index] = &link.detector
 		}
-		if margin > 0 {
-			p.downSites.Store(nil)
+		survey := health.TakeSurvey(detectors, p.store.FindSite(p.NodeName), now)
+		if p.survey.Store(&survey); survey.OverloadMargin > 0 {
 			continue
 		}
-		p.monitorSites(links, time.Now())
 		for _, link := range links {
-			if link.isBackgroundProbeDue(time.Now(), p.store.Network.RoundInterval+probeInterval) {
-				if current, _ := p.getLink(link.nodeName); current == link { // The node may have left the topology.
-					link.probe()
-				}
+			if slices.Contains(survey.SilentSites, link.detector.Site) || link.detector.IsBackgroundProbeDue(now, p.store.Network.RoundInterval+health.ProbeInterval) {
+				link.probe()
 			}
-			if link.isUnresponsiveAt(time.Now(), gatedSuspicionMargin) || p.isSiteDown(link.site) {
+			if link.detector.IsUnresponsive(now) || p.isSiteDown(link) {
 				link.unresponsive.Broadcast()
 			}
 		}
 	}
-}
-
-// computeOverloadMargin returns the time that many nodes have recently taken to answer a probe, or 0 if few were
-// slow. A failed node never answers, so the cause is load, to which more probes and more copies of tasks would
-// add. So background probes pause, and every suspicion timeout grows by that time.
-func computeOverloadMargin(links []*link, now time.Time) time.Duration {
-	var silences []time.Duration
-	for _, link := range links {
-		link.mutex.Lock()
-		if now.Sub(link.lastSlowAnswer) < slowAnswerWindow {
-			silences = append(silences, link.slowSilence)
-		}
-		link.mutex.Unlock()
-	}
-	toleratedCount := max(len(links)/8, 2)
-	if len(silences) <= toleratedCount {
-		return 0
-	}
-	slices.Sort(silences)
-	return silences[len(silences)-1-toleratedCount]
-}
-
-func (l *link) isBackgroundProbeDue(now time.Time, maxSilence time.Duration) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	probeAge := now.Sub(l.probeStart)
-	return probeAge >= keepaliveInterval || now.Before(l.watchEnd) && min(probeAge, now.Sub(l.lastRead)) >= maxSilence
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -31,8 +32,8 @@ type Pool struct {
 	links map[string]*link // nil after Close
 	// stopMonitor is set with the first link.
 	stopMonitor context.CancelFunc
-	// downSites holds the sites that are suspected as a whole.
-	downSites atomic.Pointer[[]string]
+	// survey is nil until the monitor has run.
+	survey atomic.Pointer[health.Survey]
 }
 
 // NewPool returns a pool that presents certificate and finds nodes' addresses in store.
@@ -74,14 +75,14 @@ func (p *Pool) getLink(nodeName string) (*link, error) {
 		return nil, status.Errorf(codes.Unavailable, "node %s is not in the topology, or the pool is closed", nodeName)
 	}
 	if existing := p.links[nodeName]; existing != nil {
-		if existing.address == node.Address && existing.site == node.Site {
+		if existing.address == node.Address && existing.detector.Site == node.Site {
 			return existing, nil
 		}
 		existing.close()
 	}
 	config := NewClientTLSConfig(p.store.Network.IdentityKey(operator), nodeName)
 	config.Certificates = []tls.Certificate{p.certificate}
-	added := &link{nodeName: nodeName, address: node.Address, site: node.Site, isLocal: nodeName == p.NodeName, bulkConfig: config.Clone()}
+	added := &link{nodeName: nodeName, address: node.Address, detector: health.Detector{Site: node.Site}, isLocal: nodeName == p.NodeName, bulkConfig: config.Clone()}
 	added.dial, added.bulkConfig.NextProtos = added.monitorReads(p.Dialer), []string{bulkProtocol}
 	added.connection, err = grpc.NewClient("passthrough:///"+node.Address,
 		grpc.WithTransportCredentials(newCredentials(config)),
@@ -126,25 +127,23 @@ const (
 	rankSuspected
 )
 
-// rankNode probes the node again if it is suspected.
-func (p *Pool) rankNode(nodeName string) healthRank {
+// rankNode probes the node again if it is suspected. workStart is as in health.Detector.IsDeprioritized.
+func (p *Pool) rankNode(nodeName string, workStart time.Time) healthRank {
 	switch link, err := p.getLink(nodeName); {
-	case err != nil || link.isSuspected() && link.probe() || p.isSiteDown(link.site):
+	case err != nil || link.detector.IsSuspected(time.Now()) && link.probe() || p.isSiteDown(link):
 		return rankSuspected
-	case link.isDeprioritized(time.Now()):
+	case link.detector.IsDeprioritized(workStart):
 		return rankDeprioritized
 	default:
 		return rankHealthy
 	}
 }
 
-func (p *Pool) isSuspected(nodeName string) bool { return p.rankNode(nodeName) == rankSuspected }
-
 // sortByHealth returns nodeNames with the deprioritized nodes after the healthy ones, and the suspected nodes last.
 func (p *Pool) sortByHealth(nodeNames []string) []string {
 	var byRank [rankSuspected + 1][]string
 	for _, name := range nodeNames {
-		rank := p.rankNode(name)
+		rank := p.rankNode(name, time.Now())
 		byRank[rank] = append(byRank[rank], name)
 	}
 	return slices.Concat(byRank[:]...)

@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	dto "github.com/prometheus/client_model/go"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/version"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/node/gossip"
-	"hushmarket.example/hush/internal/node/outlier"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
 )
@@ -42,7 +42,7 @@ type Status struct {
 	// LostRound is positive while a mailbox group is halted. See Topology.accepted_loss_round.
 	LostRound uint64 `json:"lost_round,omitempty"`
 	// OutlierLevel is positive while the node leaves its work to faster peers. It does not affect Ready.
-	OutlierLevel outlier.Level `json:"outlier_level,omitempty"`
+	OutlierLevel health.Level `json:"outlier_level,omitempty"`
 	// OccupiedShards lists, on a mailbox control replica, the shards that hold addresses.
 	OccupiedShards   []uint32          `json:"occupied_shards,omitempty"`
 	TopologyVersions map[string]uint64 `json:"topology_versions"`
@@ -122,7 +122,7 @@ func (s *Status) readGauge(name string, metric *dto.Metric) {
 	case "hush_mailbox_control_lost_round", "hush_mailbox_shard_lost_round":
 		s.LostRound = max(s.LostRound, value)
 	case "hush_outlier_level":
-		s.OutlierLevel = outlier.Level(value)
+		s.OutlierLevel = health.Level(value)
 	case "hush_mailbox_shard_partitions":
 		if shard, err := strconv.ParseUint(metric.Label[0].GetValue(), 10, 32); err == nil && value > 0 {
 			s.OccupiedShards = append(s.OccupiedShards, uint32(shard))

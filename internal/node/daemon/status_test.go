@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	dto "github.com/prometheus/client_model/go"
 
-	"hushmarket.example/hush/internal/node/outlier"
+	"hushmarket.example/hush/internal/base/health"
 )
 
 func TestFullDiskIsTheCause(t *testing.T) {
@@ -22,7 +22,7 @@ func TestFullDiskIsTheCause(t *testing.T) {
 func TestReadGaugeCopiesOutlierLevel(t *testing.T) {
 	var status Status
 	status.readGauge("hush_outlier_level", &dto.Metric{Gauge: &dto.Gauge{Value: new(2.0)}})
-	if status.OutlierLevel != outlier.LevelEjected {
-		t.Errorf("OutlierLevel is %d, expected %d", status.OutlierLevel, outlier.LevelEjected)
+	if status.OutlierLevel != health.LevelEjected {
+		t.Errorf("OutlierLevel is %d, expected %d", status.OutlierLevel, health.LevelEjected)
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -89,7 +90,7 @@ func NewDetector(config Config) *Detector {
 }
 
 // GetLevel returns the node's current level.
-func (d *Detector) GetLevel() Level { return Level(d.level.Load()) }
+func (d *Detector) GetLevel() health.Level { return health.Level(d.level.Load()) }
 
 // IsBehind reports whether the node was cut off from its peers, and has not caught up since.
 func (d *Detector) IsBehind() bool { return d.isBehind.Load() }
@@ -113,8 +114,8 @@ func (d *Detector) GetProgress(ctx context.Context, request *hushpb.GetProgressR
 // Run samples the lag and applies the level until ctx ends.
 func (d *Detector) Run(ctx context.Context) error {
 	defer d.calls.Wait()
-	var response, apply, link classifier
-	var recovered recovery
+	var response, apply, link health.Classifier
+	var recovered health.Recovery
 	deadline, isLagging, isAvoided, backoffs := time.Now(), false, false, map[string]claimBackoff{}
 	for intervalIndex := 0; ; intervalIndex++ {
 		deadline = drawDeadline(deadline)
@@ -130,30 +131,32 @@ func (d *Detector) Run(ctx context.Context) error {
 		responseSample, applySample := d.measureLags(ctx, deadline, &hushpb.GetProgressRequest{IsLagging: isLagging})
 		now := time.Now()
 		peerResponseLag, peerApplyLag, peerLinkLag := d.findPeerLags()
-		level := max(response.addSample(now, responseSample, peerResponseLag), apply.addSample(now, applySample, peerApplyLag))
+		reports := d.listFreshReports()
+		isRecovering := recovered.AddSample(now, len(reports) == 0, d.isCurrent(applySample, reports))
+		if d.isBehind.Store(recovered.IsBehind); recovered.IsBehind {
+			response, apply = health.Classifier{}, health.Classifier{} // Their hold would outlast that of the site's other nodes.
+		}
+		level := max(response.AddSample(now, responseSample, peerResponseLag), apply.AddSample(now, applySample, peerApplyLag))
 		// Without a label, a replica that is merely far from both peers has a link lag too. It keeps its members.
-		if linkLevel := link.addSample(now, d.measureLinkLag(), peerLinkLag); d.config.Store.FindSite(d.config.Pool.NodeName) == "" {
-			level = max(level, min(linkLevel, LevelAvoided))
+		if linkLevel := link.AddSample(now, d.measureLinkLag(), peerLinkLag); d.config.Store.FindSite(d.config.Pool.NodeName) == "" {
+			level = max(level, min(linkLevel, health.LevelAvoided))
 		} else {
 			level = max(level, linkLevel)
 		}
-		reports := d.listFreshReports()
-		isRecovering := recovered.addSample(now, len(reports) == 0, d.isCurrent(applySample, reports))
-		d.isBehind.Store(recovered.isBehind)
-		isLagging = max(applySample, apply.computeLag()) > minOutlierLag || level == LevelEjected || isRecovering
-		d.linkLag.Store(int64(link.computeLag()))
-		d.responseLag.Store(int64(response.computeLag()))
-		d.applyLag.Store(int64(apply.computeLag()))
-		if Level(d.level.Swap(int32(level))) != level {
+		isLagging = max(applySample, apply.ComputeLag()) > health.MinOutlierLag || level == health.LevelEjected || isRecovering
+		d.linkLag.Store(int64(link.ComputeLag()))
+		d.responseLag.Store(int64(response.ComputeLag()))
+		d.applyLag.Store(int64(apply.ComputeLag()))
+		if health.Level(d.level.Swap(int32(level))) != level {
 			d.config.Logger.Warn("outlier level changed", "outlier_level", level,
-				"response_lag", response.computeLag(), "peer_response_lag", peerResponseLag, "apply_lag", apply.computeLag(), "peer_apply_lag", peerApplyLag, "link_lag", link.computeLag())
+				"response_lag", response.ComputeLag(), "peer_response_lag", peerResponseLag, "apply_lag", apply.ComputeLag(), "peer_apply_lag", peerApplyLag, "link_lag", link.ComputeLag())
 		}
-		if wasAvoided := isAvoided; wasAvoided != (level != LevelNormal || isRecovering) {
+		if wasAvoided := isAvoided; wasAvoided != (level != health.LevelNormal || isRecovering) {
 			isAvoided = !wasAvoided
 			d.config.Logger.Info("avoidance changed", "is_avoided", isAvoided, "is_recovering", isRecovering)
 			d.config.Server.SetAvoided(isAvoided)
 		}
-		if level != LevelNormal {
+		if level != health.LevelNormal {
 			d.config.Replicas.TransferLeaderships()
 		}
 	}
@@ -165,18 +168,18 @@ func drawDeadline(previous time.Time) time.Time {
 	return time.Now().Add(remaining.Truncate(tickInterval) + notify.ComputeTickDelay(tickInterval))
 }
 
-// measureLags returns the lags since start, by the first answer of a peer. Both are maxLag if none answers in
+// measureLags returns the lags since start, by the first answer of a peer. Both are health.MaxLag if none answers in
 // time, or there are too few peers. The other call continues, and updates peerReports.
 func (d *Detector) measureLags(ctx context.Context, start time.Time, request *hushpb.GetProgressRequest) (responseLag, applyLag time.Duration) {
 	nodeNames := transport.PreferNode(d.config.ListNodes(), d.config.Pool.NodeName)
 	if len(nodeNames) <= peerCount {
-		return maxLag, maxLag
+		return health.MaxLag, health.MaxLag
 	}
-	reports, timeout := make(chan *peerReport, peerCount), maxLag
+	reports, timeout := make(chan *peerReport, peerCount), health.MaxLag
 	for index, name := range nodeNames[1:][:peerCount] {
 		lastReport := &d.peerReports[index]
 		if previous := lastReport.Load(); previous != nil {
-			timeout = max(timeout, previous.minRoundTrip+maxLag)
+			timeout = max(timeout, previous.minRoundTrip+health.MaxLag)
 		}
 		d.calls.Go(func() {
 			if report, err := d.fetchReport(ctx, name, request); err == nil {
@@ -192,12 +195,12 @@ func (d *Detector) measureLags(ctx context.Context, start time.Time, request *hu
 	case report := <-reports:
 		start = start.Add(report.minRoundTrip)
 		responseLag = time.Since(start)
-		d.waitUntilApplied(report.CommitIndexes, start.Add(maxLag))
+		d.waitUntilApplied(report.CommitIndexes, start.Add(health.MaxLag))
 		return responseLag, time.Since(start)
 	case <-time.After(timeout - time.Since(start)):
 	case <-ctx.Done():
 	}
-	return maxLag, maxLag
+	return health.MaxLag, health.MaxLag
 }
 
 func (d *Detector) waitUntilApplied(commitIndexes map[string]uint64, deadline time.Time) {
@@ -229,11 +232,11 @@ func (d *Detector) listFreshReports() (reports []*peerReport) {
 	return reports
 }
 
-// findPeerLags returns the greatest lags of the peers, or maxLag if one is unreachable.
+// findPeerLags returns the greatest lags of the peers, or health.MaxLag if one is unreachable.
 func (d *Detector) findPeerLags() (responseLag, applyLag, linkLag time.Duration) {
 	reports := d.listFreshReports()
 	if len(reports) < peerCount {
-		return maxLag, maxLag, maxLag
+		return health.MaxLag, health.MaxLag, health.MaxLag
 	}
 	for _, report := range reports {
 		responseLag, applyLag = max(responseLag, time.Duration(report.ResponseLagNs)), max(applyLag, time.Duration(report.ApplyLagNs))
@@ -245,7 +248,7 @@ func (d *Detector) findPeerLags() (responseLag, applyLag, linkLag time.Duration)
 // measureLinkLag returns by how much this node's least round trip to a peer exceeds that peer's to this node's
 // site, for the peer for which that is less. It shows a link that has been slow since the node started.
 func (d *Detector) measureLinkLag() time.Duration {
-	lag := maxLag
+	lag := health.MaxLag
 	for _, report := range d.listFreshReports() {
 		lag = min(lag, report.minRoundTrip-cmp.Or(time.Duration(report.SiteRoundTripNs), report.minRoundTrip))
 	}
@@ -255,5 +258,5 @@ func (d *Detector) measureLinkLag() time.Duration {
 // isCurrent reports whether every replica has a leader, and the node applies commits in time or no later than a peer.
 func (d *Detector) isCurrent(applySample time.Duration, reports []*peerReport) bool {
 	return !slices.ContainsFunc(d.config.Replicas.Statuses(), func(status replica.Status) bool { return !status.Ready }) &&
-		(applySample < maxLag || slices.ContainsFunc(reports, func(report *peerReport) bool { return time.Duration(report.ApplyLagNs) >= maxLag }))
+		(applySample < health.MaxLag || slices.ContainsFunc(reports, func(report *peerReport) bool { return time.Duration(report.ApplyLagNs) >= health.MaxLag }))
 }

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/nodetest"
-	"hushmarket.example/hush/internal/node/outlier"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
@@ -104,12 +104,12 @@ func startDistantNetwork(t *testing.T, sites ...string) (cluster *nodetest.Clust
 }
 
 func TestLinkThatIsSlowFromTheStartMakesAnOutlier(t *testing.T) {
-	for site, expected := range map[string]outlier.Level{"": outlier.LevelAvoided, "a": outlier.LevelEjected} {
+	for site, expected := range map[string]health.Level{"": health.LevelAvoided, "a": health.LevelEjected} {
 		t.Run("site="+site, func(t *testing.T) {
 			_, getEnvironment, _ := startDistantNetwork(t, site)
 			nodetest.WaitUntil(t, "the node is an outlier", func() bool { return getEnvironment(distantName).Outlier.GetLevel() == expected })
 			for _, name := range []string{"hop2-2", "hop2-3"} {
-				if level := getEnvironment(name).Outlier.GetLevel(); level != outlier.LevelNormal {
+				if level := getEnvironment(name).Outlier.GetLevel(); level != health.LevelNormal {
 					t.Errorf("the level of %s is %d, expected LevelNormal", name, level)
 				}
 			}
@@ -120,13 +120,13 @@ func TestLinkThatIsSlowFromTheStartMakesAnOutlier(t *testing.T) {
 func TestDistantNodeIsAnOutlierOnlyOnceItsLinkDegrades(t *testing.T) {
 	cluster, getEnvironment, latency := startDistantNetwork(t, "far", "near", "near")
 	detector := getEnvironment(distantName).Outlier
-	if testutil.PollUntil(5*time.Second, 20*time.Millisecond, func() bool { return detector.GetLevel() != outlier.LevelNormal }) {
+	if testutil.PollUntil(5*time.Second, 20*time.Millisecond, func() bool { return detector.GetLevel() != health.LevelNormal }) {
 		t.Fatal("a constant round trip of 80 ms made the node an outlier")
 	}
 	latency.Store(int64(400 * time.Millisecond))
-	nodetest.WaitUntil(t, "the node is ejected", func() bool { return detector.GetLevel() == outlier.LevelEjected })
+	nodetest.WaitUntil(t, "the node is ejected", func() bool { return detector.GetLevel() == health.LevelEjected })
 	for _, name := range []string{"hop2-2", "hop2-3"} {
-		if level := getEnvironment(name).Outlier.GetLevel(); level != outlier.LevelNormal {
+		if level := getEnvironment(name).Outlier.GetLevel(); level != health.LevelNormal {
 			t.Errorf("the level of %s is %d, expected LevelNormal", name, level)
 		}
 	}
@@ -138,5 +138,5 @@ func TestDistantNodeIsAnOutlierOnlyOnceItsLinkDegrades(t *testing.T) {
 	}
 
 	cluster.StopNode("hop2-2")
-	nodetest.WaitUntil(t, "the peer's failure restores the node", func() bool { return detector.GetLevel() == outlier.LevelNormal })
+	nodetest.WaitUntil(t, "the peer's failure restores the node", func() bool { return detector.GetLevel() == health.LevelNormal })
 }

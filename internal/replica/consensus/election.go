@@ -29,6 +29,21 @@ func (n *Node) resetElectionTimer(campaignCount int) {
 	n.campaignTick = n.now + timeout*min(1+campaignCount/3, maxElectionBackoff)
 }
 
+// applySuccessorRank replaces the jitter of the first campaign after a message from leaderID. Between sites, an
+// election takes about as long as that jitter, so random timeouts would often split the vote.
+func (n *Node) applySuccessorRank(leaderID uint64) {
+	if n.config.Successors == nil {
+		return
+	}
+	successors := n.config.Successors()
+	if rank := slices.Index(successors, n.config.Name); rank >= 0 {
+		if slices.Contains(successors[:rank], n.resolveName(leaderID)) {
+			rank--
+		}
+		n.campaignTick = n.now + electionTicks + rank*successorTicks
+	}
+}
+
 func (n *Node) tickElection() {
 	if n.isLeader() {
 		n.resetElectionTimer(0)

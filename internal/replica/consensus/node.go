@@ -27,6 +27,7 @@ const (
 	leaseTicks          = 6 // a follower ignores candidates for this long after a message from its leader
 	electionTicks       = 8 // plus jitter
 	electionJitterTicks = 4
+	successorTicks      = 3  // between the first campaigns of two successors; it exceeds a pre-vote and a vote
 	maxElectionBackoff  = 4  // largest multiplier of the election timeout
 	checkQuorumTicks    = 20 // also the timeout of a leadership transfer
 	activePeerTicks     = 10 // a peer is active for this long after its last message
@@ -53,8 +54,10 @@ const (
 
 // Config configures a Node.
 type Config struct {
-	Name         string
-	Members      func() []string       // desired node names
+	Name    string
+	Members func() []string // desired node names
+	// Successors, if not nil, returns the node names in the order in which they should replace a leader, or nothing.
+	Successors   func() []string
 	Stored       *hushpb.ReplicaRecord // the merged records on disk; nil for an empty disk
 	AppliedIndex uint64                // of the state machine, between Stored's checkpoint and its last entry
 	Random       *rand.Rand            // must give a different sequence on every start
@@ -249,6 +252,7 @@ func (n *Node) receiveRaftMessage(message *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= status.GetTerm() {
 			n.resetElectionTimer(0)
+			n.applySuccessorRank(message.GetFrom())
 		}
 		isBacklogged := n.log.getSize(n.applied.index, status.GetCommit()) > maxUnappliedSize
 		if isBacklogged && message.GetType() == raftpb.MsgApp {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -18,8 +19,10 @@ const (
 	idleBurstFactor = 6
 	// The base delay, and a margin for variance, may each take 1/overheadDivisor of a round's undecided period.
 	overheadDivisor = 10
-	// sampleWeight is the weight of one round in the capacity.
-	sampleWeight = 0.25
+	// capacityRoundCount is about the number of rounds that make up the capacity.
+	capacityRoundCount = 4
+	// rotationCongestion is twice what a round loses by running in another site than its leaders, at 40 ms.
+	rotationCongestion = 0.5
 	// maxFutileRoundCount is several times the number of rounds in which a backlog drains.
 	maxFutileRoundCount = 16
 	allowanceStepCount  = 32
@@ -46,7 +49,7 @@ type governor struct {
 	// baseDelay is the part of the delay that load does not cause: the least delay observed.
 	baseDelay, delayBudget, roundInterval, roundTimeout time.Duration
 	// capacity limits rounds while isThrottling, and burstLimit, unless it is 0, otherwise.
-	capacity, burstLimit float64
+	capacity, burstLimit health.Estimator[float64]
 	isThrottling         bool
 	// deficitCount is the number of consecutive rounds that showed a capacity below sustainedDemand.
 	deficitCount                int
@@ -55,8 +58,10 @@ type governor struct {
 	lastSize float64
 	// provenSize is the mean size of recent rounds that met the demand. futileCount is the number of
 	// consecutive rounds that were slow at half of that size.
-	provenSize  float64
+	provenSize  health.Estimator[float64]
 	futileCount int
+	// loadScore rises with each round above rotationCongestion, and falls with each other.
+	loadScore int
 }
 
 func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.Duration) *governor {
@@ -80,7 +85,7 @@ func (g *governor) observeRound(sample roundSample) {
 	estimate := sample.onionCount / max(congestion, math.Sqrt(congestion))
 	if g.isThrottling && congestion < 1 {
 		// A round that opened late is small for that reason alone.
-		estimate = max(estimate, g.capacity/2)
+		estimate = max(estimate, g.capacity.Value/2)
 	}
 
 	if g.deficitCount++; congestion == idleCongestion || quotaMargin*estimate >= g.sustainedDemand.slotCount {
@@ -89,33 +94,38 @@ func (g *governor) observeRound(sample roundSample) {
 	failoverRoundCount := g.countPipelineRounds() + 1 // A failover delays the rounds in flight, and the next one.
 	// A failover throttles nobody, because the capacity from before it still covers the demand.
 	if !g.isThrottling && g.deficitCount > 0 && g.deficitCount <= failoverRoundCount {
-		g.capacity = max(g.capacity, estimate)
+		g.capacity.Value = max(g.capacity.Value, estimate)
 	} else {
-		g.capacity += sampleWeight * (estimate - g.capacity)
+		g.capacity.AddSample(estimate, health.Mean(capacityRoundCount))
 		g.updateBurstLimit(sample, congestion, estimate)
 	}
 
 	switch {
 	case isTimeout:
-		g.capacity, g.isThrottling = min(g.capacity, estimate), true
+		g.capacity.Value, g.isThrottling = min(g.capacity.Value, estimate), true
 	case congestion == idleCongestion:
 		g.isThrottling = false
-	case !g.isThrottling && quotaMargin*g.capacity < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
+	case !g.isThrottling && quotaMargin*g.capacity.Value < g.sustainedDemand.slotCount && (congestion > 1 || g.deficitCount > failoverRoundCount):
 		g.isThrottling = true
-		g.capacity *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
+		g.capacity.Value *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
 	}
 	g.detectFixedDelay(sample, congestion)
+	if congestion > rotationCongestion && sample.onionCount >= minCapacity {
+		g.loadScore = min(g.loadScore+1, 4*failoverRoundCount)
+	} else {
+		g.loadScore = max(g.loadScore-1, 0)
+	}
 }
 
 // observeSkippedRounds ends the period in which a burst may exceed the capacity. A skipped round
 // precedes the first slow sample, which waits for the reply pass, by up to several seconds.
 func (g *governor) observeSkippedRounds(skippedCount uint64) {
-	if g.capacity == 0 {
+	if g.capacity.Value == 0 {
 		return
 	}
 	roundCount := float64(g.countPipelineRounds())
 	throughput := g.lastSize * roundCount / (roundCount + float64(skippedCount))
-	g.burstLimit = max(quotaMargin*g.capacity, throughput)
+	g.burstLimit.Value = max(quotaMargin*g.capacity.Value, throughput)
 }
 
 // countExtraRounds returns the number of rounds that are undecided because of baseDelay. Without them, distance
@@ -155,17 +165,17 @@ func (g *governor) updateBurstLimit(sample roundSample, congestion, estimate flo
 	} else if congestion > 1 {
 		limit = quotaMargin * estimate
 	}
-	if g.burstLimit = max(limit, g.burstLimit+sampleWeight*(limit-g.burstLimit)); sample.onionCount < minCapacity {
-		g.burstLimit = 0
+	if g.burstLimit.AddSample(limit, health.Peak(capacityRoundCount)); sample.onionCount < minCapacity {
+		g.burstLimit.Value = 0
 	}
 }
 
 // detectFixedDelay raises baseDelay if halving the rounds has not halved their congestion.
 func (g *governor) detectFixedDelay(sample roundSample, congestion float64) {
 	if !g.isThrottling && g.deficitCount == 0 {
-		g.provenSize += (sample.onionCount - g.provenSize) / maxFutileRoundCount
+		g.provenSize.AddSample(sample.onionCount, health.Mean(maxFutileRoundCount))
 	}
-	if g.futileCount++; !sample.isCommitted || congestion < 0.5 || sample.onionCount > max(g.provenSize/2, quotaMargin*minCapacity) {
+	if g.futileCount++; !sample.isCommitted || congestion < 0.5 || sample.onionCount > max(g.provenSize.Value/2, quotaMargin*minCapacity) {
 		g.futileCount = 0
 	} else if g.futileCount == maxFutileRoundCount {
 		g.baseDelay, g.futileCount = min(sample.delay, g.roundTimeout/3), 0
@@ -181,20 +191,19 @@ func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllo
 	}
 	g.lastDemand, g.sustainedDemand = newest, lower
 
-	if g.isThrottling = g.isThrottling && g.capacity < min(higher.slotCount, limit); g.isThrottling {
-		limit = min(limit, max(g.capacity, minCapacity))
-	} else if g.burstLimit > 0 {
-		limit = min(limit, max(g.burstLimit, g.capacity, minCapacity))
+	if g.isThrottling = g.isThrottling && g.capacity.Value < min(higher.slotCount, limit); g.isThrottling {
+		limit = min(limit, max(g.capacity.Value, minCapacity))
+	} else if g.burstLimit.Value > 0 {
+		limit = min(limit, max(g.burstLimit.Value, g.capacity.Value, minCapacity))
 	}
 	quota = uint32(min(quotaMargin*limit, float64(maxCapacity)))
 	g.lastSize = min(float64(quota), newest.slotCount)
 	return quota, computeAllowance(g.schedule, lower, limit)
 }
 
-// needsAllSites reports whether the load delays rounds by more than a quarter of delayBudget. That exceeds what
-// a round loses by running in another site than its leaders.
+// needsAllSites reports whether load has delayed more rounds than a failover does.
 func (g *governor) needsAllSites() bool {
-	return g.isThrottling || g.lastDemand.slotCount > max(g.capacity/2, minCapacity)
+	return g.isThrottling || g.loadScore > g.countPipelineRounds()+1
 }
 
 // computeAllowance divides capacity with max-min fairness: it slows the members at the slot limit,

@@ -42,9 +42,18 @@ func newSteadyGovernor(delay time.Duration) *governor {
 }
 
 func TestOnlyLoadNeedsAllSites(t *testing.T) {
-	for delay, expected := range map[time.Duration]bool{100 * time.Millisecond: false, 300 * time.Millisecond: false, 600 * time.Millisecond: true} {
+	for delay, expected := range map[time.Duration]bool{100 * time.Millisecond: false, 500 * time.Millisecond: false, 900 * time.Millisecond: true} {
 		if actual := newSteadyGovernor(delay).needsAllSites(); actual != expected {
 			t.Errorf("at a delay of %v, needsAllSites is %t", delay, actual)
+		}
+	}
+}
+
+func TestFailoverNeedsNoOtherSite(t *testing.T) {
+	g := newSteadyGovernor(100 * time.Millisecond)
+	for range g.countPipelineRounds() + 1 {
+		if g.observeRound(roundSample{10_000, 2 * time.Second, true}); g.needsAllSites() {
+			t.Fatal("the rounds that a failover delays made the sites rotate")
 		}
 	}
 }
@@ -59,14 +68,14 @@ func TestTimeoutThrottlesAtOnce(t *testing.T) {
 
 func TestRoundThatOpenedLateBarelyLowersTheCapacity(t *testing.T) {
 	g := newSteadyGovernor(2 * time.Second)
-	before := g.capacity
-	if g.observeRound(roundSample{1, time.Second, true}); !g.isThrottling || g.capacity < 0.87*before {
-		t.Errorf("the capacity fell from %.0f to %.0f with isThrottling = %t, expected a fall of an eighth", before, g.capacity, g.isThrottling)
+	before := g.capacity.Value
+	if g.observeRound(roundSample{1, time.Second, true}); !g.isThrottling || g.capacity.Value < 0.87*before {
+		t.Errorf("the capacity fell from %.0f to %.0f with isThrottling = %t, expected a fall of an eighth", before, g.capacity.Value, g.isThrottling)
 	}
 }
 
 func TestCongestedRoundsLeaveNoRoomForABurst(t *testing.T) {
-	if g := newSteadyGovernor(2 * time.Second); g.burstLimit > 1.01*quotaMargin*g.capacity {
-		t.Errorf("burstLimit is %.0f, expected about %v times the capacity of %.0f", g.burstLimit, quotaMargin, g.capacity)
+	if g := newSteadyGovernor(2 * time.Second); g.burstLimit.Value > 1.01*quotaMargin*g.capacity.Value {
+		t.Errorf("burstLimit is %.0f, expected about %v times the capacity of %.0f", g.burstLimit.Value, quotaMargin, g.capacity.Value)
 	}
 }

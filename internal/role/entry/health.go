@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
-	"hushmarket.example/hush/internal/node/outlier"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -20,7 +20,7 @@ func (s *Shard) monitorHealth(ctx context.Context) {
 		} else if s.env.Pool.IsIsolatedFrom(s.env.Topology().FindShard(s.number).GetReplicas()) {
 			timeout = isolatedEvictionTimeout
 		}
-		isServing := time.Since(lastHealthy) < timeout && s.env.Outlier.GetLevel() != outlier.LevelEjected
+		isServing := time.Since(lastHealthy) < timeout && s.env.Outlier.GetLevel() != health.LevelEjected
 		s.isServing.Store(isServing)
 		if !isServing {
 			for _, conn := range s.members.listConnections() {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
@@ -18,8 +19,8 @@ const (
 	sealPollInterval = 2 * time.Millisecond
 	// minToleratedDeficit is the number of missing members that never delays a seal.
 	minToleratedDeficit = 8
-	// toleranceDecay applies in each round. A wait then times out in about one round in 180.
-	toleranceDecay = 1.0 / 256
+	// The tolerance decays over about toleranceRounds. A wait then times out in about one round in 180.
+	toleranceRounds = 256
 	// A deficit above both of these bounds is a failure, not variance.
 	minFailureDeficit = 64
 	minFailureShare   = 0.05
@@ -32,15 +33,15 @@ const (
 // It adapts to the variance that background members and lossy links cause. The zero value is ready to use.
 type deficitTolerance struct {
 	mutex sync.Mutex
-	limit float64
+	limit health.Estimator[float64]
 	// meanExtension is the moving average of the waits since it last raised limit.
-	meanExtension time.Duration
+	meanExtension health.Estimator[time.Duration]
 }
 
 func (t *deficitTolerance) isExceededBy(deficit int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return float64(deficit) > max(t.limit, minToleratedDeficit)
+	return float64(deficit) > max(t.limit.Value, minToleratedDeficit)
 }
 
 // observeWait takes the duration of a round's wait, and the deficit that remained after it.
@@ -51,16 +52,16 @@ func (t *deficitTolerance) observeWait(extension time.Duration, deficit, expecte
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.limit = max(t.limit, minToleratedDeficit)
-	t.meanExtension += (extension - t.meanExtension) / meanExtensionRounds
+	t.limit.Value = max(t.limit.Value, minToleratedDeficit)
+	t.meanExtension.AddSample(extension, health.Mean(meanExtensionRounds))
 	switch {
-	case float64(deficit) > t.limit:
-		t.limit *= 2
-	case t.meanExtension > maxMeanExtension && t.limit < failureDeficit:
+	case float64(deficit) > t.limit.Value:
+		t.limit.Value *= 2
+	case t.meanExtension.Value > maxMeanExtension && t.limit.Value < failureDeficit:
 		// Otherwise a few members could delay every round, by submitting just before its wait times out.
-		t.limit, t.meanExtension = min(2*t.limit, failureDeficit), 0
+		t.limit.Value, t.meanExtension.Value = min(2*t.limit.Value, failureDeficit), 0
 	default:
-		t.limit -= t.limit * toleranceDecay
+		t.limit.AddSample(0, health.Peak(toleranceRounds))
 	}
 }
 

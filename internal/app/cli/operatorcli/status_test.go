@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/daemon"
-	"hushmarket.example/hush/internal/node/outlier"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -16,9 +16,9 @@ import (
 func TestStatusTextShowsOutliers(t *testing.T) {
 	network := provision.TestNetwork{Parameters: directory.NewDefaultParameters()}
 	store := testutil.RequireValue(localcluster.Create(t.TempDir(), network, localcluster.Options{})).Store
-	for level, expected := range map[outlier.Level]struct{ nodeRow, clusterRow string }{
-		outlier.LevelNormal:  {},
-		outlier.LevelEjected: {"Outlier level\t2, much slower than its peers", "hop2-1\t\t-\tcontrol worker\tready: outlier level 2, much slower than its peers"},
+	for level, expected := range map[health.Level]struct{ nodeRow, clusterRow string }{
+		health.LevelNormal:  {},
+		health.LevelEjected: {"Outlier level\t2, much slower than its peers", "hop2-1\t\t-\tcontrol worker\tready: outlier level 2, much slower than its peers"},
 	} {
 		detail := &daemon.Status{Name: "hop2-1", Ready: true, OutlierLevel: level}
 		var nodeText, clusterText strings.Builder

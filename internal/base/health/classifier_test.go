@@ -1,4 +1,4 @@
-package outlier
+package health
 
 import (
 	"testing"
@@ -7,7 +7,10 @@ import (
 	"pgregory.net/rapid"
 )
 
-const healthyLag = 2 * time.Millisecond
+const (
+	healthyLag     = 2 * time.Millisecond
+	sampleInterval = 200 * time.Millisecond
+)
 
 // period is a number of equal samples, and the level after them.
 type period struct {
@@ -31,22 +34,22 @@ func TestLevels(t *testing.T) {
 			{windowSize, time.Second, healthyLag, LevelAvoided},
 			{windowSize / 2, healthyLag, healthyLag, LevelAvoided},
 		},
-		"a small lag makes no outlier": {{100, minOutlierLag, 0, LevelNormal}},
+		"a small lag makes no outlier": {{100, MinOutlierLag, 0, LevelNormal}},
 		"a peer's failure restores the node at once": {
 			{100, time.Second, healthyLag, LevelEjected},
-			{1, time.Second, maxLag, LevelNormal},
+			{1, time.Second, MaxLag, LevelNormal},
 		},
 		"the last node to recover from a common stall is no outlier": {
-			{100, time.Second, maxLag, LevelNormal},
+			{100, time.Second, MaxLag, LevelNormal},
 			{windowSize - 1, time.Second, healthyLag, LevelNormal},
 		},
 	} {
-		var samples classifier
+		var samples Classifier
 		now, level := time.Now(), LevelNormal
 		for index, next := range periods {
 			for range next.sampleCount {
 				now = now.Add(sampleInterval)
-				level = samples.addSample(now, next.lag, next.peerLag)
+				level = samples.AddSample(now, next.lag, next.peerLag)
 			}
 			if level != next.expected {
 				t.Errorf("%s: the level after period %d is %d, expected %d", name, index, level, next.expected)
@@ -57,10 +60,10 @@ func TestLevels(t *testing.T) {
 
 func TestNoWorkMovesToALaggingPeer(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var samples classifier
+		var samples Classifier
 		for index, lag := range rapid.SliceOfN(rapid.Int64Range(0, int64(time.Minute)), 50, 50).Draw(t, "lags") {
-			peerLag := rapid.Int64Range(int64(minOutlierLag), int64(maxLag)).Draw(t, "peerLag")
-			if level := samples.addSample(time.Unix(int64(index), 0), time.Minute-time.Duration(lag), time.Duration(peerLag)); level != LevelNormal {
+			peerLag := rapid.Int64Range(int64(MinOutlierLag), int64(MaxLag)).Draw(t, "peerLag")
+			if level := samples.AddSample(time.Unix(int64(index), 0), time.Minute-time.Duration(lag), time.Duration(peerLag)); level != LevelNormal {
 				t.Fatalf("the level after sample %d is %d, expected LevelNormal", index, level)
 			}
 		}

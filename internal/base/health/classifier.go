@@ -1,4 +1,4 @@
-package outlier
+package health
 
 import (
 	"slices"
@@ -8,12 +8,12 @@ import (
 const (
 	// windowSize is the number of samples whose median is a node's lag.
 	windowSize = 7
-	// A node is an outlier if its lag exceeds minOutlierLag, and outlierRatio times each peer's.
-	minOutlierLag = 25 * time.Millisecond
+	// A node is an outlier if its lag exceeds MinOutlierLag, and outlierRatio times each peer's.
+	MinOutlierLag = 25 * time.Millisecond
 	outlierRatio  = 8
-	// maxLag caps a sample. So a node is no outlier while a peer's lag is minOutlierLag or more: that
+	// MaxLag caps a sample. So a node is no outlier while a peer's lag is MinOutlierLag or more: that
 	// peer has no capacity for its work.
-	maxLag = outlierRatio * minOutlierLag
+	MaxLag = outlierRatio * MinOutlierLag
 	// Without work, a slow node may have no lag. So it stays avoided for holdPerSample after each sample
 	// at which it was an outlier, up to a total of maxHold.
 	holdPerSample = 3 * time.Second
@@ -43,32 +43,33 @@ func (w *window) addValue(value time.Duration) {
 	w[windowSize-1] = value
 }
 
-// classifier derives a node's Level from its lag samples. It has no clock.
-type classifier struct {
+// Classifier derives a node's Level from its lag samples.
+type Classifier struct {
 	samples, peerLags window
 	holdEnd           time.Time
 	// score rises by 1 with each sample at which the node is an outlier, and falls by 1 with each without lag.
 	score int
 }
 
-func (c *classifier) computeLag() time.Duration {
+// ComputeLag returns the median of the recent samples.
+func (c *Classifier) ComputeLag() time.Duration {
 	sorted := c.samples
 	slices.Sort(sorted[:])
 	return sorted[windowSize/2]
 }
 
-// addSample returns the new level. peerLag is that of the slower peer, or maxLag if one is unreachable.
-func (c *classifier) addSample(now time.Time, sample, peerLag time.Duration) Level {
-	c.samples.addValue(min(sample, maxLag))
+// AddSample returns the new level. peerLag is that of the slower peer, or MaxLag if one is unreachable.
+func (c *Classifier) AddSample(now time.Time, sample, peerLag time.Duration) Level {
+	c.samples.addValue(min(sample, MaxLag))
 	c.peerLags.addValue(peerLag)
 	// The comparison covers the whole window, or the last node to recover from a common stall would be an outlier.
-	switch lag := c.computeLag(); {
-	case lag > max(minOutlierLag, outlierRatio*slices.Max(c.peerLags[:])):
+	switch lag := c.ComputeLag(); {
+	case lag > max(MinOutlierLag, outlierRatio*slices.Max(c.peerLags[:])):
 		c.holdEnd = now.Add(min(max(c.holdEnd.Sub(now), 0)+holdPerSample, maxHold))
 		c.score = min(c.score+1, 2*ejectionScore)
-	case peerLag >= max(minOutlierLag, lag): // A peer is now the worse choice.
+	case peerLag >= max(MinOutlierLag, lag): // A peer is now the worse choice.
 		c.holdEnd, c.score = now, 0
-	case lag <= minOutlierLag:
+	case lag <= MinOutlierLag:
 		c.score = max(c.score-1, 0)
 	}
 	switch {

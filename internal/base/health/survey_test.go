@@ -1,0 +1,79 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestSiteIsDownOnlyIfNoneOfItsNodesAnswers(t *testing.T) {
+	start := time.Now()
+	for name, test := range map[string]struct {
+		site, ownSite             string
+		hasAnswer, isDownExpected bool
+	}{
+		"the site fails":        {"a", "b", false, true},
+		"one node fails":        {"a", "b", true, false},
+		"the caller's own site": {"a", "a", false, false},
+		"nodes without a label": {"", "b", false, false},
+	} {
+		silent, other := &Detector{Site: test.site}, &Detector{Site: test.site}
+		detectors := []*Detector{silent, other}
+		other.RecordRead(start.Add(20 * time.Millisecond)) // It was in flight when the site failed.
+		silent.StartProbe(start)
+		early := TakeSurvey(detectors, test.ownSite, start.Add(ProbeInterval))
+		if isProbed := slices.Contains(early.SilentSites, test.site); isProbed != (test.isDownExpected || test.hasAnswer) || len(early.DownSites) > 0 {
+			t.Errorf("%s: the first survey is %+v", name, early)
+		}
+		if test.hasAnswer {
+			other.RecordRead(start.Add(2 * ProbeInterval))
+		}
+		if late := TakeSurvey(detectors, test.ownSite, start.Add(MinSuspicionTimeout+confirmationMargin)); slices.Contains(late.DownSites, test.site) != test.isDownExpected {
+			t.Errorf("%s: the second survey is %+v", name, late)
+		}
+		other.RecordRead(start.Add(time.Second))
+		if last := TakeSurvey(detectors, test.ownSite, start.Add(time.Second)); len(last.SilentSites)+len(last.DownSites) > 0 {
+			t.Errorf("%s: the survey after an answer is %+v", name, last)
+		}
+	}
+}
+
+func TestReturningNodeGetsOnlyNewWork(t *testing.T) {
+	var detector Detector
+	returned := time.Now()
+	detector.SetAvoided(returned.Add(-time.Minute), true)
+	detector.SetAvoided(returned, false)
+	if !detector.IsDeprioritized(returned.Add(-1)) || detector.IsDeprioritized(returned) {
+		t.Error("expected the node to be deprioritized for exactly the work that began before its return")
+	}
+}
+
+func TestNodesRecoverTogetherAfterCatchingUp(t *testing.T) {
+	start := time.Unix(1000*int64(recoveryHold/time.Second), 0)
+	for _, catchUp := range []time.Duration{time.Second, 3 * time.Second} {
+		var node Recovery
+		if node.AddSample(start, true, false) || node.AddSample(start, false, true) {
+			t.Error("a node that has only started is avoided")
+		}
+		if !node.AddSample(start, true, false) || !node.AddSample(start.Add(catchUp-1), false, false) || !node.IsBehind {
+			t.Error("a node that is cut off or behind is not avoided")
+		}
+		end := start.Add(2 * recoveryHold)
+		if !node.AddSample(start.Add(catchUp), false, true) || node.IsBehind || !node.AddSample(end.Add(-1), false, true) || node.AddSample(end, false, true) {
+			t.Errorf("after a catch-up of %v, expected the avoidance to end at the second multiple of recoveryHold", catchUp)
+		}
+	}
+}
+
+func TestEstimatorAppliesEachGain(t *testing.T) {
+	estimate := Estimator[float64]{Value: 8}
+	for _, step := range []struct {
+		sample   float64
+		gains    Gains
+		expected float64
+	}{{16, Mean(4), 10}, {2, Mean(4), 8}, {20, Peak(4), 20}, {0, Peak(4), 15}} {
+		if estimate.AddSample(step.sample, step.gains); estimate.Value != step.expected {
+			t.Errorf("%+v: the estimate is %v", step, estimate.Value)
+		}
+	}
+}

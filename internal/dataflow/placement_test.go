@@ -1,0 +1,89 @@
+package dataflow
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// buildEntryTopology returns an entry with 12 workers, which take the sites in turn.
+func buildEntryTopology(t *testing.T, sites ...string) *directory.Topology {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	testutil.RequireNoError(t, err)
+	network := testutil.RequireValue(directory.NewNetwork(time.Now(), slices.Repeat([]ed25519.PublicKey{publicKey}, len(directory.Operators)), directory.NewDefaultParameters()))
+	topology := provision.Shape{ExtraWorkerCount: 9}.BuildTopology(directory.Entry)
+	for index, node := range topology.Nodes {
+		node.Site = sites[index%len(sites)]
+	}
+	return testutil.RequireValue(network.ParseTopology(network.Sign(privateKey, topology)))
+}
+
+// listFirstChoices returns the sites of the nodes that run a stage's tasks, and those nodes, if isDown nodes are skipped.
+func listFirstChoices(topology *directory.Topology, plan *hushpb.RoundPlan, stage hushpb.Stage, taskCount uint32, isDown func(*hushpb.Node) bool) (sites string, nodeNames []string) {
+	var listed []string
+	for _, task := range ListTasks(directory.Entry, stage, taskCount) {
+		candidates := slices.DeleteFunc(task.listNodes(topology, plan, ""), func(name string) bool { return isDown != nil && isDown(topology.FindNode(name)) })
+		listed, nodeNames = append(listed, topology.FindNode(candidates[0]).Site), append(nodeNames, candidates[0])
+	}
+	slices.Sort(listed)
+	slices.Sort(nodeNames)
+	return strings.Join(slices.Compact(listed), ""), slices.Compact(nodeNames)
+}
+
+func TestRoundUsesTheFewestSites(t *testing.T) {
+	topology := buildEntryTopology(t, "c", "a", "b")
+	for _, test := range []struct {
+		partitionCount            uint32
+		isDown                    func(*hushpb.Node) bool
+		shuffleSites, laneSites   string
+		expectedDistinctNodeCount int
+	}{
+		{4, nil, "a", "a", 4},
+		{8, nil, "ab", "abc", 8},
+		{12, nil, "abc", "abc", 12},
+		{4, func(node *hushpb.Node) bool { return node.Name == "hop1-5" }, "a", "a", 3},
+		{4, func(node *hushpb.Node) bool { return node.Site == "a" }, "b", "b", 4},
+	} {
+		for round := range uint64(6) {
+			plan := &hushpb.RoundPlan{Round: round, PartitionCount: test.partitionCount, EntryShards: []uint32{1}}
+			shuffleSites, nodeNames := listFirstChoices(topology, plan, Shuffle, test.partitionCount, test.isDown)
+			laneSites, _ := listFirstChoices(topology, plan, Peel, LaneCount, test.isDown)
+			if shuffleSites != test.shuffleSites || laneSites != test.laneSites || len(nodeNames) != test.expectedDistinctNodeCount {
+				t.Errorf("%+v: round %d shuffles on %v in %q, and peels in %q", test, round, nodeNames, shuffleSites, laneSites)
+			}
+		}
+	}
+}
+
+func TestRotationLeavesNoWorkerIdle(t *testing.T) {
+	topology, taskCounts := buildEntryTopology(t, "a", "b", "c"), map[string]int{}
+	for round := range uint64(12) {
+		plan := &hushpb.RoundPlan{Round: round, PartitionCount: 3, EntryShards: []uint32{1}, RotatesSites: true}
+		sites, nodeNames := listFirstChoices(topology, plan, Shuffle, plan.PartitionCount, nil)
+		if laneSites, _ := listFirstChoices(topology, plan, Peel, LaneCount, nil); len(sites) != 1 || laneSites != sites {
+			t.Errorf("round %d shuffles in %q and peels in %q, expected one site", round, sites, laneSites)
+		}
+		for _, name := range nodeNames {
+			taskCounts[name]++
+		}
+	}
+	for _, name := range topology.Workers {
+		if taskCounts[name] != 3 {
+			t.Errorf("%s ran %d tasks, expected 3", name, taskCounts[name])
+		}
+	}
+}
+
+func TestWorkersWithoutSitesAreConsecutive(t *testing.T) {
+	topology, plan := buildEntryTopology(t, ""), &hushpb.RoundPlan{Round: 1, PartitionCount: 4, EntryShards: []uint32{1}}
+	if actual := (Task{directory.Entry, Shuffle, 1}).listNodes(topology, plan, ""); !slices.Equal(actual, topology.Workers[5:10]) {
+		t.Errorf("the candidates are %v, expected %v", actual, topology.Workers[5:10])
+	}
+}
