@@ -2,28 +2,38 @@ package health
 
 import "time"
 
-// recoveryHold is the least time for which a node that has caught up stays avoided. It covers the reconnection of its
-// other links. It ends at a multiple of itself on the wall clock, so that the nodes of a site resume together.
+// recoveryHold is the least time for which a node that has caught up stays avoided. It covers the reconnection of its other links.
 const recoveryHold = 4 * time.Second
 
-// Recovery keeps work off a node that was cut off or paused. Such a node answers probes long before it has
-// caught up. The zero value is a node that has not reached a peer yet, which has missed nothing.
+// Recovery keeps work off a node that was cut off or paused. Such a node answers probes long before it has caught up.
 type Recovery struct {
-	hasReachedPeer bool
 	// IsBehind is true from an isolation until the node has applied what its peers had committed.
 	IsBehind bool
-	holdEnd  time.Time
+	// HoldEnd is origin plus a multiple of period, so that the nodes of a site resume with the same round.
+	HoldEnd time.Time
+
+	origin time.Time
+	period time.Duration
+	// A node that has not reached a peer yet has only started.
+	hasReachedPeer bool
 }
 
-// AddSample returns whether the node must be avoided.
-func (r *Recovery) AddSample(now time.Time, isIsolated, isCurrent bool) bool {
+// NewRecovery takes the open time of any round. A hold ends halfway between two open times.
+func NewRecovery(openTime time.Time, roundInterval time.Duration) *Recovery {
+	return &Recovery{origin: openTime.Add(roundInterval / 2), period: (recoveryHold + roundInterval - 1).Truncate(roundInterval)}
+}
+
+// AddSample updates the state.
+func (r *Recovery) AddSample(now time.Time, isIsolated, isCurrent bool) {
 	switch {
 	case isIsolated:
 		r.IsBehind = r.hasReachedPeer
 	case r.IsBehind && isCurrent:
-		r.IsBehind, r.holdEnd = false, now.Add(2*recoveryHold-time.Duration(now.UnixNano())%recoveryHold)
+		r.IsBehind, r.HoldEnd = false, now.Add(2*r.period-now.Sub(r.origin)%r.period)
 	default:
 		r.hasReachedPeer = true
 	}
-	return r.IsBehind || now.Before(r.holdEnd)
 }
+
+// IsActive reports whether the node must be avoided.
+func (r *Recovery) IsActive(now time.Time) bool { return r.IsBehind || now.Before(r.HoldEnd) }

@@ -49,19 +49,24 @@ func TestReturningNodeGetsOnlyNewWork(t *testing.T) {
 }
 
 func TestNodesRecoverTogetherAfterCatchingUp(t *testing.T) {
-	start := time.Unix(1000*int64(recoveryHold/time.Second), 0)
+	const roundInterval = 500 * time.Millisecond
+	start := time.Now()
 	for _, catchUp := range []time.Duration{time.Second, 3 * time.Second} {
-		var node Recovery
-		if node.AddSample(start, true, false) || node.AddSample(start, false, true) {
-			t.Error("a node that has only started is avoided")
+		node := NewRecovery(start, roundInterval)
+		expectActive := func(now time.Time, isIsolated, isCurrent, expected bool) {
+			t.Helper()
+			if node.AddSample(now, isIsolated, isCurrent); node.IsActive(now) != expected {
+				t.Errorf("with a catch-up of %v, expected IsActive to be %t after %v", catchUp, expected, now.Sub(start))
+			}
 		}
-		if !node.AddSample(start, true, false) || !node.AddSample(start.Add(catchUp-1), false, false) || !node.IsBehind {
-			t.Error("a node that is cut off or behind is not avoided")
-		}
-		end := start.Add(2 * recoveryHold)
-		if !node.AddSample(start.Add(catchUp), false, true) || node.IsBehind || !node.AddSample(end.Add(-1), false, true) || node.AddSample(end, false, true) {
-			t.Errorf("after a catch-up of %v, expected the avoidance to end at the second multiple of recoveryHold", catchUp)
-		}
+		expectActive(start, true, false, false) // It has only started.
+		expectActive(start, false, true, false)
+		expectActive(start, true, false, true)
+		expectActive(start.Add(catchUp-1), false, false, true)
+		expectActive(start.Add(catchUp), false, true, true)
+		end := start.Add(2*recoveryHold + roundInterval/2)
+		expectActive(end.Add(-1), false, true, true)
+		expectActive(end, false, true, false)
 	}
 }
 

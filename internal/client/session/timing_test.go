@@ -8,7 +8,7 @@ import (
 func TestSendLeadRecoversWithinFiveRoundsOfAnOverload(t *testing.T) {
 	timing := timing{roundInterval: time.Second, transitDelay: delayEstimate{Value: 4 * time.Second}}
 	for range 5 {
-		addDelaySample(&timing.transitDelay, 20 * time.Millisecond)
+		addDelaySample(&timing.transitDelay, 20*time.Millisecond)
 	}
 	if lead := timing.computeSendLead(0); lead > timing.roundInterval/2 {
 		t.Errorf("the send lead is %v, expected at most half a round", lead)

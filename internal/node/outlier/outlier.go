@@ -6,7 +6,8 @@
 // those indexes, and also covers its syncs and state machines. The two are compared separately, because
 // a leader with a slow link gives its followers an apply lag too. Both exclude the least round trip to
 // that peer, so distance makes no outlier. Only a comparison with both peers makes one, so an overload
-// of all nodes moves no work. No safety property depends on this package.
+// of all nodes moves no work. The same samples show when a node has caught up after an outage, and may lead.
+// No safety property depends on this package.
 package outlier
 
 import (
@@ -39,7 +40,9 @@ const (
 	// tickInterval is that of the node's other periodic tasks, whose wake-ups a sample shares.
 	tickInterval = 50 * time.Millisecond
 	// peerTimeout is how long after its last answer a peer counts as unreachable.
-	peerTimeout       = 1500 * time.Millisecond
+	peerTimeout = 1500 * time.Millisecond
+	// maxSampleGap exceeds the time between two samples, unless the process was paused.
+	maxSampleGap      = 2 * time.Second
 	applyPollInterval = 2 * time.Millisecond
 )
 
@@ -114,51 +117,72 @@ func (d *Detector) GetProgress(ctx context.Context, request *hushpb.GetProgressR
 // Run samples the lag and applies the level until ctx ends.
 func (d *Detector) Run(ctx context.Context) error {
 	defer d.calls.Wait()
-	var response, apply, link health.Classifier
-	var recovered health.Recovery
-	deadline, isLagging, isAvoided, backoffs := time.Now(), false, false, map[string]claimBackoff{}
+	network := d.config.Store.Network
+	state := &sampler{recovery: health.NewRecovery(network.OpenTime(0), network.RoundInterval), lastSample: time.Now(), backoffs: map[string]claimBackoff{}}
+	deadline := time.Now()
 	for intervalIndex := 0; ; intervalIndex++ {
 		deadline = drawDeadline(deadline)
+		if holdEnd := state.recovery.HoldEnd; time.Now().Before(holdEnd) && holdEnd.Sub(deadline) < sampleInterval {
+			deadline = holdEnd // No sample may be in progress then.
+		}
 		if notify.Sleep(ctx, time.Until(deadline)) != nil {
 			return nil
 		}
-		if !isAvoided {
-			d.claimLeaderships(time.Now(), backoffs)
+		d.updateAvoidance(state)
+		if d.isPeerLagging.Swap(false) || state.isLagging || intervalIndex%idleSampleDivisor == 0 {
+			d.takeSample(ctx, deadline, state)
 		}
-		if !d.isPeerLagging.Swap(false) && !isLagging && intervalIndex%idleSampleDivisor != 0 {
-			continue
-		}
-		responseSample, applySample := d.measureLags(ctx, deadline, &hushpb.GetProgressRequest{IsLagging: isLagging})
-		now := time.Now()
-		peerResponseLag, peerApplyLag, peerLinkLag := d.findPeerLags()
-		reports := d.listFreshReports()
-		isRecovering := recovered.AddSample(now, len(reports) == 0, d.isCurrent(applySample, reports))
-		if d.isBehind.Store(recovered.IsBehind); recovered.IsBehind {
-			response, apply = health.Classifier{}, health.Classifier{} // Their hold would outlast that of the site's other nodes.
-		}
-		level := max(response.AddSample(now, responseSample, peerResponseLag), apply.AddSample(now, applySample, peerApplyLag))
-		// Without a label, a replica that is merely far from both peers has a link lag too. It keeps its members.
-		if linkLevel := link.AddSample(now, d.measureLinkLag(), peerLinkLag); d.config.Store.FindSite(d.config.Pool.NodeName) == "" {
-			level = max(level, min(linkLevel, health.LevelAvoided))
-		} else {
-			level = max(level, linkLevel)
-		}
-		isLagging = max(applySample, apply.ComputeLag()) > health.MinOutlierLag || level == health.LevelEjected || isRecovering
-		d.linkLag.Store(int64(link.ComputeLag()))
-		d.responseLag.Store(int64(response.ComputeLag()))
-		d.applyLag.Store(int64(apply.ComputeLag()))
-		if health.Level(d.level.Swap(int32(level))) != level {
-			d.config.Logger.Warn("outlier level changed", "outlier_level", level,
-				"response_lag", response.ComputeLag(), "peer_response_lag", peerResponseLag, "apply_lag", apply.ComputeLag(), "peer_apply_lag", peerApplyLag, "link_lag", link.ComputeLag())
-		}
-		if wasAvoided := isAvoided; wasAvoided != (level != health.LevelNormal || isRecovering) {
-			isAvoided = !wasAvoided
-			d.config.Logger.Info("avoidance changed", "is_avoided", isAvoided, "is_recovering", isRecovering)
-			d.config.Server.SetAvoided(isAvoided)
-		}
-		if level != health.LevelNormal {
-			d.config.Replicas.TransferLeaderships()
-		}
+	}
+}
+
+// sampler is the state of Run.
+type sampler struct {
+	response, apply, link health.Classifier
+	recovery              *health.Recovery
+	lastSample            time.Time
+	isLagging, isAvoided  bool
+	backoffs              map[string]claimBackoff
+}
+
+func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) {
+	responseSample, applySample := d.measureLags(ctx, start, &hushpb.GetProgressRequest{IsLagging: s.isLagging})
+	now, reports := time.Now(), d.listFreshReports()
+	wasPaused, isCurrent := now.Sub(s.lastSample) > maxSampleGap, d.isCurrent(applySample, reports)
+	s.lastSample = now
+	s.recovery.AddSample(now, len(reports) == 0 || wasPaused, isCurrent)
+	if d.isBehind.Store(s.recovery.IsBehind); s.recovery.IsBehind {
+		s.response, s.apply = health.Classifier{}, health.Classifier{} // Their hold would outlast that of the site's other nodes.
+	}
+
+	peerResponseLag, peerApplyLag, peerLinkLag := d.findPeerLags()
+	level := s.link.AddSample(now, d.measureLinkLag(), peerLinkLag)
+	if d.config.Store.FindSite(d.config.Pool.NodeName) == "" {
+		level = min(level, health.LevelAvoided) // Without a label, a replica that is merely far from both peers has a link lag too.
+	}
+	level = max(level, s.response.AddSample(now, responseSample, peerResponseLag), s.apply.AddSample(now, applySample, peerApplyLag))
+	s.isLagging = max(applySample, s.apply.ComputeLag()) > health.MinOutlierLag || level == health.LevelEjected || s.recovery.IsActive(now)
+	d.responseLag.Store(int64(s.response.ComputeLag()))
+	d.applyLag.Store(int64(s.apply.ComputeLag()))
+	d.linkLag.Store(int64(s.link.ComputeLag()))
+	if health.Level(d.level.Swap(int32(level))) != level {
+		d.config.Logger.Warn("outlier level changed", "outlier_level", level, "response_lag", s.response.ComputeLag(), "peer_response_lag", peerResponseLag,
+			"apply_lag", s.apply.ComputeLag(), "peer_apply_lag", peerApplyLag, "link_lag", s.link.ComputeLag())
+	}
+
+	d.updateAvoidance(s)
+	if level != health.LevelNormal {
+		d.config.Replicas.TransferLeaderships()
+	} else if !s.isAvoided && isCurrent { // A leader drops proposals until its successor has caught up.
+		d.claimLeaderships(now, s.backoffs)
+	}
+}
+
+func (d *Detector) updateAvoidance(s *sampler) {
+	isRecovering := s.recovery.IsActive(time.Now())
+	if isAvoided := isRecovering || d.GetLevel() != health.LevelNormal; isAvoided != s.isAvoided {
+		s.isAvoided = isAvoided
+		d.config.Logger.Info("avoidance changed", "is_avoided", isAvoided, "is_recovering", isRecovering)
+		d.config.Server.SetAvoided(isAvoided)
 	}
 }
 
