@@ -48,7 +48,7 @@ type Group struct {
 	mutex           sync.Mutex
 	node            *consensus.Node
 	status          consensus.Status
-	statusChanged   chan struct{} // closed and replaced when readiness or leadership changes
+	statusChanged   chan struct{} // closed and replaced when readiness, leadership or IsStopComplete changes
 	proposalResults map[uint64]chan []byte
 	pendingReads    map[uint64]chan struct{}
 	senders         map[senderKey]*sender
@@ -89,7 +89,7 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.updateNode(func() {})
-	for _, run := range []func() error{g.runTicker, g.runLogWriter, g.runApplier, g.runCheckpointer, g.runScrubber, g.runEraser} {
+	for _, run := range []func() error{g.runTicker, g.runLogWriter, g.runApplier, g.runCheckpointer, g.runScrubber, g.runEraser, g.runTrustWatcher} {
 		g.workers.Go(func() { g.stopOnError(run()) })
 	}
 	return g, nil
@@ -133,7 +133,8 @@ func (g *Group) publishStatus(status consensus.Status) {
 	if status.Leader != previous.Leader {
 		g.logger.Info("leader changed", "leader", status.Leader, "term", status.Term)
 	}
-	if status.IsReady != previous.IsReady || status.Leader != previous.Leader || status.LeaderTerm != previous.LeaderTerm {
+	if status.IsReady != previous.IsReady || status.Leader != previous.Leader || status.LeaderTerm != previous.LeaderTerm ||
+		status.IsStopComplete != previous.IsStopComplete {
 		close(g.statusChanged)
 		g.statusChanged = make(chan struct{})
 	}
@@ -245,6 +246,9 @@ func (g *Group) close() error {
 		// After a timeout the followers hold an ordinary election.
 		_, _ = g.waitForStatus(ctx, func(status consensus.Status) bool { return !status.IsLeader && status.Leader != "" })
 	}
+	g.updateNode(g.node.BeginStop)
+	// The node bounds this wait. An error means that the group had already stopped.
+	_, _ = g.waitForStatus(context.Background(), func(status consensus.Status) bool { return status.IsStopComplete })
 	g.stop()
 	g.workers.Wait()
 	return g.storage.close()

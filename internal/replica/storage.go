@@ -119,7 +119,7 @@ func (s *storage) load(config GroupConfig, nodeName string) (stored *hushpb.Repl
 	if err := errors.Join(durable.MkdirAll(stateDirectory), s.snapshots.initialize(checkpointIndex)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.RemoveAll(string(s.spill)), os.Mkdir(string(s.spill), 0o700)); err != nil {
+	if err := errors.Join(os.RemoveAll(string(s.spill)), os.Mkdir(string(s.spill), 0o700), removeTrustMarker(s.directory)); err != nil {
 		return nil, err
 	}
 	machine, err := config.Open(stateDirectory)

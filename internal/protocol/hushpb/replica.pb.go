@@ -70,15 +70,19 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Raft
 	//	*ReplicaMessage_Probe
 	//	*ReplicaMessage_ProbeResponse
+	//	*ReplicaMessage_StopNotice
+	//	*ReplicaMessage_StopResponse
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// The entries of raft. Keeping them outside it saves one copy on each side.
 	Entries []*ReplicaEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Appends and proposals use their own stream, so that they cannot delay heartbeats and votes.
 	IsBulk bool `protobuf:"varint,10,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	// Random for each start of the sender.
-	SessionId     uint64 `protobuf:"fixed64,11,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SessionId uint64 `protobuf:"fixed64,11,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// As far as the sender knows, no member needs an entry up to this index.
+	ReplicatedIndex uint64 `protobuf:"varint,14,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
@@ -180,6 +184,24 @@ func (x *ReplicaMessage) GetProbeResponse() *ReplicaProbeResponse {
 	return nil
 }
 
+func (x *ReplicaMessage) GetStopNotice() *ReplicaStopNotice {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_StopNotice); ok {
+			return x.StopNotice
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetStopResponse() *ReplicaStopResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_StopResponse); ok {
+			return x.StopResponse
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetEntries() []*ReplicaEntry {
 	if x != nil {
 		return x.Entries
@@ -201,6 +223,13 @@ func (x *ReplicaMessage) GetSessionId() uint64 {
 	return 0
 }
 
+func (x *ReplicaMessage) GetReplicatedIndex() uint64 {
+	if x != nil {
+		return x.ReplicatedIndex
+	}
+	return 0
+}
+
 type isReplicaMessage_Body interface {
 	isReplicaMessage_Body()
 }
@@ -218,11 +247,23 @@ type ReplicaMessage_ProbeResponse struct {
 	ProbeResponse *ReplicaProbeResponse `protobuf:"bytes,8,opt,name=probe_response,json=probeResponse,proto3,oneof"`
 }
 
+type ReplicaMessage_StopNotice struct {
+	StopNotice *ReplicaStopNotice `protobuf:"bytes,12,opt,name=stop_notice,json=stopNotice,proto3,oneof"`
+}
+
+type ReplicaMessage_StopResponse struct {
+	StopResponse *ReplicaStopResponse `protobuf:"bytes,13,opt,name=stop_response,json=stopResponse,proto3,oneof"`
+}
+
 func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Probe) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_ProbeResponse) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_StopNotice) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_StopResponse) isReplicaMessage_Body() {}
 
 // A probe asks for a peer's durable state, and announces the sender's Raft ID to the leader.
 type ReplicaProbe struct {
@@ -295,9 +336,13 @@ type ReplicaProbeResponse struct {
 	Commit     *ReplicaPosition       `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	Membership *ReplicaMembership     `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The sender has recovered, and its log has reached the best position reported to it.
-	IsCurrent     bool `protobuf:"varint,6,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCurrent bool `protobuf:"varint,6,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// The session of the prober's previous process, if the sender witnessed its stop and has heard no other since.
+	StoppedSessionId uint64 `protobuf:"fixed64,7,opt,name=stopped_session_id,json=stoppedSessionId,proto3" json:"stopped_session_id,omitempty"`
+	// The index of the last membership in the sender's log, committed or not.
+	LastMembershipIndex uint64 `protobuf:"varint,8,opt,name=last_membership_index,json=lastMembershipIndex,proto3" json:"last_membership_index,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaProbeResponse) Reset() {
@@ -372,21 +417,183 @@ func (x *ReplicaProbeResponse) GetIsCurrent() bool {
 	return false
 }
 
+func (x *ReplicaProbeResponse) GetStoppedSessionId() uint64 {
+	if x != nil {
+		return x.StoppedSessionId
+	}
+	return 0
+}
+
+func (x *ReplicaProbeResponse) GetLastMembershipIndex() uint64 {
+	if x != nil {
+		return x.LastMembershipIndex
+	}
+	return 0
+}
+
+// The sender's session will make no further promise.
+type ReplicaStopNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaStopNotice) Reset() {
+	*x = ReplicaStopNotice{}
+	mi := &file_hush_v1_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaStopNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaStopNotice) ProtoMessage() {}
+
+func (x *ReplicaStopNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaStopNotice.ProtoReflect.Descriptor instead.
+func (*ReplicaStopNotice) Descriptor() ([]byte, []int) {
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{4}
+}
+
+type ReplicaStopResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The session whose stop the sender has recorded, or 0 if it refuses.
+	SessionId     uint64 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaStopResponse) Reset() {
+	*x = ReplicaStopResponse{}
+	mi := &file_hush_v1_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaStopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaStopResponse) ProtoMessage() {}
+
+func (x *ReplicaStopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaStopResponse.ProtoReflect.Descriptor instead.
+func (*ReplicaStopResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplicaStopResponse) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+// ReplicaCleanStop marks a log that holds every promise of a session.
+type ReplicaCleanStop struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// The node names of the voters that must all confirm session_id.
+	Witnesses       []string `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	MembershipIndex uint64   `protobuf:"varint,3,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReplicaCleanStop) Reset() {
+	*x = ReplicaCleanStop{}
+	mi := &file_hush_v1_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaCleanStop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaCleanStop) ProtoMessage() {}
+
+func (x *ReplicaCleanStop) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaCleanStop.ProtoReflect.Descriptor instead.
+func (*ReplicaCleanStop) Descriptor() ([]byte, []int) {
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReplicaCleanStop) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *ReplicaCleanStop) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *ReplicaCleanStop) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
+}
+
 type ReplicaSnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The MsgSnap. Set in the first chunk only.
 	Message *ReplicaMessage `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
 	// The snapshot's index. Set in the first chunk only.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	IsLast        bool   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index  uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Data   []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast bool   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The approximate bytes of the sender's state. Set in the first chunk of StageSnapshot only.
+	StateSize uint64 `protobuf:"varint,5,opt,name=state_size,json=stateSize,proto3" json:"state_size,omitempty"`
+	// The active voters other than the receiver can remove it from the group. Set with state_size.
+	IsReceiverRemovable bool `protobuf:"varint,6,opt,name=is_receiver_removable,json=isReceiverRemovable,proto3" json:"is_receiver_removable,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaSnapshotChunk) Reset() {
 	*x = ReplicaSnapshotChunk{}
-	mi := &file_hush_v1_replica_proto_msgTypes[4]
+	mi := &file_hush_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +605,7 @@ func (x *ReplicaSnapshotChunk) String() string {
 func (*ReplicaSnapshotChunk) ProtoMessage() {}
 
 func (x *ReplicaSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[4]
+	mi := &file_hush_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +618,7 @@ func (x *ReplicaSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*ReplicaSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaSnapshotChunk) GetMessage() *ReplicaMessage {
@@ -442,6 +649,20 @@ func (x *ReplicaSnapshotChunk) GetIsLast() bool {
 	return false
 }
 
+func (x *ReplicaSnapshotChunk) GetStateSize() uint64 {
+	if x != nil {
+		return x.StateSize
+	}
+	return 0
+}
+
+func (x *ReplicaSnapshotChunk) GetIsReceiverRemovable() bool {
+	if x != nil {
+		return x.IsReceiverRemovable
+	}
+	return false
+}
+
 type ReplicaPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -452,7 +673,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_hush_v1_replica_proto_msgTypes[5]
+	mi := &file_hush_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +685,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[5]
+	mi := &file_hush_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +698,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaPosition) GetTerm() uint64 {
@@ -507,7 +728,7 @@ type ReplicaEntry struct {
 
 func (x *ReplicaEntry) Reset() {
 	*x = ReplicaEntry{}
-	mi := &file_hush_v1_replica_proto_msgTypes[6]
+	mi := &file_hush_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +740,7 @@ func (x *ReplicaEntry) String() string {
 func (*ReplicaEntry) ProtoMessage() {}
 
 func (x *ReplicaEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[6]
+	mi := &file_hush_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +753,7 @@ func (x *ReplicaEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEntry.ProtoReflect.Descriptor instead.
 func (*ReplicaEntry) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaEntry) GetTerm() uint64 {
@@ -574,7 +795,7 @@ type ReplicaMember struct {
 
 func (x *ReplicaMember) Reset() {
 	*x = ReplicaMember{}
-	mi := &file_hush_v1_replica_proto_msgTypes[7]
+	mi := &file_hush_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +807,7 @@ func (x *ReplicaMember) String() string {
 func (*ReplicaMember) ProtoMessage() {}
 
 func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[7]
+	mi := &file_hush_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +820,7 @@ func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMember.ProtoReflect.Descriptor instead.
 func (*ReplicaMember) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaMember) GetId() uint64 {
@@ -635,7 +856,7 @@ type ReplicaMembership struct {
 
 func (x *ReplicaMembership) Reset() {
 	*x = ReplicaMembership{}
-	mi := &file_hush_v1_replica_proto_msgTypes[8]
+	mi := &file_hush_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +868,7 @@ func (x *ReplicaMembership) String() string {
 func (*ReplicaMembership) ProtoMessage() {}
 
 func (x *ReplicaMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[8]
+	mi := &file_hush_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +881,7 @@ func (x *ReplicaMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMembership.ProtoReflect.Descriptor instead.
 func (*ReplicaMembership) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaMembership) GetIndex() uint64 {
@@ -689,7 +910,7 @@ type ReplicaCheckpoint struct {
 
 func (x *ReplicaCheckpoint) Reset() {
 	*x = ReplicaCheckpoint{}
-	mi := &file_hush_v1_replica_proto_msgTypes[9]
+	mi := &file_hush_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +922,7 @@ func (x *ReplicaCheckpoint) String() string {
 func (*ReplicaCheckpoint) ProtoMessage() {}
 
 func (x *ReplicaCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[9]
+	mi := &file_hush_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +935,7 @@ func (x *ReplicaCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheckpoint.ProtoReflect.Descriptor instead.
 func (*ReplicaCheckpoint) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaCheckpoint) GetTerm() uint64 {
@@ -751,14 +972,15 @@ type ReplicaRecord struct {
 	// Discards the entries of all earlier records.
 	IsReset bool `protobuf:"varint,8,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	// Each entry replaces any earlier entries at or after its index.
-	Entries       []*ReplicaEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries       []*ReplicaEntry   `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	CleanStop     *ReplicaCleanStop `protobuf:"bytes,10,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_hush_v1_replica_proto_msgTypes[10]
+	mi := &file_hush_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +992,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[10]
+	mi := &file_hush_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +1005,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaRecord) GetId() uint64 {
@@ -849,13 +1071,20 @@ func (x *ReplicaRecord) GetEntries() []*ReplicaEntry {
 	return nil
 }
 
+func (x *ReplicaRecord) GetCleanStop() *ReplicaCleanStop {
+	if x != nil {
+		return x.CleanStop
+	}
+	return nil
+}
+
 var File_hush_v1_replica_proto protoreflect.FileDescriptor
 
 const file_hush_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x15hush/v1/replica.proto\x12\ahush.v1\"\f\n" +
 	"\n" +
-	"ReplicaAck\"\x9a\x03\n" +
+	"ReplicaAck\"\xc9\x04\n" +
 	"\x0eReplicaMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
 	"\tfrom_name\x18\x02 \x01(\tR\bfromName\x12\x17\n" +
@@ -864,17 +1093,21 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"\x0eincarnation_id\x18\x05 \x01(\x06R\rincarnationId\x12\x14\n" +
 	"\x04raft\x18\x06 \x01(\fH\x00R\x04raft\x12-\n" +
 	"\x05probe\x18\a \x01(\v2\x15.hush.v1.ReplicaProbeH\x00R\x05probe\x12F\n" +
-	"\x0eprobe_response\x18\b \x01(\v2\x1d.hush.v1.ReplicaProbeResponseH\x00R\rprobeResponse\x12/\n" +
+	"\x0eprobe_response\x18\b \x01(\v2\x1d.hush.v1.ReplicaProbeResponseH\x00R\rprobeResponse\x12=\n" +
+	"\vstop_notice\x18\f \x01(\v2\x1a.hush.v1.ReplicaStopNoticeH\x00R\n" +
+	"stopNotice\x12C\n" +
+	"\rstop_response\x18\r \x01(\v2\x1c.hush.v1.ReplicaStopResponseH\x00R\fstopResponse\x12/\n" +
 	"\aentries\x18\t \x03(\v2\x15.hush.v1.ReplicaEntryR\aentries\x12\x17\n" +
 	"\ais_bulk\x18\n" +
 	" \x01(\bR\x06isBulk\x12\x1d\n" +
 	"\n" +
-	"session_id\x18\v \x01(\x06R\tsessionIdB\x06\n" +
+	"session_id\x18\v \x01(\x06R\tsessionId\x12)\n" +
+	"\x10replicated_index\x18\x0e \x01(\x04R\x0freplicatedIndexB\x06\n" +
 	"\x04body\"m\n" +
 	"\fReplicaProbe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12,\n" +
-	"\x04last\x18\x03 \x01(\v2\x18.hush.v1.ReplicaPositionR\x04last\"\xfb\x01\n" +
+	"\x04last\x18\x03 \x01(\v2\x18.hush.v1.ReplicaPositionR\x04last\"\xdd\x02\n" +
 	"\x14ReplicaProbeResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -884,12 +1117,26 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x1a.hush.v1.ReplicaMembershipR\n" +
 	"membership\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x06 \x01(\bR\tisCurrent\"\x8c\x01\n" +
+	"is_current\x18\x06 \x01(\bR\tisCurrent\x12,\n" +
+	"\x12stopped_session_id\x18\a \x01(\x06R\x10stoppedSessionId\x122\n" +
+	"\x15last_membership_index\x18\b \x01(\x04R\x13lastMembershipIndex\"\x13\n" +
+	"\x11ReplicaStopNotice\"4\n" +
+	"\x13ReplicaStopResponse\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\"z\n" +
+	"\x10ReplicaCleanStop\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1c\n" +
+	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12)\n" +
+	"\x10membership_index\x18\x03 \x01(\x04R\x0fmembershipIndex\"\xdf\x01\n" +
 	"\x14ReplicaSnapshotChunk\x121\n" +
 	"\amessage\x18\x01 \x01(\v2\x17.hush.v1.ReplicaMessageR\amessage\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x04 \x01(\bR\x06isLast\";\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12\x1d\n" +
+	"\n" +
+	"state_size\x18\x05 \x01(\x04R\tstateSize\x122\n" +
+	"\x15is_receiver_removable\x18\x06 \x01(\bR\x13isReceiverRemovable\";\n" +
 	"\x0fReplicaPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"`\n" +
@@ -911,7 +1158,7 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12:\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1a.hush.v1.ReplicaMembershipR\n" +
-	"membership\"\xa2\x02\n" +
+	"membership\"\xdc\x02\n" +
 	"\rReplicaRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0eincarnation_id\x18\x02 \x01(\x06R\rincarnationId\x12\x12\n" +
@@ -923,10 +1170,14 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"checkpoint\x18\a \x01(\v2\x1a.hush.v1.ReplicaCheckpointR\n" +
 	"checkpoint\x12\x19\n" +
 	"\bis_reset\x18\b \x01(\bR\aisReset\x12/\n" +
-	"\aentries\x18\t \x03(\v2\x15.hush.v1.ReplicaEntryR\aentries2\x8a\x01\n" +
+	"\aentries\x18\t \x03(\v2\x15.hush.v1.ReplicaEntryR\aentries\x128\n" +
+	"\n" +
+	"clean_stop\x18\n" +
+	" \x01(\v2\x19.hush.v1.ReplicaCleanStopR\tcleanStop2\xdd\x01\n" +
 	"\aReplica\x126\n" +
 	"\x04Send\x12\x17.hush.v1.ReplicaMessage\x1a\x13.hush.v1.ReplicaAck(\x01\x12G\n" +
-	"\x0fInstallSnapshot\x12\x1d.hush.v1.ReplicaSnapshotChunk\x1a\x13.hush.v1.ReplicaAck(\x01B2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\x0fInstallSnapshot\x12\x1d.hush.v1.ReplicaSnapshotChunk\x1a\x13.hush.v1.ReplicaAck(\x01\x12Q\n" +
+	"\rStageSnapshot\x12\x1d.hush.v1.ReplicaSnapshotChunk\x1a\x1d.hush.v1.ReplicaSnapshotChunk(\x010\x01B2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_replica_proto_rawDescOnce sync.Once
@@ -940,42 +1191,50 @@ func file_hush_v1_replica_proto_rawDescGZIP() []byte {
 	return file_hush_v1_replica_proto_rawDescData
 }
 
-var file_hush_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_hush_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_hush_v1_replica_proto_goTypes = []any{
 	(*ReplicaAck)(nil),           // 0: hush.v1.ReplicaAck
 	(*ReplicaMessage)(nil),       // 1: hush.v1.ReplicaMessage
 	(*ReplicaProbe)(nil),         // 2: hush.v1.ReplicaProbe
 	(*ReplicaProbeResponse)(nil), // 3: hush.v1.ReplicaProbeResponse
-	(*ReplicaSnapshotChunk)(nil), // 4: hush.v1.ReplicaSnapshotChunk
-	(*ReplicaPosition)(nil),      // 5: hush.v1.ReplicaPosition
-	(*ReplicaEntry)(nil),         // 6: hush.v1.ReplicaEntry
-	(*ReplicaMember)(nil),        // 7: hush.v1.ReplicaMember
-	(*ReplicaMembership)(nil),    // 8: hush.v1.ReplicaMembership
-	(*ReplicaCheckpoint)(nil),    // 9: hush.v1.ReplicaCheckpoint
-	(*ReplicaRecord)(nil),        // 10: hush.v1.ReplicaRecord
+	(*ReplicaStopNotice)(nil),    // 4: hush.v1.ReplicaStopNotice
+	(*ReplicaStopResponse)(nil),  // 5: hush.v1.ReplicaStopResponse
+	(*ReplicaCleanStop)(nil),     // 6: hush.v1.ReplicaCleanStop
+	(*ReplicaSnapshotChunk)(nil), // 7: hush.v1.ReplicaSnapshotChunk
+	(*ReplicaPosition)(nil),      // 8: hush.v1.ReplicaPosition
+	(*ReplicaEntry)(nil),         // 9: hush.v1.ReplicaEntry
+	(*ReplicaMember)(nil),        // 10: hush.v1.ReplicaMember
+	(*ReplicaMembership)(nil),    // 11: hush.v1.ReplicaMembership
+	(*ReplicaCheckpoint)(nil),    // 12: hush.v1.ReplicaCheckpoint
+	(*ReplicaRecord)(nil),        // 13: hush.v1.ReplicaRecord
 }
 var file_hush_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: hush.v1.ReplicaMessage.probe:type_name -> hush.v1.ReplicaProbe
 	3,  // 1: hush.v1.ReplicaMessage.probe_response:type_name -> hush.v1.ReplicaProbeResponse
-	6,  // 2: hush.v1.ReplicaMessage.entries:type_name -> hush.v1.ReplicaEntry
-	5,  // 3: hush.v1.ReplicaProbe.last:type_name -> hush.v1.ReplicaPosition
-	5,  // 4: hush.v1.ReplicaProbeResponse.last:type_name -> hush.v1.ReplicaPosition
-	5,  // 5: hush.v1.ReplicaProbeResponse.commit:type_name -> hush.v1.ReplicaPosition
-	8,  // 6: hush.v1.ReplicaProbeResponse.membership:type_name -> hush.v1.ReplicaMembership
-	1,  // 7: hush.v1.ReplicaSnapshotChunk.message:type_name -> hush.v1.ReplicaMessage
-	7,  // 8: hush.v1.ReplicaMembership.members:type_name -> hush.v1.ReplicaMember
-	8,  // 9: hush.v1.ReplicaCheckpoint.membership:type_name -> hush.v1.ReplicaMembership
-	9,  // 10: hush.v1.ReplicaRecord.checkpoint:type_name -> hush.v1.ReplicaCheckpoint
-	6,  // 11: hush.v1.ReplicaRecord.entries:type_name -> hush.v1.ReplicaEntry
-	1,  // 12: hush.v1.Replica.Send:input_type -> hush.v1.ReplicaMessage
-	4,  // 13: hush.v1.Replica.InstallSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
-	0,  // 14: hush.v1.Replica.Send:output_type -> hush.v1.ReplicaAck
-	0,  // 15: hush.v1.Replica.InstallSnapshot:output_type -> hush.v1.ReplicaAck
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 2: hush.v1.ReplicaMessage.stop_notice:type_name -> hush.v1.ReplicaStopNotice
+	5,  // 3: hush.v1.ReplicaMessage.stop_response:type_name -> hush.v1.ReplicaStopResponse
+	9,  // 4: hush.v1.ReplicaMessage.entries:type_name -> hush.v1.ReplicaEntry
+	8,  // 5: hush.v1.ReplicaProbe.last:type_name -> hush.v1.ReplicaPosition
+	8,  // 6: hush.v1.ReplicaProbeResponse.last:type_name -> hush.v1.ReplicaPosition
+	8,  // 7: hush.v1.ReplicaProbeResponse.commit:type_name -> hush.v1.ReplicaPosition
+	11, // 8: hush.v1.ReplicaProbeResponse.membership:type_name -> hush.v1.ReplicaMembership
+	1,  // 9: hush.v1.ReplicaSnapshotChunk.message:type_name -> hush.v1.ReplicaMessage
+	10, // 10: hush.v1.ReplicaMembership.members:type_name -> hush.v1.ReplicaMember
+	11, // 11: hush.v1.ReplicaCheckpoint.membership:type_name -> hush.v1.ReplicaMembership
+	12, // 12: hush.v1.ReplicaRecord.checkpoint:type_name -> hush.v1.ReplicaCheckpoint
+	9,  // 13: hush.v1.ReplicaRecord.entries:type_name -> hush.v1.ReplicaEntry
+	6,  // 14: hush.v1.ReplicaRecord.clean_stop:type_name -> hush.v1.ReplicaCleanStop
+	1,  // 15: hush.v1.Replica.Send:input_type -> hush.v1.ReplicaMessage
+	7,  // 16: hush.v1.Replica.InstallSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
+	7,  // 17: hush.v1.Replica.StageSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
+	0,  // 18: hush.v1.Replica.Send:output_type -> hush.v1.ReplicaAck
+	0,  // 19: hush.v1.Replica.InstallSnapshot:output_type -> hush.v1.ReplicaAck
+	7,  // 20: hush.v1.Replica.StageSnapshot:output_type -> hush.v1.ReplicaSnapshotChunk
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_replica_proto_init() }
@@ -987,6 +1246,8 @@ func file_hush_v1_replica_proto_init() {
 		(*ReplicaMessage_Raft)(nil),
 		(*ReplicaMessage_Probe)(nil),
 		(*ReplicaMessage_ProbeResponse)(nil),
+		(*ReplicaMessage_StopNotice)(nil),
+		(*ReplicaMessage_StopResponse)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -994,7 +1255,7 @@ func file_hush_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_replica_proto_rawDesc), len(file_hush_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Replica_Send_FullMethodName            = "/hush.v1.Replica/Send"
 	Replica_InstallSnapshot_FullMethodName = "/hush.v1.Replica/InstallSnapshot"
+	Replica_StageSnapshot_FullMethodName   = "/hush.v1.Replica/StageSnapshot"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -33,6 +34,9 @@ type ReplicaClient interface {
 	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ReplicaMessage, ReplicaAck], error)
 	// InstallSnapshot streams a state machine snapshot to a follower.
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ReplicaSnapshotChunk, ReplicaAck], error)
+	// StageSnapshot is InstallSnapshot for a state machine that keeps interrupted transfers. The follower answers the
+	// first chunk with one whose data lists what it already has, and the snapshot's content omits that.
+	StageSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReplicaSnapshotChunk, ReplicaSnapshotChunk], error)
 }
 
 type replicaClient struct {
@@ -69,6 +73,19 @@ func (c *replicaClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_InstallSnapshotClient = grpc.ClientStreamingClient[ReplicaSnapshotChunk, ReplicaAck]
 
+func (c *replicaClient) StageSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReplicaSnapshotChunk, ReplicaSnapshotChunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Replica_ServiceDesc.Streams[2], Replica_StageSnapshot_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReplicaSnapshotChunk, ReplicaSnapshotChunk]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_StageSnapshotClient = grpc.BidiStreamingClient[ReplicaSnapshotChunk, ReplicaSnapshotChunk]
+
 // ReplicaServer is the server API for Replica service.
 // All implementations must embed UnimplementedReplicaServer
 // for forward compatibility.
@@ -79,6 +96,9 @@ type ReplicaServer interface {
 	Send(grpc.ClientStreamingServer[ReplicaMessage, ReplicaAck]) error
 	// InstallSnapshot streams a state machine snapshot to a follower.
 	InstallSnapshot(grpc.ClientStreamingServer[ReplicaSnapshotChunk, ReplicaAck]) error
+	// StageSnapshot is InstallSnapshot for a state machine that keeps interrupted transfers. The follower answers the
+	// first chunk with one whose data lists what it already has, and the snapshot's content omits that.
+	StageSnapshot(grpc.BidiStreamingServer[ReplicaSnapshotChunk, ReplicaSnapshotChunk]) error
 	mustEmbedUnimplementedReplicaServer()
 }
 
@@ -94,6 +114,9 @@ func (UnimplementedReplicaServer) Send(grpc.ClientStreamingServer[ReplicaMessage
 }
 func (UnimplementedReplicaServer) InstallSnapshot(grpc.ClientStreamingServer[ReplicaSnapshotChunk, ReplicaAck]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
+}
+func (UnimplementedReplicaServer) StageSnapshot(grpc.BidiStreamingServer[ReplicaSnapshotChunk, ReplicaSnapshotChunk]) error {
+	return status.Error(codes.Unimplemented, "method StageSnapshot not implemented")
 }
 func (UnimplementedReplicaServer) mustEmbedUnimplementedReplicaServer() {}
 func (UnimplementedReplicaServer) testEmbeddedByValue()                 {}
@@ -130,6 +153,13 @@ func _Replica_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream)
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_InstallSnapshotServer = grpc.ClientStreamingServer[ReplicaSnapshotChunk, ReplicaAck]
 
+func _Replica_StageSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ReplicaServer).StageSnapshot(&grpc.GenericServerStream[ReplicaSnapshotChunk, ReplicaSnapshotChunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_StageSnapshotServer = grpc.BidiStreamingServer[ReplicaSnapshotChunk, ReplicaSnapshotChunk]
+
 // Replica_ServiceDesc is the grpc.ServiceDesc for Replica service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -146,6 +176,12 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "InstallSnapshot",
 			Handler:       _Replica_InstallSnapshot_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "StageSnapshot",
+			Handler:       _Replica_StageSnapshot_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3"
@@ -18,13 +17,14 @@ type memoryLog struct {
 	initialState *raftpb.HardState
 	// slots has consecutive indexes and is never empty. slots[0] holds only the position before the first entry.
 	slots []slot
-	// The memberships at slots[0] and in Raft's configuration. Both are nil until a new replica's first snapshot.
-	baseMembership, membership *hushpb.ReplicaMembership
+	// membership is Raft's configuration. It is nil until a new replica's first snapshot.
+	membership *hushpb.ReplicaMembership
 }
 
 type slot struct {
 	*raftpb.Entry
 	cumulativeSize uint64
+	membership     *hushpb.ReplicaMembership // in effect once the entry is applied
 }
 
 func newMemoryLog(stored *hushpb.ReplicaRecord, appliedIndex uint64) *memoryLog {
@@ -43,22 +43,26 @@ func newMemoryLog(stored *hushpb.ReplicaRecord, appliedIndex uint64) *memoryLog 
 }
 
 func (l *memoryLog) resetToCheckpoint(checkpoint *hushpb.ReplicaCheckpoint) {
-	l.baseMembership = checkpoint.GetMembership()
-	l.slots = []slot{{Entry: &raftpb.Entry{Term: new(checkpoint.GetTerm()), Index: new(checkpoint.GetIndex())}}}
+	l.slots = []slot{{Entry: &raftpb.Entry{Term: new(checkpoint.GetTerm()), Index: new(checkpoint.GetIndex())}, membership: checkpoint.GetMembership()}}
 }
 
 func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		offset := entry.GetIndex() - l.getBaseIndex()
 		size := l.slots[offset-1].cumulativeSize + uint64(len(entry.Data)) + entryOverhead
-		l.slots = append(l.slots[:offset], slot{entry, size})
+		membership := l.slots[offset-1].membership
+		if entry.GetType() == raftpb.EntryConfChange {
+			_, membership = decodeMembershipChange(entry)
+		}
+		l.slots = append(l.slots[:offset], slot{entry, size, membership})
 	}
 }
 
 // compactEntries drops the entries up to and including index.
 func (l *memoryLog) compactEntries(index uint64) {
-	l.baseMembership = l.newCheckpoint(index).Membership
-	l.slots = slices.Clone(l.slots[index-l.getBaseIndex():])
+	offset := index - l.getBaseIndex()
+	clear(l.slots[:offset])
+	l.slots = l.slots[offset:]
 	l.slots[0].Entry = &raftpb.Entry{Term: new(l.slots[0].GetTerm()), Index: &index}
 }
 
@@ -106,14 +110,13 @@ func (l *memoryLog) applyMembershipChange(entry *raftpb.Entry) *raftpb.ConfChang
 
 // newCheckpoint describes a stored and committed index, which need not be applied yet.
 func (l *memoryLog) newCheckpoint(index uint64) *hushpb.ReplicaCheckpoint {
-	checkpoint := &hushpb.ReplicaCheckpoint{Term: l.getPosition(index).term, Index: index, Membership: l.baseMembership}
-	for _, slot := range slices.Backward(l.slots[:index-l.getBaseIndex()+1]) {
-		if slot.GetType() == raftpb.EntryConfChange {
-			_, checkpoint.Membership = decodeMembershipChange(slot.Entry)
-			break
-		}
-	}
-	return checkpoint
+	slot := l.slots[index-l.getBaseIndex()]
+	return &hushpb.ReplicaCheckpoint{Term: slot.GetTerm(), Index: index, Membership: slot.membership}
+}
+
+// getLastMembershipIndex returns the index of the last stored membership, which need not be committed.
+func (l *memoryLog) getLastMembershipIndex() uint64 {
+	return l.slots[len(l.slots)-1].membership.GetIndex()
 }
 
 func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {

@@ -100,6 +100,7 @@ type Node struct {
 
 	election
 	recovery
+	cleanStop
 	requests
 	reconciler
 }
@@ -159,6 +160,7 @@ func NewNode(config Config) (*Node, error) {
 		incarnationID: config.Stored.GetIncarnationId(),
 		checkpoint:    config.Stored.GetCheckpoint(),
 		peers:         map[string]peer{},
+		cleanStop:     cleanStop{witnessedStops: map[string]witnessedStop{}},
 		requests:      requests{sessionID: config.Random.Uint64(), proposals: map[uint64]*proposal{}},
 	}
 	if config.Stored == nil {
@@ -198,6 +200,10 @@ func NewNode(config Config) (*Node, error) {
 // Tick advances time by one tick.
 func (n *Node) Tick() {
 	n.now++
+	if n.stopAttempt != nil {
+		n.tickStop()
+		return
+	}
 	n.tickRecovery()
 	if !n.hasRecovered {
 		return
@@ -222,10 +228,16 @@ func (n *Node) Receive(message *hushpb.ReplicaMessage) {
 	n.peers[message.FromName] = peer{
 		id: message.FromId, contactTick: n.now, sessionID: message.SessionId, lastOmittedIndex: n.peers[message.FromName].lastOmittedIndex,
 	}
-	if n.deferredCount >= maxDeferredCount {
+	n.consumeWitnessedStop(message)
+	isStopMessage := message.GetStopNotice() != nil || message.GetStopResponse() != nil
+	if n.deferredCount >= maxDeferredCount || n.stopAttempt != nil && !isStopMessage {
 		return
 	}
 	switch body := message.Body.(type) {
+	case *hushpb.ReplicaMessage_StopNotice:
+		n.receiveStopNotice(message)
+	case *hushpb.ReplicaMessage_StopResponse:
+		n.receiveStopResponse(message, body.StopResponse)
 	case *hushpb.ReplicaMessage_Probe:
 		n.receiveProbe(message, body.Probe)
 	case *hushpb.ReplicaMessage_ProbeResponse:
@@ -267,6 +279,7 @@ func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raft.Step(message) }
 
 // ReportUnreachable reports that messages to the node name were lost.
 func (n *Node) ReportUnreachable(name string) {
+	n.stopAttempt.countFailure(name)
 	if member := findMemberByName(n.log.membership, name); member != nil {
 		n.raft.ReportUnreachable(member.Id)
 	}
@@ -291,8 +304,10 @@ func (n *Node) resolveName(id uint64) string {
 
 // Status is a summary of a Node's state.
 type Status struct {
-	IsReady  bool
-	IsLeader bool
+	IsReady        bool
+	IsLeader       bool
+	HasRecovered   bool
+	IsStopComplete bool // see BeginStop
 	// LeaderTerm is Term if this replica is the leader and has applied all entries of earlier terms, and else 0.
 	LeaderTerm                      uint64
 	Leader                          string
@@ -310,6 +325,8 @@ func (n *Node) Status() Status {
 	status := Status{
 		IsReady: n.isCurrent() && self != nil && !self.IsLearner && raftStatus.Lead != raft.None &&
 			n.completedReadID >= n.readinessReadID,
+		HasRecovered:    n.hasRecovered,
+		IsStopComplete:  n.stopAttempt != nil && n.stopAttempt.isComplete,
 		IsLeader:        raftStatus.RaftState == raft.StateLeader,
 		Leader:          n.resolveName(raftStatus.Lead),
 		Term:            raftStatus.GetTerm(),

@@ -114,7 +114,7 @@ func (n *Node) emitWrite(entries []*raftpb.Entry, isReset bool) *hushpb.ReplicaR
 	record := &hushpb.ReplicaRecord{
 		Id: n.id, IncarnationId: n.incarnationID, Name: n.config.Name,
 		Term: status.GetTerm(), Vote: status.GetVote(), Commit: status.GetCommit(),
-		Checkpoint: n.checkpoint, IsReset: isReset, Entries: encodeEntries(entries),
+		Checkpoint: n.checkpoint, IsReset: isReset, Entries: encodeEntries(entries), CleanStop: n.stopAttempt.getRecord(),
 	}
 	if len(n.pendingWrites) == 0 {
 		n.writeProgressTick = n.now

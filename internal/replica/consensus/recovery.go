@@ -97,7 +97,11 @@ func (n *Node) receiveProbe(message *hushpb.ReplicaMessage, probe *hushpb.Replic
 
 	status := n.raft.BasicStatus()
 	response := &hushpb.ReplicaProbeResponse{Nonce: probe.Nonce, Term: status.GetTerm(), Last: n.last.encode(), IsCurrent: n.isCurrent()}
+	if stop := n.witnessedStops[message.FromName]; stop.successorID == message.SessionId {
+		response.StoppedSessionId = stop.sessionID
+	}
 	n.deferUntilDurable(func() {
+		response.LastMembershipIndex = n.log.getLastMembershipIndex()
 		commit := n.log.newCheckpoint(max(status.GetCommit(), n.applied.index))
 		response.Commit, response.Membership = position{commit.Term, commit.Index}.encode(), commit.Membership
 		envelope := n.newMessage(message.FromName)
@@ -150,7 +154,7 @@ func (n *Node) evaluateProbeRound() {
 	switch {
 	case voterCount == 0:
 		// No membership is known yet.
-	case silentCount == 0:
+	case silentCount == 0 || n.isVouchedFor() || n.isDiskTrusted && silentCount < smallestQuorum:
 		n.finishProbeRound()
 	case silentCount+suspectCount >= smallestQuorum:
 		// Some quorum has no current member among the responders.

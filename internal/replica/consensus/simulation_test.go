@@ -107,7 +107,8 @@ func (s *simulator) injectFault(h *host) {
 	other, spare := s.hosts[s.random.IntN(len(s.hosts))], s.hosts[len(s.hosts)-1]
 	faults := []string{
 		"crash", "crash", "power loss", "old disk", "old disk", "old disk", "empty disk", "partition", "partition",
-		"one-way partition", "stalled disk", "transfer", "replacement", "heal", "heal", "heal", "heal",
+		"one-way partition", "stalled disk", "transfer", "replacement", "clean stop", "clean stop", "old stopped disk", "trusted disk",
+		"heal", "heal", "heal", "heal",
 	}
 	fault := faults[s.random.IntN(len(faults))]
 	switch {
@@ -127,6 +128,22 @@ func (s *simulator) injectFault(h *host) {
 		}
 		s.replaceDisk(h, h.backups[s.random.IntN(len(h.backups))])
 		s.startHost(h)
+	case fault == "clean stop" && h.process != nil:
+		s.stopHost(h)
+	case fault == "old stopped disk" && h.process != nil && s.canDamageDisk(h):
+		// h resumes and commits without other. Then its stopped disk returns, and it reaches only other.
+		s.stopHost(h)
+		backup := h.disk.clone()
+		s.startHost(h)
+		s.runTicks(s.random.IntN(4))
+		s.partitionHosts(other)
+		s.proposeCommand(h)
+		s.runTicks(s.random.IntN(30))
+		s.replaceDisk(h, backup)
+		s.partitionHosts(h, other)
+		s.startHost(h)
+	case fault == "trusted disk" && h.process != nil && !h.isDamaged:
+		h.process.node.TrustDisk()
 	case fault == "empty disk" && h.bootCount > 0 && s.canDamageDisk(h):
 		s.wipeDisk(h)
 	case fault == "partition":
@@ -171,7 +188,7 @@ func TestSimulation(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%d schedules: %v", *scheduleCount, totals)
-	for _, event := range []string{"commit", "read", "restore", "old disk", "empty disk", "power loss", "replacement"} {
+	for _, event := range []string{"commit", "read", "restore", "old disk", "empty disk", "power loss", "replacement", "old stopped disk", "trusted disk", "resumption"} {
 		if uint64(totals[event]) < *scheduleCount/10 && !t.Failed() {
 			t.Errorf("event %q occurred only %d times", event, totals[event])
 		}

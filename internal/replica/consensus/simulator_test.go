@@ -193,7 +193,12 @@ func (s *simulator) deliverPacket(p packet) {
 		if p.snapshot != nil {
 			to.disk.snapshots[p.snapshot.index] = *p.snapshot
 		}
-		to.process.node.Receive(p.message)
+		node := to.process.node
+		round, hadRecovered := node.round, node.hasRecovered
+		node.Receive(p.message)
+		if !hadRecovered && node.hasRecovered && node.config.Stored.GetCleanStop() != nil && len(round.responses) < len(round.membership.Members)-1 {
+			s.eventCounts["resumption"]++
+		}
 		s.flushOutput(to)
 	}
 	if p.snapshot != nil && from.process != nil && from.bootCount == p.fromBoot {

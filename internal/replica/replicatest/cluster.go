@@ -160,6 +160,7 @@ func (c *Cluster[T]) waitUntil(description string, condition func() bool) {
 }
 
 // Stop disconnects the node at index, so that it cannot transfer leadership, and stops it.
+// The next start recovers as after a crash.
 func (c *Cluster[T]) Stop(index int) {
 	node := c.nodes[index]
 	if node == nil {

@@ -14,7 +14,7 @@ func Merge(records ...*hushpb.ReplicaRecord) *hushpb.ReplicaRecord {
 	last := records[len(records)-1]
 	merged := &hushpb.ReplicaRecord{
 		Id: last.Id, IncarnationId: last.IncarnationId, Name: last.Name,
-		Term: last.Term, Vote: last.Vote, Commit: last.Commit, Checkpoint: last.Checkpoint,
+		Term: last.Term, Vote: last.Vote, Commit: last.Commit, Checkpoint: last.Checkpoint, CleanStop: last.CleanStop,
 	}
 	for _, record := range records {
 		if record.IsReset {

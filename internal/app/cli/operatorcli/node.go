@@ -27,7 +27,7 @@ const outlierDescription = "much slower than its peers"
 // NewNodeCommand returns the node command. A binary that uses package localcluster must mount it at its root.
 func NewNodeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Run one server from its configuration file", Example: "  hush node run --config /etc/hush/node.toml"}
-	command.AddCommand(newNodeRunCommand(), newNodeCheckCommand(), newNodeBootstrapCommand(), newNodeStatusCommand())
+	command.AddCommand(newNodeRunCommand(), newNodeCheckCommand(), newNodeBootstrapCommand(), newNodeResumeCommand(), newNodeStatusCommand())
 	return command
 }
 
@@ -154,10 +154,8 @@ func newNodeStatusCommand() *cobra.Command {
 		for (err != nil || !status.Ready) && time.Now().Before(deadline) && notify.Sleep(ctx, 100*time.Millisecond) == nil {
 			status, err = daemon.FetchStatus(ctx, config.AdminAddress)
 		}
-		if err != nil {
-			return fmt.Errorf("%w\ncheck that node %s is running on this machine", err, config.Name)
-		} else if status.Name != config.Name {
-			return fmt.Errorf("node %s listens on %s, expected %s: give each node its own admin_address", status.Name, config.AdminAddress, config.Name)
+		if err := checkNodeStatus(config, status, err); err != nil {
+			return err
 		}
 		err = cli.Print(command, status, func(output io.Writer) { writeNodeStatus(output, status) })
 		if err == nil && !status.Ready {
@@ -167,11 +165,21 @@ func newNodeStatusCommand() *cobra.Command {
 	})
 }
 
+// checkNodeStatus takes the results of daemon.FetchStatus, and fails unless the node of config has answered.
+func checkNodeStatus(config *provision.NodeConfig, status *daemon.Status, err error) error {
+	if err != nil {
+		return fmt.Errorf("%w\ncheck that node %s is running on this machine", err, config.Name)
+	} else if status.Name != config.Name {
+		return fmt.Errorf("node %s listens on %s, expected %s: give each node its own admin_address", status.Name, config.AdminAddress, config.Name)
+	}
+	return nil
+}
+
 func writeNodeStatus(output io.Writer, status *daemon.Status) {
 	fmt.Fprintf(output, "Node\t%s\nVersion\t%s\nReady\t%t\nOpen round\t%d\n", status.Name, status.Version, status.Ready, status.Round)
 	fmt.Fprintf(output, "Free disk\t%d of %d MiB\n", status.DiskFreeBytes>>20, status.DiskSizeBytes>>20)
 	if len(status.Peers) > 0 {
-		fmt.Fprintf(output, "Unreachable peers\t%s: bring them back before you restart another replica\n", strings.Join(status.Peers, " "))
+		fmt.Fprintf(output, "Unreachable peers\t%s: a group of 3 pauses while another replica restarts, and after a crash needs hush node resume\n", strings.Join(status.Peers, " "))
 	}
 	if len(status.Operators) > 0 {
 		fmt.Fprintf(output, "Unreachable operators\t%s\n", strings.Join(status.Operators, " "))

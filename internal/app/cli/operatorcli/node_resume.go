@@ -1,0 +1,61 @@
+package operatorcli
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/node/daemon"
+	"hushmarket.example/hush/internal/replica"
+)
+
+func newNodeResumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resume",
+		Short: "Let a node that crashed rejoin while one of its peers is dead",
+		Long: `Let a node that crashed rejoin while one of its peers is dead. Such a node waits, because it cannot tell
+whether its disk is current. This command asserts that it is. Run it while the node runs.
+
+Never run it if the data directory was restored from a backup, a copy or a volume snapshot since the node
+was last ready. The group could then lose committed data.`,
+		Example: "  hush node resume --config /etc/hush/node.toml --disk-is-current",
+	}
+	isDiskCurrent := command.Flags().Bool("disk-is-current", false, "confirm that the data directory has not been restored or rolled back")
+	timeout := command.Flags().Duration("wait", time.Minute, "wait up to this `duration` for each Raft group to have a leader")
+	return bindNodeConfig(command, func(config *provision.NodeConfig) (err error) {
+		if !*isDiskCurrent {
+			return errors.New("--disk-is-current is required\nadd it only if the data directory has not been restored or rolled back since the node was last ready")
+		}
+		ctx, deadline := command.Context(), time.Now().Add(*timeout)
+		status, err := daemon.FetchStatus(ctx, config.AdminAddress)
+		if err := checkNodeStatus(config, status, err); err != nil {
+			return err
+		}
+		if len(status.Replicas) == 0 {
+			return fmt.Errorf("node %s runs no replica", config.Name)
+		}
+		for _, group := range status.Replicas {
+			withdraw, trustErr := replica.TrustDisk(filepath.Join(config.DataDirectory, group.RaftGroup))
+			if trustErr != nil {
+				return trustErr
+			}
+			defer func() { err = errors.Join(err, withdraw()) }()
+		}
+		for len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, func(group daemon.ReplicaStatus) bool { return group.Leader == "" }) {
+			if time.Now().After(deadline) || notify.Sleep(ctx, 100*time.Millisecond) != nil {
+				return fmt.Errorf("node %s has not resumed: %s\na majority of each group must run; run this command on each of them that crashed", config.Name, status.ExplainRecovery())
+			}
+			if status, err = daemon.FetchStatus(ctx, config.AdminAddress); err != nil {
+				return err
+			}
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Node %s has resumed.\n", config.Name)
+		return nil
+	})
+}
