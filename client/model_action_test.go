@@ -26,8 +26,8 @@ type modelWorld struct {
 }
 
 type modelProfileCopy struct {
-	items      []backupItem
-	wasRunning bool
+	items     []backupItem
+	runNumber int
 }
 
 func newModelWorld(areContacts bool) *modelWorld {
@@ -95,6 +95,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "crash":
 		w.recordCall(nil, "%v crashes", getModelName(actor))
 		w.restartMember(actor)
+		o.runNumbers[actor]++
 	case "outage":
 		roundCount := []int{5, 60}[action.parameter%2]
 		w.recordCall(nil, "%d rounds abort", roundCount)
@@ -155,7 +156,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "restoreBackup", "restoreFiles":
 		w.recordCall(nil, "%v: %s", getModelName(actor), action.kind)
 		w.restoreProfile(actor, action.kind == "restoreBackup")
-		o.recordRestore(actor, action.kind == "restoreBackup" || !w.profileCopies[actor].wasRunning)
+		o.recordRestore(actor, map[bool]int{false: w.profileCopies[actor].runNumber + 1}[action.kind == "restoreBackup"])
 	case "confirmRestore":
 		w.recordCall(actor.ConfirmRestore(), "%v confirms a restore", getModelName(actor))
 	case "copyServers":
@@ -268,6 +269,7 @@ func (w *modelWorld) addContact(requester, owner *member, isSingleUse, isNewLink
 	conversation, err := requester.AddContact(w.linkCodes[owner], "", "")
 	if w.recordCall(err, "%v adds %v with %s", getModelName(requester), getModelName(owner), description) {
 		w.oracle.recordChat(requester, owner, conversation.ID)
+		w.oracle.usedLinkCodes[modelPair{requester, owner}] = w.linkCodes[owner]
 	}
 }
 
@@ -292,8 +294,9 @@ func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
 
 func (w *modelWorld) copyProfile(m *member, isRunning bool) {
 	w.recordCall(nil, "%v copies its profile (running: %t)", getModelName(m), isRunning)
-	if w.profileCopies[m] = (modelProfileCopy{m.takeBackup(), isRunning}); !isRunning {
+	if w.profileCopies[m] = (modelProfileCopy{m.takeBackup(), w.oracle.runNumbers[m]}); !isRunning {
 		w.restartMember(m)
+		w.oracle.runNumbers[m]++
 	}
 }
 

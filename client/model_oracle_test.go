@@ -46,7 +46,9 @@ type modelMessage struct {
 	isExposed bool
 	// isMissingAtAuthor means that the author's restored profile lacks the message, and has not said so.
 	isMissingAtAuthor bool
-	deliveries        map[*member]*modelDelivery
+	// runNumber is that of the author's process when it sent the message.
+	runNumber  int
+	deliveries map[*member]*modelDelivery
 }
 
 // modelDelivery is the relation of a message to one member other than its author.
@@ -73,6 +75,9 @@ type modelOracle struct {
 	chatIDs    map[modelPair]string
 	groupID    string
 	messages   []*modelMessage
+	runNumbers map[*member]int
+	// usedLinkCodes holds the link through which each pair's first member last asked the second.
+	usedLinkCodes map[modelPair]string
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
 	// and hasChanged all who ever had one.
 	isChanging, hasChanged map[*member]bool
@@ -84,7 +89,7 @@ type modelOracle struct {
 func newModelOracle(network *simulation) *modelOracle {
 	return &modelOracle{
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
-		isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
+		usedLinkCodes: map[modelPair]string{}, runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
 	}
 }
 
@@ -131,6 +136,7 @@ func (o *modelOracle) recordSend(author *member, sent Message) {
 	conversationID, text := sent.ConversationID, sent.Text
 	message := &modelMessage{id: sent.ID, label: strings.TrimSpace(text), text: text, conversationID: conversationID, author: author, deliveries: map[*member]*modelDelivery{}}
 	message.wasPending = findModelConversation(author, conversationID).State == ConversationPending
+	message.runNumber = o.runNumbers[author]
 	o.messages = append(o.messages, message)
 	for _, m := range o.network.members {
 		delivery := new(modelDelivery)
@@ -149,15 +155,27 @@ func (o *modelOracle) recordSend(author *member, sent Message) {
 	}
 }
 
-// recordDeletion follows a deleted chat or a declined request. The member gives up all that was sent until now.
+// recordDeletion follows a deleted chat or a declined request. The member gives up all that was sent until now,
+// and withdraws its texts that followed a request which can never be accepted.
 func (o *modelOracle) recordDeletion(m *member, conversationID string) {
 	for _, message := range o.messages {
 		if delivery := message.deliveries[m]; message.conversationID == conversationID && delivery != nil {
 			delivery.isOwed, delivery.isShown = false, false
 		} else if message.conversationID == conversationID && message.author == m {
 			message.isAbandoned, message.isMissingAtAuthor = true, false
+			for recipient, delivery := range message.deliveries {
+				delivery.isOwed = delivery.isOwed && (!message.wasPending || o.canAccept(recipient, m))
+			}
 		}
 	}
+}
+
+// canAccept reports whether owner has the conversation or the request of requester, or the link that it used.
+func (o *modelOracle) canAccept(owner, requester *member) bool {
+	pair := modelPair{requester, owner}
+	return findModelConversation(owner, o.chatIDs[pair]).ID != "" ||
+		slices.ContainsFunc(testutil.RequireValue(owner.ListRequests()), func(request Request) bool { return request.ConversationID == o.chatIDs[pair] }) ||
+		slices.ContainsFunc(testutil.RequireValue(owner.ListLinks()), func(link Link) bool { return link.Code == o.usedLinkCodes[pair] })
 }
 
 // recordRemoval keeps the removed member's entitlement to the posts that are already delivered.
@@ -185,8 +203,9 @@ func (o *modelOracle) recordMembershipChange(m *member) {
 }
 
 // recordRestore owes the member again whatever its restored history lacks. A client cannot detect files that
-// were copied during its last run, so only with isDetectable must it say that it lacks its own messages.
-func (o *modelOracle) recordRestore(m *member, isDetectable bool) {
+// were copied during its last run, so it must say that it lacks its own messages only from firstDetectableRun on.
+func (o *modelOracle) recordRestore(m *member, firstDetectableRun int) {
+	o.runNumbers[m]++
 	o.hasLostData = true
 	maps.Copy(o.isChanging, o.hasChanged) // The restored profile has yet to read those changes.
 	for _, other := range o.network.members {
@@ -200,7 +219,7 @@ func (o *modelOracle) recordRestore(m *member, isDetectable bool) {
 		isInHistory := slices.ContainsFunc(history, func(shown Message) bool { return shown.Text == message.text })
 		delivery := message.deliveries[m]
 		if message.isExposed = true; delivery == nil {
-			message.isMissingAtAuthor = isDetectable && !isInHistory && (message.isMissingAtAuthor || !message.isAbandoned && message.state == MessageDelivered)
+			message.isMissingAtAuthor = message.runNumber >= firstDetectableRun && !isInHistory && (message.isMissingAtAuthor || !message.isAbandoned && message.state == MessageDelivered)
 			message.isAbandoned = true
 			continue
 		}
@@ -304,11 +323,19 @@ func (o *modelOracle) observeNotice(m *member, notice Notice) {
 		}
 		message.isMissingAtAuthor = message.isMissingAtAuthor && m != message.author
 		for recipient, delivery := range message.deliveries {
-			if m == recipient || m == message.author {
+			if (m == recipient || m == message.author) && (notice.Kind != "rollback" || !o.isResendPromised(message, recipient)) {
 				delivery.isOwed = false
 			}
 		}
 	}
+}
+
+// isResendPromised reports whether the notice of a rollback says that message is sent again, and so tells of no loss.
+func (o *modelOracle) isResendPromised(message *modelMessage, recipient *member) bool {
+	if message.conversationID == o.groupID {
+		return !message.isAbandoned && !o.hasGroupChanged
+	}
+	return !message.isAbandoned && !o.hasBlocked[modelPair{message.author, recipient}]
 }
 
 func (o *modelOracle) observeBlocks(m *member) {
@@ -382,6 +409,10 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 			reportModelViolation("false_failure", "%s failed, but %s saw it", message.label, getModelName(m))
 		}
 		if message.state != MessageDelivered || !delivery.isOwed || delivery.isShown || m.isOffline || !isPost && o.isAwaitingAcceptance(message, m) {
+			continue
+		}
+		// A deleted chat shows no gap. Its notice of the unanswered resend request takes minutes, and finishRun checks the message again.
+		if !isPost && isModelBlocking(message.author, m) && findModelConversation(m, message.conversationID).ID == "" {
 			continue
 		}
 		// While its author has it and answers, only a loss of data may turn a message into a gap.
