@@ -412,7 +412,7 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 			continue
 		}
 		// A deleted chat shows no gap. Its notice of the unanswered resend request takes minutes, and finishRun checks the message again.
-		if !isPost && isModelBlocking(message.author, m) && findModelConversation(m, message.conversationID).ID == "" {
+		if !isPost && o.hasBlocked[modelPair{message.author, m}] && findModelConversation(m, message.conversationID).ID == "" {
 			continue
 		}
 		// While its author has it and answers, only a loss of data may turn a message into a gap.

@@ -56,6 +56,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [client-channels](client-channels.md) | Hints, fragments and the outbox |
 | [late-messages](late-messages.md) | Retrying through an outage, and the ways in which a sender could shorten the reporting window |
 | [client-ratchet-and-store](client-ratchet-and-store.md) | The ratchet library and the encrypted store |
+| [lost-state](lost-state.md) | Forked groups, a lost shard, a flood of several days, and invites after a restore |
 | [restores](restores.md) | Resend requests, the profile log, and detecting a second copy |
 | [client-cpu](client-cpu.md) | The CPU time and heap that a message costs its two clients |
 | [contact-lifecycle](contact-lifecycle.md) | Blocks, deletions and timers that both ends agree on, and asking a group member for a chat |

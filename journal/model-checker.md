@@ -56,11 +56,6 @@ Kills without `Close` and the check of each author's order found nothing in eith
 
 ## Still open
 
-With many more seeds than CI runs, these schedules fail:
-
-| Schedule | Rate | Why |
-| --- | --- | --- |
-| Rollbacks mixed with group changes | 9 of 150 | An admin who missed an erased change makes its own, or was removed by it. The two versions then have no admin in common to ask. Writing the change again would repair it, but needs the superseded key, which members erase after 72 s |
-| Restores mixed with new contacts | 3 of 800 | The profile returns to a copy that lacks a contact, and the profile log lacks it too: it was added or accepted in the last two rounds before the restore. The contact sees `delivered` |
+[lost-state](lost-state.md) closes the failures that more seeds found.
 
 Files that were copied during the last run cannot be told from current ones, so such a profile does not say that it lacks its own later messages. The oracle does not require that.

@@ -42,10 +42,8 @@ Each test failed before its fix.
 | --- | --- |
 | By calculation, stacked delays reach four days, which leaves 28 for a report | A bound of two needs the round in which each record was discovered. A floor on the whole channel would hide honest texts from a member who was offline |
 | After a restore, a contact can reveal an old text that had no hint, and chooses the position of a returned text | The restored profile has nothing to compare with |
-| Ten flooders hold 30 first-rank tokens in just over 24 hours. If nobody reviews in that time, the next threat is 31st | Their rows look like the victim's. A longer period would take tokens from honest members |
 | Moderation can refuse valid credentials to all members but one, or to one, and so recognize their reports. On a quiet day, ranks 0 and 1 are probably one member's | A token shows that its holder has a credential. A client cannot see what others were issued |
-| An exported report is `rejected` if its directory is lost and an earlier one of the epoch, or any of epoch 0, is held | It names no keys, so it looks like a forgery. A client that submits it names them |
-| Invites regain their uses if the entry is rolled back too | No record of the join remains |
+| Multi-use invites regain their uses if the entry is rolled back too | No record of the join remains. See [lost-state](lost-state.md) |
 | A request stored before a client's upgrade is shown unproven. A clock that is ahead at the upgrade extends that time | Refusing them would lose waiting requests |
 | With a hop, a member can replay another's signed post to a later member | Its author did write it, and a report names the account that replayed it |
 | A sender can arrange text by where lines wrap | The width is the reader's, and is not in the evidence |
