@@ -14,6 +14,8 @@ const (
 	// activeProbeInterval, which leaves a slot for other work within 3 minutes.
 	activeGroupDuration = 24 * time.Hour
 	activeProbeInterval = 120 * time.Second
+	// The channels that only repair a group yield to those with posts for up to maxRepairDelay.
+	maxRepairDelay = 6 * time.Hour
 )
 
 func (c *Client) isActiveGroup(r *reader) bool {
@@ -40,10 +42,20 @@ func (c *Client) probeGroup(r *reader, round uint64) {
 // probeDueGroups probes the active groups that are due, and those for which a post of this member waits.
 func (c *Client) probeDueGroups(round uint64) {
 	for _, r := range c.readers.broadcast.list {
-		if c.needsReadForPost(r, round) || c.isActiveGroup(r) && c.getCountedRound(r)+c.network.CountRounds(activeProbeInterval) <= round {
+		isDue := c.isActiveGroup(r) && c.getCountedRound(r)+c.network.CountRounds(activeProbeInterval) <= round
+		if isDue || c.needsReadForPost(r, round) || c.isChangeExpected(r) && c.isChangeProbeDue(r) {
 			c.probeGroup(r, round)
 		}
 	}
+}
+
+// isChangeProbeDue reports whether a read of the group's posts has ended, or waits, at a later round than r was read.
+func (c *Client) isChangeProbeDue(r *reader) bool {
+	posts := c.findReader(r.ownerID, c.conversations[r.ownerID].Group.state.Key)
+	if len(posts.cursors) == 0 {
+		return c.getCountedRound(r) < posts.countRound
+	}
+	return c.getCountedRound(r)+1 < posts.cursors[0].FindOldestRound()
 }
 
 func (c *Client) needsReadForPost(r *reader, round uint64) bool {
@@ -51,7 +63,7 @@ func (c *Client) needsReadForPost(r *reader, round uint64) bool {
 		return false
 	}
 	conversation := c.conversations[r.ownerID]
-	return conversation.Group.state.Key == r.key &&
+	return conversation.Group.state.GetChangeKey() == r.key &&
 		(!c.isVersionRecent(conversation, round) || slices.ContainsFunc(c.listEntries(conversation, routePost), (*outboxEntry).isStored))
 }
 

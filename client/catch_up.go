@@ -57,9 +57,14 @@ func (c *Client) hasNewRecord(r *reader) bool {
 	return r.cursors[0].OldestRound > c.sessionStatus.SyncRound || c.findOvertakingCursor(r) != nil
 }
 
-// hasWaitingPost reports whether a post of this member depends on r: its key must be recent, and it is then read back.
+// hasWaitingPost reports whether a post of this member depends on r: its key must be recent, and no change may precede it.
 func (c *Client) hasWaitingPost(r *reader) bool {
-	return r.kind == channelGroup && slices.ContainsFunc(c.outbox, func(entry *outboxEntry) bool {
+	if r.kind != channelGroup && r.kind != channelChange {
+		return false
+	}
+	changes := c.findChangeReader(c.conversations[r.ownerID])
+	isChangeWaiting := len(changes.cursors) > 0 && changes.cursors[0].PeekRecord() != nil
+	return (r == changes || isChangeWaiting) && slices.ContainsFunc(c.outbox, func(entry *outboxEntry) bool {
 		return entry.ConversationID == r.ownerID && (entry.Route.Kind == routePost || entry.Route.Kind == routeAnnouncement)
 	})
 }
@@ -69,9 +74,13 @@ func (c *Client) prioritizeReads(reads *flow, r *reader, isCatchingUp bool) {
 	switch {
 	case (isCatchingUp || c.isBackground) && c.hasWaitingPost(r):
 		reads.isBulk, reads.isUrgent = false, true
+	case c.isChangeExpected(r):
+		reads.isBulk = false
 	case isCatchingUp && (r.kind == channelContact || r.kind == channelGroup) && c.hasNewRecord(r):
 		reads.isBulk, reads.isUrgent = false, true
 	case c.isBackground && c.isActiveGroup(r):
 		reads.isBulk = false
+	case c.isBackground && (r.kind == channelCheck || r.kind == channelFork || r.kind == channelChange):
+		reads.readyRound += c.network.CountRounds(maxRepairDelay)
 	}
 }

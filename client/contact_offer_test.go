@@ -22,7 +22,7 @@ func TestGroupMemberBecomesContact(t *testing.T) {
 	s.runUntilIdle()
 	s.alterSlot = func(_ *member, slot *session.Slot) {
 		if slot.Operation.Kind == onion.OperationWrite {
-			expectEqual(t, "bucket of an offer's write", slot.Operation.Bucket, onion.BucketBroadcast)
+			expectEqual(t, "bucket of an offer's write", slot.Operation.Bucket, onion.BucketGuarded)
 		}
 	}
 	link := testutil.RequireValue(bob.RequestGroupContact(groupID, carol.GetProfile().Member, "about the lease"))

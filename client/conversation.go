@@ -63,7 +63,7 @@ func (c *Client) ListConversations() ([]Conversation, error) {
 // with that display name. It ignores letter case and surrounding spaces.
 func (c *Client) FindConversation(nameOrID string) (Conversation, error) {
 	return evaluateTransaction(c, func() (Conversation, error) {
-		if stored := cmp.Or(c.conversations[parseIdentifier(nameOrID)], c.findByLocalName(nameOrID)); stored != nil && stored.State != conversationDismissed {
+		if stored := cmp.Or(c.conversations[parseIdentifier(nameOrID)], c.findByLocalName(nameOrID)); stored != nil && !stored.isHidden() {
 			return c.presentConversation(stored), nil
 		}
 		var match *conversationRecord
@@ -105,14 +105,18 @@ func (c *Client) SetPinned(conversationID string, isPinned bool) error {
 }
 
 // DeleteConversation erases a conversation's names, messages, evidence and unsent messages. Nobody is
-// told. A group must be left first. Reports that were already made continue. A contact's keys stay, so
+// told. A group must be left first, and its departure is still sent. Reports that were already made continue. A contact's keys stay, so
 // that the contact's next message arrives as a request. Block the contact to prevent that.
 func (c *Client) DeleteConversation(conversationID string) error {
 	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
-		if conversation.Group != nil && conversation.Group.state != nil {
-			return fmt.Errorf("%w: leave the group first, and stay online until that is sent", ErrNotAllowed)
+		switch g := conversation.Group; {
+		case g == nil || g.state == nil:
+			c.eraseConversation(conversation)
+		case conversation.State == ConversationLeft || g.hasIntent(intentLeave):
+			c.hideGroup(conversation)
+		default:
+			return fmt.Errorf("%w: leave the group first", ErrNotAllowed)
 		}
-		c.eraseConversation(conversation)
 		return nil
 	})
 }
@@ -164,7 +168,7 @@ func (c *Client) saveConversation(conversation *conversationRecord) {
 }
 
 func (c *Client) getConversation(conversationID string) (*conversationRecord, error) {
-	if conversation := c.conversations[parseIdentifier(conversationID)]; conversation != nil && conversation.State != conversationDismissed {
+	if conversation := c.conversations[parseIdentifier(conversationID)]; conversation != nil && !conversation.isHidden() {
 		return conversation, nil
 	}
 	return nil, fmt.Errorf("conversation %.40q %w", conversationID, ErrNotFound)

@@ -110,6 +110,7 @@ func (c *Client) finishEntry(entry *outboxEntry, state MessageState) {
 	}
 	c.setMessageState(entry, state)
 	if conversation := c.conversations[entry.ConversationID]; conversation.Group != nil {
+		c.recordDeparture(conversation, entry)
 		c.reconcileGroup(conversation)
 	}
 }

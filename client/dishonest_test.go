@@ -135,7 +135,7 @@ func TestGroupMembersCannotBeShownDifferentContent(t *testing.T) {
 	// The mailbox colludes, and serves the second member another body with the same seed and trailer.
 	payload := newContentPayload(franking.Content{Kind: franking.KindText, Text: "abuse"})
 	payload.Seed = seed[:]
-	mailbox := channel.Mailbox{Key: sender.getGroup(groupID).state.Key, Period: channel.FindPeriod(s.network, s.round, true)}
+	mailbox := channel.Mailbox{Key: sender.getGroup(groupID).state.Key, Period: channel.FindPeriod(s.network, s.round, true), Guard: channel.Guard{IsGuarded: true}}
 	records, bodySize := s.mailboxes[mailbox.DeriveAddress()], s.network.OnionLayout.RecordBodySize
 	last := &records[len(records)-1]
 	last.WriteID, last.Body = mailbox.Seal(channel.Split(sender.signPost(groupID, sender, hushpb.Marshal(payload)), bodySize, false)[0], 0, bodySize)
@@ -196,7 +196,7 @@ func TestCopiedFragmentCannotHideAChange(t *testing.T) {
 	testutil.PanicOnError(admin.SetAnnouncementOnly(groupID, true))
 	s.runUntilIdle()
 	testutil.PanicOnError(admin.RemoveGroupMember(groupID, removed.GetProfile().Member))
-	fragments := admin.outbox[0].Fragments
+	fragments := admin.outbox[1].Fragments // The notice is first.
 	admin.sendText(groupID, "after the removal")
 	s.runUntilIdle()
 	copies := admin.enqueuePost(groupID, previousKey, []byte("filler"), nil)

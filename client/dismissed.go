@@ -15,7 +15,11 @@ const conversationDismissed ConversationState = "dismissed"
 
 // isListed reports whether this member has added, accepted or joined the conversation.
 func (r *conversationRecord) isListed() bool {
-	return r.State != ConversationRequested && r.State != conversationDismissed
+	return r.State != ConversationRequested && !r.isHidden()
+}
+
+func (r *conversationRecord) isHidden() bool {
+	return r.State == conversationDismissed || r.isDeletedGroup()
 }
 
 // markOpened precedes a request of round, and reports whether that opens a channel that was neither read nor requested.
@@ -115,6 +119,9 @@ func (c *Client) sweepDismissed() {
 		return message.Round+c.network.CountRounds(directory.ReportWindow) >= c.progress.IndexRound
 	}
 	for _, conversation := range c.conversations {
+		if conversation.isDeletedGroup() && conversation.Group.state == nil {
+			c.deleteConversation(conversation)
+		}
 		if conversation.State != conversationDismissed {
 			continue
 		}

@@ -34,6 +34,11 @@ type groupRecord struct {
 	// envelope that proposes some of them for the current version, if there is one.
 	Intents    []intent
 	ProposalID identifier
+	// IsChangeExpected means that the current version has had a change notice.
+	IsChangeExpected bool `cbor:",omitzero"`
+	// NameRound is the round of the post that named the group.
+	NameRound uint64 `cbor:",omitzero"`
+	departureRecord
 	announcementRecord
 	splitRecord
 	forkRecord
@@ -68,7 +73,7 @@ func (g *groupRecord) findRetired(key channel.Key) *retiredChannel {
 // isChannelClosed reports whether round is too late for an honest write to the channel with key.
 func (g *groupRecord) isChannelClosed(key channel.Key, round uint64) bool {
 	retired := g.findRetired(key)
-	return retired != nil && round > retired.LastRound || g.Removal != nil && key == g.Removal.Deadline.Key
+	return retired != nil && round > retired.LastRound || g.Removal != nil && g.isCurrentChannel(key) && (key == g.state.GetChangeKey() || round > g.Removal.Deadline.Round)
 }
 
 func (g *groupRecord) hasMember(memberKey [32]byte) bool {
@@ -85,7 +90,9 @@ func (c *Client) listGroupWatches(conversation *conversationRecord) (watches []w
 		watches = append(watches, joining.getWatch())
 	}
 	if g.state != nil {
-		watches = append(watches, watch{channelGroup, g.state.Key})
+		if watches = append(watches, watch{channelGroup, g.state.Key}); g.state.IsGuarded() {
+			watches = append(watches, watch{channelChange, g.state.GetChangeKey()})
+		}
 	}
 	for _, retired := range g.Retired {
 		watches = append(watches, watch{channelGroup, retired.Key})
@@ -126,11 +133,13 @@ func (c *Client) setGroupState(conversation *conversationRecord, state *group.St
 	c.requireProofs(conversation, g.state, state)
 	g.state, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
 	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = identifier{}, nil, nil, nil
-	c.removeEntries(c.listEntries(conversation, routeChange, routeAnnouncement, routeCheck, routeRequest)...)
+	g.DepartureRound, g.IsChangeExpected = 0, false
+	c.removeEntries(c.listEntries(conversation, routeChange, routeNotice, routeAnnouncement, routeCheck, routeRequest)...)
 	c.store.Put(tableGroupStates.buildKey(conversation.ID[:]), state.EncodeSnapshot())
 	c.saveConversation(conversation)
 	c.updateReaders(conversation)
 	c.probeChannel(c.findReader(conversation.ID, state.Key), round+1, c.progress.BroadcastRound)
+	c.probeChannel(c.findChangeReader(conversation), round+1, c.progress.BroadcastRound)
 	c.watchCurrentFork(conversation)
 }
 
@@ -193,7 +202,7 @@ func (g *groupRecord) listMembers() []group.Member {
 
 // closeGroup erases the group's keys, and stops all reading and writing but the answers to requests.
 func (c *Client) closeGroup(conversation *conversationRecord, state ConversationState) {
-	intents := conversation.Group.Intents
+	intents, isDeleted := conversation.Group.Intents, conversation.Group.IsDeleted
 	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents}
 	c.deletePrefix(tableGroupStates.buildKey(conversation.ID[:]))
 	c.deletePrefix(tableGroupVersions.buildKey(conversation.ID[:]))
@@ -208,6 +217,9 @@ func (c *Client) closeGroup(conversation *conversationRecord, state Conversation
 		}
 	}
 	c.settlePosts(conversation)
+	if isDeleted {
+		c.hideGroup(conversation)
+	}
 }
 
 func (c *Client) getActiveGroup(groupID string) (*conversationRecord, error) {
@@ -232,7 +244,7 @@ func (c *Client) findUnreadRound(conversation *conversationRecord, key channel.K
 		if r.ownerID == conversation.ID && r.key == key {
 			round = max(c.progress.BroadcastRound, r.countRound) + 1
 			for _, cursor := range r.cursors {
-				round = min(round, cursor.OldestRound)
+				round = min(round, cursor.FindOldestRound())
 			}
 		}
 	}
@@ -246,7 +258,7 @@ func (c *Client) hasReadChannel(conversation *conversationRecord, key channel.Ke
 // isVersionRecent reports whether the group's key is recent enough to write under in round.
 func (c *Client) isVersionRecent(conversation *conversationRecord, round uint64) bool {
 	state := conversation.Group.state
-	return state != nil && conversation.Group.Removal == nil && c.hasReadChannel(conversation, state.Key, round-min(round, c.network.CountRoundsCeil(maxGroupLag)))
+	return state != nil && conversation.Group.Removal == nil && c.hasReadChanges(conversation, round-min(round, c.network.CountRoundsCeil(maxGroupLag)))
 }
 
 // maintainGroups takes the steps that wait for the index or for reads.
@@ -269,8 +281,9 @@ func (c *Client) maintainGroups() {
 		c.releaseRetiredChannels(conversation)
 		c.settlePosts(conversation)
 		c.retryLostIntents(conversation)
+		c.reconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
-		if len(conversation.Group.Intents) > 0 {
+		if len(conversation.Group.Intents) > 0 || !conversation.Group.state.IsGuarded() && c.isAdmin(conversation) {
 			c.reconcileGroup(conversation)
 		}
 	}

@@ -115,7 +115,11 @@ func (c *Client) sendVersionPayload(conversation *conversationRecord, kind route
 	g := conversation.Group
 	payload.AuthorProof = g.state.ProveAuthor(conversation.ID[:], c.getMemberKeyPair(), g.getAuthorKeyPair().Public)
 	envelope := c.sealPayload(conversation, payload)
-	c.enqueueEnvelope(conversation, route{Kind: kind, Key: g.state.Key}, envelope, payload)
+	key := g.state.Key
+	if payload.GetGroupChange() != nil {
+		key = g.state.GetChangeKey()
+	}
+	c.enqueueEnvelope(conversation, route{Kind: kind, Key: key}, envelope, payload)
 	return deriveIdentifier(envelope)
 }
 

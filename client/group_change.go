@@ -24,6 +24,8 @@ func (c *Client) applyChange(conversation *conversationRecord, post receivedPost
 		return false
 	}
 	isOwn := post.id == g.ProposalID
+	// The answer to a version check would now be discarded, and this change may have started a split.
+	g.IsCheckDue = g.IsCheckDue || isOwn && g.Joining != nil && g.GapRound > g.VersionRound
 	c.retireVersion(conversation, next, round)
 	c.setGroupState(conversation, next, round)
 	hasAddition := c.insertRosterEvents(conversation, c.describeEntry(conversation, post.author), round, previous)
@@ -41,6 +43,8 @@ func (c *Client) applyChange(conversation *conversationRecord, post receivedPost
 	if hasAddition || !g.AnnouncementID.isZero() {
 		g.AnnouncementID = identifier{}
 		c.invalidateAnnouncement(conversation)
+	} else { // So could any, by a member for whom the change overtakes it.
+		g.NextAnnouncementRound, g.AwaitsAnnouncement = 0, true
 	}
 	c.enforceRole(conversation, deadline)
 	return true
@@ -66,10 +70,13 @@ type removalRecord struct {
 	Deadline postDeadline
 }
 
-// finishRemoval waits for the posts on earlier channels that were delivered while this member was in the group.
+// finishRemoval waits for the posts that were delivered while this member was in the group.
 func (c *Client) finishRemoval(conversation *conversationRecord) {
 	g := conversation.Group
-	if !slices.ContainsFunc(g.Retired, func(retired retiredChannel) bool {
+	if g.state.IsGuarded() && conversation.State != ConversationLeft && !c.hasReadChannel(conversation, g.state.Key, g.Removal.Deadline.Round) {
+		return
+	}
+	if conversation.State == ConversationLeft || !slices.ContainsFunc(g.Retired, func(retired retiredChannel) bool {
 		return !c.hasReadChannel(conversation, retired.Key, min(retired.LastRound, g.Removal.Deadline.Round-1))
 	}) {
 		c.applyRemoval(conversation, g.Removal.Admin, g.Removal.Deadline)
@@ -92,10 +99,10 @@ func (c *Client) applyRemoval(conversation *conversationRecord, admin group.Memb
 }
 
 // applyDeparture takes a request to leave. Only a non-admin's counts, and only before its channel's change.
-// So whoever proposes a change has read every departure that counts, and no change leaves only departed admins.
+// An admin who gives up its role has read every departure that counts, so no change leaves only departed admins.
 func (c *Client) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
 	g, author := conversation.Group, post.author
-	isValid := post.isCurrent && !author.IsAdmin || c.precedesProofs(post.receivedEnvelope) && g.state.FindRole(author) != group.RoleNone
+	isValid := (post.precedesChange && !author.IsAdmin || c.precedesProofs(post.receivedEnvelope)) && g.state.FindRole(author) != group.RoleNone
 	if !isValid || slices.Contains(g.Departed, author.MemberKey) {
 		return isValid
 	}

@@ -92,7 +92,7 @@ func (c *Client) sendGroupName(conversation *conversationRecord) {
 // retryLostIntents makes reconcileGroup send again what the mailbox acknowledged and the current channel lacks.
 func (c *Client) retryLostIntents(conversation *conversationRecord) {
 	g := conversation.Group
-	if len(g.Intents) == 0 && g.ProposalID.isZero() || !c.hasReadChannel(conversation, g.state.Key, c.getCurrentRound()) {
+	if len(g.Intents) == 0 && g.ProposalID.isZero() || g.DepartureRound != 0 || !c.hasReadChanges(conversation, c.getCurrentRound()) {
 		return
 	}
 	if !g.ProposalID.isZero() && !c.hasEntry(conversation, routeChange) {
@@ -101,16 +101,21 @@ func (c *Client) retryLostIntents(conversation *conversationRecord) {
 		c.reconcileGroup(conversation)
 	}
 	for index := range g.Intents {
-		if g.Intents[index].Kind == intentRename && !c.hasEntry(conversation, routePost) {
+		if g.Intents[index].Kind == intentRename && !c.hasEntry(conversation, routePost) && c.hasReadChannel(conversation, g.state.Key, c.getCurrentRound()) {
 			g.Intents[index].PostID = identifier{}
 		}
 	}
 }
 
-// proposeChange sends one change for the departures, and for as many intents as can go together.
+// proposeChange sends one change for the departures, and for as many intents as can go together. A version without
+// a guard gets a change in any case.
 func (c *Client) proposeChange(conversation *conversationRecord) {
 	g := conversation.Group
-	if len(g.Intents)+len(g.Departed) == 0 {
+	if len(g.Intents)+len(g.Departed) == 0 && g.state.IsGuarded() {
+		return
+	}
+	if _, ok := g.state.UnwrapSecret(c.profile.MemberKey, g.AuthorSeed); !ok && g.state.IsGuarded() { // The previous change was a demotion in effect.
+		c.finishIntents(conversation, CauseNotAdmin, func(i intent) bool { return i.Kind != intentRename && i.Kind != intentWelcome })
 		return
 	}
 	c.failImpossibleIntents(conversation)
@@ -126,7 +131,7 @@ func (c *Client) proposeChange(conversation *conversationRecord) {
 		i := &g.Intents[index]
 		current, isInRoster := g.state.FindMember(i.Member.MemberKey)
 		// An admin's own demotion goes alone, so it rests on other admins that the group has accepted.
-		i.IsProposed = !isTargeted[i.Member.MemberKey] && (!c.isOwnDemotion(*i) || len(g.Intents) == 1)
+		i.IsProposed = !isTargeted[i.Member.MemberKey] && (!c.isOwnDemotion(*i) || len(g.Intents) == 1 && c.hasRemainingAdmin(conversation))
 		switch {
 		case !i.IsProposed:
 		case i.Kind == intentSetAnnouncementOnly:
@@ -151,7 +156,7 @@ func (c *Client) proposeChange(conversation *conversationRecord) {
 			isTargeted[i.Member.MemberKey] = true
 		}
 	}
-	if len(isTargeted) == 0 {
+	if len(isTargeted) == 0 && g.state.IsGuarded() {
 		return
 	}
 	change, err := g.state.BuildChange(updated, removedKeys, isAnnouncementOnly)
@@ -159,6 +164,7 @@ func (c *Client) proposeChange(conversation *conversationRecord) {
 		c.finishIntents(conversation, CauseOnlyAdmin, func(i intent) bool { return i.IsProposed })
 		return
 	}
+	c.sendChangeNotice(conversation)
 	g.ProposalID = c.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
 }
 
@@ -180,23 +186,4 @@ func (c *Client) failImpossibleIntents(conversation *conversationRecord) {
 	c.finishIntents(conversation, CauseOnlyAdmin, func(i intent) bool {
 		return c.isOwnDemotion(i) && len(g.Intents) == 1 && !c.hasOtherAdmin(conversation) && (i.Kind != intentLeave || len(members) > 1)
 	})
-}
-
-// reconcileDeparture sends this member's departure once it is no admin, and its posts and requests are answered.
-func (c *Client) reconcileDeparture(conversation *conversationRecord) {
-	g := conversation.Group
-	switch isAdmin := c.isAdmin(conversation); {
-	case g.state == nil || !g.hasIntent(intentLeave) && conversation.State != ConversationLeft:
-	case isAdmin && (len(g.listMembers()) > 1 || c.hasEntry(conversation, routePost)):
-	case isAdmin || len(g.listMembers()) == 1:
-		c.closeGroup(conversation, ConversationLeft)
-	case conversation.State != ConversationLeft:
-		conversation.State = ConversationLeft
-		c.saveConversation(conversation)
-		fallthrough
-	default:
-		if g.ProposalID.isZero() && !c.hasEntry(conversation, routePost) && !c.hasGroupLink(conversation) {
-			g.ProposalID = c.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}})
-		}
-	}
 }

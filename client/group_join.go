@@ -110,7 +110,7 @@ func (c *Client) sendGroupRequest(conversation *conversationRecord, g *groupReco
 	}
 	if g.state != nil {
 		keyID := deriveIdentifier(g.state.Key[:])
-		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(c.findUnreadRound(conversation, g.state.Key), 1)-1
+		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(c.findUnreadChangeRound(conversation), 1)-1
 	}
 	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: request}
 	envelope, err := header.sealRequest(c.appendRequestMACs(c.encodePayload(conversation, payload), authorKey, header, conversation.ID))

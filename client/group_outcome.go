@@ -121,7 +121,7 @@ func (c *Client) finishIntents(conversation *conversationRecord, cause FailureCa
 func (c *Client) recordOutcome(conversation *conversationRecord, i intent, cause FailureCause) {
 	change := i.presentChange()
 	if change.State, change.Cause, change.Time = ChangeApplied, cause, c.getNetworkTime(); cause != "" {
-		change.State = ChangeFailed
+		change.State, conversation.Group.IsDeleted = ChangeFailed, conversation.Group.IsDeleted && i.Kind != intentLeave
 		event := historyEventRecord{Kind: HistoryChangeFailed, Change: &change}
 		if change.Member != "" {
 			event.Subject = c.describeEntry(conversation, i.Member)

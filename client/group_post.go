@@ -37,7 +37,7 @@ func (c *Client) settlePosts(conversation *conversationRecord) {
 		case deadline != nil && entry.getCompletionRound() > deadline.Round &&
 			slices.ContainsFunc(entry.Fragments, func(fragment *outboxFragment) bool { return fragment.Mailbox.Key == deadline.Key }):
 			c.finishEntry(entry, MessageFailed)
-		case deadline != nil || state == nil || c.hasReadChannel(conversation, state.Key, entry.getCompletionRound()-1):
+		case deadline != nil || state == nil || c.hasReadChanges(conversation, entry.getCompletionRound()-1):
 			c.finishEntry(entry, MessageDelivered)
 		}
 	}
@@ -59,8 +59,8 @@ type receivedPost struct {
 	*receivedEnvelope
 	payload *hushpb.Payload
 	author  group.Member
-	// isCurrent means that no change precedes the post on its channel.
-	isCurrent bool
+	// isCurrent means that the post's channel is one of the current version. precedesChange is also set if a change overtook the post.
+	isCurrent, precedesChange bool
 	// role is the author's for a text. laterRole takes account of a change in the post's own round too.
 	role, laterRole group.Role
 }
@@ -103,15 +103,19 @@ func (c *Client) locateNewestFragment(conversation *conversationRecord, key chan
 func (c *Client) receivePost(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
 	g := conversation.Group
 	state, successor, changeRound := g.state, g.state, envelope.completionRound
+	isCurrent, isOvertaken := g.isCurrentChannel(key), false
 	if retired := g.findRetired(key); retired != nil && retired.state != nil {
-		state, successor, changeRound = retired.state, retired.successor, retired.LastRound-c.network.CountRoundsCeil(maxGroupLag)
+		state, successor, changeRound = retired.state, retired.successor, c.getChangeRound(retired)
+		if isOvertaken = state.IsGuarded() && envelope.completionRound <= changeRound; isOvertaken {
+			successor = state
+		}
 	}
 	author, encoded, ok := state.VerifyPost(conversation.ID[:], envelope.data)
 	payload, err := hushpb.Unmarshal[hushpb.Payload](encoded)
-	if !ok || err != nil {
+	if !ok || err != nil || key != state.Key && isCurrent && payload.GetGroupChange() == nil {
 		return false
 	}
-	post := receivedPost{receivedEnvelope: envelope, payload: payload, author: author, isCurrent: key == g.state.Key, role: state.FindRole(author)}
+	post := receivedPost{receivedEnvelope: envelope, payload: payload, author: author, isCurrent: isCurrent, precedesChange: isCurrent || isOvertaken, role: state.FindRole(author)}
 	if post.laterRole = min(post.role, successor.FindRole(author)); envelope.completionRound > changeRound {
 		post.role = post.laterRole
 	}
@@ -119,9 +123,10 @@ func (c *Client) receivePost(conversation *conversationRecord, key channel.Key, 
 	c.observePost(conversation, post)
 	switch {
 	case payload.GetGroupChange() != nil:
-		return post.isCurrent && envelope.head.Fragment.IsChannelBound && c.applyChange(conversation, post)
+		return key == g.state.GetChangeKey() && envelope.head.Fragment.IsChannelBound && c.applyChange(conversation, post)
 	case payload.GetGroupLeave():
 		return c.applyDeparture(conversation, post)
+	case g.IsDeleted:
 	case payload.GetContactOffer() != nil && author.MemberKey != c.profile.MemberKey && post.role != group.RoleNone:
 		return c.receiveOffer(conversation, author.MemberKey, payload.GetContactOffer(), envelope)
 	case len(payload.Content) == 0 || payload.GetIsRepeatedName() && conversation.DisplayName != "":
@@ -138,6 +143,10 @@ func (c *Client) receivePost(conversation *conversationRecord, key channel.Key, 
 // observePost notes what any post shows about the channel.
 func (c *Client) observePost(conversation *conversationRecord, post receivedPost) {
 	g := conversation.Group
+	if post.isCurrent && post.author.IsAdmin && post.payload.GetChangeNotice() {
+		g.IsChangeExpected = true
+		c.saveRecord(conversation)
+	}
 	switch {
 	case !post.isCurrent:
 	case post.id == g.AnnouncementID:
@@ -167,7 +176,10 @@ func (c *Client) applyGroupContent(conversation *conversationRecord, post receiv
 				Kind: HistoryGroupRenamed, Actor: c.describeMember(conversation, message.Author), Text: message.Content.Text,
 			})
 		}
-		c.insertGroupName(conversation, message)
+		if g := conversation.Group; post.isCurrent || post.completionRound >= g.NameRound {
+			g.NameRound = post.completionRound
+			c.insertGroupName(conversation, message)
+		}
 		if post.isCurrent { // Otherwise a member whom the change added lacks the name, and retryLostIntents repeats it.
 			c.finishIntents(conversation, "", func(i intent) bool { return i.PostID == post.id })
 		}

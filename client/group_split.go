@@ -66,7 +66,9 @@ func (c *Client) recoverGroups(lost roundRange) {
 	for _, conversation := range c.conversations {
 		if g := conversation.Group; g != nil && g.state != nil {
 			g.GapRound, g.IsCheckDue = max(g.GapRound, lost.LastRound), true
-			c.invalidateAnnouncement(conversation)
+			if c.invalidateAnnouncement(conversation); c.isAdmin(conversation) && !g.ProposalID.isZero() {
+				c.sendChangeNotice(conversation)
+			}
 		}
 	}
 }
@@ -99,7 +101,7 @@ func (c *Client) isCheckDue(g *groupRecord) bool {
 // checkVersion sends a version check if one is due.
 func (c *Client) checkVersion(conversation *conversationRecord) {
 	g := conversation.Group
-	if conversation.State != ConversationActive || !c.isCheckDue(g) || !c.hasReadChannel(conversation, g.state.Key, g.GapRound) || c.hasEntry(conversation, routeCheck) {
+	if conversation.State != ConversationActive || !c.isCheckDue(g) || !c.hasReadChanges(conversation, g.GapRound) || c.hasEntry(conversation, routeCheck) {
 		return
 	}
 	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.progress.BroadcastRound, g.GapRound), 0, false, false
@@ -114,16 +116,19 @@ func (c *Client) checkVersion(conversation *conversationRecord) {
 	c.updateReaders(conversation)
 }
 
-// awaitsGroupChannel reports whether r has checks, claims or requests to join, and this member has yet to read
-// the changes that precede one of round. It would otherwise compare an older version with the writer's.
+// awaitsGroupChannel reports whether a record of round on r waits for another channel of its group. A check, a claim
+// and a request to join wait for the earlier changes, or this member would compare an older version with the writer's.
 func (c *Client) awaitsGroupChannel(r *reader, round uint64) bool {
 	switch r.kind {
 	case channelCheck, channelFork:
-		conversation := c.conversations[r.ownerID]
-		return !c.hasReadChannel(conversation, conversation.Group.state.Key, round-1)
+		return !c.hasReadChanges(c.conversations[r.ownerID], round-1)
+	case channelGroup:
+		return c.awaitsChanges(r, round)
+	case channelChange:
+		return c.awaitsPosts(r, round)
 	case channelLink: // It waits for no index, which an admin in the background does not stream.
 		conversation := c.conversations[c.links[r.ownerID].GroupID]
-		return conversation != nil && c.isAdmin(conversation) && c.findReader(conversation.ID, conversation.Group.state.Key).hasPendingRecord(round-1)
+		return conversation != nil && c.isAdmin(conversation) && c.findChangeReader(conversation).hasPendingRecord(round-1) && !c.hasReadChanges(conversation, round-1)
 	default:
 		return false
 	}

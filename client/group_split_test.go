@@ -8,12 +8,14 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-// loseChange runs change while absent is offline, and then deletes the mailbox that holds it.
+// loseChange runs change while absent is offline, and then deletes the mailboxes of its version.
 func (s *simulation) loseChange(groupID string, absent *member, change func() error) {
 	absent.isOffline = true
 	testutil.PanicOnError(change())
 	s.runUntilIdle()
-	delete(s.mailboxes, channel.Mailbox{Key: absent.getGroup(groupID).state.Key, Period: channel.FindPeriod(s.network, s.round, true)}.DeriveAddress())
+	for _, r := range absent.readers.broadcast.list {
+		delete(s.mailboxes, r.buildMailbox(channel.FindPeriod(s.network, s.round, true)).DeriveAddress())
+	}
 	s.skipTime(24 * time.Hour)
 	absent.isOffline = false
 }

@@ -35,7 +35,7 @@ func (s *simulation) addOfflineClients(count int) (clients []*Client) {
 // canDecrypt reports whether key opens any stored record that holds text.
 func (s *simulation) canDecrypt(key channel.Key, text string) bool {
 	for round := uint64(0); round <= s.round; {
-		mailbox := channel.Mailbox{Key: key, Period: channel.FindPeriod(s.network, round, true)}
+		mailbox := channel.Mailbox{Key: key, Period: channel.FindPeriod(s.network, round, true), Guard: channel.Guard{IsGuarded: true}}
 		for _, stored := range s.mailboxes[mailbox.DeriveAddress()] {
 			if fragment, _ := mailbox.Open(stored.WriteID, stored.Body); strings.Contains(string(fragment.Data), text) {
 				return true
@@ -81,7 +81,7 @@ func TestGroupLifecycle(t *testing.T) {
 	expectEqual(t, "Alice's readers and links", len(alice.readers.listAll())+len(alice.links), 0)
 	testutil.PanicOnError(alice.DeleteConversation(id))
 	s.runRounds(int(s.network.CountRoundsCeil(maxGroupLag)))
-	expectEqual(t, "Carol's reader count", len(carol.readers.listAll()), 1)
+	expectEqual(t, "Carol's reader count", len(carol.readers.listAll()), 2)
 }
 
 func TestRemovedMemberReadsNoLaterPost(t *testing.T) {

@@ -33,7 +33,7 @@ type liveChannel struct {
 
 func (l liveChannel) FindMailbox(round uint64) liverows.Mailbox {
 	period := channel.FindPeriod(l.network, round, l.isDaily)
-	return liverows.Mailbox{Address: channel.Mailbox{Key: l.reader.key, Period: period}.DeriveAddress(), FirstRound: period.FirstRound, LastRound: period.LastRound}
+	return liverows.Mailbox{Address: l.reader.buildMailbox(period).DeriveAddress(), FirstRound: period.FirstRound, LastRound: period.LastRound}
 }
 
 func (c *Client) createLiveReads() {
@@ -94,9 +94,7 @@ func (c *Client) handleLiveRecords(records []liverows.Record) {
 			}
 		}
 		for _, r := range readers {
-			if c.consumeRecords(r); r.kind == channelGroup && c.conversations[r.ownerID] != nil {
-				c.settlePosts(c.conversations[r.ownerID])
-			}
+			c.consumeChannel(r)
 		}
 		return nil
 	})

@@ -26,10 +26,11 @@ const (
 	routePost         routeKind = 2  // The group's channel at the time of the attempt.
 	routeRequest      routeKind = 3  // A link's channel.
 	routeWelcome      routeKind = 4  // The channel that a group request named.
-	routeChange       routeKind = 5  // The channel of the group version that a change applies to.
+	routeChange       routeKind = 5  // The channel of the group version that a change or a departure applies to.
 	routeSnapshot     routeKind = 6  // A snapshot's channel.
 	routeAnnouncement routeKind = 30 // The channel of the group version that an announcement's proof is for.
 	routeCheck        routeKind = 31 // The channel on which a group's admin receives version checks.
+	routeNotice       routeKind = 36 // The channel of the posts of the version that a change applies to.
 	routeFork         routeKind = 35 // The fork channel of a group's version.
 )
 
@@ -186,6 +187,9 @@ func (c *Client) findMailbox(conversation *conversationRecord, destination route
 	if c.isUnlogged(conversation) || destination.Kind == routeAnnouncement && !c.isVersionRecent(conversation, round) {
 		return channel.Mailbox{}, false
 	}
+	if destination.Kind == routeChange && c.hasEntry(conversation, routeNotice) {
+		return channel.Mailbox{}, false
+	}
 	if destination.Kind == routePost {
 		if !c.canPost(conversation, round) {
 			return channel.Mailbox{}, false
@@ -194,7 +198,11 @@ func (c *Client) findMailbox(conversation *conversationRecord, destination route
 	}
 	// A contact who has not yet accepted ignores our hints, and will find daily mailboxes by probing.
 	isDaily := destination.Kind != routeContact || conversation.State == ConversationPending
-	return channel.Mailbox{Key: destination.Key, Period: channel.FindPeriod(c.network, round, isDaily)}, true
+	mailbox := channel.Mailbox{Key: destination.Key, Period: channel.FindPeriod(c.network, round, isDaily)}
+	if conversation.Group != nil {
+		mailbox.Guard = conversation.Group.findGuard(destination.Key)
+	}
+	return mailbox, true
 }
 
 func (c *Client) startOperation(plan *roundPlan, entry *outboxEntry, fragment *outboxFragment, kind onion.OperationKind) *task {
@@ -225,6 +233,13 @@ func (c *Client) startWrite(plan *roundPlan, entry *outboxEntry, index int) *tas
 		operation.Bucket = onion.BucketBroadcast
 	default:
 		operation.Bucket = directory.BucketOf(entry.Route.BucketValue, plan.keys.BucketBits)
+	}
+	if mailbox := fragment.Mailbox; mailbox.Guard.IsGuarded {
+		secret := mailbox.DeriveSecret()
+		if g := c.conversations[entry.ConversationID].Group; mailbox.Guard.Commitment != (onion.GuardCommitment{}) {
+			secret, _ = g.state.UnwrapSecret(c.profile.MemberKey, g.AuthorSeed) // proposeChange has checked it.
+		}
+		operation.Address, operation.Bucket = secret.BuildPreimage(mailbox.DeriveSalt()), onion.BucketGuarded
 	}
 	ordinal := plan.takeOrdinal(fragment.Mailbox.Key)
 	isDaily := fragment.Mailbox.Period == channel.FindPeriod(c.network, plan.round, true)

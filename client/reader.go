@@ -22,6 +22,7 @@ const (
 	channelCheck
 	channelLog
 	channelFork
+	channelChange
 )
 
 // watch names a channel to read.
@@ -31,13 +32,14 @@ type watch struct {
 }
 
 func (w watch) isBroadcast() bool {
-	return w.kind == channelSnapshot || w.kind == channelGroup || w.kind == channelCheck || w.kind == channelFork
+	return w.kind == channelSnapshot || w.kind == channelGroup || w.kind == channelCheck || w.kind == channelFork || w.kind == channelChange
 }
 
 // reader follows one channel for a conversation or a link, its owner.
 type reader struct {
 	watch
 	ownerID identifier
+	guard   channel.Guard
 	// cursors holds exactly the cursors with pending reads, oldest period first. Records are consumed
 	// from the first only, so every reader of a channel sees them in the same order, but see findOvertakingCursor.
 	cursors []*channel.Cursor
@@ -59,6 +61,9 @@ func (c *Client) setWatches(ownerID identifier, watches ...watch) {
 	for _, w := range watches {
 		if c.findReader(ownerID, w.key) == nil {
 			r := &reader{watch: w, ownerID: ownerID}
+			if w.kind == channelGroup || w.kind == channelChange {
+				r.guard = c.conversations[ownerID].Group.findGuard(w.key)
+			}
 			c.readers.addReader(r)
 			c.addLiveChannels(r)
 			c.readers.setCursors(r, listValues[channel.Cursor](c, tableCursors.buildKey(ownerID[:], w.key[:])))
@@ -88,6 +93,17 @@ func (c *Client) findReader(ownerID identifier, key channel.Key) *reader {
 		}
 	}
 	return nil
+}
+
+func (r *reader) buildMailbox(period channel.Period) channel.Mailbox {
+	return channel.Mailbox{Key: r.key, Period: period, Guard: r.guard}
+}
+
+func (r *reader) countPending() (count uint64) {
+	for _, cursor := range r.cursors {
+		count += cursor.CountPending()
+	}
+	return count
 }
 
 func (r *reader) buildCursorKey(t table, period channel.Period) []byte {
@@ -127,7 +143,7 @@ func (c *Client) probeChannel(r *reader, firstRound, lastRound uint64) {
 
 // hasPendingRecord reports whether a record from round or earlier may be known and unread.
 func (r *reader) hasPendingRecord(round uint64) bool {
-	return slices.ContainsFunc(r.cursors, func(cursor *channel.Cursor) bool { return cursor.OldestRound <= round })
+	return slices.ContainsFunc(r.cursors, func(cursor *channel.Cursor) bool { return cursor.FindOldestRound() <= round })
 }
 
 func (c *Client) isPaused(r *reader) bool {
@@ -135,14 +151,18 @@ func (c *Client) isPaused(r *reader) bool {
 }
 
 // appendReadFlows appends in random order, pinned conversations first. That order breaks the ties
-// among the probes of a catch-up.
-func (c *Client) appendReadFlows(flows []flow) []flow {
+// among the probes of a catch-up. It returns the deferred flows separately.
+func (c *Client) appendReadFlows(flows []flow) (_, deferred []flow) {
 	unpinned, isCatchingUp := make([]flow, 0, 4), len(c.readers.pending) > 0 && c.isCatchingUp()
 	for _, r := range c.readers.pending {
 		if c.isPaused(r) {
 			continue
 		}
 		reads := flow{r.kind != channelContact, false, r.cursors[0].OldestRound, &r.servedRound, func(plan *roundPlan) *task { return c.startRead(r, plan.round) }}
+		if c.isCongested(r, isCatchingUp) {
+			deferred = append(deferred, reads)
+			continue
+		}
 		c.prioritizeReads(&reads, r, isCatchingUp)
 		if conversation := c.conversations[r.ownerID]; conversation != nil && conversation.IsPinned {
 			flows = append(flows, reads)
@@ -151,7 +171,7 @@ func (c *Client) appendReadFlows(flows []flow) []flow {
 		}
 	}
 	rand.Shuffle(len(unpinned), func(i, j int) { unpinned[i], unpinned[j] = unpinned[j], unpinned[i] })
-	return append(flows, unpinned...)
+	return append(flows, unpinned...), deferred
 }
 
 func (c *Client) startRead(r *reader, round uint64) *task {
@@ -164,7 +184,7 @@ func (c *Client) startRead(r *reader, round uint64) *task {
 		if !ok {
 			continue
 		}
-		address := channel.Mailbox{Key: r.key, Period: cursor.Period}.DeriveAddress()
+		address := r.buildMailbox(cursor.Period).DeriveAddress()
 		return &task{
 			slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}},
 			handleResult: func(result *onion.Result) {
@@ -175,9 +195,7 @@ func (c *Client) startRead(r *reader, round uint64) *task {
 					r.countRound = max(r.countRound, round)
 				}
 				c.updateCursor(r, cursor.Period, func(cursor *channel.Cursor) { cursor.FinishRead(startIndex, round, result) })
-				if c.consumeRecords(r); r.kind == channelGroup {
-					c.settlePosts(c.conversations[r.ownerID])
-				}
+				c.consumeChannel(r)
 				c.live.tracker.DismissRows(c.describeProgress(r, cursor))
 			},
 		}
@@ -205,7 +223,7 @@ func (c *Client) consumeRecords(r *reader) {
 		c.scheduler.replyRound = max(c.scheduler.replyRound, next.Round)
 		c.updateCursor(r, period, (*channel.Cursor).ConsumeRecord)
 		c.readCount++
-		c.receiveRecord(r, channel.Mailbox{Key: r.key, Period: period}, next)
+		c.receiveRecord(r, r.buildMailbox(period), next)
 		if c.trace.Record != nil {
 			c.trace.Record(next.Round, isLive, c.transaction.events[eventCount:])
 		}
@@ -215,6 +233,6 @@ func (c *Client) consumeRecords(r *reader) {
 // resumeReaders processes the records that waited for an index.
 func (c *Client) resumeReaders() {
 	for _, r := range slices.Clone(c.readers.pending) { // A record can change the table.
-		c.consumeRecords(r)
+		c.consumeChannel(r)
 	}
 }

@@ -33,7 +33,7 @@ type receivedEnvelope struct {
 
 func (c *Client) receiveRecord(r *reader, mailbox channel.Mailbox, stored *onion.Record) {
 	fragment, ok := mailbox.Open(stored.WriteID, stored.Body)
-	if !ok || r.kind == channelGroup && c.conversations[r.ownerID].Group.isChannelClosed(r.key, stored.Round) {
+	if !ok || (r.kind == channelGroup || r.kind == channelChange) && c.conversations[r.ownerID].Group.isChannelClosed(r.key, stored.Round) {
 		return
 	}
 	if r.kind == channelGroup {

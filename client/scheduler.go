@@ -17,6 +17,7 @@ import (
 // that await a verdict, or those that await a resolution. Flows take turns, the one that has waited
 // longest first, so a long message or a flooding contact delays a short message by one turn.
 // Interactive flows precede bulk flows, except that these get one slot after waiting for maxStarvedRounds.
+// A deferred flow, such as that of a flooded channel, gets only the slots that no other flow uses.
 const maxStarvedRounds = 3
 
 // task is the use of one slot.
@@ -84,14 +85,13 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 	if c.isBackground {
 		c.probeDueGroups(round)
 	}
-	flows := c.appendReportFlows(c.appendWriteFlows(c.appendReadFlows(make([]flow, 0, 4))), round)
-	if flows = c.appendLogFlow(flows, round); len(flows) == 0 && !c.isBackground {
+	flows, deferred := c.appendReadFlows(make([]flow, 0, 4))
+	if flows = c.appendLogFlow(c.appendReportFlows(c.appendWriteFlows(flows), round), round); len(flows)+len(deferred) == 0 && !c.isBackground {
 		c.scheduler.starvedRoundCount = 0
 		return nil
 	}
-	slices.SortStableFunc(flows, func(a, b flow) int {
-		return cmp.Compare(max(a.readyRound, *a.servedRound), max(b.readyRound, *b.servedRound))
-	})
+	slices.SortStableFunc(flows, compareWaits)
+	slices.SortStableFunc(deferred, compareWaits)
 	plan := &roundPlan{round: round, keys: keys}
 	if isUrgent := func(candidate flow) bool { return candidate.isUrgent }; slices.ContainsFunc(flows, isUrgent) {
 		plan.serveFlows(slices.DeleteFunc(slices.Clone(flows), func(candidate flow) bool { return !isUrgent(candidate) }), false, (slotCount+1)/2)
@@ -103,6 +103,7 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 		c.scheduler.starvedRoundCount = 0
 	}
 	plan.serveFlows(flows, true, slotCount)
+	plan.serveFlows(deferred, true, slotCount)
 	if c.isBackground && len(plan.tasks) < slotCount {
 		if probe := c.startSpareProbe(round); probe != nil {
 			plan.tasks = append(plan.tasks, probe)
@@ -118,6 +119,10 @@ func (c *Client) fillSlots(round uint64, keys *directory.Directory, slotCount in
 		slots[i] = started.slot
 	}
 	return slots
+}
+
+func compareWaits(a, b flow) int {
+	return cmp.Compare(max(a.readyRound, *a.servedRound), max(b.readyRound, *b.servedRound))
 }
 
 // serveFlows gives turns to the flows of one class until the plan has taskLimit tasks. It reports whether it added any.

@@ -161,6 +161,7 @@ func (s *simulation) runRound() {
 			if m.operationCount[slot.Operation.Kind]++; s.alterSlot != nil {
 				s.alterSlot(m, slot)
 			}
+			slot.Operation = slot.Operation.ResolveGuard()
 			if faults[m] == faultRefused || faults[m] == faultAborted || faults[m] == faultFirstOnionDropped && i == 0 {
 				*slot = session.Slot{}
 			}

@@ -23,7 +23,7 @@ const (
 	OperationQuery OperationKind = 3
 )
 
-// Reserved values of Operation.Bucket. Members' buckets are below all three.
+// Reserved values of Operation.Bucket. Members' buckets are below all four.
 const (
 	// BucketNone puts a write in no index.
 	BucketNone uint32 = 0xffffffff
@@ -31,6 +31,8 @@ const (
 	BucketBroadcast uint32 = 0xfffffffe
 	// BucketReport marks a write for moderation. It has no public index.
 	BucketReport uint32 = 0xfffffffd
+	// BucketGuarded marks a write whose Address is a preimage. See [Operation.ResolveGuard].
+	BucketGuarded uint32 = 0xfffffffc
 )
 
 // Offsets in an encoded operation. A read has its start index at writeIDOffset.

@@ -18,7 +18,7 @@ const (
 	labelRecord  = "hush/v1/channel/record\x00"
 )
 
-// Key is the secret of a channel. Every holder can read and write all of its mailboxes.
+// Key is the secret of a channel. Every holder can read all of its mailboxes, and write them unless a Guard forbids it.
 type Key [32]byte
 
 // Period is the range of rounds in which writes go to one mailbox of a channel.
@@ -39,10 +39,8 @@ func FindPeriod(network *directory.Network, round uint64, isDaily bool) Period {
 type Mailbox struct {
 	Key    Key
 	Period Period
+	Guard  Guard `cbor:",omitzero"`
 }
-
-// DeriveAddress returns the mailbox's secret address.
-func (m Mailbox) DeriveAddress() [onion.AddressSize]byte { return m.deriveValue(labelAddress) }
 
 func (m Mailbox) deriveValue(label string) [32]byte {
 	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), label...), m.Period.FirstRound)

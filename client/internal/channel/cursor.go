@@ -151,6 +151,14 @@ func (c *Cursor) findRecord(index uint64) *onion.Record {
 	return nil
 }
 
+// FindOldestRound is OldestRound, or the round of record NextIndex if that has arrived.
+func (c *Cursor) FindOldestRound() uint64 {
+	if next := c.PeekRecord(); next != nil {
+		return max(c.OldestRound, next.Round)
+	}
+	return c.OldestRound
+}
+
 // ConsumeRecord advances past the record that PeekRecord returned.
 func (c *Cursor) ConsumeRecord() {
 	round := c.PeekRecord().Round

@@ -27,21 +27,13 @@ func (s *State) BuildChange(updated []Member, removedKeys [][32]byte, isAnnounce
 		change.RemovedMemberKeys = append(change.RemovedMemberKeys, memberKey[:])
 	}
 	roster, err := updateRoster(s.Roster, change.Roster, change.RemovedMemberKeys)
-	if err != nil || len(removedKeys) == 0 {
-		return change, err
+	if err != nil {
+		return nil, err
 	}
-
-	ephemeralPrivate, ephemeralPublic := onion.GenerateKey()
-	points, sharedKeys := make([][32]byte, len(roster)), make([][32]byte, len(roster))
-	for i, member := range roster {
-		points[i] = deniable.ConvertPublicKey(member.AuthorKey)
-	}
-	curvebatch.X25519(sharedKeys, slices.Repeat([][32]byte{ephemeralPrivate}, len(roster)), points)
-	secret := make([]byte, secretSize)
-	rand.Read(secret)
-	change.EphemeralKey = ephemeralPublic[:]
-	for i, member := range roster {
-		change.WrappedSecrets = append(change.WrappedSecrets, maskSecret(secret, sharedKeys[i], change.EphemeralKey, member)...)
+	if change.Guard = generateGuard(roster); len(removedKeys) > 0 {
+		secret := make([]byte, secretSize)
+		rand.Read(secret)
+		change.EphemeralKey, change.WrappedSecrets = wrapSecret(secret, roster)
 	}
 	return change, nil
 }
@@ -57,18 +49,40 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 	if err != nil || hasRemoval && (len(change.EphemeralKey) != 32 || len(change.WrappedSecrets) != len(roster)*secretSize) {
 		return nil, ErrInvalid
 	}
+	if (s.IsGuarded() || len(change.Guard) > 0) && !isGuardValid(change.Guard, roster) {
+		return nil, ErrInvalid
+	}
 	ownIndex := findIndex(roster, memberKey)
 	if ownIndex < 0 || roster[ownIndex].AuthorKey != franking.DerivePublicKey(authorSeed) {
 		return nil, ErrRemoved
 	}
 	secret := make([]byte, secretSize)
 	if hasRemoval {
-		sharedKeys := make([][32]byte, 1)
-		curvebatch.X25519(sharedKeys, [][32]byte{deniable.DeriveExchangeKey(authorSeed)}, [][32]byte{[32]byte(change.EphemeralKey)})
-		secret = maskSecret(change.WrappedSecrets[ownIndex*secretSize:][:secretSize], sharedKeys[0], change.EphemeralKey, roster[ownIndex])
+		secret = unwrapSecret(change.EphemeralKey, change.WrappedSecrets, roster, ownIndex, authorSeed)
 	}
 	key := symmetric.ComputeMAC(s.Key[:], []byte(labelNextKey), secret, envelope)
-	return &State{Version: s.Version + 1, Key: key, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster}, nil
+	return &State{Version: s.Version + 1, Key: key, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster, guard: change.Guard}, nil
+}
+
+// wrapSecret encrypts secret for each of recipients.
+func wrapSecret(secret []byte, recipients []Member) (ephemeralKey, wrappedSecrets []byte) {
+	ephemeralPrivate, ephemeralPublic := onion.GenerateKey()
+	points, sharedKeys := make([][32]byte, len(recipients)), make([][32]byte, len(recipients))
+	for i, member := range recipients {
+		points[i] = deniable.ConvertPublicKey(member.AuthorKey)
+	}
+	curvebatch.X25519(sharedKeys, slices.Repeat([][32]byte{ephemeralPrivate}, len(recipients)), points)
+	for i, member := range recipients {
+		wrappedSecrets = append(wrappedSecrets, maskSecret(secret, sharedKeys[i], ephemeralPublic[:], member)...)
+	}
+	return ephemeralPublic[:], wrappedSecrets
+}
+
+// unwrapSecret is the inverse of wrapSecret for recipients[index], whose author key has the seed authorSeed.
+func unwrapSecret(ephemeralKey, wrappedSecrets []byte, recipients []Member, index int, authorSeed [32]byte) []byte {
+	sharedKeys := make([][32]byte, 1)
+	curvebatch.X25519(sharedKeys, [][32]byte{deniable.DeriveExchangeKey(authorSeed)}, [][32]byte{[32]byte(ephemeralKey)})
+	return maskSecret(wrappedSecrets[index*secretSize:][:secretSize], sharedKeys[0], ephemeralKey, recipients[index])
 }
 
 // maskSecret wraps or unwraps secret for member. The admin's signature authenticates the result.

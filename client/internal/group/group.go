@@ -1,7 +1,7 @@
 // Package group is the replicated state of a group: its roster, its settings and its key.
 //
-// Each version of the state has its own key, and so its own channel. The first valid change on that
-// channel produces the next version. Every member reads the channel in the same order, so all agree
+// Each version of the state has its own key, and so its own channels for posts and for changes. The first
+// valid change produces the next version. Every member reads the changes in the same order, so all agree
 // without further coordination. A new member cannot derive earlier keys, and a removed member cannot
 // derive later ones. The package does no I/O.
 package group
@@ -55,13 +55,16 @@ type State struct {
 	// Roster has distinct member keys and at least one admin.
 	Roster []Member
 
-	audienceOnce sync.Once
-	audience     *deniable.Audience
+	guard         []byte
+	changeKeyOnce sync.Once
+	changeKey     channel.Key
+	audienceOnce  sync.Once
+	audience      *deniable.Audience
 }
 
 // NewState returns the first version of a group.
 func NewState(roster ...Member) *State {
-	state := &State{Roster: roster}
+	state := &State{Roster: roster, guard: generateGuard(roster)}
 	rand.Read(state.Key[:])
 	return state
 }
@@ -106,7 +109,7 @@ func encodePostStatement(groupID []byte, memberKey [32]byte, payload []byte) []b
 // EncodeSnapshot returns the encoding of s for new members.
 func (s *State) EncodeSnapshot() []byte {
 	return hushpb.Marshal(&hushpb.GroupSnapshot{
-		Version: s.Version, Key: s.Key[:], IsAnnouncementOnly: s.IsAnnouncementOnly, Roster: encodeRoster(s.Roster),
+		Version: s.Version, Key: s.Key[:], IsAnnouncementOnly: s.IsAnnouncementOnly, Roster: encodeRoster(s.Roster), Guard: s.guard,
 	})
 }
 
@@ -122,10 +125,10 @@ func ParseSnapshot(encoded []byte) (*State, error) {
 		return nil, ErrInvalid
 	}
 	roster, err := updateRoster(nil, snapshot.Roster, nil)
-	if err != nil {
-		return nil, err
+	if err != nil || len(snapshot.Guard) > 0 && !isGuardValid(snapshot.Guard, roster) {
+		return nil, ErrInvalid
 	}
-	return &State{Version: snapshot.Version, Key: channel.Key(snapshot.Key), IsAnnouncementOnly: snapshot.IsAnnouncementOnly, Roster: roster}, nil
+	return &State{Version: snapshot.Version, Key: channel.Key(snapshot.Key), IsAnnouncementOnly: snapshot.IsAnnouncementOnly, Roster: roster, guard: snapshot.Guard}, nil
 }
 
 func encodeRoster(roster []Member) []byte {

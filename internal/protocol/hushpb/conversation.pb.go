@@ -105,6 +105,7 @@ type Payload struct {
 	//	*Payload_ContactOffer
 	//	*Payload_OfferedLink
 	//	*Payload_GroupRefusal
+	//	*Payload_ChangeNotice
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -288,6 +289,15 @@ func (x *Payload) GetGroupRefusal() GroupRefusal {
 	return GroupRefusal_GROUP_REFUSAL_UNSPECIFIED
 }
 
+func (x *Payload) GetChangeNotice() bool {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_ChangeNotice); ok {
+			return x.ChangeNotice
+		}
+	}
+	return false
+}
+
 type isPayload_Control interface {
 	isPayload_Control()
 }
@@ -341,6 +351,11 @@ type Payload_GroupRefusal struct {
 	GroupRefusal GroupRefusal `protobuf:"varint,20,opt,name=group_refusal,json=groupRefusal,proto3,enum=hush.v1.GroupRefusal,oneof"`
 }
 
+type Payload_ChangeNotice struct {
+	// The author, an admin, is about to write a change.
+	ChangeNotice bool `protobuf:"varint,21,opt,name=change_notice,json=changeNotice,proto3,oneof"`
+}
+
 func (*Payload_ContactRequest) isPayload_Control() {}
 
 func (*Payload_TimerSeconds) isPayload_Control() {}
@@ -362,6 +377,8 @@ func (*Payload_ContactOffer) isPayload_Control() {}
 func (*Payload_OfferedLink) isPayload_Control() {}
 
 func (*Payload_GroupRefusal) isPayload_Control() {}
+
+func (*Payload_ChangeNotice) isPayload_Control() {}
 
 // ContactRequest is written to a contact link's channel.
 type ContactRequest struct {
@@ -674,7 +691,10 @@ type GroupSnapshot struct {
 	Key                []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	IsAnnouncementOnly bool                   `protobuf:"varint,3,opt,name=is_announcement_only,json=isAnnouncementOnly,proto3" json:"is_announcement_only,omitempty"`
 	// For each member: member key (32 bytes), author key (32), admin flag (1).
-	Roster        []byte `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster []byte `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The commitment to the secret of the change channel (16 bytes), an X25519 key (32), and the secret wrapped for each admin (16).
+	// Without it, the version's changes are on the channel of its posts.
+	Guard         []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +757,13 @@ func (x *GroupSnapshot) GetRoster() []byte {
 	return nil
 }
 
+func (x *GroupSnapshot) GetGuard() []byte {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 // GroupChange takes a group from base_version to the next version.
 type GroupChange struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -748,8 +775,10 @@ type GroupChange struct {
 	// Set if a member is removed: an X25519 key, and a new secret wrapped for each member of the new roster.
 	EphemeralKey   []byte `protobuf:"bytes,5,opt,name=ephemeral_key,json=ephemeralKey,proto3" json:"ephemeral_key,omitempty"`
 	WrappedSecrets []byte `protobuf:"bytes,6,opt,name=wrapped_secrets,json=wrappedSecrets,proto3" json:"wrapped_secrets,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The guard of the next version. Required if base_version has one.
+	Guard         []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
@@ -824,11 +853,18 @@ func (x *GroupChange) GetWrappedSecrets() []byte {
 	return nil
 }
 
+func (x *GroupChange) GetGuard() []byte {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xfa\x05\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xa1\x06\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -848,7 +884,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rcontact_state\x18\x1e \x01(\v2\x15.hush.v1.ContactStateH\x00R\fcontactState\x12%\n" +
 	"\rcontact_offer\x18\x1f \x01(\fH\x00R\fcontactOffer\x12#\n" +
 	"\foffered_link\x18  \x01(\fH\x00R\vofferedLink\x12<\n" +
-	"\rgroup_refusal\x18\x14 \x01(\x0e2\x15.hush.v1.GroupRefusalH\x00R\fgroupRefusalB\t\n" +
+	"\rgroup_refusal\x18\x14 \x01(\x0e2\x15.hush.v1.GroupRefusalH\x00R\fgroupRefusal\x12%\n" +
+	"\rchange_notice\x18\x15 \x01(\bH\x00R\fchangeNoticeB\t\n" +
 	"\acontrol\"\x98\x01\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
@@ -879,19 +916,23 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"read_round\x18\a \x01(\x04R\treadRound\"G\n" +
 	"\fGroupWelcome\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\fR\vsnapshotKey\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\x85\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x9b\x01\n" +
 	"\rGroupSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
 	"\x14is_announcement_only\x18\x03 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
-	"\x06roster\x18\x04 \x01(\fR\x06roster\"\xf8\x01\n" +
+	"\x06roster\x18\x04 \x01(\fR\x06roster\x12\x14\n" +
+	"\x05guard\x18\n" +
+	" \x01(\fR\x05guard\"\x8e\x02\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
 	"\x06roster\x18\x03 \x01(\fR\x06roster\x12.\n" +
 	"\x13removed_member_keys\x18\x04 \x03(\fR\x11removedMemberKeys\x12#\n" +
 	"\rephemeral_key\x18\x05 \x01(\fR\fephemeralKey\x12'\n" +
-	"\x0fwrapped_secrets\x18\x06 \x01(\fR\x0ewrappedSecrets*~\n" +
+	"\x0fwrapped_secrets\x18\x06 \x01(\fR\x0ewrappedSecrets\x12\x14\n" +
+	"\x05guard\x18\n" +
+	" \x01(\fR\x05guard*~\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +
@@ -953,6 +994,7 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_ContactOffer)(nil),
 		(*Payload_OfferedLink)(nil),
 		(*Payload_GroupRefusal)(nil),
+		(*Payload_ChangeNotice)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

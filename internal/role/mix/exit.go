@@ -35,7 +35,8 @@ func (t *peelTask) extractOperations(table inputTable, layers onion.Layers, inpu
 	for index, isValid := range layers.Valid {
 		encoded := operations[index*operationSize:][:operationSize]
 		operation, err := layout.ParseOperation(encoded)
-		if !isValid || err != nil || operation.Kind == onion.OperationNoop {
+		resolved := operation.ResolveGuard()
+		if !isValid || err != nil || resolved.Kind == onion.OperationNoop {
 			continue
 		}
 		var trailer []byte
@@ -43,8 +44,14 @@ func (t *peelTask) extractOperations(table inputTable, layers onion.Layers, inpu
 			trailer = trailers[index*layout.TrailerSize:][:layout.TrailerSize]
 		}
 		element := make([]byte, dataflow.InputIndexSize, dataflow.InputIndexSize+operationSize+len(trailer))
-		table.outputs[index] = append(append(element, encoded...), trailer...)
-		table.destinations[index] = uint16(dataflow.AddressPartitionOf(operation.Address))
+		element = append(element, encoded...)
+		if operation.Bucket == onion.BucketGuarded {
+			if err := layout.EncodeOperation(element[dataflow.InputIndexSize:], &resolved); err != nil {
+				return err
+			}
+		}
+		table.outputs[index] = append(element, trailer...)
+		table.destinations[index] = uint16(dataflow.AddressPartitionOf(resolved.Address))
 	}
 	return nil
 }
