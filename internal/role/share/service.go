@@ -245,8 +245,9 @@ func (s *Service) openSeeds(ctx context.Context, batch *Batch) ([]live.Seed, err
 	var missing []live.Encapsulation
 	var missingIndexes []int
 	for index := range seeds {
-		encapsulation, found := live.Encapsulation(batch.Encapsulations[0][index*onion.EncSize:]), false
-		if seeds[index], found = s.seeds.findValue(seedKey{period, encapsulation}); !found {
+		encapsulation := live.Encapsulation(batch.Encapsulations[0][index*onion.EncSize:])
+		seed, found := s.seeds.findValue(seedKey{period, encapsulation})
+		if seeds[index] = seed; !found {
 			missing, missingIndexes = append(missing, encapsulation), append(missingIndexes, index)
 		}
 	}
