@@ -118,7 +118,7 @@ func (n *network) openRound() {
 			plan.EntryShards = append(plan.EntryShards, shard.number)
 		}
 	}
-	if entrystate.CanOpenRound(state, plan.Round, 0) && len(plan.EntryShards) > 0 {
+	if entrystate.CanOpenRound(state, plan.Round) && len(plan.EntryShards) > 0 {
 		if n.bug == bugDecisionIsAssumed {
 			state.LastDecision = &hushpb.Signed{Payload: hushpb.Marshal(&hushpb.Decision{Round: state.LastRound})}
 		}

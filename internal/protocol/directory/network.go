@@ -29,10 +29,8 @@ const (
 	MaxSlotsPerRound = 16
 	// RoundSizeLimit is the largest max_round_size. A mailbox shard reports all hints of a round in one Raft command.
 	RoundSizeLimit = 1_800_000
-	// MaxUndecidedRounds is the most rounds that are opened and not yet decided.
+	// MaxUndecidedRounds is the most rounds that are opened and not yet decided. docs/guarantees.md promises it.
 	MaxUndecidedRounds = 3
-	// MaxExtraRounds is by how much a network whose distances delay every round may exceed MaxUndecidedRounds.
-	MaxExtraRounds = 2
 	// PublishedEpochs is the number of epochs with a directory: the current one and those after it.
 	PublishedEpochs = 3
 )

@@ -259,10 +259,8 @@ type EntryControlCommand struct {
 	LastDecision  *Signed                `protobuf:"bytes,1,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
 	Plan          *RoundPlan             `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	SlotAllowance uint32                 `protobuf:"varint,3,opt,name=slot_allowance,json=slotAllowance,proto3" json:"slot_allowance,omitempty"`
-	// By how much plan may exceed the usual limit on undecided rounds.
-	ExtraRoundCount uint32 `protobuf:"varint,4,opt,name=extra_round_count,json=extraRoundCount,proto3" json:"extra_round_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EntryControlCommand) Reset() {
@@ -312,13 +310,6 @@ func (x *EntryControlCommand) GetPlan() *RoundPlan {
 func (x *EntryControlCommand) GetSlotAllowance() uint32 {
 	if x != nil {
 		return x.SlotAllowance
-	}
-	return 0
-}
-
-func (x *EntryControlCommand) GetExtraRoundCount() uint32 {
-	if x != nil {
-		return x.ExtraRoundCount
 	}
 	return 0
 }
@@ -764,12 +755,11 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"\rDelaysNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x15\n" +
-	"\x13ReportShardResponse\"\xc6\x01\n" +
+	"\x13ReportShardResponse\"\x9a\x01\n" +
 	"\x13EntryControlCommand\x124\n" +
 	"\rlast_decision\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12%\n" +
-	"\x0eslot_allowance\x18\x03 \x01(\rR\rslotAllowance\x12*\n" +
-	"\x11extra_round_count\x18\x04 \x01(\rR\x0fextraRoundCount\"\xc1\x01\n" +
+	"\x0eslot_allowance\x18\x03 \x01(\rR\rslotAllowance\"\xc1\x01\n" +
 	"\x11EntryControlState\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x01 \x01(\x04R\tlastRound\x120\n" +

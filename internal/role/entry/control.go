@@ -85,17 +85,10 @@ func (c *Control) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *Control) countExtraRounds() uint32 {
-	c.governorMutex.Lock()
-	defer c.governorMutex.Unlock()
-	return uint32(c.governor.countExtraRounds())
-}
-
 // planLimits gives the governor the rounds that have finished, and returns its limits for the next one.
 func (c *Control) planLimits(reports shardReports, skippedCount uint64) (quota, slotAllowance uint32, needsAllSites bool) {
 	c.governorMutex.Lock()
 	defer c.governorMutex.Unlock()
-	c.governor.hasSites = c.env.Store.FindSite(c.env.NodeName) != ""
 	if skippedCount > 0 {
 		c.governor.observeSkippedRounds(skippedCount)
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// minCapacity keeps the governor from throttling rounds whose cost hardly depends on their size.
 	minCapacity = 512
+	// failoverRoundCount is the most rounds that a failover delays: those in flight, and the next one.
+	failoverRoundCount = directory.MaxUndecidedRounds + 1
 	// idleCongestion is the congestion up to which a delay is noise.
 	idleCongestion = 0.125
 	// The first rounds of a burst open before any feedback. They may exceed a recent estimate by
@@ -43,9 +45,6 @@ type roundSample struct {
 // the congestion is 1. journal/entry-overload.md compares the alternatives.
 type governor struct {
 	schedule directory.Schedule
-	// hasSites means that the entry's nodes have site labels. Every replica then applies extra rounds, which the
-	// first release would refuse.
-	hasSites bool
 	// baseDelay is the part of the delay that load does not cause: the least delay observed.
 	baseDelay, delayBudget, roundInterval, roundTimeout time.Duration
 	// capacity limits rounds while isThrottling, and burstLimit, unless it is 0, otherwise.
@@ -60,7 +59,7 @@ type governor struct {
 	// consecutive rounds that were slow at half of that size.
 	provenSize  health.Estimator[float64]
 	futileCount int
-	// loadScore rises with each round above rotationCongestion, and falls with each other.
+	// loadScore rises with each round that load has delayed, and falls with each other.
 	loadScore int
 }
 
@@ -91,7 +90,6 @@ func (g *governor) observeRound(sample roundSample) {
 	if g.deficitCount++; congestion == idleCongestion || quotaMargin*estimate >= g.sustainedDemand.slotCount {
 		g.deficitCount = 0
 	}
-	failoverRoundCount := g.countPipelineRounds() + 1 // A failover delays the rounds in flight, and the next one.
 	// A failover throttles nobody, because the capacity from before it still covers the demand.
 	if !g.isThrottling && g.deficitCount > 0 && g.deficitCount <= failoverRoundCount {
 		g.capacity.Value = max(g.capacity.Value, estimate)
@@ -110,7 +108,14 @@ func (g *governor) observeRound(sample roundSample) {
 		g.capacity.Value *= float64(g.computeDelayBudget()) / float64(g.delayBudget)
 	}
 	g.detectFixedDelay(sample, congestion)
-	if congestion > rotationCongestion && sample.onionCount >= minCapacity {
+	g.updateLoadScore(sample, congestion)
+}
+
+// updateLoadScore starts a rotation of sites only at a delay at which rounds are skipped anyway, because the rotation
+// adds to it. Once it has started, the queues are gone, so a lower congestion sustains it.
+func (g *governor) updateLoadScore(sample roundSample, congestion float64) {
+	period := directory.MaxUndecidedRounds * g.roundInterval
+	if sample.onionCount >= minCapacity && congestion > rotationCongestion && (g.needsAllSites() || sample.delay > period-period/overheadDivisor) {
 		g.loadScore = min(g.loadScore+1, 4*failoverRoundCount)
 	} else {
 		g.loadScore = max(g.loadScore-1, 0)
@@ -123,29 +128,14 @@ func (g *governor) observeSkippedRounds(skippedCount uint64) {
 	if g.capacity.Value == 0 {
 		return
 	}
-	roundCount := float64(g.countPipelineRounds())
-	throughput := g.lastSize * roundCount / (roundCount + float64(skippedCount))
+	throughput := g.lastSize * directory.MaxUndecidedRounds / float64(directory.MaxUndecidedRounds+skippedCount)
 	g.burstLimit.Value = max(quotaMargin*g.capacity.Value, throughput)
-}
-
-// countExtraRounds returns the number of rounds that are undecided because of baseDelay. Without them, distance
-// would use up the time that the limit on undecided rounds leaves for load, and rounds would be skipped.
-func (g *governor) countExtraRounds() int {
-	if !g.hasSites {
-		return 0
-	}
-	overhead := directory.MaxUndecidedRounds * g.roundInterval / overheadDivisor
-	return min(int((g.baseDelay-overhead+g.roundInterval)/g.roundInterval), directory.MaxExtraRounds)
-}
-
-func (g *governor) countPipelineRounds() int {
-	return directory.MaxUndecidedRounds + g.countExtraRounds()
 }
 
 // computeDelayBudget aligns the target delay of a throttled network to the round interval. A round
 // counts as undecided for whole intervals, so a delay just above a multiple wastes most of one.
 func (g *governor) computeDelayBudget() time.Duration {
-	if !g.isThrottling || g.countExtraRounds() > 0 {
+	if !g.isThrottling {
 		return g.delayBudget
 	}
 	// No round is skipped at this target. If baseDelay takes a large share of it, larger rounds gain more than that.
@@ -203,7 +193,7 @@ func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllo
 
 // needsAllSites reports whether load has delayed more rounds than a failover does.
 func (g *governor) needsAllSites() bool {
-	return g.isThrottling || g.loadScore > g.countPipelineRounds()+1
+	return g.isThrottling || g.loadScore > failoverRoundCount+1
 }
 
 // computeAllowance divides capacity with max-min fairness: it slows the members at the slot limit,

@@ -37,8 +37,8 @@ type chainModel struct {
 	burstRoundCount     int
 	isIdleBeforeBurst   bool
 	// fixedDelay is in addition to 100 ms, and addedDelay in addition to that.
-	fixedDelay, addedDelay, stallDuration     time.Duration
-	ignoresAllowance, hasFixedQuota, hasSites bool
+	fixedDelay, addedDelay, stallDuration time.Duration
+	ignoresAllowance, hasFixedQuota       bool
 }
 
 type modelRound struct {
@@ -71,7 +71,6 @@ func (m chainModel) computeDemand(number int, slotAllowance uint32) demand {
 
 func (m chainModel) simulateRounds() []modelRound {
 	g, rounds := newGovernor(modelSchedule, modelInterval, modelTimeout), make([]modelRound, modelRoundCount)
-	g.hasSites = m.hasSites
 	random := rand.New(rand.NewPCG(uint64(m.stageCount), uint64(m.burstRoundCount)))
 	var undecided []*modelRound
 	var unreported []roundSample
@@ -98,7 +97,7 @@ func (m chainModel) simulateRounds() []modelRound {
 			slotAllowance = directory.MaxSlotAllowance
 		}
 		offered := m.computeDemand(number, slotAllowance).slotCount
-		if len(undecided) < g.countPipelineRounds() {
+		if len(undecided) < directory.MaxUndecidedRounds {
 			var quota uint32
 			quota, slotAllowance = g.planRound(modelMaxCapacity, m.computeDemand(number-2, directory.MaxSlotAllowance))
 			round.onionCount, round.isThrottled = min(offered, float64(quota)), round.isThrottled || offered > float64(quota)

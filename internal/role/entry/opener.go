@@ -52,8 +52,7 @@ func (o *opener) observeDecisions() {
 func (o *opener) openRound(ctx context.Context, round uint64) error {
 	network, topology := o.env.Network, o.env.Topology()
 	state, err := entrystate.ApplyDecision(o.state.GetState(), o.decisions.getNewest().signed)
-	extraRoundCount := o.countExtraRounds()
-	if err != nil || round < firstRound || !entrystate.CanOpenRound(state, round, extraRoundCount) || !o.uptime.coversRound(round) {
+	if err != nil || round < firstRound || !entrystate.CanOpenRound(state, round) || !o.uptime.coversRound(round) {
 		return err
 	}
 	reports := o.reports.listReports(exclusionTimeout)
@@ -74,7 +73,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	}
 
 	capacity, slotAllowance, needsAllSites := o.planLimits(reports, round-state.LastRound-1)
-	command := &hushpb.EntryControlCommand{LastDecision: state.LastDecision, SlotAllowance: slotAllowance, ExtraRoundCount: extraRoundCount, Plan: &hushpb.RoundPlan{
+	command := &hushpb.EntryControlCommand{LastDecision: state.LastDecision, SlotAllowance: slotAllowance, Plan: &hushpb.RoundPlan{
 		Round:           round,
 		PreviousRound:   state.LastRound,
 		DirectorySerial: roundDirectory.Serial,

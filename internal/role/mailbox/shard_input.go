@@ -11,7 +11,7 @@ import (
 )
 
 // maxInputCount covers the undecided rounds, and the one whose results are due.
-const maxInputCount = directory.MaxUndecidedRounds + directory.MaxExtraRounds + 1
+const maxInputCount = directory.MaxUndecidedRounds + 1
 
 // inputKey identifies a shard's input.
 type inputKey struct {

@@ -14,7 +14,7 @@ import (
 )
 
 // Control is the state machine of the group that opens rounds. Opened rounds ascend, each names
-// the one before it, and at most directory.MaxUndecidedRounds are undecided, plus those that a command allows.
+// the one before it, and at most directory.MaxUndecidedRounds are undecided.
 type Control struct {
 	// Signal is broadcast after each change.
 	notify.Signal
@@ -53,8 +53,8 @@ func ApplyDecision(state *hushpb.EntryControlState, signed *hushpb.Signed) (*hus
 }
 
 // CanOpenRound reports whether state allows a plan for round.
-func CanOpenRound(state *hushpb.EntryControlState, round uint64, extraRoundCount uint32) bool {
-	return round > state.LastRound && len(state.Undecided) < directory.MaxUndecidedRounds+int(min(extraRoundCount, directory.MaxExtraRounds))
+func CanOpenRound(state *hushpb.EntryControlState, round uint64) bool {
+	return round > state.LastRound && len(state.Undecided) < directory.MaxUndecidedRounds
 }
 
 // Apply implements replica.StateMachine.
@@ -67,7 +67,7 @@ func (s *Control) Apply(index uint64, record []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if plan := command.Plan; CanOpenRound(next, plan.GetRound(), command.ExtraRoundCount) && plan.PreviousRound == next.LastRound {
+	if plan := command.Plan; CanOpenRound(next, plan.GetRound()) && plan.PreviousRound == next.LastRound {
 		next.LastRound, next.Undecided, next.SlotAllowance = plan.Round, append(next.Undecided, plan), command.SlotAllowance
 	}
 	s.publishState(index, next)

@@ -22,7 +22,6 @@ func TestControlStateOpensOneChainOfRounds(t *testing.T) {
 		drawNearRound := func(label string) uint64 { return rapid.Uint64Range(max(lastRound, 4)-4, lastRound+3).Draw(t, label) }
 		for position := range 100 {
 			command := &hushpb.EntryControlCommand{Plan: &hushpb.RoundPlan{Round: drawNearRound("round") + 2, PreviousRound: lastRound, ShardQuota: uint32(position)}}
-			command.ExtraRoundCount = rapid.Uint32Range(0, directory.MaxExtraRounds+1).Draw(t, "extra")
 			commands = append(commands, command)
 			switch rapid.IntRange(0, 5).Draw(t, "kind") {
 			case 3:
@@ -40,7 +39,7 @@ func TestControlStateOpensOneChainOfRounds(t *testing.T) {
 			for len(undecided) > 0 && undecided[0].Round <= decided.Round {
 				undecided = undecided[1:]
 			}
-			if plan := command.Plan; plan.PreviousRound == lastRound && plan.Round > lastRound && len(undecided) < directory.MaxUndecidedRounds+int(min(command.ExtraRoundCount, directory.MaxExtraRounds)) {
+			if plan := command.Plan; plan.PreviousRound == lastRound && plan.Round > lastRound && len(undecided) < directory.MaxUndecidedRounds {
 				undecided, lastRound = append(undecided, plan), plan.Round
 			}
 

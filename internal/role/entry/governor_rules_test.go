@@ -8,29 +8,6 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-func TestDistanceSkipsNoRound(t *testing.T) {
-	for _, delayMs := range []time.Duration{400, 800, 1200} {
-		model := chainModel{stageCount: 3, baseLoad: 0.6, fixedDelay: delayMs * time.Millisecond, hasSites: true}
-		requireNoThrottling(t, model)
-		if number := slices.IndexFunc(model.simulateRounds()[:2*disturbanceStart], func(round modelRound) bool { return !round.isCommitted }); number >= 0 {
-			t.Errorf("with a fixed delay of %d ms, round %d is skipped", delayMs, number)
-		}
-	}
-}
-
-func TestGovernorKeepsGoodputAcrossSites(t *testing.T) {
-	for _, model := range listChains(1, 6) {
-		model.fixedDelay = 500 * time.Millisecond
-		peak, _ := model.findPeakLoads()
-		model.hasSites, model.baseLoad, model.burstLoad, model.burstRoundCount = true, peak/2, 3*peak, 100
-		rounds := model.simulateRounds()
-		goodput, recovery := computeGoodput(rounds[disturbanceStart:][:100])/peak, countRecoveryRounds(rounds, disturbanceStart+100)
-		if goodput < 0.8 || recovery > 10 {
-			t.Errorf("%+v: goodput is %.2f of the peak and recovery takes %d rounds, expected at least 0.8 and at most 10", model, goodput, recovery)
-		}
-	}
-}
-
 // newSteadyGovernor returns a governor that has observed rounds of 10,000 onions with a base delay of 100 ms, and then with delay.
 func newSteadyGovernor(delay time.Duration) *governor {
 	g := newGovernor(modelSchedule, modelInterval, modelTimeout)
@@ -41,17 +18,25 @@ func newSteadyGovernor(delay time.Duration) *governor {
 	return g
 }
 
-func TestOnlyLoadNeedsAllSites(t *testing.T) {
-	for delay, expected := range map[time.Duration]bool{100 * time.Millisecond: false, 500 * time.Millisecond: false, 900 * time.Millisecond: true} {
-		if actual := newSteadyGovernor(delay).needsAllSites(); actual != expected {
-			t.Errorf("at a delay of %v, needsAllSites is %t", delay, actual)
+func TestSitesRotateFromSkippedRoundsUntilTheLoadIsLight(t *testing.T) {
+	g := newSteadyGovernor(100 * time.Millisecond)
+	for _, step := range []struct {
+		delayMs  time.Duration
+		expected bool
+	}{{1300, false}, {1400, true}, {800, true}, {600, false}, {800, false}} {
+		for range 20 {
+			g.observeRound(roundSample{10_000, step.delayMs * time.Millisecond, true})
+			g.planRound(modelMaxCapacity, demand{5000, 5000})
+		}
+		if g.needsAllSites() != step.expected {
+			t.Errorf("after rounds of %d ms, expected needsAllSites to be %t", step.delayMs, step.expected)
 		}
 	}
 }
 
 func TestFailoverNeedsNoOtherSite(t *testing.T) {
 	g := newSteadyGovernor(100 * time.Millisecond)
-	for range g.countPipelineRounds() + 1 {
+	for range failoverRoundCount {
 		if g.observeRound(roundSample{10_000, 2 * time.Second, true}); g.needsAllSites() {
 			t.Fatal("the rounds that a failover delays made the sites rotate")
 		}
