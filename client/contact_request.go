@@ -156,6 +156,7 @@ func (c *Client) applyContactRequest(conversation *conversationRecord, message *
 
 // acceptContact answers a request, and reads what the requester has sent since firstRound.
 func (c *Client) acceptContact(conversation *conversationRecord, firstRound uint64) {
+	conversation.Contact.AcceptedRound = c.getCurrentRound()
 	c.prepareContactChannel(conversation)
 	c.activateContact(conversation, firstRound)
 	c.sendStatePayload(conversation, c.newContactState(conversation, true, conversation.Contact.IsPeerTimerStale))

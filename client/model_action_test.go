@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -269,7 +270,6 @@ func (w *modelWorld) addContact(requester, owner *member, isSingleUse, isNewLink
 	conversation, err := requester.AddContact(w.linkCodes[owner], "", "")
 	if w.recordCall(err, "%v adds %v with %s", getModelName(requester), getModelName(owner), description) {
 		w.oracle.recordChat(requester, owner, conversation.ID)
-		w.oracle.usedLinkCodes[modelPair{requester, owner}] = w.linkCodes[owner]
 	}
 }
 
@@ -286,6 +286,10 @@ func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
 	for _, request := range testutil.RequireValue(m.ListRequests()) {
 		if isAccepted {
 			w.recordCall(getError(m.AcceptRequest(request.ID, "")), "%v accepts %s (group: %t)", getModelName(m), request.Name, request.IsGroup)
+			// The admin's later choice replaces its removal.
+			maps.DeleteFunc(w.oracle.removals, func(pair modelPair, _ bool) bool {
+				return request.IsGroup && pair.first == m && getModelName(pair.second) == request.Name
+			})
 		} else if w.recordCall(m.DeclineRequest(request.ID), "%v declines %s (group: %t)", getModelName(m), request.Name, request.IsGroup) && !request.IsGroup {
 			w.oracle.recordDeletion(m, request.ConversationID)
 		}

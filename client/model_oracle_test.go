@@ -76,8 +76,6 @@ type modelOracle struct {
 	groupID    string
 	messages   []*modelMessage
 	runNumbers map[*member]int
-	// usedLinkCodes holds the link through which each pair's first member last asked the second.
-	usedLinkCodes map[modelPair]string
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
 	// and hasChanged all who ever had one.
 	isChanging, hasChanged map[*member]bool
@@ -89,7 +87,7 @@ type modelOracle struct {
 func newModelOracle(network *simulation) *modelOracle {
 	return &modelOracle{
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
-		usedLinkCodes: map[modelPair]string{}, runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
+		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
 	}
 }
 
@@ -155,27 +153,15 @@ func (o *modelOracle) recordSend(author *member, sent Message) {
 	}
 }
 
-// recordDeletion follows a deleted chat or a declined request. The member gives up all that was sent until now,
-// and withdraws its texts that followed a request which can never be accepted.
+// recordDeletion follows a deleted chat or a declined request. The member gives up all that was sent until now.
 func (o *modelOracle) recordDeletion(m *member, conversationID string) {
 	for _, message := range o.messages {
 		if delivery := message.deliveries[m]; message.conversationID == conversationID && delivery != nil {
 			delivery.isOwed, delivery.isShown = false, false
 		} else if message.conversationID == conversationID && message.author == m {
 			message.isAbandoned, message.isMissingAtAuthor = true, false
-			for recipient, delivery := range message.deliveries {
-				delivery.isOwed = delivery.isOwed && (!message.wasPending || o.canAccept(recipient, m))
-			}
 		}
 	}
-}
-
-// canAccept reports whether owner has the conversation or the request of requester, or the link that it used.
-func (o *modelOracle) canAccept(owner, requester *member) bool {
-	pair := modelPair{requester, owner}
-	return findModelConversation(owner, o.chatIDs[pair]).ID != "" ||
-		slices.ContainsFunc(testutil.RequireValue(owner.ListRequests()), func(request Request) bool { return request.ConversationID == o.chatIDs[pair] }) ||
-		slices.ContainsFunc(testutil.RequireValue(owner.ListLinks()), func(link Link) bool { return link.Code == o.usedLinkCodes[pair] })
 }
 
 // recordRemoval keeps the removed member's entitlement to the posts that are already delivered.
@@ -485,7 +471,7 @@ func (o *modelOracle) checkGroup() {
 			case findModelConversation(m, o.groupID).MayBeStale: // The member is told to join again.
 			case isListed && len(ownRoster) == 0 && !o.hasLostData:
 				reportModelViolation("false_member", "%s lists %s, whose state is %s", getModelName(viewer), getModelName(m), findModelConversation(m, o.groupID).State)
-			case len(ownRoster) > 0 && !slices.Equal(roster, ownRoster):
+			case len(ownRoster) > 0 && !slices.Equal(o.omitFormerMembers(roster), o.omitFormerMembers(ownRoster)):
 				reportModelViolation("split_group", "%s sees %.12q, and %s sees %.12q", getModelName(viewer), roster, getModelName(m), ownRoster)
 			case isListed && o.removals[modelPair{viewer, m}]:
 				reportModelViolation("false_removal", "%s removed %s, who is still a member, and was not told", getModelName(viewer), getModelName(m))
@@ -493,6 +479,15 @@ func (o *modelOracle) checkGroup() {
 		}
 	}
 	clear(o.removals)
+}
+
+// omitFormerMembers returns roster without those who have left, if a loss of data may have erased their departure.
+func (o *modelOracle) omitFormerMembers(roster []string) []string {
+	return slices.DeleteFunc(slices.Clone(roster), func(entry string) bool {
+		return o.hasLostData && slices.ContainsFunc(o.network.members, func(m *member) bool {
+			return strings.HasPrefix(entry, m.GetProfile().Member) && findModelConversation(m, o.groupID).State == ConversationLeft
+		})
+	})
 }
 
 // checkTimers requires that a member who is promised disappearing messages has a contact who applies that timer.

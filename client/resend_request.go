@@ -236,9 +236,12 @@ func (c *Client) receiveResendAnswer(conversation *conversationRecord, envelope 
 		c.settleUnreadable(resend, id)
 	}
 	for _, id := range answer.LostIds {
-		// A text from before the conversation opened, which its author has deleted, was never due to be shown.
-		if unreadable := c.settleUnreadable(resend, id); unreadable != nil && unreadable.Head.Round > conversation.OpenedRound {
+		switch unreadable := c.settleUnreadable(resend, id); {
+		case unreadable == nil:
+		case unreadable.Head.Round > max(conversation.OpenedRound, contact.AcceptedRound):
 			c.recordLoss(conversation, unreadable.Head.Round)
+		default: // It preceded the acceptance, and its author has deleted it, which needs no warning of a restore.
+			c.addGap(conversation, gapRecord{GapLost, unreadable.Head.Round, unreadable.Head.Round})
 		}
 	}
 	if resend.LastRound != 0 {

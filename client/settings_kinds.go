@@ -161,7 +161,8 @@ func (c *Client) applyContactSetting(value contactSetting, firstRound uint64) {
 		return
 	}
 	if existing := c.conversations[conversation.ID]; existing == nil {
-		conversation.State, conversation.Contact.AwaitsProof = value.State, value.AwaitsProof
+		// The contact may not have read the other copy's proof.
+		conversation.State, conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = value.State, value.AwaitsProof, true
 		c.addConversation(conversation)
 	} else if conversation = existing; conversation.Contact == nil || value.State == conversationDismissed && conversation.isListed() {
 		return

@@ -49,5 +49,12 @@ the unused single-use invites. The check runs only when a replica starts, so a j
 | A pending contact's text may fail | Kept: its author sees that, and `false_failure` still applies |
 | A message that a rollback erased loses its block | Kept: the recipient never read it, so it cannot tell the resend from a new message |
 
-Two failures were the oracle's. A text after a request through a revoked link is owed to nobody once its author deletes the chat. And a deleted chat shows no gap
-while its blocked member awaits a resend, so that message is judged at the end of the run.
+## What 1,000 seeds found
+
+| Schedule | Cause |
+| --- | --- |
+| A text follows a request through a dead link, and its author deletes the chat before a later acceptance | It was dropped without a mark. Our first guess was to exempt it. It now leaves a gap |
+| A profile recovers a contact from the log, and that contact had blocked the acceptance | The recovered contact owed no proof, so its texts were discarded |
+| A deleted chat awaits a resend from a member who has blocked it | The oracle's: a deleted chat shows no gap, so the message is judged at the end of the run |
+| An admin removes a member, and then accepts its request | The oracle's: the later choice counts |
+| A rollback erases a departure that the admins missed | Open: they list that member until they remove it. No message is lost, and the oracle allows it |
