@@ -45,6 +45,7 @@ type Engine struct {
 	hedgeCount   prometheus.Counter
 	// nextSlowHedgeRound is the first round in which an overdue task may be copied.
 	nextSlowHedgeRound atomic.Uint64
+	forward            forwardActivity
 
 	workers sync.WaitGroup
 	mutex   sync.Mutex
@@ -201,6 +202,9 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 	started.deadline, started.usualElementCount = round.deadline, e.usualElementCounts[task.Stage].Value
 	round.executions[task] = started
 	round.runningCount++
+	if task.Stage == Peel || task.Stage == Shuffle {
+		e.workers.Go(func() { e.trackForwardTask(started) })
+	}
 	e.workers.Go(func() {
 		defer close(started.done)
 		ctx := transport.WithIsolationHandler(context.WithValue(round.ctx, executionKey{}, started), started.markIsolated)

@@ -64,6 +64,9 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 	if caller == directory.Mailbox && task.Stage == Peel {
 		e.recordStager(request.Plan, nodeName)
 	}
+	if task.Stage == Unshuffle || task.Stage == Wrap {
+		e.forward.waitUntilIdle(ctx, e.getMaxReplyDelay())
+	}
 	return writeStripe(response, part, int(request.Stripe), int(request.StripeCount))
 }
 
