@@ -32,6 +32,7 @@ func (c gatedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.A
 	}
 	if c.server.checkMembership(parseCaller(authInfo)) == nil {
 		connlimit.MarkAuthenticated(socket.LocalAddr())
+		tuneSocket(raw) // Only a node may fill a larger buffer.
 	}
 	return conn, authInfo, nil
 }

@@ -51,6 +51,7 @@ func (l *link) monitorReads(dial Dialer) Dialer {
 		if err != nil {
 			return nil, err
 		}
+		tuneSocket(socket)
 		setUserTimeout(socket)
 		return monitoredSocket{socket, l}, nil
 	}

@@ -4,4 +4,6 @@ package transport
 
 import "net"
 
+func tuneSocket(net.Conn) {}
+
 func setUserTimeout(net.Conn) {}
