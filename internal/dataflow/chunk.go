@@ -28,17 +28,24 @@ func (c *chunk) encodeHeader() []byte {
 	return protowire.AppendBytes(nil, hushpb.Marshal(header))
 }
 
-// parseChunk returns a chunk that aliases frame.
-func parseChunk(frame []byte) (*chunk, error) {
+// parseHeader also accepts a frame whose elements are incomplete.
+func parseHeader(frame []byte) (header *hushpb.FetchResponse, data []byte, err error) {
 	encodedHeader, headerSize := protowire.ConsumeBytes(frame)
 	if headerSize < 0 {
-		return nil, errMalformedPart
+		return nil, nil, errMalformedPart
 	}
-	header, err := hushpb.Unmarshal[hushpb.FetchResponse](encodedHeader)
-	if err != nil || len(header.Lengths) > ChunkSize {
-		return nil, errMalformedPart
+	if header, err = hushpb.Unmarshal[hushpb.FetchResponse](encodedHeader); err != nil || len(header.Lengths) > ChunkSize {
+		return nil, nil, errMalformedPart
 	}
-	data := frame[headerSize:]
+	return header, frame[headerSize:], nil
+}
+
+// parseChunk returns a chunk that aliases frame.
+func parseChunk(frame []byte) (*chunk, error) {
+	header, data, err := parseHeader(frame)
+	if err != nil {
+		return nil, err
+	}
 	parsed := &chunk{isOverdue: header.Overdue, manifest: header.Manifest, elements: make([][]byte, len(header.Lengths)), frame: frame, flat: data}
 	for index, length := range header.Lengths {
 		if int64(length) > int64(len(data)) {

@@ -56,9 +56,16 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 	stallTimer := time.AfterFunc(stripeTimeout, reportOverdue)
 	stallTimer.Stop()
 	defer stallTimer.Stop()
-	readChunk := func(response *transport.BulkConn) (*chunk, error) {
+	// An announced digest is bound while the elements arrive. The whole frame is checked again.
+	acceptAnnouncement := func(frameStart []byte) {
+		if header, _, err := parseHeader(frameStart); err == nil && len(header.Manifest.GetDigest()) > 0 {
+			stallTimer.Reset(stripeTimeout)
+			_ = target.acceptManifest(header.Manifest)
+		}
+	}
+	readChunk := func(response *transport.BulkConn, inspect func([]byte)) (*chunk, error) {
 		for {
-			frame, err := response.ReadFrame(target.sink.allocateFrame)
+			frame, err := response.ReadUrgentFrame(target.sink.allocateFrame, inspect)
 			if err != nil {
 				return nil, err
 			}
@@ -81,7 +88,7 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 		// Protobuf merges concatenated messages.
 		encoded := append(hushpb.Marshal(request), hushpb.Marshal(&hushpb.FetchRequest{Stripe: uint32(stripe)})...)
 		return attempt.CallBulk(ctx, encoded, func(response *transport.BulkConn) error {
-			received, err := readChunk(response)
+			received, err := readChunk(response, acceptAnnouncement)
 			if err != nil {
 				return err
 			}
@@ -94,7 +101,7 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 			}
 			for index := stripe; index < chunkCount && err == nil; index += stripeCount {
 				if index > stripe {
-					received, err = readChunk(response)
+					received, err = readChunk(response, nil)
 				}
 				if err == nil {
 					err = target.acceptChunk(index, received)
@@ -113,7 +120,11 @@ func writeStripe(response *transport.BulkConn, part Part, stripe, stripeCount in
 			return err
 		}
 		next.manifest, part.Manifest = part.Manifest, nil
-		if err := response.WriteFrame(next.encodeHeader(), next.elements...); err != nil {
+		writeFrame := response.WriteFrame
+		if len(next.manifest.GetDigest()) > 0 && len(next.elements) == ChunkSize {
+			writeFrame = response.WriteUrgentFrame
+		}
+		if err := writeFrame(next.encodeHeader(), next.elements...); err != nil {
 			return err
 		}
 		releaseFrame(next.frame)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -43,19 +44,41 @@ func (c *BulkConn) WriteFrame(prefix []byte, parts ...[]byte) error {
 	return c.Flush()
 }
 
-func (c *BulkConn) appendFrame(code codes.Code, prefix []byte, parts [][]byte) {
-	if c.unsent == nil {
-		c.unsent = acquireWriteBuffer()
+// WriteUrgentFrame is WriteFrame, but sends prefix at once, and then lets other goroutines do the same. So the
+// prefixes of concurrent responses precede all of their parts in the host's queues.
+func (c *BulkConn) WriteUrgentFrame(prefix []byte, parts ...[]byte) error {
+	c.appendHeader(codes.OK, prefix, parts)
+	if err := c.Flush(); err != nil {
+		return err
 	}
+	runtime.Gosched()
+	c.appendBytes(parts...)
+	return c.Flush()
+}
+
+func (c *BulkConn) appendFrame(code codes.Code, prefix []byte, parts [][]byte) {
+	c.appendHeader(code, prefix, parts)
+	c.appendBytes(parts...)
+}
+
+// appendHeader appends a frame up to the end of prefix.
+func (c *BulkConn) appendHeader(code codes.Code, prefix []byte, parts [][]byte) {
 	size := len(prefix)
 	for _, part := range parts {
 		size += len(part)
 	}
-	buffer := append(binary.BigEndian.AppendUint32(append(*c.unsent, byte(code)), uint32(size)), prefix...)
-	for _, part := range parts {
-		buffer = append(buffer, part...)
+	header := [frameHeaderSize]byte{byte(code)}
+	binary.BigEndian.PutUint32(header[1:], uint32(size))
+	c.appendBytes(header[:], prefix)
+}
+
+func (c *BulkConn) appendBytes(parts ...[]byte) {
+	if c.unsent == nil {
+		c.unsent = acquireWriteBuffer()
 	}
-	*c.unsent = buffer
+	for _, part := range parts {
+		*c.unsent = append(*c.unsent, part...)
+	}
 }
 
 // Flush sends the buffered frames in one system call. After an error, every later write fails.
@@ -72,6 +95,12 @@ func (c *BulkConn) Flush() error {
 
 // ReadFrame returns the next frame's body, in a buffer from allocate, or the error that the peer sent.
 func (c *BulkConn) ReadFrame(allocate func(size int) []byte) ([]byte, error) {
+	return c.ReadUrgentFrame(allocate, nil)
+}
+
+// ReadUrgentFrame is ReadFrame. If the first read does not yield the whole body, it passes what it
+// yields to inspect, which may be nil. After WriteUrgentFrame, that is normally the prefix.
+func (c *BulkConn) ReadUrgentFrame(allocate func(size int) []byte, inspect func(start []byte)) ([]byte, error) {
 	if _, err := io.ReadFull(c.conn, c.header[:]); err != nil {
 		return nil, err
 	}
@@ -81,7 +110,14 @@ func (c *BulkConn) ReadFrame(allocate func(size int) []byte) ([]byte, error) {
 		return nil, fmt.Errorf("bulk frame has %d bytes, the limit is %d", size, maxMessageSize)
 	}
 	body := allocate(int(size))
-	if _, err := io.ReadFull(c.conn, body); err != nil {
+	var startSize int
+	if inspect != nil && code == codes.OK {
+		// A failure is repeated by the next read.
+		if startSize, _ = c.conn.Read(body); startSize < len(body) {
+			inspect(body[:startSize])
+		}
+	}
+	if _, err := io.ReadFull(c.conn, body[startSize:]); err != nil {
 		return nil, err
 	}
 	if code != codes.OK {
