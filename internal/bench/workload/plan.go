@@ -82,7 +82,9 @@ type planner struct {
 	senderShare   float64
 	senderWeights []float64
 	// postShares holds each group's posts per delivery of the whole workload.
-	postShares    []float64
+	postShares []float64
+	// posterCounts holds the number of each group's first members who post.
+	posterCounts  []int
 	contactLimits []int
 	// recipients holds each sender's online and offline contacts.
 	recipients [][2][]int
@@ -168,6 +170,7 @@ func (p *planner) addGroups(key string, groups Groups) error {
 			return fmt.Errorf("slice %d has %d foreground members, expected at least %s.size", p.Slice.Index, foregroundCount, key)
 		}
 		p.Groups = append(p.Groups, slices.Clone(p.random.Perm(foregroundCount)[:groups.Size]))
+		p.posterCounts = append(p.posterCounts, cmp.Or(groups.Posters, groups.Size))
 		p.postShares = append(p.postShares, groups.DeliveryShare/float64(groups.Count*(groups.Size-1)))
 	}
 	return nil
@@ -198,7 +201,7 @@ func (p *planner) addContactSend(at time.Duration, sender, recipient int) {
 
 func (p *planner) addPost(at time.Duration, group int) {
 	members := p.Groups[group]
-	index := p.random.IntN(len(members))
+	index := p.random.IntN(p.posterCounts[group])
 	p.addSend(Send{At: at, Sender: members[index], Recipient: members[(index+1)%len(members)], Group: group})
 }
 

@@ -31,8 +31,8 @@ func (p *planner) assignSenders(directRate, deliveryRate float64) {
 	members := p.Workload.Members
 	limits := slices.Repeat([]float64{members.MaxSendRate}, len(p.senderWeights))
 	for index, group := range p.Groups {
-		for _, member := range group {
-			limits[member] = max(limits[member]-deliveryRate*p.postShares[index]/float64(len(group)), 0)
+		for _, member := range group[:p.posterCounts[index]] {
+			limits[member] = max(limits[member]-deliveryRate*p.postShares[index]/float64(p.posterCounts[index]), 0)
 		}
 	}
 	p.senders = Distribution[int]{}

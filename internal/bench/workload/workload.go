@@ -100,6 +100,8 @@ type Members struct {
 type Groups struct {
 	Count int `toml:"count"`
 	Size  int `toml:"size"`
+	// Posters, if not 0, is the number of each group's members who post.
+	Posters int `toml:"posters"`
 	// DeliveryShare is the share of all deliveries that come from group posts.
 	DeliveryShare float64 `toml:"delivery_share"`
 }
@@ -254,6 +256,7 @@ func (w *Workload) validate() error {
 	requireRange("members.max_send_rate", w.Members.MaxSendRate, 0.001, maxCount)
 	for key, groups := range map[string]Groups{"groups": w.Groups, "meetings": w.Meetings} {
 		requireRange(key+".count", float64(groups.Count), 0, maxCount)
+		requireRange(key+".posters", float64(groups.Posters), 0, float64(groups.Size))
 		requireRange(key+".delivery_share", groups.DeliveryShare, 0, 1)
 		require(groups.Count == 0 || groups.Size >= 2, "%s.size is %d, expected at least 2", key, groups.Size)
 		require(groups.DeliveryShare == 0 || groups.Count > 0, "%[1]s.delivery_share requires %[1]s.count", key)

@@ -49,7 +49,7 @@ var (
 	fullInboxLoad  = modelLoad{name: "20 contacts, 10 per second", rates: slices.Repeat([]float64{0.5}, 20)}
 	floodLoad      = modelLoad{name: "2 per second beside a flood", rates: []float64{48, 1, 0.5, 0.5}, floodCount: 1}
 	manyFloodsLoad = modelLoad{name: "1 per second beside 5 floods", rates: []float64{8, 8, 8, 8, 8, 1}, floodCount: 5}
-	modelLoads     = []modelLoad{inboxLoad, fullInboxLoad, floodLoad, manyFloodsLoad, {name: "a group, 5 per second", rates: []float64{5}}, {name: "37 at once", rates: []float64{0}, burstSize: 37}}
+	modelLoads     = []modelLoad{inboxLoad, fullInboxLoad, floodLoad, manyFloodsLoad, {name: "a group, 5 per second", rates: []float64{5}}, {name: "a group, 9 per second", rates: []float64{9}}, {name: "37 at once", rates: []float64{0}, burstSize: 37}}
 )
 
 // A modelPolicy chooses a query's rows after the table has been matched.

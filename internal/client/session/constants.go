@@ -71,6 +71,8 @@ const (
 	// A front sends something at least every round interval plus 200 ms.
 	frontSilenceMargin = 550 * time.Millisecond
 	frontCheckTick     = 32 * time.Millisecond
+	// maxFrontBackoff is long because the mix reads meanwhile, and fronts refuse sessions when they are overloaded.
+	maxFrontBackoff = 30 * time.Second
 	// maxOfferLead is how far an offer's round may be ahead of the entry's clock.
 	maxOfferLead = 5 * time.Second
 

@@ -118,10 +118,14 @@ func (d *dialer) dialAddress(ctx context.Context, address string) (*connection, 
 }
 
 // backoff spaces out connection attempts. The first retry is immediate, which makes it a failover.
-type backoff struct{ limit time.Duration }
+type backoff struct {
+	limit time.Duration
+	// maxLimit replaces maxBackoff unless it is 0.
+	maxLimit time.Duration
+}
 
 func (b *backoff) waitForRetry(ctx context.Context) error {
 	delay := b.limit/2 + rand.N(b.limit/2+1)
-	b.limit = min(max(2*b.limit, minBackoff), maxBackoff)
+	b.limit = min(max(2*b.limit, minBackoff), cmp.Or(b.maxLimit, maxBackoff))
 	return cmp.Or(notify.Sleep(ctx, delay), ctx.Err())
 }

@@ -11,6 +11,9 @@ import (
 	"hushmarket.example/hush/internal/protocol/live"
 )
 
+// frontBackoff is the state of retries after a connection that worked.
+var frontBackoff = backoff{maxLimit: maxFrontBackoff}
+
 // Live keeps a member's connection for live reads, to the front of its bucket. It holds a goroutine only
 // while it dials or opens rows. Its methods do not block, and are safe for concurrent use.
 //
@@ -41,7 +44,7 @@ func (l *Live) SetEnabled(isEnabled bool) {
 	if isEnabled && l.cancel == nil {
 		var ctx context.Context
 		ctx, l.cancel = context.WithCancel(context.Background())
-		go l.connectFront(ctx, "", backoff{})
+		go l.connectFront(ctx, "", frontBackoff)
 	} else if !isEnabled && l.cancel != nil {
 		l.cancel()
 		l.cancel = nil
@@ -106,11 +109,11 @@ func (l *Live) serveFront(ctx context.Context, opened *connection, bucketBits ui
 	l.session.config.Shared.poller.StartServing(opened.socket.Socket, front.readFrames, func(error) {
 		closeLink()
 		if successor := front.takeSuccessor(); successor != nil {
-			l.serveFront(ctx, successor, l.chooseFronts().bucketBits, backoff{})
+			l.serveFront(ctx, successor, l.chooseFronts().bucketBits, frontBackoff)
 			return
 		}
 		if readMonotonic()-startedAt > 2*front.computeSilenceTimeout() {
-			retries = backoff{}
+			retries = frontBackoff
 		}
 		l.connectFront(ctx, opened.address, retries)
 	})
