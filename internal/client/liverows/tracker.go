@@ -28,7 +28,7 @@ const (
 	// before the mix takes over.
 	graceRounds = 3
 	// maxQueueLength is the number of rows that wait for a slot before the mix shares the work.
-	maxQueueLength = 2 * live.SlotCount
+	maxQueueLength = live.SlotCount
 	// maxChannelQueueLength is the number of one channel's waiting rows above which it has a backlog.
 	maxChannelQueueLength = 4 * live.SlotCount
 )
