@@ -59,7 +59,7 @@ func TestCreditWaitsForTheIndexAndForSpareCapacity(t *testing.T) {
 }
 
 func TestBoostEndsWithTheBudget(t *testing.T) {
-	boosted, budget := newReturnedSchedule(30*172_800, func(s *schedule) { s.boostEnd = instant(time.Hour) }), directory.SlotBudget(0)
+	boosted, budget := newReturnedSchedule(30*172_800, func(s *schedule) { s.boostEnd = time.Hour }), directory.SlotBudget(0)
 	var boostedCount int
 	for round := uint64(returnRound); round < returnRound+7200; round++ {
 		slotCount := boosted.takeSlots(round, 0)
