@@ -70,7 +70,7 @@ Groups were probed every 10 to 20 minutes, and a waiting post made the client pr
 | --- | --- | --- |
 | Stream the broadcast index | 18, on paper | Any number of groups, but over the limit of 15, and a flood raises it |
 | Probe with cover slots, one in 32 s | 15.4, from measured sizes | A post in 32 to 55 s, and the member's own in 63 s. Too much data |
-| **The same, one in 40 s** | **13.5, measured** | SAVER40 |
+| **The same, one in 40 s** | **13.5, measured** | A post in 30 and 40 s, and the member's own in 68 and 80 s |
 
 Three active groups use every slot, and stay within 3 minutes in the model. More share the slots, and a quiet group then waits up to half an hour. The padding follows the load, so a
 one-bucket network whose only sender boosted cost a background member 19 to 21 MB a day while that lasted. The low-data setting measured 19.4 MB an hour, and the default 55.8.
