@@ -81,7 +81,7 @@ func getShareSize(env *role.Environment) int {
 //
 // Only silence of the called worker itself starts a hedge, so a failure further down the chain is repaired there alone.
 func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chunkIndex int, chunk *Chunk) error) error {
-	ctx, cancelTimeout := context.WithTimeout(ctx, Timeout)
+	ctx, cancelTimeout := context.WithTimeout(ctx, requestTimeout)
 	defer cancelTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -100,10 +100,10 @@ func (s *Service) serveRequest(ctx context.Context, encoded []byte, response *tr
 		return err
 	}
 	network, current := s.env.Network, s.env.CurrentRound()
-	if request.Round > current+1 || request.Round+network.CountRoundsCeil(network.RoundTimeout+Timeout) < current {
+	if request.Round > current+1 || request.Round+network.CountRoundsCeil(network.RoundTimeout+requestTimeout) < current {
 		return status.Errorf(codes.OutOfRange, "round %d is not in progress: the current round is %d", request.Round, current)
 	}
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	batch := &Batch{Round: request.Round, DirectorySerial: request.DirectorySerial, Position: request.Position, Encapsulations: request.Encapsulations}
 	if batch.Windows, err = s.resolveWindows(ctx, request); err != nil {

@@ -23,8 +23,6 @@ const (
 
 // Local tuning choices.
 const (
-	// Timeout bounds a request, including failovers.
-	Timeout = 2 * time.Second
 	// maxAttemptCount bounds the workers that one request is sent to, and so its copies down the chain.
 	maxAttemptCount   = 3
 	maxCandidateCount = 6
@@ -37,6 +35,9 @@ const (
 	maxCachedSeedCount = 1 << 17
 	maxCachedRowCount  = 1 << 16
 )
+
+// requestTimeout includes failovers. It is changed only by tests.
+var requestTimeout = 2 * time.Second
 
 // A Segment is a live.Segment that records which workers of the next hop have been sent its rows.
 type Segment struct {

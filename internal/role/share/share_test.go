@@ -25,6 +25,12 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
+func init() {
+	if testutil.IsRaceEnabled() {
+		requestTimeout *= 10 // The detector makes a request about 50 times as slow.
+	}
+}
+
 type fixedKeys directory.Operator
 
 func (k fixedKeys) GetOnionKey(context.Context, uint64, uint64) (onionKey, directoryDigest [32]byte, err error) {
@@ -108,7 +114,7 @@ func (c *chain) computeShares(batch *Batch) []byte {
 	return shares
 }
 
-// requireShares also requires that they arrive within Timeout.
+// requireShares also requires that they arrive within requestTimeout.
 func (c *chain) requireShares(batch *Batch) {
 	c.t.Helper()
 	batch.Round = c.client.env.CurrentRound()
@@ -206,8 +212,8 @@ func TestLostHopFailsRequestsWithoutComputingShares(t *testing.T) {
 		c.StopNode(nodeName)
 	}
 	shareCount, start := c.SumMetric(live.FirstShareHop, "hush_live_shares_total", ""), time.Now()
-	if _, err := c.fetchShares(c.buildBatch(10, 8, 8)); err == nil || time.Since(start) > 2*Timeout {
-		t.Errorf("the request ended after %v with error %v, expected a failure within %v", time.Since(start), err, Timeout)
+	if _, err := c.fetchShares(c.buildBatch(10, 8, 8)); err == nil || time.Since(start) > 2*requestTimeout {
+		t.Errorf("the request ended after %v with error %v, expected a failure within %v", time.Since(start), err, requestTimeout)
 	}
 	if added := c.SumMetric(live.FirstShareHop, "hush_live_shares_total", "") - shareCount; added != 0 {
 		t.Errorf("hop 2 computed %v shares, expected none", added)
