@@ -33,7 +33,7 @@ func (p *publisher) publishViews(ctx context.Context) {
 		p.startFetches(ctx)
 		dueOutcomeCount := p.takeOutcomes()
 		update, wakeTime := p.feed.takeUpdate(now, p.lastOffer.Add(interval/maxOffersPerRound))
-		if update != nil {
+		if update != nil || now.Sub(p.lastOffer) >= interval {
 			p.releaseAnswers()
 		}
 		if update != nil {
@@ -82,7 +82,7 @@ func (p *publisher) releaseAnswers() {
 func (p *publisher) offerUpdate(ctx context.Context, update *update) {
 	p.view = p.view.applyUpdate(update, live.NewRing(p.env.Topology()).ListBuckets(p.env.NodeName, update.bucketBits), p.rowSize)
 	sessions := p.sessions.replaceView(p.view)
-	if p.held = p.startExchanges(ctx, p.view, sessions); len(p.held) > 0 {
+	if p.held = p.startExchanges(ctx, p.view, sessions); p.outcomes.hasRound(p.view.round) {
 		p.releaseAnswers()
 	}
 	p.sendToSessions(sessions, func(session *session) { session.sendOffer(p.view) })
