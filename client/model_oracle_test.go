@@ -331,6 +331,9 @@ func (o *modelOracle) observeBlocks(m *member) {
 		case delivery == nil:
 		case len(blocked) > 0 && slices.Contains(blocked, message.author.GetProfile().Member):
 			delivery.isOwed = false
+			if choice := o.blocks[modelPair{m, message.author}]; choice != nil && !choice.isBlocked {
+				delivery.blockedRoundCount = -1 // A restored profile has yet to read that the block has ended.
+			}
 		default:
 			delivery.blockedRoundCount = -1
 		}
