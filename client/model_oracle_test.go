@@ -57,6 +57,8 @@ type modelDelivery struct {
 	isOwed bool
 	// isShown means that the member's current history must hold the message. wasShown stays true.
 	isShown, wasShown bool
+	// isResendAnnounced means that the member or the author has had the notice of a rollback since the message was sent.
+	isResendAnnounced bool
 	// blockedRoundCount counts the rounds since the message was delivered, if the member has blocked
 	// the author ever since it was sent. It is negative otherwise.
 	blockedRoundCount int
@@ -309,7 +311,10 @@ func (o *modelOracle) observeNotice(m *member, notice Notice) {
 		}
 		message.isMissingAtAuthor = message.isMissingAtAuthor && m != message.author
 		for recipient, delivery := range message.deliveries {
-			if (m == recipient || m == message.author) && (notice.Kind != "rollback" || !o.isResendPromised(message, recipient)) {
+			if isTold := m == recipient || m == message.author; isTold && notice.Kind == "rollback" {
+				delivery.isResendAnnounced = true
+				delivery.isOwed = delivery.isOwed && o.isResendPromised(message, recipient)
+			} else if isTold {
 				delivery.isOwed = false
 			}
 		}
@@ -398,6 +403,9 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 			reportModelViolation("false_failure", "%s failed, but %s saw it", message.label, getModelName(m))
 		}
 		if message.state != MessageDelivered || !delivery.isOwed || delivery.isShown || m.isOffline || !isPost && o.isAwaitingAcceptance(message, m) {
+			continue
+		}
+		if isPost && delivery.isResendAnnounced && o.hasGroupChanged { // The change may have preceded the resend.
 			continue
 		}
 		// A deleted chat shows no gap. Its notice of the unanswered resend request takes minutes, and finishRun checks the message again.

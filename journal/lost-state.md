@@ -58,3 +58,8 @@ the unused single-use invites. The check runs only when a replica starts, so a j
 | A deleted chat awaits a resend from a member who has blocked it | The oracle's: a deleted chat shows no gap, so the message is judged at the end of the run |
 | An admin removes a member, and then accepts its request | The oracle's: the later choice counts |
 | A rollback erases a departure that the admins missed | Open: they list that member until they remove it. No message is lost, and the oracle allows it |
+| An author is muted or removed before its resend is stored | The post stays lost, and the notice of the rollback now says that it can |
+| `contactRestores/688` | Open, on some runs: a member deletes a chat, returns to copied files and deletes it again. A text that was shown as a request then leaves the history |
+| `members/676` and `members/637`, with live reads | Open, and not seen again in 25 runs each: an admin lists a member who has left, and a failed post is shown |
+| `groups/468` | Open: an admin accepts a second request that preceded its author's removal, and then lists a member who sees itself removed |
+| `memberRestores/601` | Open: a member restores copied files while its contact agrees to its timer, and only the member sees the timer agreed |
