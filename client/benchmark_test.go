@@ -37,7 +37,7 @@ func BenchmarkIdleRound(b *testing.B) {
 			s := newSimulation(b)
 			m := s.addMember("Member")
 			for _, contact := range s.addOfflineClients(contactCount) {
-				testutil.RequireValue(Introduce(m.Client, contact))
+				testutil.RequireValue(introduce(m.Client, contact))
 			}
 			handler, rounds := sessionHandler{m.Client}, []session.RoundHints{{Hints: generateHints(125)}}
 			for b.Loop() {
@@ -85,8 +85,8 @@ func BenchmarkMemory(b *testing.B) {
 		clients := s.addOfflineClients(200)
 		for i, c := range clients {
 			c.trace = Trace{}
-			testutil.RequireValue(Introduce(c, clients[(i+1)%len(clients)]))
-			testutil.RequireValue(Introduce(c, clients[(i+2)%len(clients)]))
+			testutil.RequireValue(introduce(c, clients[(i+1)%len(clients)]))
+			testutil.RequireValue(introduce(c, clients[(i+2)%len(clients)]))
 		}
 		b.ReportMetric((getHeapBytes()-initialBytes)/float64(len(clients)), "bytes/client")
 		runtime.KeepAlive(clients)
@@ -98,7 +98,7 @@ func BenchmarkDayOfHints(b *testing.B) {
 	s := newSimulation(b)
 	m := s.addMember("Member")
 	for _, contact := range s.addOfflineClients(100) {
-		testutil.RequireValue(Introduce(m.Client, contact))
+		testutil.RequireValue(introduce(m.Client, contact))
 	}
 	index := session.Index{FirstRound: s.round + 1, LastRound: s.round + s.network.CountRounds(24*time.Hour)}
 	for round := index.FirstRound; round <= index.LastRound; round++ {
@@ -115,7 +115,7 @@ func BenchmarkFullGroup(b *testing.B) {
 	for b.Loop() {
 		s := newSimulation(b)
 		admin, observer, joiner := s.addMember("Admin"), s.addMember("Observer"), s.addMember("Joiner")
-		id := testutil.RequireValue(IntroduceGroup("Full", admin.Client, append(s.addOfflineClients(MaxGroupSize-3), observer.Client)))
+		id := testutil.RequireValue(introduceGroup("Full", admin.Client, append(s.addOfflineClients(MaxGroupSize-3), observer.Client)))
 		firstRound := s.round
 		s.joinGroup(id, admin, joiner)
 		expectEqual(b, "member count", joiner.findConversation(id).MemberCount, MaxGroupSize)

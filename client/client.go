@@ -193,10 +193,10 @@ func newClient(options Options, backend store.Store, initialize func(*Client, *s
 	if options.Trace != nil {
 		c.trace = *options.Trace
 	}
-	if options.Shared == nil {
-		options.Shared = NewShared()
+	if options.shared == nil {
+		options.shared = session.NewShared()
 	}
-	if err := initialize(c, (*session.Shared)(options.Shared)); err != nil {
+	if err := initialize(c, options.shared); err != nil {
 		return nil, errors.Join(err, backend.Close())
 	}
 	return c, nil

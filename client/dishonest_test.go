@@ -190,7 +190,7 @@ func TestRecipientsEnforceAdminRules(t *testing.T) {
 func TestCopiedFragmentCannotHideAChange(t *testing.T) {
 	s := newSimulation(t)
 	admin, reader, removed := s.addMember("Admin"), s.addMember("Reader"), s.addMember("Removed")
-	groupID := testutil.RequireValue(IntroduceGroup("Large", admin.Client, append(s.addOfflineClients(150), reader.Client, removed.Client)))
+	groupID := testutil.RequireValue(introduceGroup("Large", admin.Client, append(s.addOfflineClients(150), reader.Client, removed.Client)))
 	previousKey := admin.getGroup(groupID).state.Key
 	reader.isOffline, removed.isOffline = true, true
 	testutil.PanicOnError(admin.SetAnnouncementOnly(groupID, true))

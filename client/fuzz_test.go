@@ -53,8 +53,8 @@ func FuzzPayload(f *testing.F) {
 		s := newSimulation(t)
 		victim, sender := s.addMember("Victim"), s.addMember("Sender")
 		victim.slotCount, sender.slotCount, encoded = 16, 16, encoded[:min(len(encoded), 2*MaxTextSize)]
-		id := testutil.RequireValue(Introduce(victim.Client, sender.Client))
-		groupID := testutil.RequireValue(IntroduceGroup("Group", sender.Client, []*Client{victim.Client}))
+		id := testutil.RequireValue(introduce(victim.Client, sender.Client))
+		groupID := testutil.RequireValue(introduceGroup("Group", sender.Client, []*Client{victim.Client}))
 		pendingID := testutil.RequireValue(sender.CreateGroup("Pending")).ID
 		testutil.RequireValue(victim.JoinGroup(testutil.RequireValue(sender.CreateLink(LinkOptions{GroupID: pendingID})).Code, "", ""))
 		var body contactLinkBody

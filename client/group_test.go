@@ -148,7 +148,7 @@ func TestConcurrentAdminsConverge(t *testing.T) {
 func TestLargeGroupAnnouncesNamesWithPosts(t *testing.T) {
 	s := newSimulation(t)
 	admin, author, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Joiner")
-	id := testutil.RequireValue(IntroduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client)))
+	id := testutil.RequireValue(introduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client)))
 	author.sendText(id, "early")
 	s.joinGroup(id, admin, joiner)
 	expectEqual(t, "name is known", strings.Contains(joiner.describeRoster(id), "Author"), false)

@@ -134,7 +134,7 @@ func TestNewMemberAuthenticatesEveryAuthorOfALargeGroup(t *testing.T) {
 	for delay := range 8 {
 		s := newSimulation(t)
 		admin, author, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Joiner")
-		id := testutil.RequireValue(IntroduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client)))
+		id := testutil.RequireValue(introduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client)))
 		s.joinGroup(id, admin, joiner)
 		expectEqual(t, "IsUnauthenticated before a post", joiner.findGroupMember(id, author).IsUnauthenticated, true)
 		// The announcement is stored before, with or after a change.

@@ -6,13 +6,23 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// Introduce makes two clients of this process contacts, and returns the conversation's ID. It runs the
+func init() {
+	harness.Introduce = func(first, second any) (string, error) { return introduce(first.(*Client), second.(*Client)) }
+	harness.IntroduceGroup = func(name string, admin, others any) (string, error) {
+		return introduceGroup(name, admin.(*Client), others.([]*Client))
+	}
+	harness.SetShared = func(options any, shared *session.Shared) { options.(*Options).shared = shared }
+}
+
+// introduce makes two clients of this process contacts, and returns the conversation's ID. It runs the
 // key agreement and one ratchet round trip without the network, for load generators and tests. It
 // exchanges no display names, because those must be franked.
-func Introduce(first, second *Client) (conversationID string, err error) {
+func introduce(first, second *Client) (conversationID string, err error) {
 	if first == second || first.network.ID != second.network.ID {
 		return "", fmt.Errorf("%w: expected two members of one network", ErrInvalidArgument)
 	}
@@ -54,9 +64,9 @@ func Introduce(first, second *Client) (conversationID string, err error) {
 	return conversationID, nil
 }
 
-// IntroduceGroup creates a group of distinct clients of this process without the network, for load
+// introduceGroup creates a group of distinct clients of this process without the network, for load
 // generators and tests. It returns the conversation's ID.
-func IntroduceGroup(name string, admin *Client, others []*Client) (conversationID string, err error) {
+func introduceGroup(name string, admin *Client, others []*Client) (conversationID string, err error) {
 	if name, err = normalizeName(name); err != nil {
 		return "", err
 	}

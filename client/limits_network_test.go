@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
@@ -20,7 +21,7 @@ func joinContacts(t *testing.T, inviteCode string) (sender, recipient *client.Cl
 	sender = testutil.RequireValue(client.Join(t.Context(), client.Options{}, inviteCode, "Sender"))
 	recipient = testutil.RequireValue(client.Join(t.Context(), client.Options{Directory: t.TempDir(), Passphrase: "a"}, inviteCode, "Recipient"))
 	t.Cleanup(func() { testutil.PanicOnError(sender.Close()); testutil.PanicOnError(recipient.Close()) })
-	return sender, recipient, testutil.RequireValue(client.Introduce(sender, recipient))
+	return sender, recipient, testutil.RequireValue(harness.Introduce(sender, recipient))
 }
 
 func TestCatchUpOnRealServers(t *testing.T) {

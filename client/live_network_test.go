@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
@@ -30,7 +31,7 @@ func TestLiveReadsSurviveEachEntryReplica(t *testing.T) {
 	defer sender.Close()
 	defer reader.Close()
 	conversationIDs := []string{
-		testutil.RequireValue(client.Introduce(sender, reader)), testutil.RequireValue(client.IntroduceGroup("Tenants", sender, []*client.Client{reader})),
+		testutil.RequireValue(harness.Introduce(sender, reader)), testutil.RequireValue(harness.IntroduceGroup("Tenants", sender, []*client.Client{reader})),
 	}
 	go func() { _ = sender.Run(ctx) }()
 	go func() { _ = reader.Run(ctx) }()

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -23,7 +25,7 @@ const burstDuration = 15 * time.Second
 // joinClients returns unconnected clients, and for each the times at which it receives messages.
 func joinClients(b *testing.B, inviteCode string, count int) (clients []*client.Client, arrivals []chan time.Time) {
 	clients, arrivals = make([]*client.Client, count), make([]chan time.Time, count)
-	shared := client.NewShared()
+	shared := session.NewShared()
 	var joins errgroup.Group
 	joins.SetLimit(16)
 	for i := range clients {
@@ -34,7 +36,9 @@ func joinClients(b *testing.B, inviteCode string, count int) (clients []*client.
 			}
 		}}
 		joins.Go(func() (err error) {
-			clients[i], err = client.Join(b.Context(), client.Options{Shared: shared, Trace: trace}, inviteCode, fmt.Sprint("Member ", i))
+			options := client.Options{Trace: trace}
+			harness.SetShared(&options, shared)
+			clients[i], err = client.Join(b.Context(), options, inviteCode, fmt.Sprint("Member ", i))
 			return err
 		})
 	}
@@ -69,7 +73,7 @@ func BenchmarkNetworkGroup(b *testing.B) {
 	_, _, inviteCode := startNetwork(b, directory.NewDefaultParameters())
 	clients, arrivals := joinClients(b, inviteCode, client.MaxGroupSize)
 	admin := clients[0]
-	fullID, halfID := testutil.RequireValue(client.IntroduceGroup("Full", admin, clients[1:])), testutil.RequireValue(client.IntroduceGroup("Half", admin, clients[1:500]))
+	fullID, halfID := testutil.RequireValue(harness.IntroduceGroup("Full", admin, clients[1:])), testutil.RequireValue(harness.IntroduceGroup("Half", admin, clients[1:500]))
 	// Simultaneous catch-up bursts would overload a machine that also runs every server.
 	for batch := range slices.Chunk(clients, 25) {
 		runClients(b, batch...)
@@ -96,10 +100,10 @@ func BenchmarkNetworkCatchUp(b *testing.B) {
 	member, contacts := clients[0], clients[1:]
 	var ids []string
 	for _, contact := range contacts {
-		ids = append(ids, testutil.RequireValue(client.Introduce(member, contact)))
+		ids = append(ids, testutil.RequireValue(harness.Introduce(member, contact)))
 	}
 	for members := range slices.Chunk(contacts, 5) {
-		testutil.RequireValue(client.IntroduceGroup("Group", member, members))
+		testutil.RequireValue(harness.IntroduceGroup("Group", member, members))
 	}
 	for i := range 150 {
 		testutil.RequireValue(contacts[i%100].Send(ids[i%100], "While you were away."))

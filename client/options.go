@@ -12,19 +12,13 @@ type Options struct {
 	Directory string
 	// Passphrase encrypts the profile. It is required with Directory.
 	Passphrase string
-	// Shared, if set, is used in common with other clients of the same network in this process.
-	Shared *Shared
-	Trace  *Trace
+	Trace      *Trace
 
+	// shared, if set, is used in common with other clients of the same network in this process.
+	shared *session.Shared
 	// getLocalTime replaces time.Now in tests.
 	getLocalTime func() time.Time
 }
-
-// Shared lets the clients of one process share verified documents and build their onions in batches.
-type Shared session.Shared
-
-// NewShared returns an empty Shared. It needs no closing.
-func NewShared() *Shared { return (*Shared)(session.NewShared()) }
 
 // Trace holds hooks for load generators and history checkers. Any may be nil. They are called in
 // order with the client's mutex held, so they must be quick and must not call the client.

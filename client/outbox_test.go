@@ -124,7 +124,7 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 		s := newSimulation(t)
 		s.round = s.network.CountRounds(24*time.Hour) - rapid.Uint64Range(1, 20).Draw(t, "roundsBeforeMidnight")
 		alice, bob := s.addMember("Alice"), s.addMember("Bob")
-		ids := []string{testutil.RequireValue(Introduce(alice.Client, bob.Client)), testutil.RequireValue(IntroduceGroup("Group", alice.Client, []*Client{bob.Client}))}
+		ids := []string{testutil.RequireValue(introduce(alice.Client, bob.Client)), testutil.RequireValue(introduceGroup("Group", alice.Client, []*Client{bob.Client}))}
 		s.chooseFault = func(*member) fault { return fault(rapid.IntRange(0, int(faultTrailersCorrupted)).Draw(t, "fault")) }
 		storedCounts := map[string]int{}
 		for _, m := range s.members {

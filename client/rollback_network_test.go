@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
@@ -26,8 +27,8 @@ func TestEveryServerIsRestoredFromOneBackup(t *testing.T) {
 	reader := testutil.RequireValue(client.Join(ctx, client.Options{}, inviteCode, "Reader"))
 	defer sender.Close()
 	defer reader.Close()
-	groupID := testutil.RequireValue(client.IntroduceGroup("Tenants", sender, []*client.Client{reader}))
-	conversationIDs := []string{testutil.RequireValue(client.Introduce(sender, reader)), groupID}
+	groupID := testutil.RequireValue(harness.IntroduceGroup("Tenants", sender, []*client.Client{reader}))
+	conversationIDs := []string{testutil.RequireValue(harness.Introduce(sender, reader)), groupID}
 	go func() { _ = sender.Run(ctx) }()
 
 	var expected []string

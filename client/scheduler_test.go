@@ -22,7 +22,7 @@ func newSingleSlotPair(t tester) (s *simulation, alice, bob *member, contactID, 
 		m.slotCount = 1
 		clear(m.operationCount)
 	}
-	return s, alice, bob, testutil.RequireValue(Introduce(alice.Client, bob.Client)), groupID
+	return s, alice, bob, testutil.RequireValue(introduce(alice.Client, bob.Client)), groupID
 }
 
 func (s *simulation) expectOperations(m *member, writeCount, readCount int) {
@@ -78,7 +78,7 @@ func TestBusyReporterGetsEveryOtherSlotUntilTheVerdict(t *testing.T) {
 	bob := s.addMember("Bob")
 	bob.slotCount = 1
 	for _, contact := range s.addOfflineClients(30) {
-		bob.sendText(testutil.RequireValue(Introduce(bob.Client, contact)), "text")
+		bob.sendText(testutil.RequireValue(introduce(bob.Client, contact)), "text")
 	}
 	report := testutil.RequireValue(bob.SubmitEncodedReport(make([]byte, 640), ""))
 	expectEqual(t, "rounds to write 2 fragments", s.runUntil(func() bool { return len(s.intake) == 1 }), 3)
@@ -98,7 +98,7 @@ func TestHintsAreIndependentOfOtherFlows(t *testing.T) {
 		alice := s.addMember("Alice")
 		alice.slotCount = contactCount * channel.OrdinalCount
 		for _, contact := range s.addOfflineClients(contactCount) {
-			contactID := testutil.RequireValue(Introduce(alice.Client, contact))
+			contactID := testutil.RequireValue(introduce(alice.Client, contact))
 			for range channel.OrdinalCount {
 				alice.sendText(contactID, "text")
 			}

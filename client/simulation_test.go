@@ -32,7 +32,7 @@ type simulation struct {
 	chain         *frankingtest.Chain
 	moderationKey sealbox.KeyPair
 	keys          *directory.Directory
-	shared        *Shared
+	shared        *session.Shared
 
 	// round is the newest decided round.
 	round     uint64
@@ -85,7 +85,7 @@ type member struct {
 
 func newSimulation(t tester) *simulation {
 	s := &simulation{
-		t: t, identityKeys: map[directory.Operator]ed25519.PrivateKey{}, chain: frankingtest.NewChain(), shared: NewShared(),
+		t: t, identityKeys: map[directory.Operator]ed25519.PrivateKey{}, chain: frankingtest.NewChain(), shared: session.NewShared(),
 		round: 100, mailboxes: map[[32]byte][]onion.Record{}, hints: map[uint32][]session.RoundHints{},
 	}
 	var publicKeys []ed25519.PublicKey
@@ -110,7 +110,7 @@ func newSimulation(t tester) *simulation {
 
 func (s *simulation) buildOptions(m *member) Options {
 	return Options{
-		Shared: s.shared, Trace: &Trace{Event: func(event Event) { m.events = append(m.events, event) }},
+		shared: s.shared, Trace: &Trace{Event: func(event Event) { m.events = append(m.events, event) }},
 		getLocalTime: func() time.Time { return s.network.CloseTime(s.round) },
 	}
 }

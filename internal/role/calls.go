@@ -11,14 +11,9 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-// CallControl makes a hedged call to operator's control replicas, in the order of its topology.
+// CallControl makes a hedged call to operator's control replicas. It starts at this node's own replica, if
+// there is one, and otherwise spreads the calling nodes over the replicas.
 func CallControl[T any](ctx context.Context, env *Environment, operator directory.Operator, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
-	return transport.Call(ctx, env.Pool, env.Store.Topology(operator).Control, call)
-}
-
-// CallPreferredControl is CallControl for a call that many nodes make. It starts at this node's own
-// replica, if there is one, and otherwise spreads the callers over the replicas.
-func CallPreferredControl[T any](ctx context.Context, env *Environment, operator directory.Operator, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
 	return transport.Call(ctx, env.Pool, transport.PreferNode(env.Store.Topology(operator).Control, env.NodeName), call)
 }
 

@@ -3,27 +3,26 @@ package memo
 
 import (
 	"sync"
-	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 )
 
-// Cache memoizes a pure function of public values. It is emptied when it exceeds its capacity.
+// Cache memoizes a pure function of public values. It keeps the newest Capacity results, which must be positive.
 type Cache[Key comparable, Value any] struct {
 	ComputeValue func(Key) Value
-	Capacity     int32
+	Capacity     int
 
-	values     sync.Map
-	entryCount atomic.Int32
+	initialization sync.Once
+	values         *lru.Cache[Key, Value]
 }
 
 // GetValue returns ComputeValue(key). It is safe for concurrent use.
 func (c *Cache[Key, Value]) GetValue(key Key) Value {
-	if value, ok := c.values.Load(key); ok {
-		return value.(Value)
+	c.initialization.Do(func() { c.values, _ = lru.New[Key, Value](c.Capacity) })
+	value, found := c.values.Peek(key) // Get would take the write lock.
+	if !found {
+		value = c.ComputeValue(key)
+		c.values.Add(key, value)
 	}
-	value, wasPresent := c.values.LoadOrStore(key, c.ComputeValue(key))
-	if !wasPresent && c.entryCount.Add(1) > c.Capacity {
-		c.entryCount.Store(0)
-		c.values.Clear()
-	}
-	return value.(Value)
+	return value
 }

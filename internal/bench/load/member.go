@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/history"
 	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/client/harness"
 )
 
 // member is a simulated member who chats through the public client.
@@ -45,12 +46,13 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 		unfinishedMessages: map[string]uint64{},
 		reports:            map[string]*sampledReport{},
 	}
-	m.options = client.Options{Shared: (*client.Shared)(g.Shared), Trace: &client.Trace{
+	m.options = client.Options{Trace: &client.Trace{
 		Event: m.handleEvent, Fill: m.handleFill, Receipt: m.handleReceipt, Outcome: m.handleOutcome, Decision: g.recordDecision, Index: m.handleIndex,
 		LiveRow: m.handleLiveRow, Record: m.handleRecord,
 		Attempt: func(attempt client.Attempt) { m.recordAttempt(history.TypeAttempt, attempt) },
 		Stored:  func(attempt client.Attempt) { m.recordAttempt(history.TypeStored, attempt) },
 	}}
+	harness.SetShared(&m.options, g.Shared)
 	if m.number <= g.Plan.Workload.RandomFaults.RestartingMembers && m.presence == workload.PresenceForeground {
 		m.recordedTypes = make(chan history.Type)
 	}

@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/workload"
+	"hushmarket.example/hush/internal/client/harness"
 )
 
 // stepTimeout bounds one member's join, and its first connection.
@@ -96,7 +97,7 @@ func (g *Generator) findConversationID(group, sender, recipient int) string {
 
 func (g *Generator) introduceContact(_ context.Context, index int) error {
 	pair := g.Plan.Contacts[index]
-	conversationID, err := client.Introduce(g.members[pair[0]].client, g.members[pair[1]].client)
+	conversationID, err := harness.Introduce(g.members[pair[0]].client, g.members[pair[1]].client)
 	g.storeConversationID(buildConversationKey(workload.NoGroup, pair[0], pair[1]), conversationID)
 	g.introducedCount.Add(1)
 	return err
@@ -107,7 +108,7 @@ func (g *Generator) introduceGroup(_ context.Context, index int) error {
 	for _, member := range g.Plan.Groups[index] {
 		clients = append(clients, g.members[member].client)
 	}
-	conversationID, err := client.IntroduceGroup(fmt.Sprintf("group %d", g.Plan.Slice.ComputeNumber(index)), clients[0], clients[1:])
+	conversationID, err := harness.IntroduceGroup(fmt.Sprintf("group %d", g.Plan.Slice.ComputeNumber(index)), clients[0], clients[1:])
 	g.storeConversationID(conversationKey{group: index}, conversationID)
 	return err
 }

@@ -14,6 +14,7 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/protocol/textcode"
@@ -76,7 +77,7 @@ func (m *member) loadIdentity() error {
 // population runs the members of a schedule.
 type population struct {
 	plan    *schedule
-	shared  *client.Shared
+	shared  *session.Shared
 	members []*member
 	// backgroundMember is outside the schedule. It stays on the background schedule, to measure its traffic.
 	backgroundMember *member
@@ -86,7 +87,7 @@ type population struct {
 
 // joinPopulation returns a population that must be closed, also with an error.
 func joinPopulation(ctx context.Context, cluster *localcluster.Cluster, plan *schedule) (*population, error) {
-	p := &population{plan: plan, shared: client.NewShared(), members: make([]*member, len(plan.sessions)), indexByKey: map[[32]byte]int{}}
+	p := &population{plan: plan, shared: session.NewShared(), members: make([]*member, len(plan.sessions)), indexByKey: map[[32]byte]int{}}
 	inviteCode, err := cluster.CreateInvite(ctx, uint64(len(p.members)+1))
 	if err != nil {
 		return p, err
@@ -106,7 +107,7 @@ func joinPopulation(ctx context.Context, cluster *localcluster.Cluster, plan *sc
 	}
 	for _, pair := range plan.pairs {
 		first, second := p.members[pair[0]], p.members[pair[1]]
-		if first.conversationID, err = client.Introduce(first.Client, second.Client); err != nil {
+		if first.conversationID, err = harness.Introduce(first.Client, second.Client); err != nil {
 			return p, err
 		}
 		second.conversationID = first.conversationID
@@ -125,7 +126,9 @@ func (p *population) joinMember(ctx context.Context, inviteCode string) (joined 
 			}
 		},
 	}
-	if joined.Client, err = client.Join(ctx, client.Options{Shared: p.shared, Trace: trace}, inviteCode, "Member"); err != nil {
+	options := client.Options{Trace: trace}
+	harness.SetShared(&options, p.shared)
+	if joined.Client, err = client.Join(ctx, options, inviteCode, "Member"); err != nil {
 		return nil, err
 	}
 	return joined, joined.loadIdentity()
@@ -133,8 +136,8 @@ func (p *population) joinMember(ctx context.Context, inviteCode string) (joined 
 
 // connectInitialMembers omits the catch-up burst, because these members stand for ones who connected earlier.
 func (p *population) connectInitialMembers(ctx context.Context) error {
-	(*session.Shared)(p.shared).SkipCatchUp(true)
-	defer (*session.Shared)(p.shared).SkipCatchUp(false)
+	p.shared.SkipCatchUp(true)
+	defer p.shared.SkipCatchUp(false)
 	p.backgroundMember.SetBackground(true)
 	p.backgroundMember.setOnline(ctx, true)
 	return runSteps(ctx, len(p.members), func(stepContext context.Context, index int) error {

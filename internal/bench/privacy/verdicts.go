@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -65,7 +66,7 @@ func measureVerdicts(ctx context.Context, cluster *localcluster.Cluster, members
 }
 
 func obtainReport(ctx context.Context, sender, recipient *member) ([]byte, error) {
-	conversationID, err := client.Introduce(sender.Client, recipient.Client)
+	conversationID, err := harness.Introduce(sender.Client, recipient.Client)
 	if err != nil {
 		return nil, err
 	}

@@ -79,13 +79,21 @@ func (s *Session) replaceConnection(ctx context.Context, dialer *dialer, cause e
 }
 
 func (s *Session) dialAndServe(ctx context.Context, dialer *dialer) error {
-	shardNumber, addresses := s.selectShard(dialer)
-	connection, err := dialer.dialAny(ctx, addresses)
+	connection, err := s.dialShard(ctx, dialer, func(string) bool { return false })
 	if err != nil {
 		return err
 	}
-	connection.shardNumber = shardNumber
 	return s.serveConnection(ctx, connection)
+}
+
+// dialShard connects to a replica of the member's shard whose address is not excluded.
+func (s *Session) dialShard(ctx context.Context, dialer *dialer, isExcluded func(address string) bool) (*connection, error) {
+	shardNumber, addresses := s.selectShard(dialer)
+	connection, err := dialer.dialAny(ctx, slices.DeleteFunc(addresses, isExcluded))
+	if err == nil {
+		connection.shardNumber = shardNumber
+	}
+	return connection, err
 }
 
 // selectShard returns the member's shard, and sets dialer's home replica. While offline, it sometimes

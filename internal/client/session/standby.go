@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"hushmarket.example/hush/internal/base/notify"
@@ -35,14 +34,13 @@ func (s *Session) maintainStandby(ctx context.Context, dialer *dialer, delay tim
 		if primary == nil || !isNeeded && (s.isHomeConnection(primary) || rand.N(backgroundFailbackDivisor) != 0) {
 			continue
 		}
-		shardNumber, addresses := s.selectShard(dialer)
-		connection, err := dialer.dialAny(ctx, slices.DeleteFunc(addresses, func(address string) bool {
+		connection, err := s.dialShard(ctx, dialer, func(address string) bool {
 			return address == primary.address || !isNeeded && address != dialer.homeAddress
-		}))
+		})
 		if err != nil {
 			continue
 		}
-		connection.shardNumber, connection.isStandby = shardNumber, true
+		connection.isStandby = true
 		err = s.serveConnection(ctx, connection)
 		if wasPromoted := s.detachStandby(connection); wasPromoted {
 			return err

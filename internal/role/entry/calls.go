@@ -2,11 +2,9 @@ package entry
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"google.golang.org/grpc"
 
-	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica"
@@ -21,12 +19,11 @@ func proposeCommand(ctx context.Context, group *replica.Group, command []byte) e
 	return err
 }
 
-// callControl is role.CallControl with callTimeout and a random first replica, which spreads the calls
-// that one node makes for its members.
+// callControl is role.CallControl with callTimeout, for the calls that members wait for.
 func callControl[T any](ctx context.Context, env *role.Environment, operator directory.Operator, call func(context.Context, grpc.ClientConnInterface) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return transport.Call(ctx, env.Pool, transport.RotateNodes(env.Store.Topology(operator).Control, rand.Int()), call)
+	return role.CallControl(ctx, env, operator, call)
 }
 
 // requestAbort asks the mailbox tier once to abort round. Callers repeat it until the round is decided.

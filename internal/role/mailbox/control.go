@@ -65,15 +65,15 @@ func NewControl(env *role.Environment) (*Control, error) {
 
 // Run implements role.Role.
 func (c *Control) Run(ctx context.Context) error {
-	retryStep(ctx, c.env.Logger, "check for a rollback", c.checkPeers)
+	c.env.RetryStep(ctx, "check for a rollback", c.checkPeers)
 	c.group.RunAsLeader(ctx, func(ctx context.Context) {
 		var workers sync.WaitGroup
-		workers.Go(func() { repeatStep(ctx, c.env.Logger, "follow the entry's plans", c.followPlans) })
+		workers.Go(func() { c.env.RepeatStep(ctx, "follow the entry's plans", c.followPlans) })
 		workers.Go(func() {
 			c.env.TransferLeadershipIfIsolated(ctx, c.group.Group, directory.Entry, (*directory.Topology).GetControl)
 		})
-		workers.Go(func() { repeatStep(ctx, c.env.Logger, "time out a round", c.abortOnTimeout) })
-		workers.Go(func() { repeatStep(ctx, c.env.Logger, "resume after a loss", c.resumeAfterLoss) })
+		workers.Go(func() { c.env.RepeatStep(ctx, "time out a round", c.abortOnTimeout) })
+		workers.Go(func() { c.env.RepeatStep(ctx, "resume after a loss", c.resumeAfterLoss) })
 		workers.Wait()
 	})
 	return nil

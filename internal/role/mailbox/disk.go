@@ -49,7 +49,7 @@ func (s *Shard) monitorDisk(ctx context.Context) {
 		Help: "What this replica's free disk space permits: 0 is every write, 1 is reports only, and 2 is no write.",
 	})
 	var previous hushpb.WriteLimit
-	repeatStep(ctx, s.env.Logger, "check the free disk space", func(ctx context.Context) error {
+	s.env.RepeatStep(ctx, "check the free disk space", func(ctx context.Context) error {
 		usage, err := vfs.Default.GetDiskUsage(s.env.DataDirectory)
 		if err != nil {
 			return err
@@ -63,7 +63,7 @@ func (s *Shard) monitorDisk(ctx context.Context) {
 		}
 		previous = limit
 		gauge.Set(float64(limit))
-		_ = notify.Sleep(ctx, diskCheckInterval) // repeatStep checks ctx.
+		_ = notify.Sleep(ctx, diskCheckInterval) // RepeatStep checks ctx.
 		return nil
 	})
 }

@@ -13,8 +13,6 @@ import "time"
 
 // Local tuning choices. None is part of the protocol.
 const (
-	// retryDelay separates the attempts of a background step that failed.
-	retryDelay = 100 * time.Millisecond
 	// readinessInterval is how often a waiting handler checks that its replica still has a leader.
 	readinessInterval = 100 * time.Millisecond
 	// maxStreamDelay is how late a stream's message for a round may be before another replica is tried.

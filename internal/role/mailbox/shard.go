@@ -69,15 +69,15 @@ func (s *Shard) Run(ctx context.Context) error {
 	monitor.Go(func() { s.monitorDisk(ctx) })
 	s.group.RunAsLeader(ctx, func(ctx context.Context) {
 		var workers sync.WaitGroup
-		workers.Go(func() { repeatStep(ctx, s.env.Logger, "follow the control group", s.followControl) })
+		workers.Go(func() { s.env.RepeatStep(ctx, "follow the control group", s.followControl) })
 		workers.Go(func() {
 			s.env.TransferLeadershipIfIsolated(ctx, s.group.Group, directory.Mailbox, (*directory.Topology).GetControl)
 		})
 		workers.Go(func() {
 			s.env.TransferLeadershipIfIsolated(ctx, s.group.Group, directory.Exit, (*directory.Topology).GetWorkers)
 		})
-		workers.Go(func() { repeatStep(ctx, s.env.Logger, "import partitions", s.runMigration) })
-		workers.Go(func() { repeatStep(ctx, s.env.Logger, "erase expired records", s.eraseExpired) })
+		workers.Go(func() { s.env.RepeatStep(ctx, "import partitions", s.runMigration) })
+		workers.Go(func() { s.env.RepeatStep(ctx, "erase expired records", s.eraseExpired) })
 		workers.Wait()
 	})
 	return nil

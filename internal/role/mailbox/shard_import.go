@@ -23,11 +23,11 @@ func (s *Shard) runMigration(ctx context.Context) error {
 		var importers sync.WaitGroup
 		for source := range imports {
 			importers.Go(func() {
-				repeatStep(ctx, s.env.Logger, "import records", func(ctx context.Context) error { return s.importBatch(ctx, migrationID, source) })
+				s.env.RepeatStep(ctx, "import records", func(ctx context.Context) error { return s.importBatch(ctx, migrationID, source) })
 			})
 		}
 		if len(imports) > 0 {
-			retryStep(ctx, s.env.Logger, "request the handover", func(ctx context.Context) error { return s.requestHandover(ctx, migrationID) })
+			s.env.RetryStep(ctx, "request the handover", func(ctx context.Context) error { return s.requestHandover(ctx, migrationID) })
 		}
 		<-ctx.Done()
 		importers.Wait()
@@ -61,7 +61,7 @@ func (s *Shard) requestHandover(ctx context.Context, migrationID uint64) error {
 	if _, err := s.group.waitForHead(ctx, s.config.HasCaughtUp); err != nil {
 		return err
 	}
-	_, err := role.CallPreferredControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
+	_, err := role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
 		return hushpb.NewMailboxControlClient(connection).ReportImported(ctx, &hushpb.ImportedReport{Shard: s.config.Shard, MigrationId: migrationID})
 	})
 	return err

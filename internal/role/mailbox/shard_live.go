@@ -84,7 +84,7 @@ func (s *Shard) buildRows(ctx context.Context, opened *hushpb.OpenedRound, input
 // fetchOpenedRound waits until control has opened exactly plan, and has decided every earlier round.
 func (s *Shard) fetchOpenedRound(ctx context.Context, plan *hushpb.RoundPlan, shard *uint32) (publishing.Round, error) {
 	defer dataflow.StartInputWait(ctx)()
-	opened, err := role.CallPreferredControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.OpenedRound, error) {
+	opened, err := role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.OpenedRound, error) {
 		return hushpb.NewMailboxControlClient(connection).GetOpenedRound(ctx, &hushpb.GetOpenedRoundRequest{Round: plan.Round, Shard: shard})
 	})
 	if err == nil && dataflow.HashPlan(opened.Open.Plan) != dataflow.HashPlan(plan) {

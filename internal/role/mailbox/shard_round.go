@@ -27,13 +27,13 @@ var errStagingRefused = errors.New("the shard has staged different content for t
 func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignment) {
 	isDecided := func(head *shardstate.Head) bool { return head.LastDecision.GetRound() >= assignment.Plan.Round }
 	s.group.runUntil(ctx, isDecided, func(ctx context.Context) {
-		retryStep(ctx, s.env.Logger, "stage a round", func(ctx context.Context) error {
+		s.env.RetryStep(ctx, "stage a round", func(ctx context.Context) error {
 			report, err := s.fetchAndStage(ctx, assignment)
 			if err != nil {
 				return err
 			}
 			report.Loss = s.group.head.Load().OwnLoss
-			_, err = role.CallPreferredControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
+			_, err = role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
 				return hushpb.NewMailboxControlClient(connection).ReportStaged(ctx, report)
 			})
 			return err

@@ -2,33 +2,13 @@ package mailbox
 
 import (
 	"context"
-	"log/slog"
 
 	"google.golang.org/grpc"
 
-	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
 )
-
-// retryStep calls step until it succeeds or ctx ends. It logs an error unless it repeats the previous one.
-func retryStep(ctx context.Context, logger *slog.Logger, description string, step func(context.Context) error) {
-	var previous string
-	for err := step(ctx); err != nil && notify.Sleep(ctx, retryDelay) == nil; err = step(ctx) {
-		if err.Error() != previous {
-			logger.Warn("mailbox step failed and is being retried", "step", description, "error", err)
-		}
-		previous = err.Error()
-	}
-}
-
-// repeatStep calls step, which must block until it has work, until ctx ends.
-func repeatStep(ctx context.Context, logger *slog.Logger, description string, step func(context.Context) error) {
-	for ctx.Err() == nil {
-		retryStep(ctx, logger, description, step)
-	}
-}
 
 // followControlStream follows a stream of an operator's control replicas until ctx ends or handle fails.
 func followControlStream[T any](

@@ -122,7 +122,7 @@ func (t *peelTask) sealResults(partition uint32, results [][]byte) dataflow.Part
 // listResultTasks waits for the round's decision, which names the shards that hold its results.
 func (w *Worker) listResultTasks(ctx context.Context, round uint64) ([]dataflow.Task, error) {
 	defer dataflow.StartInputWait(ctx)()
-	decision, err := role.CallPreferredControl(ctx, w.env, directory.Mailbox,
+	decision, err := role.CallControl(ctx, w.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.Decision, error) {
 			decision, _, err := w.env.FetchDecision(ctx, connection, round-1, func(d *hushpb.Decision) bool { return d.Round >= round })
 			return decision, err

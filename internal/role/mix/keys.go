@@ -71,7 +71,7 @@ func (c *keyCache) getKeys(ctx context.Context, plan *hushpb.RoundPlan) (*hopKey
 	if err != nil {
 		return nil, fmt.Errorf("wait for directory %d: %w", plan.DirectorySerial, err)
 	}
-	secrets, err := role.CallPreferredControl(ctx, c.env, c.env.Operator, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.RoundKeys, error) {
+	secrets, err := role.CallControl(ctx, c.env, c.env.Operator, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.RoundKeys, error) {
 		return hushpb.NewHopControlClient(connection).GetRoundKeys(ctx, &hushpb.GetRoundKeysRequest{Round: plan.Round})
 	})
 	if err != nil {

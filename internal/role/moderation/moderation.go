@@ -108,24 +108,21 @@ func (m *Moderation) Run(parent context.Context) error {
 func (m *Moderation) runLeaderTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.followShards(ctx) })
-	tasks.Go(func() { m.repeatStep(ctx, "deliver resolutions", deliveryInterval, m.deliverResolutions) })
-	tasks.Go(func() { m.repeatStep(ctx, "run timers", timerInterval, m.runTimers) })
-	tasks.Go(func() { m.repeatStep(ctx, "expire old state", expiryInterval, m.expireState) })
+	tasks.Go(func() { m.env.RepeatStep(ctx, "deliver resolutions", pollWork(deliveryInterval, m.deliverResolutions)) })
+	tasks.Go(func() { m.env.RepeatStep(ctx, "run timers", pollWork(timerInterval, m.runTimers)) })
+	tasks.Go(func() { m.env.RepeatStep(ctx, "expire old state", pollWork(expiryInterval, m.expireState)) })
 	tasks.Wait()
 }
 
-// repeatStep calls step until ctx ends: at once after it made progress, and else after interval.
-func (m *Moderation) repeatStep(ctx context.Context, name string, interval time.Duration, step func(context.Context) (madeProgress bool, err error)) {
-	for ctx.Err() == nil {
-		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
-		madeProgress, err := step(stepContext)
-		cancel()
-		if err != nil && ctx.Err() == nil {
-			m.env.Logger.Warn("moderation step failed and will be retried", "step", name, "error", err)
+// pollWork makes work a step that blocks for interval if there was nothing to do.
+func pollWork(interval time.Duration, work func(context.Context) (madeProgress bool, err error)) func(context.Context) error {
+	return func(ctx context.Context) error {
+		workContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		if madeProgress, err := work(workContext); madeProgress || err != nil {
+			return err
 		}
-		if err != nil || !madeProgress {
-			_ = notify.Sleep(ctx, interval)
-		}
+		return notify.Sleep(ctx, interval)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -35,7 +36,7 @@ func startConversation(t *testing.T) *conversation {
 	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: parameters, ShardCount: 2})}
 	c.WaitReady()
 	c.sender, c.recipient = c.joinMember(), c.joinMember()
-	id, err := client.Introduce(c.sender, c.recipient)
+	id, err := harness.Introduce(c.sender, c.recipient)
 	testutil.RequireNoError(c.t, err)
 	sent, err := c.sender.Send(id, "a threat")
 	testutil.RequireNoError(c.t, err)

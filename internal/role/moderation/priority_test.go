@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/franking/frankingtest"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/crypto/ratelimit"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -42,7 +43,7 @@ func TestFloodDoesNotBuryARealClientsReport(t *testing.T) {
 			flooders = append(flooders, c.joinMember())
 		}
 		sender := c.joinMember()
-		conversationID := testutil.RequireValue(client.Introduce(sender, flooders[index%flooderCount]))
+		conversationID := testutil.RequireValue(harness.Introduce(sender, flooders[index%flooderCount]))
 		messageIDs = append(messageIDs, testutil.RequireValue(sender.Send(conversationID, "harmless")).ID)
 	}
 	for index, id := range messageIDs {

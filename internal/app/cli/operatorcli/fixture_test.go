@@ -16,6 +16,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/cli/operatorcli"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/nodetest"
@@ -106,7 +107,7 @@ func (f fixture) startConversation(inviteCode string) *conversation {
 		return member
 	}
 	c := &conversation{fixture: f, sender: joinMember(), recipient: joinMember()}
-	c.id = testutil.RequireValue(client.Introduce(c.sender, c.recipient))
+	c.id = testutil.RequireValue(harness.Introduce(c.sender, c.recipient))
 	return c
 }
 

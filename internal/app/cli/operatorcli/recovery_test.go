@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -122,7 +123,7 @@ func TestAcceptedLossOfOneShardIsSentAgain(t *testing.T) {
 	c := &conversation{fixture: f, sender: f.startConversation(inviteCode).sender}
 	c.recipient = testutil.RequireValue(client.Join(f.ctx, client.Options{}, inviteCode, "Absent"))
 	defer c.recipient.Close()
-	c.id = testutil.RequireValue(client.Introduce(c.sender, c.recipient))
+	c.id = testutil.RequireValue(harness.Introduce(c.sender, c.recipient))
 	c.deliverMessage()
 	testutil.PanicOnError(cluster.Rebootstrap(directory.Mailbox, "shard-1", 2))
 	f.acceptLoss(cluster)

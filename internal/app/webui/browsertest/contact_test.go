@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -57,7 +58,7 @@ func TestRequestsAndTimers(t *testing.T) {
 func TestAskingGroupMemberForChat(t *testing.T) {
 	_, console := startNetwork(t)
 	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
-	groupID := testutil.RequireValue(client.IntroduceGroup("Building 4", steward, []*client.Client{tenant}))
+	groupID := testutil.RequireValue(harness.IntroduceGroup("Building 4", steward, []*client.Client{tenant}))
 	testutil.RequireValue(tenant.Send(groupID, "Hello"))
 	runMember(t, func() *client.Client { return tenant })
 	page := openMemberTab(t, t.TempDir(), steward)

@@ -11,6 +11,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/webui"
 	"hushmarket.example/hush/internal/app/webui/memberapi"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -20,7 +21,7 @@ func TestOfflineProfile(t *testing.T) {
 	const messageCount, maxRenderedCount = 600, 201
 	_, console := startNetwork(t)
 	steward := joinMember(t, console, "Steward")
-	conversationID := testutil.RequireValue(client.Introduce(steward, joinMember(t, console, "Treasurer")))
+	conversationID := testutil.RequireValue(harness.Introduce(steward, joinMember(t, console, "Treasurer")))
 	testutil.PanicOnError(steward.SetLocalName(conversationID, "Treasurer"))
 	for index := range messageCount {
 		testutil.RequireValue(steward.Send(conversationID, fmt.Sprintf("Reunión %d.", index)))
@@ -82,7 +83,7 @@ func TestGroupAdministrationAndUnreadMessages(t *testing.T) {
 	const groupName, postCount = "Building 4 tenants", 40
 	_, console := startNetwork(t)
 	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
-	groupID := testutil.RequireValue(client.IntroduceGroup(groupName, steward, []*client.Client{tenant}))
+	groupID := testutil.RequireValue(harness.IntroduceGroup(groupName, steward, []*client.Client{tenant}))
 	runMember(t, func() *client.Client { return tenant })
 	tenant.Boost(stepTimeout)
 	steward.Boost(stepTimeout)

@@ -3,7 +3,7 @@ package browsertest
 import (
 	"testing"
 
-	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -11,7 +11,7 @@ import (
 func TestOutageIsShownAndFailsNoMessage(t *testing.T) {
 	cluster, console := startNetwork(t)
 	steward := joinMember(t, console, "Steward")
-	conversationID := testutil.RequireValue(client.Introduce(steward, joinMember(t, console, "Treasurer")))
+	conversationID := testutil.RequireValue(harness.Introduce(steward, joinMember(t, console, "Treasurer")))
 	testutil.PanicOnError(steward.SetLocalName(conversationID, "Treasurer"))
 	page := openMemberTab(t, t.TempDir(), steward)
 	page.openChat("Treasurer")
