@@ -27,6 +27,9 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [entry-admission](entry-admission.md) | Receipts, true refusals, and shards that lost their log |
 | [entry-overload](entry-overload.md) | A capacity controller that distinguishes overload from a failover |
 | [mailbox-storage](mailbox-storage.md) | The layout of records in Pebble |
+| [live-reads-design](live-reads-design.md) | Reading new records by private information retrieval, and what a review of that design found |
+| [live-reads-servers](live-reads-servers.md) | Streaming shares along the chain, what a session costs, and running out of file descriptors |
+| [pir-kernel](pir-kernel.md) | Multiplying bit vectors by a table, in constant time |
 | [early-rows](early-rows.md) | Sending the rows of live reads before their round commits |
 | [mailbox-resharding-and-loss](mailbox-resharding-and-loss.md) | Moving partitions while rounds commit, and losing a whole group |
 | [restore-of-every-server](restore-of-every-server.md) | How clients notice a restore that no server can, and what they send again |
