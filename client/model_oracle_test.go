@@ -496,7 +496,8 @@ func (o *modelOracle) checkGroup() {
 func (o *modelOracle) omitFormerMembers(roster []string) []string {
 	return slices.DeleteFunc(slices.Clone(roster), func(entry string) bool {
 		return o.hasLostData && slices.ContainsFunc(o.network.members, func(m *member) bool {
-			return strings.HasPrefix(entry, m.GetProfile().Member) && findModelConversation(m, o.groupID).State == ConversationLeft
+			state := findModelConversation(m, o.groupID).State
+			return strings.HasPrefix(entry, m.GetProfile().Member) && (state == ConversationLeft || state == ConversationPending)
 		})
 	})
 }

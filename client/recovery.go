@@ -98,6 +98,10 @@ func (c *Client) finishReplay(round uint64) {
 	for _, conversation := range c.conversations {
 		if conversation.Contact != nil && conversation.isListed() {
 			c.requestHistory(conversation, firstRound, round)
+			// The log precedes the other copy's envelopes, so it may hold a timer that the contact never got.
+			if conversation.Contact.OwnTimerRound >= firstRound && c.checkCanSend(conversation) == nil {
+				c.sendContactState(conversation, false)
+			}
 		}
 	}
 }

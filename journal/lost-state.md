@@ -62,4 +62,5 @@ the unused single-use invites. The check runs only when a replica starts, so a j
 | `contactRestores/688` | Open, on some runs: a member deletes a chat, returns to copied files and deletes it again. A text that was shown as a request then leaves the history |
 | `members/676` and `members/637`, with live reads | Open, and not seen again in 25 runs each: an admin lists a member who has left, and a failed post is shown |
 | `groups/468` | Open: an admin accepts a second request that preceded its author's removal, and then lists a member who sees itself removed |
-| `memberRestores/601` | Open: a member restores copied files while its contact agrees to its timer, and only the member sees the timer agreed |
+| A restore between the log entry of a timer and its envelope | Caused by writing the log first: only one side had the timer. A replay now sends it |
+| `restores/541`, with live reads | Open: a long text follows a restore of files, and a day passes between its fragments. It is delivered, and not shown |
