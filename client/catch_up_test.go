@@ -67,9 +67,12 @@ func TestGroupBacklogIsReadAtThePeakRate(t *testing.T) {
 	s, alice, bob, _, groupID := newSingleSlotPair(t)
 	bob.isOffline = true
 	posts := s.sendBacklog(alice, groupID, 500)
+	s.runRound() // The member's post must be later than the last of those, and not simultaneous.
 	s.reconnectMember(bob)
-	s.expectWithin("500 posts", 6*time.Second, func() bool { return len(bob.listTexts(groupID)) == len(posts) })
-	s.expectTexts(bob, groupID, posts...)
+	own := bob.sendText(groupID, "own")
+	s.expectWithin("the member's own post", 2*time.Second, func() bool { return bob.getState(own) == MessageDelivered })
+	s.expectWithin("500 posts", 4*time.Second, func() bool { return len(bob.listTexts(groupID)) == len(posts)+1 })
+	s.expectTexts(bob, groupID, append(posts, "own")...)
 }
 
 func TestDataSaverReadsAndPostsWithinThreeMinutes(t *testing.T) {

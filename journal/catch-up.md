@@ -28,7 +28,7 @@ These ran through the CLI with on-disk profiles and 21 local node processes, on 
 | Meanwhile, in the same group: a new post; the member's own | | **7.6 s; 7.9 s** |
 
 The target for a new message is 3 s, which the last row misses. A contact's new mailbox can overtake, because the ratchet and the history already tolerate reordering. A post
-cannot: an unread change may have removed its author, or replaced the key. Overtaking at first put the member's own text in the middle of the backlog, so a late text now precedes those too.
+cannot: it may depend on an unread proof or departure of its author. The last row predates the separate channel for changes, with which the member's own post takes under 2 s in the model. Overtaking at first put the member's own text in the middle of the backlog, so a late text now precedes those too.
 
 ## A week of indexes
 
