@@ -25,6 +25,9 @@ func (c *Client) isCatchingUp() bool {
 // one, if its records may precede the backlog. To the conversation this is a reordering by the network, which it
 // tolerates. A group's posts cannot overtake, because an unread change may have removed their author.
 func (c *Client) findOvertakingCursor(r *reader) *channel.Cursor {
+	if r.kind == channelLink {
+		return r.findUncrowdedCursor()
+	}
 	if r.kind != channelContact {
 		return nil
 	}

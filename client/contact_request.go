@@ -93,7 +93,7 @@ func (c *Client) requestContact(link, localName, note string) (*conversationReco
 		}
 	}
 	c.addConversation(conversation)
-	c.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
+	c.enqueueEnvelope(conversation, header.getRoute(), envelope, payload).SealingKey = header.SealingKey[:]
 	c.insertNote(conversation, c.network.RoundAt(c.getNetworkTime()), c.profile.MemberKey, note, identifier{})
 	return conversation, nil
 }
@@ -116,7 +116,7 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 		return false
 	}
 	conversation, err := c.newContactConversation(message.Author, parties.Peer, request.BucketValue)
-	if err != nil {
+	if err != nil || !c.takeRequestQuota(message) {
 		return false
 	}
 	if existing := c.conversations[conversation.ID]; existing == nil {

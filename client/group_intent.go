@@ -50,7 +50,17 @@ func (c *Client) addIntent(conversation *conversationRecord, added intent) {
 	g.Intents = append(slices.DeleteFunc(g.Intents, func(i intent) bool { return i.Kind == added.Kind && i.Member.MemberKey == added.Member.MemberKey }), added)
 	c.store.Delete(added.buildOutcomeKey(conversation))
 	c.saveConversation(conversation)
+	// A proposal that has not been written gives way to one that covers this intent too.
+	if entries := c.listEntries(conversation, routeChange); c.isAdmin(conversation) && len(entries) == 1 && !entries[0].isAttempted() {
+		c.removeEntries(entries...)
+		g.ProposalID = identifier{}
+	}
 	c.reconcileGroup(conversation)
+}
+
+// isAttempted reports whether a fragment may be stored.
+func (e *outboxEntry) isAttempted() bool {
+	return slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return fragment.IsStored || fragment.AttemptRound != 0 })
 }
 
 // reconcileGroup takes the next steps that the group's state calls for. It is safe to call at any time.

@@ -118,7 +118,7 @@ func (c *Client) sendGroupRequest(conversation *conversationRecord, g *groupReco
 		return err
 	}
 	g.setJoinings(append(slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other.getWatch() == joining.getWatch() }), joining))
-	c.enqueueEnvelope(conversation, destination, envelope, payload)
+	c.enqueueEnvelope(conversation, destination, envelope, payload).SealingKey = header.SealingKey[:]
 	return nil
 }
 

@@ -62,7 +62,7 @@ func (c *Client) hasReadChanges(conversation *conversationRecord, round uint64) 
 
 // sendChangeNotice precedes each proposal. findMailbox holds that back until the notice is stored.
 func (c *Client) sendChangeNotice(conversation *conversationRecord) {
-	if g := conversation.Group; g.state.IsGuarded() {
+	if g := conversation.Group; g.state.IsGuarded() && !c.hasEntry(conversation, routeNotice) {
 		g.IsChangeExpected = true
 		payload := &hushpb.Payload{Control: &hushpb.Payload_ChangeNotice{ChangeNotice: true}}
 		c.enqueueEnvelope(conversation, route{Kind: routeNotice, Key: g.state.Key}, c.sealPayload(conversation, payload), nil)

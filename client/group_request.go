@@ -51,7 +51,7 @@ func (c *Client) receiveGroupRequest(link *linkRecord, envelope *receivedEnvelop
 		}
 	}
 	message := c.verifyRequest(envelope, request.payload, request.MemberKey)
-	if message == nil {
+	if message == nil || request.isAuthenticated && !c.takeRequestQuota(message) {
 		return false
 	}
 	if request.isAuthenticated {

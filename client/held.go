@@ -98,7 +98,7 @@ func (c *Client) holdOutbox(lastRound uint64) (firstRound uint64) {
 			c.putMessage(message)
 		}
 		switch entry.Route.Kind {
-		case routeChange, routeNotice, routeCheck, routeFork:
+		case routeChange, routeNotice, routeReminder, routeCheck, routeFork:
 		case routeAnnouncement:
 			c.conversations[entry.ConversationID].Group.announcementRecord = announcementRecord{AwaitsAnnouncement: true}
 		default:

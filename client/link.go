@@ -87,6 +87,9 @@ type linkRecord struct {
 	Offer *offerRecord `cbor:",omitempty"`
 	// IsPaused is set until ConfirmRestore. IsRevoked is set while a revoked link is still being read.
 	IsPaused, IsRevoked bool `cbor:",omitzero"`
+
+	// sampler is nil unless the link has a long backlog.
+	sampler *reminderSampler
 }
 
 func (r *linkRecord) getKey() []byte { return tableLinks.buildKey(r.ID[:]) }

@@ -152,6 +152,14 @@ func (w *modelWorld) applyAction(action modelAction) {
 			o.hasGroupChanged = true
 		}
 
+	case "flood": // The backlog lets a change overtake the posts.
+		if findModelConversation(actor, o.groupID).State == ConversationActive {
+			w.recordCall(nil, "%v floods the group", getModelName(actor))
+			w.startGarbageFlood(2*maxBacklogCount, w.buildPostGarbage(actor.findPostReader(o.groupID)))
+			w.advanceRounds(1)
+			w.listForeignWrites = nil
+		}
+
 	case "copyProfile":
 		w.copyProfile(actor, action.parameter%2 == 0)
 	case "restoreBackup", "restoreFiles":

@@ -63,6 +63,7 @@ var modelMixes = func() map[string]map[string]int {
 		"memberRestores":   mergeWeights(send, post, faults, contacts, groups, restores),
 		"rollbacks":        mergeWeights(send, post, faults, rollbacks),
 		"contactRollbacks": mergeWeights(send, contacts, rollbacks),
+		"groupFloods":      mergeWeights(post, groups, faults, map[string]int{"flood": 10}),
 		"groupRollbacks":   mergeWeights(post, groups, rollbacks),
 	}
 }()

@@ -31,6 +31,7 @@ const (
 	routeAnnouncement routeKind = 30 // The channel of the group version that an announcement's proof is for.
 	routeCheck        routeKind = 31 // The channel on which a group's admin receives version checks.
 	routeNotice       routeKind = 36 // The channel of the posts of the version that a change applies to.
+	routeReminder     routeKind = 37 // The channel of a link's reminders.
 	routeFork         routeKind = 35 // The fork channel of a group's version.
 )
 
@@ -61,6 +62,8 @@ type outboxEntry struct {
 	AbandonedState MessageState `cbor:",omitzero"`
 	// IsResend marks an envelope that the servers had stored and then lost. It has no MessageID.
 	IsResend bool `cbor:",omitzero"`
+	// SealingKey is that of a request's link.
+	SealingKey []byte `cbor:",omitempty"`
 
 	readyRound uint64
 	// refusedRound is 0, or the round of the last attempt since a refusal that no acknowledgement has followed.
@@ -146,7 +149,7 @@ func (c *Client) appendWriteFlows(flows []flow) []flow {
 	}
 	queues, isUrgent := map[flowKey]*[]*outboxEntry{}, c.isCatchingUp()
 	for _, entry := range c.outbox {
-		key := flowKey{entry.ConversationID, entry.Route.Kind == routeWelcome || entry.Route.Kind == routeSnapshot || entry.Route.Kind == routeCheck || entry.Route.Kind == routeFork}
+		key := flowKey{entry.ConversationID, slices.Contains([]routeKind{routeWelcome, routeSnapshot, routeCheck, routeFork, routeReminder}, entry.Route.Kind)}
 		if queues[key] == nil {
 			queue, conversation := new([]*outboxEntry), c.conversations[entry.ConversationID]
 			queues[key] = queue
@@ -231,6 +234,8 @@ func (c *Client) startWrite(plan *roundPlan, entry *outboxEntry, index int) *tas
 	switch entry.Route.Kind {
 	case routePost, routeChange, routeSnapshot, routeAnnouncement, routeCheck, routeFork:
 		operation.Bucket = onion.BucketBroadcast
+	case routeReminder:
+		operation.Bucket = onion.BucketNone
 	default:
 		operation.Bucket = directory.BucketOf(entry.Route.BucketValue, plan.keys.BucketBits)
 	}
@@ -301,6 +306,8 @@ func (c *Client) acknowledgeFragment(entry *outboxEntry, fragment *outboxFragmen
 	case entry.isGroupText():
 		c.settlePosts(c.conversations[entry.ConversationID])
 	default:
-		c.finishEntry(entry, MessageDelivered)
+		if c.finishEntry(entry, MessageDelivered); entry.Route.Kind == routeRequest {
+			c.sendReminders(entry, result.RecordCount)
+		}
 	}
 }

@@ -159,6 +159,9 @@ func (c *Client) appendReadFlows(flows []flow) (_, deferred []flow) {
 			continue
 		}
 		reads := flow{r.kind != channelContact, false, r.cursors[0].OldestRound, &r.servedRound, func(plan *roundPlan) *task { return c.startRead(r, plan.round) }}
+		if r.kind == channelLink {
+			deferred = c.appendReminderFlows(deferred, r)
+		}
 		if c.isCongested(r, isCatchingUp) {
 			deferred = append(deferred, reads)
 			continue

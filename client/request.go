@@ -86,6 +86,7 @@ func (c *Client) AcceptRequest(requestID, localName string) (Conversation, error
 			return Conversation{}, err
 		}
 		c.deleteRequests(buildRequestKey(message))
+		c.store.Delete(buildRequestQuotaKey(message.Author))
 		return c.presentConversation(conversation), nil
 	})
 }

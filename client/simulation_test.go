@@ -48,6 +48,8 @@ type simulation struct {
 	// chooseFault and alterSlot may be nil.
 	chooseFault func(*member) fault
 	alterSlot   func(*member, *session.Slot)
+	// listForeignWrites, unless nil, returns a round's writes that come from no member's client.
+	listForeignWrites func() []onion.Operation
 }
 
 type receivedReport struct {
@@ -148,6 +150,11 @@ func (s *simulation) runRound() {
 	online := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool {
 		return m.isOffline || m.isBackground && s.round%s.network.Schedule.BackgroundRounds != 0
 	})
+	storeWrite := func(write onion.Operation, trailer []byte) {
+		s.appendRecord(write, trailer)
+		s.addLiveRow(write)
+		hints[write.Bucket] = append(hints[write.Bucket], write.Hint[:])
+	}
 	for _, m := range online {
 		slots[m], _ = sessionHandler{m.Client}.FillSlots(s.round, s.keys, m.slotCount)
 		if len(slots[m]) > m.slotCount {
@@ -165,10 +172,15 @@ func (s *simulation) runRound() {
 			if faults[m] == faultRefused || faults[m] == faultAborted || faults[m] == faultFirstOnionDropped && i == 0 {
 				*slot = session.Slot{}
 			}
-			if operation := slot.Operation; operation.Kind == onion.OperationWrite && s.findRecord(operation) == nil {
-				s.appendRecord(operation, s.buildTrailer(m, *slot, faults[m]))
-				s.addLiveRow(operation)
-				hints[operation.Bucket] = append(hints[operation.Bucket], operation.Hint[:])
+			if slot.Operation.Kind == onion.OperationWrite && s.findRecord(slot.Operation) == nil {
+				storeWrite(slot.Operation, s.buildTrailer(m, *slot, faults[m]))
+			}
+		}
+	}
+	if s.listForeignWrites != nil {
+		for _, write := range s.listForeignWrites() {
+			if write = write.ResolveGuard(); write.Kind == onion.OperationWrite {
+				storeWrite(write, make([]byte, s.network.OnionLayout.TrailerSize))
 			}
 		}
 	}

@@ -1,0 +1,180 @@
+package client
+
+import (
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/onion"
+)
+
+// Holders of a link can write faster than its owner reads. So a requester who finds the mailbox crowded writes
+// reminders to a second one, and an owner with a backlog reads that at random indexes. A flooder can only dilute
+// the reminders by its share of the writes. Each is franked, and leads the owner to its member's request.
+
+const (
+	labelReminderChannel = "hush/v1/link/reminder-channel\x00"
+	labelReminder        = "hush/v1/link/reminder\x00"
+	reminderVersion      = 1
+	// crowdedRecordCount is the size of a mailbox from which a requester writes reminderCount reminders,
+	// and the backlog from which the owner reads them.
+	crowdedRecordCount = 128
+	reminderCount      = 128
+	// Half of the owner's samples are from the newest recentReminderCount reminders.
+	recentReminderCount = 64
+	// A search reads at most maxSearchLength records. These bound the searches of one link.
+	maxSearchLength, maxSearchCount, maxSearchesPerMember, maxSearchedMemberCount = 512, 16, 3, 4096
+)
+
+// reminder is sealed to the link's key. The fields are encoded in order, big-endian.
+type reminder struct {
+	Version   uint8
+	MemberKey [32]byte
+	Seed      franking.Seed
+	// The request's fragments are from FirstRound to LastRound, and precede index RecordCount.
+	FirstRound, LastRound, RecordCount uint64
+}
+
+// reminderSampler is the owner's state for one link. None of it is stored.
+type reminderSampler struct {
+	// recordCounts holds the last known sizes of the mailboxes of reminders.
+	recordCounts map[channel.Period]uint64
+	// searchedRounds holds the LastRound of each reminder that has started a search, by member key.
+	searchedRounds map[[32]byte][]uint64
+	searches       []*requestSearch
+	servedRound    uint64
+}
+
+// requestSearch reads a link's mailbox backward from a reminder's RecordCount.
+type requestSearch struct {
+	reminder
+	// indexes holds those that remain to be read, in order.
+	indexes     []uint64
+	servedRound uint64
+}
+
+func deriveReminderKey(linkKey channel.Key) channel.Key {
+	return symmetric.ComputeMAC(linkKey[:], []byte(labelReminderChannel))
+}
+
+// sendReminders takes a request whose last acknowledgement gave recordCount.
+func (c *Client) sendReminders(request *outboxEntry, recordCount uint64) {
+	conversation := c.conversations[request.ConversationID]
+	if recordCount <= crowdedRecordCount || len(request.SealingKey) == 0 {
+		return
+	}
+	c.removeEntries(c.listEntries(conversation, routeReminder)...)
+	sent := reminder{reminderVersion, c.profile.MemberKey, franking.Seed{}, request.getCompletionRound(), request.getCompletionRound(), recordCount}
+	for _, fragment := range request.Fragments {
+		sent.FirstRound = min(sent.FirstRound, fragment.StoredRound)
+	}
+	for range min(reminderCount, MaxOutboxSize/2-len(c.outbox)) {
+		payload := newContentPayload(franking.Content{Kind: franking.KindControl})
+		sent.Seed = franking.Seed(payload.Seed)
+		plaintext, _ := binary.Append(nil, binary.BigEndian, sent)             // A fixed-size value always encodes.
+		envelope, _ := sealToKey(request.SealingKey, labelReminder, plaintext) // The request was sealed to the same key.
+		c.enqueueEnvelope(conversation, route{Kind: routeReminder, Key: deriveReminderKey(request.Route.Key)}, envelope, payload)
+	}
+}
+
+// appendReminderFlows appends the flows that find requests ahead of the backlog of r, a link's reader.
+func (c *Client) appendReminderFlows(flows []flow, r *reader) []flow {
+	link := c.links[r.ownerID]
+	crowded := slices.DeleteFunc(slices.Clone(r.cursors), func(cursor *channel.Cursor) bool { return cursor.CountPending() <= crowdedRecordCount })
+	if len(crowded) == 0 || c.awaitsLog(r) {
+		link.sampler = nil
+		return flows
+	}
+	if link.sampler == nil {
+		link.sampler = &reminderSampler{recordCounts: map[channel.Period]uint64{}, searchedRounds: map[[32]byte][]uint64{}}
+	}
+	sampler := link.sampler
+	sampler.searches = slices.DeleteFunc(sampler.searches, func(search *requestSearch) bool { return len(search.indexes) == 0 })
+	maps.DeleteFunc(sampler.recordCounts, func(period channel.Period, _ uint64) bool { return period.FirstRound < crowded[0].Period.FirstRound })
+	for _, search := range sampler.searches {
+		flows = append(flows, flow{isBulk: true, servedRound: &search.servedRound, startTask: func(*roundPlan) *task { return c.startSearchRead(r, search) }})
+	}
+	return append(flows, flow{isBulk: true, servedRound: &sampler.servedRound, startTask: func(*roundPlan) *task {
+		return c.startSample(link, sampler, channel.Mailbox{Key: deriveReminderKey(r.key), Period: crowded[rand.N(len(crowded))].Period})
+	}})
+}
+
+func newReadTask(mailbox channel.Mailbox, startIndex uint64, handleResult func(*onion.Result)) *task {
+	return &task{slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: mailbox.DeriveAddress(), StartIndex: startIndex}}, handleResult: handleResult}
+}
+
+func (c *Client) startSample(link *linkRecord, sampler *reminderSampler, mailbox channel.Mailbox) *task {
+	recordCount := max(sampler.recordCounts[mailbox.Period], 1)
+	span := recordCount
+	if rand.N(2) == 0 {
+		span = min(span, recentReminderCount)
+	}
+	return newReadTask(mailbox, recordCount-1-rand.N(span), func(result *onion.Result) {
+		if result.Kind == onion.ResultRecords {
+			sampler.recordCounts[mailbox.Period] = result.RecordCount
+		}
+		for _, stored := range result.Records {
+			if received, ok := c.openReminder(link, mailbox, stored); ok {
+				sampler.addSearch(received)
+			}
+		}
+	})
+}
+
+// openReminder fails unless the record's trailer shows that the reminder's member, who is not blocked, wrote it.
+func (c *Client) openReminder(link *linkRecord, mailbox channel.Mailbox, stored onion.Record) (received reminder, ok bool) {
+	fragment, _ := mailbox.Open(stored.WriteID, stored.Body)
+	plaintext, err := openSealed(link.SealingKey, labelReminder, fragment.Data)
+	if _, decodeErr := binary.Decode(plaintext, binary.BigEndian, &received); err != nil || decodeErr != nil || received.Version != reminderVersion || c.isBlocked(received.MemberKey) {
+		return received, false
+	}
+	_, ok = c.verifyTrailer(stored.Round, received.Seed, newContentPayload(franking.Content{Kind: franking.KindControl}).Content, stored.Trailer, received.MemberKey)
+	return received, ok
+}
+
+func (s *reminderSampler) addSearch(received reminder) {
+	rounds := s.searchedRounds[received.MemberKey]
+	isSearching := slices.ContainsFunc(s.searches, func(search *requestSearch) bool { return search.MemberKey == received.MemberKey })
+	if isSearching || slices.Contains(rounds, received.LastRound) || len(rounds) == maxSearchesPerMember ||
+		len(s.searches) == maxSearchCount || len(s.searchedRounds) == maxSearchedMemberCount {
+		return
+	}
+	search := &requestSearch{reminder: received}
+	for offset := range min(received.RecordCount, maxSearchLength) {
+		search.indexes = append(search.indexes, received.RecordCount-1-offset)
+	}
+	s.searches, s.searchedRounds[received.MemberKey] = append(s.searches, search), append(rounds, received.LastRound)
+}
+
+// startSearchRead passes a record to receiveRecord ahead of its turn. In its turn it is then a duplicate.
+func (c *Client) startSearchRead(r *reader, search *requestSearch) *task {
+	if len(search.indexes) == 0 {
+		return nil
+	}
+	index, mailbox := search.indexes[0], r.buildMailbox(channel.FindPeriod(c.network, search.LastRound, true))
+	search.indexes = search.indexes[1:]
+	return newReadTask(mailbox, index, func(result *onion.Result) {
+		isEarly := len(result.Records) > 0 && (result.Records[0].Round > c.progress.IndexRound || c.findReader(r.ownerID, r.key) == r && c.awaitsGroupChannel(r, result.Records[0].Round))
+		switch {
+		case result.Kind != onion.ResultRecords || isEarly:
+			search.indexes = slices.Insert(search.indexes, 0, index)
+		case len(result.Records) == 0 || result.Records[0].Round < max(search.FirstRound, mailbox.Period.FirstRound):
+			search.indexes = slices.DeleteFunc(search.indexes, func(other uint64) bool { return other < index })
+		case result.Records[0].Round <= search.LastRound && c.findReader(r.ownerID, r.key) == r:
+			c.receiveRecord(r, mailbox, &result.Records[0])
+		}
+	})
+}
+
+// findUncrowdedCursor returns the cursor of a link's later mailbox that overtakes a crowded one, or nil.
+func (r *reader) findUncrowdedCursor() *channel.Cursor {
+	if index := slices.IndexFunc(r.cursors, func(cursor *channel.Cursor) bool { return cursor.CountPending() <= crowdedRecordCount }); index > 0 {
+		return r.cursors[index]
+	}
+	return nil
+}
