@@ -111,6 +111,9 @@ func (c *Client) sendGroupRequest(conversation *conversationRecord, g *groupReco
 	if g.state != nil {
 		keyID := deriveIdentifier(g.state.Key[:])
 		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(c.findUnreadChangeRound(conversation), 1)-1
+		if g.Removal != nil { // It ends this request, as an unread change would.
+			request.ReadRound = min(request.ReadRound, g.Removal.Deadline.Round-1)
+		}
 	}
 	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: request}
 	envelope, err := header.sealRequest(c.appendRequestMACs(c.encodePayload(conversation, payload), authorKey, header, conversation.ID))

@@ -104,6 +104,9 @@ func (c *Client) appendReminderFlows(flows []flow, r *reader) []flow {
 	}})
 }
 
+// isSearching reports whether the link's backlog waits for a search.
+func (r *linkRecord) isSearching() bool { return r.sampler != nil && len(r.sampler.searches) > 0 }
+
 func newReadTask(mailbox channel.Mailbox, startIndex uint64, handleResult func(*onion.Result)) *task {
 	return &task{slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: mailbox.DeriveAddress(), StartIndex: startIndex}}, handleResult: handleResult}
 }

@@ -160,7 +160,9 @@ func (c *Client) appendReadFlows(flows []flow) (_, deferred []flow) {
 		}
 		reads := flow{r.kind != channelContact, false, r.cursors[0].OldestRound, &r.servedRound, func(plan *roundPlan) *task { return c.startRead(r, plan.round) }}
 		if r.kind == channelLink {
-			deferred = c.appendReminderFlows(deferred, r)
+			if deferred = c.appendReminderFlows(deferred, r); c.links[r.ownerID].isSearching() {
+				continue
+			}
 		}
 		if c.isCongested(r, isCatchingUp) {
 			deferred = append(deferred, reads)

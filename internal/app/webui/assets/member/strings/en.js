@@ -412,7 +412,6 @@ export const english = {
     'createLink.limit_exceeded': 'You have too many links. Revoke one first.',
     'acceptRequest.limit_exceeded': 'The group is full, or too much is waiting to be sent.',
     'leaveGroup.not_allowed': 'First make another member an admin, and wait until your changes are sent.',
-    'deleteConversation.not_allowed': 'Stay online until the group has been told that you left, then try again.',
     'getReportProof.not_allowed': 'This report is too old to produce a proof.',
   },
 };

@@ -408,7 +408,6 @@ export const spanish = {
     'createLink.limit_exceeded': 'Tienes demasiados enlaces. Revoca uno primero.',
     'acceptRequest.limit_exceeded': 'El grupo está lleno o hay demasiados envíos pendientes.',
     'leaveGroup.not_allowed': 'Primero nombra admin a otro miembro y espera a que se envíen tus cambios.',
-    'deleteConversation.not_allowed': 'Mantén la conexión hasta que el grupo sepa que saliste e inténtalo de nuevo.',
     'getReportProof.not_allowed': 'Esta denuncia es demasiado antigua para generar un comprobante.',
   },
 };
