@@ -20,6 +20,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | Entry | Subject |
 | --- | --- |
 | [round-dataflow](round-dataflow.md) | Carrying a round as a graph of pure tasks that consumers fetch |
+| [sites](sites.md) | Running across three sites, and losing and regaining one |
 | [failure-detection](failure-detection.md) | Detecting simultaneous failures in parallel, and replicas that lag |
 | [slow-replica](slow-replica.md) | Moving work off a slow node, and where a failover's time goes |
 | [standby-connection](standby-connection.md) | A failover without handshakes |
