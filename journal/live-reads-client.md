@@ -85,5 +85,5 @@ Both misses come from names. A member's first post in a large group brings a sec
 
 A member uses 55 to 56 MB an hour in these runs, and 61.5 with the full windows of 2,000 members. Without live reads it uses 22.5. Answers are 31 of that, so 50 needs shorter rows or shorter mix replies.
 
-An idle round is three system calls and their TLS records: the offer, the query and the answer. Matching and choosing are under a fifth of its time. It starts no goroutine and no transaction.
+An idle round is three TLS records and their system calls: the offer, the query and the answer. Matching and choosing are under a fifth of its time. It starts no transaction, and the sessions of a process share its timers.
 A decoder that aliased the answer instead of copying it was removed: the protobuf library takes 7% of the generator's time, for both connections.
