@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/consensus"
 )
 
@@ -42,9 +43,15 @@ func (g *Group) runCheckpointer() (err error) {
 }
 
 func (g *Group) getRetention() consensus.Retention {
-	retention := defaultRetention
+	retention, snapshotSize := defaultRetention, g.sentSnapshotSize.Load()
+	if machine := g.storage.stagingMachine; machine != nil {
+		// Commands are larger than what they store, and a rebuild costs more for each byte than applying them.
+		retention.KeepsForAbsent, snapshotSize = true, max(snapshotSize, 2*machine.GetDiskSize())
+	}
+	usage, _ := getDiskUsage(g.storage.directory) // After an error, no space is available.
+	status, _ := g.watchStatus()
 	// Beyond the size of a snapshot, a new snapshot is cheaper than the entries.
-	retention.MaxSpilledSize = g.sentSnapshotSize.Load()
+	retention.MaxSpilledSize = min(snapshotSize, computeSpillBudget(usage, status.RetainedSize))
 	return retention
 }
 
@@ -64,11 +71,28 @@ func (g *Group) writeCheckpoint(retention consensus.Retention) (snapshotSize int
 	if err != nil {
 		return 0, err
 	}
+	return snapshotSize, g.truncateLog(index, retention)
+}
+
+// truncateLog reports the checkpoint at index. It first spills the entries that other replicas need, because the
+// checkpoint releases their log segments.
+func (g *Group) truncateLog(index uint64, retention consensus.Retention) error {
+	var overflow *hushpb.ReplicaRecord
 	// Sync may have seen an index whose task the applier has not yet reported to the node.
-	if err := g.runOnApplier(func() { g.updateNode(func() { g.node.Checkpoint(index, retention) }) }); err != nil {
-		return 0, err
+	if err := g.runOnApplier(func() { g.updateNode(func() { overflow = g.node.ListOverflow(index, retention) }) }); err != nil {
+		return err
 	}
-	return snapshotSize, g.spillOverflow(retention)
+	if overflow != nil {
+		if err := g.storage.spill.writeEntries(overflow); err != nil {
+			return err
+		}
+	}
+	g.updateNode(func() {
+		g.node.MarkSpilled(overflow.GetEntries())
+		g.node.Checkpoint(index, retention)
+	})
+	status, _ := g.watchStatus()
+	return g.storage.spill.removeThrough(status.CompactedIndex)
 }
 
 // runOnApplier runs action after the tasks that are queued, and waits for it.

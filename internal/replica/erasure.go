@@ -5,17 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/replica/consensus"
 )
 
-// erasureMarkerName is an empty file whose modification time is the start of the last complete erasure. With it, a
-// restart neither postpones nor repeats an erasure.
+// erasureMarkerName is a file whose modification time is the start of the last complete erasure. With it, a restart
+// neither postpones nor repeats an erasure. It is empty, or holds the checkpoint index after that erasure in decimal.
 const erasureMarkerName = "erased"
 
 // erasureInterval is the longest time from the start of one erasure to the start of the next.
@@ -39,8 +41,8 @@ func (g *Group) EraseHistory(ctx context.Context) error {
 // runEraser bounds how long deleted data stays on disk. Otherwise only new writes would displace it.
 func (g *Group) runEraser() error {
 	markerPath := filepath.Join(g.storage.directory, erasureMarkerName)
-	startTime, err := loadErasureTime(markerPath)
-	for previousIndex := uint64(0); err == nil; {
+	startTime, previousIndex, err := loadErasureMarker(markerPath)
+	for err == nil {
 		// The jitter keeps a group's replicas from erasing at the same time.
 		delay := erasureInterval - rand.N(erasureInterval/8) - max(time.Since(startTime), 0)
 		if notify.Sleep(g.ctx, delay) != nil {
@@ -48,24 +50,31 @@ func (g *Group) runEraser() error {
 		}
 		retention := g.getRetention()
 		retention.DiscardIndex = previousIndex
-		startTime, previousIndex = time.Now(), g.Status().AppliedIndex
+		if time.Since(startTime) > erasureInterval { // Later entries would be too old by the next erasure.
+			retention.DiscardIndex = math.MaxUint64
+		}
+		startTime = time.Now()
 		timer := g.host.metrics.startTimer(g.name, "erase")
 		if err = g.eraseFiles(g.ctx, retention); err == nil {
 			timer.ObserveDuration()
-			err = os.Chtimes(markerPath, startTime, startTime)
+			status, _ := g.watchStatus()
+			previousIndex = status.CheckpointIndex // A spill file ends here.
+			err = errors.Join(os.WriteFile(markerPath, strconv.AppendUint(nil, previousIndex, 10), 0o600), os.Chtimes(markerPath, startTime, startTime))
 		}
 	}
 	return fmt.Errorf("erase: %w", err)
 }
 
-func loadErasureTime(markerPath string) (time.Time, error) {
+func loadErasureMarker(markerPath string) (startTime time.Time, checkpointIndex uint64, err error) {
 	info, err := os.Stat(markerPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		return time.Now(), os.WriteFile(markerPath, nil, 0o600)
+		return time.Now(), 0, os.WriteFile(markerPath, nil, 0o600)
 	} else if err != nil {
-		return time.Time{}, err
+		return time.Time{}, 0, err
 	}
-	return info.ModTime(), nil
+	content, err := os.ReadFile(markerPath)
+	checkpointIndex, _ = strconv.ParseUint(string(content), 10, 64) // It is 0 for an empty file.
+	return info.ModTime(), checkpointIndex, err
 }
 
 // eraseFiles needs a ctx that ends when the group stops.
@@ -78,7 +87,7 @@ func (g *Group) eraseFiles(ctx context.Context, retention consensus.Retention) e
 	if _, err := receiveValue(ctx, g, request.done); err != nil || g.storage.durableMachine == nil {
 		return err
 	}
-	return g.storage.durableMachine.EraseDeleted(ctx, g.newThrottle())
+	return errors.Join(g.discardAbandonedSnapshot(), g.storage.durableMachine.EraseDeleted(ctx, g.newThrottle()))
 }
 
 // eraseLog runs on the checkpointer.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica/consensus"
@@ -43,7 +45,11 @@ type Group struct {
 	erasureRequests chan erasureRequest // to the checkpointer
 	// sentSnapshotSize is about the most bytes that one snapshot transfer, complete or not, has sent.
 	sentSnapshotSize atomic.Uint64
-	isScrubbed       atomic.Bool // see Status.Scrubbed
+	catchUpLimiter   *rate.Limiter // in bytes
+	// snapshotMutex is held while a snapshot is received. cancelIncomingSnapshot ends the latest such transfer.
+	snapshotMutex          sync.Mutex
+	cancelIncomingSnapshot atomic.Pointer[context.CancelFunc]
+	isScrubbed             atomic.Bool // see Status.Scrubbed
 
 	mutex           sync.Mutex
 	node            *consensus.Node
@@ -67,11 +73,15 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
+	history, err := storage.spill.loadHistory(stored)
+	if err != nil {
+		return nil, errors.Join(err, storage.close())
+	}
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	node, err := consensus.NewNode(consensus.Config{
 		Name: host.config.NodeName, Members: config.Members, Successors: config.Successors, Stored: stored, AppliedIndex: storage.appliedIndex,
-		Random: rand.New(rand.NewChaCha8(seed)), Logger: logger,
+		History: history, Random: rand.New(rand.NewChaCha8(seed)), Logger: logger,
 	})
 	if err != nil {
 		return nil, errors.Join(err, storage.close())
@@ -81,6 +91,7 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 		writes:          newQueue[logWrite](),
 		applyTasks:      newQueue[func() error](),
 		erasureRequests: make(chan erasureRequest),
+		catchUpLimiter:  rate.NewLimiter(catchUpBytesPerSecond, backgroundBurstSize),
 		statusChanged:   make(chan struct{}),
 		proposalResults: map[uint64]chan []byte{},
 		pendingReads:    map[uint64]chan struct{}{},

@@ -48,10 +48,14 @@ func (d snapshotDirectory) removeBefore(index uint64) error {
 
 func removeFiles(directory string, isObsolete func(path string) bool) error {
 	files, err := os.ReadDir(directory)
+	hasRemoved := false
 	for _, file := range files {
 		if path := filepath.Join(directory, file.Name()); isObsolete(path) {
-			err = errors.Join(err, os.Remove(path), durable.SyncDirectory(directory))
+			hasRemoved, err = true, errors.Join(err, os.RemoveAll(path))
 		}
+	}
+	if hasRemoved {
+		err = errors.Join(err, durable.SyncDirectory(directory))
 	}
 	return err
 }

@@ -81,6 +81,7 @@ type storage struct {
 	spill          spillDirectory
 	machine        StateMachine
 	durableMachine DurableStateMachine // machine, or nil if it is not durable
+	stagingMachine StagingStateMachine // likewise
 
 	// Used by the applier only. checkpointIndex <= appliedIndex.
 	appliedIndex, checkpointIndex uint64
@@ -119,7 +120,7 @@ func (s *storage) load(config GroupConfig, nodeName string) (stored *hushpb.Repl
 	if err := errors.Join(durable.MkdirAll(stateDirectory), s.snapshots.initialize(checkpointIndex)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.RemoveAll(string(s.spill)), os.Mkdir(string(s.spill), 0o700), removeTrustMarker(s.directory)); err != nil {
+	if err := removeTrustMarker(s.directory); err != nil {
 		return nil, err
 	}
 	machine, err := config.Open(stateDirectory)
@@ -127,6 +128,7 @@ func (s *storage) load(config GroupConfig, nodeName string) (stored *hushpb.Repl
 		return nil, err
 	}
 	s.machine = machine
+	s.stagingMachine, _ = machine.(StagingStateMachine)
 	if s.durableMachine, _ = machine.(DurableStateMachine); s.durableMachine != nil {
 		if s.appliedIndex, err = s.durableMachine.Sync(); err != nil {
 			return nil, err

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -88,10 +86,7 @@ func (g *Group) streamMessages(peer *sender, first *hushpb.ReplicaMessage) (unse
 		return nil, err
 	}
 	for message := first; message != nil; message = peer.dequeueMessage(ctx) {
-		if err := g.storage.spill.loadEntries(message); err != nil {
-			if !errors.Is(err, fs.ErrNotExist) { // The log may have been compacted since message was queued.
-				g.stopOnError(err)
-			}
+		if err := g.loadSpilledEntries(ctx, message); err != nil {
 			return nil, err
 		}
 		if stream.Send(message) != nil {
@@ -102,6 +97,18 @@ func (g *Group) streamMessages(peer *sender, first *hushpb.ReplicaMessage) (unse
 		}
 	}
 	return nil, nil
+}
+
+func (g *Group) loadSpilledEntries(ctx context.Context, message *hushpb.ReplicaMessage) error {
+	size, err := g.storage.spill.loadEntries(message)
+	if err == nil {
+		return g.throttleCatchUp(ctx, size)
+	}
+	// The log may have been compacted since message was queued. Otherwise the next start omits the file.
+	if status, _ := g.watchStatus(); message.Entries[0].Index > status.CompactedIndex {
+		g.stopOnError(err)
+	}
+	return err
 }
 
 // server implements hush.v1.Replica.
@@ -126,19 +133,19 @@ func (s *server) Send(stream hushpb.Replica_SendServer) error {
 	if err != nil {
 		return err
 	}
-	return group.runHandler(func() error { return group.receiveMessages(stream, message) })
+	return group.runHandler(group.ctx, func() error { return group.receiveMessages(stream, message) })
 }
 
-// runHandler runs handle as a worker of the group. It returns as soon as the group stops, which ends the RPC and
-// so interrupts a Recv in handle.
-func (g *Group) runHandler(handle func() error) error {
+// runHandler runs handle as a worker of the group. It returns as soon as ctx ends, which ends the RPC and so
+// interrupts a Recv in handle. ctx must end when the group stops.
+func (g *Group) runHandler(ctx context.Context, handle func() error) error {
 	result := make(chan error, 1)
 	g.updateNode(func() { g.workers.Go(func() { result <- handle() }) })
 	select {
 	case err := <-result:
 		return err
-	case <-g.ctx.Done():
-		return status.Error(codes.Unavailable, ErrStopped.Error())
+	case <-ctx.Done():
+		return status.Error(codes.Unavailable, "the group has stopped, or the call is superseded")
 	}
 }
 

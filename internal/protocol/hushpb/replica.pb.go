@@ -663,6 +663,122 @@ func (x *ReplicaSnapshotChunk) GetIsReceiverRemovable() bool {
 	return false
 }
 
+// The keys of a Pebble state machine in [start, end).
+type ReplicaKeyRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// SHA-256 of the pairs, encoded as in a snapshot.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaKeyRange) Reset() {
+	*x = ReplicaKeyRange{}
+	mi := &file_hush_v1_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaKeyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaKeyRange) ProtoMessage() {}
+
+func (x *ReplicaKeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaKeyRange.ProtoReflect.Descriptor instead.
+func (*ReplicaKeyRange) Descriptor() ([]byte, []int) {
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReplicaKeyRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ReplicaKeyRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ReplicaKeyRange) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// The complete parts of a staged snapshot, on disk and in StageSnapshot's response.
+type ReplicaStagedRanges struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Sorted and disjoint.
+	Ranges        []*ReplicaKeyRange `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaStagedRanges) Reset() {
+	*x = ReplicaStagedRanges{}
+	mi := &file_hush_v1_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaStagedRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaStagedRanges) ProtoMessage() {}
+
+func (x *ReplicaStagedRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaStagedRanges.ProtoReflect.Descriptor instead.
+func (*ReplicaStagedRanges) Descriptor() ([]byte, []int) {
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplicaStagedRanges) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReplicaStagedRanges) GetRanges() []*ReplicaKeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 type ReplicaPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -673,7 +789,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_hush_v1_replica_proto_msgTypes[8]
+	mi := &file_hush_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +801,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[8]
+	mi := &file_hush_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +814,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaPosition) GetTerm() uint64 {
@@ -728,7 +844,7 @@ type ReplicaEntry struct {
 
 func (x *ReplicaEntry) Reset() {
 	*x = ReplicaEntry{}
-	mi := &file_hush_v1_replica_proto_msgTypes[9]
+	mi := &file_hush_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +856,7 @@ func (x *ReplicaEntry) String() string {
 func (*ReplicaEntry) ProtoMessage() {}
 
 func (x *ReplicaEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[9]
+	mi := &file_hush_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +869,7 @@ func (x *ReplicaEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEntry.ProtoReflect.Descriptor instead.
 func (*ReplicaEntry) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaEntry) GetTerm() uint64 {
@@ -795,7 +911,7 @@ type ReplicaMember struct {
 
 func (x *ReplicaMember) Reset() {
 	*x = ReplicaMember{}
-	mi := &file_hush_v1_replica_proto_msgTypes[10]
+	mi := &file_hush_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +923,7 @@ func (x *ReplicaMember) String() string {
 func (*ReplicaMember) ProtoMessage() {}
 
 func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[10]
+	mi := &file_hush_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +936,7 @@ func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMember.ProtoReflect.Descriptor instead.
 func (*ReplicaMember) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaMember) GetId() uint64 {
@@ -856,7 +972,7 @@ type ReplicaMembership struct {
 
 func (x *ReplicaMembership) Reset() {
 	*x = ReplicaMembership{}
-	mi := &file_hush_v1_replica_proto_msgTypes[11]
+	mi := &file_hush_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +984,7 @@ func (x *ReplicaMembership) String() string {
 func (*ReplicaMembership) ProtoMessage() {}
 
 func (x *ReplicaMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[11]
+	mi := &file_hush_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +997,7 @@ func (x *ReplicaMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMembership.ProtoReflect.Descriptor instead.
 func (*ReplicaMembership) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaMembership) GetIndex() uint64 {
@@ -910,7 +1026,7 @@ type ReplicaCheckpoint struct {
 
 func (x *ReplicaCheckpoint) Reset() {
 	*x = ReplicaCheckpoint{}
-	mi := &file_hush_v1_replica_proto_msgTypes[12]
+	mi := &file_hush_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1038,7 @@ func (x *ReplicaCheckpoint) String() string {
 func (*ReplicaCheckpoint) ProtoMessage() {}
 
 func (x *ReplicaCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[12]
+	mi := &file_hush_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1051,7 @@ func (x *ReplicaCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheckpoint.ProtoReflect.Descriptor instead.
 func (*ReplicaCheckpoint) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaCheckpoint) GetTerm() uint64 {
@@ -980,7 +1096,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_hush_v1_replica_proto_msgTypes[13]
+	mi := &file_hush_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1108,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_replica_proto_msgTypes[13]
+	mi := &file_hush_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1121,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaRecord) GetId() uint64 {
@@ -1136,7 +1252,14 @@ const file_hush_v1_replica_proto_rawDesc = "" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12\x1d\n" +
 	"\n" +
 	"state_size\x18\x05 \x01(\x04R\tstateSize\x122\n" +
-	"\x15is_receiver_removable\x18\x06 \x01(\bR\x13isReceiverRemovable\";\n" +
+	"\x15is_receiver_removable\x18\x06 \x01(\bR\x13isReceiverRemovable\"Q\n" +
+	"\x0fReplicaKeyRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"a\n" +
+	"\x13ReplicaStagedRanges\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x18.hush.v1.ReplicaKeyRangeR\x06ranges\";\n" +
 	"\x0fReplicaPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"`\n" +
@@ -1191,7 +1314,7 @@ func file_hush_v1_replica_proto_rawDescGZIP() []byte {
 	return file_hush_v1_replica_proto_rawDescData
 }
 
-var file_hush_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_hush_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_hush_v1_replica_proto_goTypes = []any{
 	(*ReplicaAck)(nil),           // 0: hush.v1.ReplicaAck
 	(*ReplicaMessage)(nil),       // 1: hush.v1.ReplicaMessage
@@ -1201,40 +1324,43 @@ var file_hush_v1_replica_proto_goTypes = []any{
 	(*ReplicaStopResponse)(nil),  // 5: hush.v1.ReplicaStopResponse
 	(*ReplicaCleanStop)(nil),     // 6: hush.v1.ReplicaCleanStop
 	(*ReplicaSnapshotChunk)(nil), // 7: hush.v1.ReplicaSnapshotChunk
-	(*ReplicaPosition)(nil),      // 8: hush.v1.ReplicaPosition
-	(*ReplicaEntry)(nil),         // 9: hush.v1.ReplicaEntry
-	(*ReplicaMember)(nil),        // 10: hush.v1.ReplicaMember
-	(*ReplicaMembership)(nil),    // 11: hush.v1.ReplicaMembership
-	(*ReplicaCheckpoint)(nil),    // 12: hush.v1.ReplicaCheckpoint
-	(*ReplicaRecord)(nil),        // 13: hush.v1.ReplicaRecord
+	(*ReplicaKeyRange)(nil),      // 8: hush.v1.ReplicaKeyRange
+	(*ReplicaStagedRanges)(nil),  // 9: hush.v1.ReplicaStagedRanges
+	(*ReplicaPosition)(nil),      // 10: hush.v1.ReplicaPosition
+	(*ReplicaEntry)(nil),         // 11: hush.v1.ReplicaEntry
+	(*ReplicaMember)(nil),        // 12: hush.v1.ReplicaMember
+	(*ReplicaMembership)(nil),    // 13: hush.v1.ReplicaMembership
+	(*ReplicaCheckpoint)(nil),    // 14: hush.v1.ReplicaCheckpoint
+	(*ReplicaRecord)(nil),        // 15: hush.v1.ReplicaRecord
 }
 var file_hush_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: hush.v1.ReplicaMessage.probe:type_name -> hush.v1.ReplicaProbe
 	3,  // 1: hush.v1.ReplicaMessage.probe_response:type_name -> hush.v1.ReplicaProbeResponse
 	4,  // 2: hush.v1.ReplicaMessage.stop_notice:type_name -> hush.v1.ReplicaStopNotice
 	5,  // 3: hush.v1.ReplicaMessage.stop_response:type_name -> hush.v1.ReplicaStopResponse
-	9,  // 4: hush.v1.ReplicaMessage.entries:type_name -> hush.v1.ReplicaEntry
-	8,  // 5: hush.v1.ReplicaProbe.last:type_name -> hush.v1.ReplicaPosition
-	8,  // 6: hush.v1.ReplicaProbeResponse.last:type_name -> hush.v1.ReplicaPosition
-	8,  // 7: hush.v1.ReplicaProbeResponse.commit:type_name -> hush.v1.ReplicaPosition
-	11, // 8: hush.v1.ReplicaProbeResponse.membership:type_name -> hush.v1.ReplicaMembership
+	11, // 4: hush.v1.ReplicaMessage.entries:type_name -> hush.v1.ReplicaEntry
+	10, // 5: hush.v1.ReplicaProbe.last:type_name -> hush.v1.ReplicaPosition
+	10, // 6: hush.v1.ReplicaProbeResponse.last:type_name -> hush.v1.ReplicaPosition
+	10, // 7: hush.v1.ReplicaProbeResponse.commit:type_name -> hush.v1.ReplicaPosition
+	13, // 8: hush.v1.ReplicaProbeResponse.membership:type_name -> hush.v1.ReplicaMembership
 	1,  // 9: hush.v1.ReplicaSnapshotChunk.message:type_name -> hush.v1.ReplicaMessage
-	10, // 10: hush.v1.ReplicaMembership.members:type_name -> hush.v1.ReplicaMember
-	11, // 11: hush.v1.ReplicaCheckpoint.membership:type_name -> hush.v1.ReplicaMembership
-	12, // 12: hush.v1.ReplicaRecord.checkpoint:type_name -> hush.v1.ReplicaCheckpoint
-	9,  // 13: hush.v1.ReplicaRecord.entries:type_name -> hush.v1.ReplicaEntry
-	6,  // 14: hush.v1.ReplicaRecord.clean_stop:type_name -> hush.v1.ReplicaCleanStop
-	1,  // 15: hush.v1.Replica.Send:input_type -> hush.v1.ReplicaMessage
-	7,  // 16: hush.v1.Replica.InstallSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
-	7,  // 17: hush.v1.Replica.StageSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
-	0,  // 18: hush.v1.Replica.Send:output_type -> hush.v1.ReplicaAck
-	0,  // 19: hush.v1.Replica.InstallSnapshot:output_type -> hush.v1.ReplicaAck
-	7,  // 20: hush.v1.Replica.StageSnapshot:output_type -> hush.v1.ReplicaSnapshotChunk
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 10: hush.v1.ReplicaStagedRanges.ranges:type_name -> hush.v1.ReplicaKeyRange
+	12, // 11: hush.v1.ReplicaMembership.members:type_name -> hush.v1.ReplicaMember
+	13, // 12: hush.v1.ReplicaCheckpoint.membership:type_name -> hush.v1.ReplicaMembership
+	14, // 13: hush.v1.ReplicaRecord.checkpoint:type_name -> hush.v1.ReplicaCheckpoint
+	11, // 14: hush.v1.ReplicaRecord.entries:type_name -> hush.v1.ReplicaEntry
+	6,  // 15: hush.v1.ReplicaRecord.clean_stop:type_name -> hush.v1.ReplicaCleanStop
+	1,  // 16: hush.v1.Replica.Send:input_type -> hush.v1.ReplicaMessage
+	7,  // 17: hush.v1.Replica.InstallSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
+	7,  // 18: hush.v1.Replica.StageSnapshot:input_type -> hush.v1.ReplicaSnapshotChunk
+	0,  // 19: hush.v1.Replica.Send:output_type -> hush.v1.ReplicaAck
+	0,  // 20: hush.v1.Replica.InstallSnapshot:output_type -> hush.v1.ReplicaAck
+	7,  // 21: hush.v1.Replica.StageSnapshot:output_type -> hush.v1.ReplicaSnapshotChunk
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_replica_proto_init() }
@@ -1255,7 +1381,7 @@ func file_hush_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_replica_proto_rawDesc), len(file_hush_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,7 +18,8 @@ type memoryLog struct {
 	// slots has consecutive indexes and is never empty. slots[0] holds only the position before the first entry.
 	slots []slot
 	// membership is Raft's configuration. It is nil until a new replica's first snapshot.
-	membership *hushpb.ReplicaMembership
+	membership   *hushpb.ReplicaMembership
+	spilledIndex uint64 // the last entry passed to MarkSpilled
 }
 
 type slot struct {
@@ -27,18 +28,18 @@ type slot struct {
 	membership     *hushpb.ReplicaMembership // in effect once the entry is applied
 }
 
-func newMemoryLog(stored *hushpb.ReplicaRecord, appliedIndex uint64) *memoryLog {
+func newMemoryLog(stored, history *hushpb.ReplicaRecord, appliedIndex uint64) *memoryLog {
 	l := &memoryLog{
 		initialState: &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), appliedIndex))},
-		membership:   stored.GetCheckpoint().GetMembership(),
 	}
 	l.resetToCheckpoint(stored.GetCheckpoint())
-	l.appendEntries(decodeEntries(stored.GetEntries()))
-	for _, slot := range l.slots {
-		if slot.GetType() == raftpb.EntryConfChange && slot.GetIndex() <= appliedIndex {
-			l.applyMembershipChange(slot.Entry)
-		}
+	if history != nil {
+		l.resetToCheckpoint(history.Checkpoint)
+		l.appendEntries(decodeEntries(history.Entries))
+		l.spilledIndex = stored.Checkpoint.Index
 	}
+	l.appendEntries(decodeEntries(stored.GetEntries()))
+	l.membership = l.newCheckpoint(appliedIndex).Membership
 	return l
 }
 
@@ -49,7 +50,7 @@ func (l *memoryLog) resetToCheckpoint(checkpoint *hushpb.ReplicaCheckpoint) {
 func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		offset := entry.GetIndex() - l.getBaseIndex()
-		size := l.slots[offset-1].cumulativeSize + uint64(len(entry.Data)) + entryOverhead
+		size := l.slots[offset-1].cumulativeSize + getDataSize(entry) + entryOverhead
 		membership := l.slots[offset-1].membership
 		if entry.GetType() == raftpb.EntryConfChange {
 			_, membership = decodeMembershipChange(entry)

@@ -91,8 +91,12 @@ func (n *Node) isActive(member *hushpb.ReplicaMember) bool {
 }
 
 func (n *Node) hasActiveQuorumWithout(excluded *hushpb.ReplicaMember) bool {
-	voterCount, activeCount := 0, 0
-	for _, member := range n.log.membership.Members {
+	voterCount, activeCount := n.countVotersWithout(excluded)
+	return activeCount > voterCount/2
+}
+
+func (n *Node) countVotersWithout(excluded *hushpb.ReplicaMember) (voterCount, activeCount int) {
+	for _, member := range n.log.membership.GetMembers() {
 		if member != excluded && !member.IsLearner {
 			voterCount++
 			if n.isActive(member) {
@@ -100,7 +104,7 @@ func (n *Node) hasActiveQuorumWithout(excluded *hushpb.ReplicaMember) bool {
 			}
 		}
 	}
-	return activeCount > voterCount/2
+	return voterCount, activeCount
 }
 
 func findMemberByID(membership *hushpb.ReplicaMembership, id uint64) *hushpb.ReplicaMember {

@@ -57,10 +57,12 @@ type Config struct {
 	Name    string
 	Members func() []string // desired node names
 	// Successors, if not nil, returns the node names in the order in which they should replace a leader, or nothing.
-	Successors   func() []string
-	Stored       *hushpb.ReplicaRecord // the merged records on disk; nil for an empty disk
-	AppliedIndex uint64                // of the state machine, between Stored's checkpoint and its last entry
-	Random       *rand.Rand            // must give a different sequence on every start
+	Successors func() []string
+	Stored     *hushpb.ReplicaRecord // the merged records on disk; nil for an empty disk
+	// History, if not nil, joins results of ListOverflow that end at Stored's checkpoint, as passed to MarkSpilled.
+	History      *hushpb.ReplicaRecord
+	AppliedIndex uint64     // of the state machine, between Stored's checkpoint and its last entry
+	Random       *rand.Rand // must give a different sequence on every start
 	Logger       *slog.Logger
 }
 
@@ -101,6 +103,7 @@ type Node struct {
 	election
 	recovery
 	cleanStop
+	replicationProgress
 	requests
 	reconciler
 }
@@ -155,7 +158,7 @@ func toValidID(value uint64) uint64 { return value>>1 + 1 }
 func NewNode(config Config) (*Node, error) {
 	n := &Node{
 		config:        config,
-		log:           newMemoryLog(config.Stored, config.AppliedIndex),
+		log:           newMemoryLog(config.Stored, config.History, config.AppliedIndex),
 		id:            config.Stored.GetId(),
 		incarnationID: config.Stored.GetIncarnationId(),
 		checkpoint:    config.Stored.GetCheckpoint(),
@@ -163,6 +166,7 @@ func NewNode(config Config) (*Node, error) {
 		cleanStop:     cleanStop{witnessedStops: map[string]witnessedStop{}},
 		requests:      requests{sessionID: config.Random.Uint64(), proposals: map[uint64]*proposal{}},
 	}
+	n.snapshotIndexes = map[string]uint64{}
 	if config.Stored == nil {
 		n.id, n.hasRecovered = toValidID(config.Random.Uint64()), true
 	}
@@ -209,6 +213,7 @@ func (n *Node) Tick() {
 		return
 	}
 	n.tickElection()
+	n.advanceReplicatedIndex()
 	n.reconcileMembership()
 	n.submitProposals()
 }
@@ -229,6 +234,7 @@ func (n *Node) Receive(message *hushpb.ReplicaMessage) {
 		id: message.FromId, contactTick: n.now, sessionID: message.SessionId, lastOmittedIndex: n.peers[message.FromName].lastOmittedIndex,
 	}
 	n.consumeWitnessedStop(message)
+	n.replicatedIndex = max(n.replicatedIndex, message.ReplicatedIndex)
 	isStopMessage := message.GetStopNotice() != nil || message.GetStopResponse() != nil
 	if n.deferredCount >= maxDeferredCount || n.stopAttempt != nil && !isStopMessage {
 		return
@@ -286,7 +292,10 @@ func (n *Node) ReportUnreachable(name string) {
 }
 
 func (n *Node) newMessage(toName string) *hushpb.ReplicaMessage {
-	return &hushpb.ReplicaMessage{FromName: n.config.Name, FromId: n.id, IncarnationId: n.incarnationID, SessionId: n.sessionID, ToName: toName}
+	return &hushpb.ReplicaMessage{
+		FromName: n.config.Name, FromId: n.id, IncarnationId: n.incarnationID, SessionId: n.sessionID, ToName: toName,
+		ReplicatedIndex: n.replicatedIndex,
+	}
 }
 
 // resolveName returns the node name of a Raft ID, or "". A lagging replica may not have its leader as a member.
@@ -314,6 +323,8 @@ type Status struct {
 	Term, CommitIndex, AppliedIndex uint64
 	CompletedReadID                 uint64 // every RequestRead up to this ID is complete
 	ReplaySize                      uint64 // bytes of applied entries after the checkpoint
+	CompactedIndex                  uint64 // the log has no entry up to it
+	RetainedSize                    uint64 // bytes of the entries from there to the checkpoint
 	CheckpointIndex                 uint64
 	Membership                      *hushpb.ReplicaMembership
 }
@@ -333,6 +344,8 @@ func (n *Node) Status() Status {
 		CommitIndex:     raftStatus.GetCommit(),
 		AppliedIndex:    n.applied.index,
 		CompletedReadID: n.completedReadID,
+		CompactedIndex:  n.log.getBaseIndex(),
+		RetainedSize:    n.log.getSize(0, n.checkpoint.GetIndex()),
 		CheckpointIndex: n.checkpoint.GetIndex(),
 		ReplaySize:      n.log.getSize(n.checkpoint.GetIndex(), n.applied.index),
 		Membership:      n.log.membership,

@@ -71,13 +71,9 @@ func (s *simulator) generateLoad(h *host) {
 	case draw < 20:
 		p.snapshot = p.state
 	case draw < 23:
-		h.disk.snapshots[p.snapshot.index] = p.snapshot
-		p.node.Checkpoint(p.snapshot.index, Retention{MaxSize: s.random.Uint64N(4) * entryOverhead})
-		overflow, _ := p.node.ListOverflow(Retention{MaxSize: entryOverhead})
-		for _, entry := range overflow {
-			p.node.MarkSpilled(entry.Index, append([]byte{0}, entry.Data...)) // flushOutput removes the prefix.
-		}
-		s.flushOutput(h)
+		s.checkpointHost(h, Retention{
+			MaxSize: s.random.Uint64N(2) * entryOverhead, MaxSpilledSize: s.random.Uint64N(4) * s.random.Uint64N(4) * entryOverhead, KeepsForAbsent: s.drawChance(50),
+		})
 	case draw < 26:
 		h.backups = append(h.backups, h.disk.clone())
 	}
@@ -188,7 +184,7 @@ func TestSimulation(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%d schedules: %v", *scheduleCount, totals)
-	for _, event := range []string{"commit", "read", "restore", "old disk", "empty disk", "power loss", "replacement", "old stopped disk", "trusted disk", "resumption"} {
+	for _, event := range []string{"commit", "read", "restore", "old disk", "empty disk", "power loss", "replacement", "old stopped disk", "trusted disk", "resumption", "loaded history"} {
 		if uint64(totals[event]) < *scheduleCount/10 && !t.Failed() {
 			t.Errorf("event %q occurred only %d times", event, totals[event])
 		}

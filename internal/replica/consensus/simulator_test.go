@@ -24,9 +24,10 @@ type machineState struct{ index, hash uint64 }
 type disk struct {
 	records   []*hushpb.ReplicaRecord
 	snapshots map[uint64]machineState
+	history   *hushpb.ReplicaRecord // immutable
 }
 
-func (d disk) clone() disk { return disk{slices.Clone(d.records), maps.Clone(d.snapshots)} }
+func (d disk) clone() disk { return disk{slices.Clone(d.records), maps.Clone(d.snapshots), d.history} }
 
 type host struct {
 	name           string
@@ -111,8 +112,13 @@ func (s *simulator) startHost(h *host) {
 	}
 	stored := wal.Replay(h.disk.records...)
 	index := stored.GetCheckpoint().GetIndex()
+	if history := h.disk.history; history != nil && history.Entries[len(history.Entries)-1].Index != index {
+		h.disk.history = nil
+	} else if history != nil {
+		s.eventCounts["loaded history"]++
+	}
 	node, err := NewNode(Config{
-		Name: h.name, Members: func() []string { return s.desired }, Stored: stored, AppliedIndex: index,
+		Name: h.name, Members: func() []string { return s.desired }, Stored: stored, History: h.disk.history, AppliedIndex: index,
 		Random: s.random, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
@@ -134,7 +140,7 @@ func (s *simulator) flushOutput(h *host) {
 	for _, message := range output.Messages {
 		for _, entry := range message.Entries {
 			if entry.Type == SpilledEntryType {
-				entry.Type, entry.Data = 0, entry.Data[1:]
+				entry.Type, entry.Data = 0, entry.Data[4:]
 			}
 		}
 		s.sendPacket(h, packet{message: message})
@@ -267,6 +273,26 @@ func (s *simulator) runTask(h *host) {
 		}
 	}
 	p.node.CompleteTask(task)
+	s.flushOutput(h)
+}
+
+// checkpointHost spills to h.disk.history. A locator is the command after its size.
+func (s *simulator) checkpointHost(h *host, retention Retention) {
+	p := h.process
+	h.disk.snapshots[p.snapshot.index] = p.snapshot
+	if overflow := p.node.ListOverflow(p.snapshot.index, retention); overflow != nil {
+		for _, entry := range overflow.Entries {
+			if entry.Type == 0 {
+				entry.Type, entry.Data = SpilledEntryType, append(binary.BigEndian.AppendUint32(nil, uint32(len(entry.Data))), entry.Data...)
+			}
+		}
+		p.node.MarkSpilled(overflow.Entries)
+		if previous := h.disk.history; previous != nil && previous.Entries[len(previous.Entries)-1].Index == overflow.Checkpoint.Index {
+			overflow.Checkpoint, overflow.Entries = previous.Checkpoint, slices.Concat(previous.Entries, overflow.Entries)
+		}
+		h.disk.history = overflow
+	}
+	p.node.Checkpoint(p.snapshot.index, retention)
 	s.flushOutput(h)
 }
 

@@ -10,16 +10,6 @@ import (
 // A SnapshotRequest asks for a snapshot to be sent to a follower that needs entries no longer in the log.
 type SnapshotRequest struct{ followerID, term uint64 }
 
-// Retention limits the bytes of entries before a checkpoint that are kept, to catch up followers.
-type Retention struct {
-	MinSize uint64 // always kept
-	MaxSize uint64 // kept by a leader while a live follower needs them, such as during a snapshot transfer
-	// MaxSpilledSize is kept likewise, before those MaxSize bytes. The caller moves it to disk: see ListOverflow.
-	MaxSpilledSize uint64
-	// DiscardIndex overrides the sizes: no entry up to it is kept. It bounds the age of entries at a low load.
-	DiscardIndex uint64
-}
-
 // Checkpoint reports that the state machine is durable up to index, which is at most Status.AppliedIndex.
 func (n *Node) Checkpoint(index uint64, retention Retention) {
 	if index > n.checkpoint.GetIndex() {
@@ -31,14 +21,8 @@ func (n *Node) Checkpoint(index uint64, retention Retention) {
 	if index != n.checkpoint.GetIndex() || index > n.applied.index {
 		return // A snapshot from the leader has superseded index.
 	}
-	compactIndex := n.log.findSuffixStart(index, retention.MinSize)
-	for _, member := range n.log.membership.GetMembers() {
-		if peer := n.peers[member.Name]; n.isLeader() && peer.id == member.Id && n.now-peer.contactTick < deadPeerTicks {
-			compactIndex = min(compactIndex, n.getMatchIndex(member.Id))
-		}
-	}
-	compactIndex = max(compactIndex, min(retention.DiscardIndex, index))
-	n.log.compactEntries(max(compactIndex, n.log.findSuffixStart(index, retention.MaxSize+retention.MaxSpilledSize)))
+	limitIndex, neededIndex := n.findRetainedRange(index, retention)
+	n.log.compactEntries(max(limitIndex, min(neededIndex, n.log.findSuffixStart(index, retention.MinSize))))
 }
 
 func (n *Node) emitCheckpointTask(checkpoint *hushpb.ReplicaCheckpoint) {
@@ -52,6 +36,7 @@ func (n *Node) NewSnapshotMessage(request SnapshotRequest, index uint64) *hushpb
 		return nil
 	}
 	checkpoint := n.log.newCheckpoint(index)
+	n.snapshotIndexes[name] = index
 	confState := toConfState(checkpoint.Membership)
 	if findMemberByID(checkpoint.Membership, request.followerID) == nil {
 		// The snapshot predates the follower, and Raft refuses one that omits its receiver. A learner is in no quorum.
@@ -64,6 +49,16 @@ func (n *Node) NewSnapshotMessage(request SnapshotRequest, index uint64) *hushpb
 			Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &checkpoint.Term, ConfState: confState},
 		},
 	})
+}
+
+// IsRemovable reports whether the active voters could remove the follower of request without its help.
+func (n *Node) IsRemovable(request SnapshotRequest) bool {
+	follower := findMemberByID(n.log.membership, request.followerID)
+	voterCount, activeCount := n.countVotersWithout(follower)
+	if follower != nil && !follower.IsLearner {
+		voterCount++
+	}
+	return activeCount > voterCount/2
 }
 
 // ReportSnapshot reports the end of a snapshot transfer.

@@ -66,7 +66,7 @@ func (s *State) startRemoval(db *database) {
 	})
 }
 
-// openCurrentDatabase also deletes what an interrupted Restore left behind.
+// openCurrentDatabase also deletes every other database, except for a staged one.
 func (s *State) openCurrentDatabase() (*database, error) {
 	files, err := os.ReadDir(s.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -81,7 +81,8 @@ func (s *State) openCurrentDatabase() (*database, error) {
 	}
 	for _, file := range files {
 		path := filepath.Join(s.directory, file.Name())
-		if strings.HasPrefix(file.Name(), databasePrefix) && strings.TrimSuffix(path, completeSuffix) != s.getPath(current) {
+		isStaged := current != 0 && path == s.getPath(current+1)
+		if strings.HasPrefix(file.Name(), databasePrefix) && strings.TrimSuffix(path, completeSuffix) != s.getPath(current) && !isStaged {
 			if err := os.RemoveAll(path); err != nil {
 				return nil, err
 			}

@@ -49,23 +49,16 @@ func (s *snapshot) Close() error {
 }
 
 func (s *snapshot) WriteTo(writer io.Writer) (size int64, err error) {
-	iterator, err := s.view.NewIter(nil)
-	if err != nil {
-		return 0, s.db.checkError(err)
+	writeBytes := func(_, data []byte) error {
+		count, err := writer.Write(data)
+		size += int64(count)
+		return err
 	}
-	defer func() { err = s.db.checkError(errors.Join(err, iterator.Close())) }()
-	buffer := []byte{snapshotVersion}
-	for isValid := iterator.First(); ; isValid = iterator.Next() {
-		count, err := writer.Write(buffer)
-		if size += int64(count); err != nil || !isValid {
-			return size, err
-		}
-		value, err := iterator.ValueAndErr()
-		if err != nil {
-			return size, err
-		}
-		buffer = appendField(appendField(buffer[:0], iterator.Key()), value)
+	if err := writeBytes(nil, []byte{snapshotVersion}); err != nil {
+		return size, err
 	}
+	err = s.visitPairs(nil, nil, writeBytes)
+	return size, err
 }
 
 func appendField(buffer, field []byte) []byte {
@@ -112,12 +105,12 @@ func decodeSnapshot(source io.Reader, visit func(key, value []byte) error) error
 // Restore implements replica.StateMachine.
 func (s *State) Restore(index uint64, reader io.Reader) error {
 	previous := s.current // Only Restore and Close write it, and they never run concurrently.
-	db, err := s.openDatabase(previous.generation+1, false)
-	if err != nil {
-		return err
+	content, open := bufio.NewReader(reader), s.openStagedSnapshot
+	if version, _ := content.Peek(1); !bytes.Equal(version, []byte{receiptVersion}) {
+		open = func(index uint64) (*database, error) { return s.loadSnapshot(index, content) }
 	}
-	if err := db.loadSnapshot(index, reader); err != nil {
-		s.startRemoval(db)
+	db, err := open(index)
+	if err != nil {
 		return err
 	}
 	if err := s.markComplete(db); err != nil {
@@ -130,26 +123,58 @@ func (s *State) Restore(index uint64, reader io.Reader) error {
 	return s.runAfterLoad()
 }
 
-func (db *database) loadSnapshot(expectedIndex uint64, reader io.Reader) error {
+func (s *State) loadSnapshot(index uint64, reader io.Reader) (*database, error) {
+	if err := s.DiscardStaged(); err != nil {
+		return nil, err
+	}
+	db, err := s.openDatabase(s.getStagedGeneration(), false)
+	if err != nil {
+		return nil, err
+	}
+	refuseInstruction := func(_, _ []byte) error { return errors.New("snapshot has a reserved key") }
+	if err := db.loadPairs(index, reader, refuseInstruction); err != nil {
+		s.startRemoval(db)
+		return nil, err
+	}
+	return db, nil
+}
+
+// loadPairs makes a snapshot or a difference durable.
+func (db *database) loadPairs(expectedIndex uint64, reader io.Reader, runInstruction func(key, value []byte) error) error {
 	batch := db.NewBatch()
-	err := decodeSnapshot(reader, func(key, value []byte) error {
-		if err := batch.Set(key, value, nil); err != nil || batch.Len() < restoreBatchSize {
-			return err
-		}
+	commitPairs := func() error {
 		full := batch
 		batch = db.NewBatch()
 		return db.commitBatch(full)
+	}
+	if err := batch.Delete(appliedIndexKey, nil); err != nil {
+		return err
+	}
+	err := decodeSnapshot(reader, func(key, value []byte) error {
+		if bytes.Equal(key, clearKey) || bytes.Equal(key, markKey) {
+			if err := commitPairs(); err != nil {
+				return err
+			}
+			return runInstruction(key, value)
+		}
+		if err := batch.Set(key, value, nil); err != nil || batch.Len() < restoreBatchSize {
+			return err
+		}
+		return commitPairs()
 	})
 	if err != nil {
 		return err
 	}
-	if err := db.commitBatch(batch); err != nil {
+	if err := errors.Join(db.commitBatch(batch), db.checkAppliedIndex(expectedIndex)); err != nil {
 		return err
-	}
-	if index, err := readAppliedIndex(db); err != nil {
-		return err
-	} else if index != expectedIndex {
-		return fmt.Errorf("snapshot has applied index %d, expected %d", index, expectedIndex)
 	}
 	return db.flush()
+}
+
+func (db *database) checkAppliedIndex(expected uint64) error {
+	index, err := readAppliedIndex(db)
+	if err == nil && index != expected {
+		return fmt.Errorf("snapshot has applied index %d, expected %d", index, expected)
+	}
+	return err
 }

@@ -1,8 +1,8 @@
 // Package pebblestate is a replica.DurableStateMachine on Pebble.
 //
 // Each command's effects and its index are one atomic batch. Pebble's own write-ahead log is disabled: after a
-// crash the database is at an earlier command, and the Raft log supplies the rest. Restore builds a second database
-// and switches to it atomically, so readers never block and never see a partial state.
+// crash the database is at an earlier command, and the Raft log supplies the rest. Stage builds a second database
+// and Restore switches to it atomically, so readers never block and never see a partial state.
 package pebblestate
 
 import (
@@ -20,7 +20,7 @@ import (
 
 var appliedIndexKey = []byte("\x00applied_index")
 
-// Config holds a role's logic. Keys that start with a zero byte are reserved for this package.
+// Config holds a role's logic. The empty key and keys that start with a zero byte are reserved for this package.
 type Config struct {
 	// Apply adds the effects of command to batch, which is indexed. The rules of replica.StateMachine.Apply hold.
 	Apply func(batch *pebble.Batch, index uint64, command []byte) (result []byte, err error)
