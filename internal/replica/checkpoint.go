@@ -43,13 +43,13 @@ func (g *Group) runCheckpointer() (err error) {
 }
 
 func (g *Group) getRetention() consensus.Retention {
+	status, _ := g.watchStatus()
 	retention, snapshotSize := defaultRetention, g.sentSnapshotSize.Load()
 	if machine := g.storage.stagingMachine; machine != nil {
 		// Commands are larger than what they store, and a rebuild costs more for each byte than applying them.
-		retention.KeepsForAbsent, snapshotSize = true, max(snapshotSize, 2*machine.GetDiskSize())
+		retention.KeepsForAbsent, snapshotSize = true, max(snapshotSize, 2*(machine.GetDiskSize()+status.ReplaySize))
 	}
 	usage, _ := getDiskUsage(g.storage.directory) // After an error, no space is available.
-	status, _ := g.watchStatus()
 	// Beyond the size of a snapshot, a new snapshot is cheaper than the entries.
 	retention.MaxSpilledSize = min(snapshotSize, computeSpillBudget(usage, status.RetainedSize))
 	return retention

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"hushmarket.example/hush/internal/replica/consensus"
 )
 
@@ -27,3 +29,15 @@ func SetErasureInterval(t *testing.T, interval time.Duration) {
 	t.Cleanup(func() { erasureInterval = previous })
 	erasureInterval = interval
 }
+
+// SetAvailableDiskSize makes every replica see that many free bytes on a disk of 1 TB until t ends. t must not be parallel.
+func SetAvailableDiskSize(t *testing.T, getSize func(directory string) uint64) {
+	previous := getDiskUsage
+	t.Cleanup(func() { getDiskUsage = previous })
+	getDiskUsage = func(directory string) (vfs.DiskUsage, error) {
+		return vfs.DiskUsage{AvailBytes: getSize(directory), TotalBytes: 1e12}, nil
+	}
+}
+
+// WriteCheckpoint takes a checkpoint with the usual retention, on the checkpointer.
+func (g *Group) WriteCheckpoint() error { return g.eraseFiles(g.ctx, g.getRetention()) }

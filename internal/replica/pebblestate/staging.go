@@ -37,7 +37,8 @@ func (s *State) GetDiskSize() (size uint64) {
 
 func (db *database) getDiskSize() uint64 {
 	metrics := db.Metrics()
-	return metrics.Table.Local.LiveSize + metrics.BlobFiles.Local.LiveSize
+	// In Pebble v2.1.7, BlobFiles.Local.LiveSize omits the files that existed at Open.
+	return metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize
 }
 
 func (s *State) getStagedGeneration() uint64 {

@@ -2,6 +2,7 @@ package mailbox_test
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,7 +39,16 @@ import (
 
 var fixtureDirectory = flag.String("fixtures", "", "a directory that keeps the benchmarks' populated databases between runs")
 
-var fixtureRecordCounts = []int{400_000, 4_000_000}
+var fixtureRecordCounts = &recordCounts{400_000, 4_000_000}
+
+func init() {
+	flag.Var(fixtureRecordCounts, "records", "the record counts of the benchmarks' databases, as an ascending JSON array")
+}
+
+type recordCounts []int
+
+func (c *recordCounts) String() string         { return fmt.Sprint(*c) }
+func (c *recordCounts) Set(value string) error { return json.Unmarshal([]byte(value), c) }
 
 // TestMain lets BenchmarkRestart run this binary as a node.
 func TestMain(m *testing.M) {
@@ -58,14 +69,19 @@ type storedShard struct {
 	recordCount int
 }
 
-func openShard(b *testing.B, path string, recordCount int) *storedShard {
+// newStoredShard leaves State nil.
+func newStoredShard(b *testing.B, recordCount int) storedShard {
 	parameters := directory.NewDefaultParameters()
 	trailerSize := franking.Layout{CommitmentBatch: int(parameters.CommitmentBatch)}.TrailerSize()
 	layout := onion.Layout{RecordBodySize: int(parameters.RecordBodySize), RecordsPerReply: 1, TrailerSize: trailerSize}
 	config := shardstate.Config{Shard: 1, Layout: layout, LifetimeRounds: 1 << 20, BatchBytes: 1_000_000}
-	state, err := pebblestate.Open(path, pebblestate.Config{Apply: config.Apply, ConfigureOptions: config.ConfigureOptions})
-	testutil.RequireNoError(b, err)
-	return &storedShard{state, newLoadGenerator(layout), b, config, recordCount}
+	return storedShard{nil, newLoadGenerator(layout), b, config, recordCount}
+}
+
+func openShard(b *testing.B, path string, recordCount int) *storedShard {
+	shard := newStoredShard(b, recordCount)
+	shard.State = testutil.RequireValue(pebblestate.Open(path, pebblestate.Config{Apply: shard.config.Apply, ConfigureOptions: shard.config.ConfigureOptions}))
+	return &shard
 }
 
 func (s *storedShard) getLastRound() uint64 { return uint64(s.recordCount / burstMessageCount) }
@@ -75,8 +91,8 @@ func (s *storedShard) applyCommand(command *shardstate.Command) {
 	testutil.RequireNoError(s.b, err)
 }
 
-// storeRound stages and commits a round of writes, and returns the duration of the commit.
-func (s *storedShard) storeRound() time.Duration {
+// generateRound returns the builders of the commands that stage the next round of writes.
+func (s *storedShard) generateRound() []func() *shardstate.Command {
 	s.startRound()
 	for range burstMessageCount {
 		s.addWrite(deriveAddress(chatClass, s.recordCount), 0)
@@ -84,7 +100,12 @@ func (s *storedShard) storeRound() time.Duration {
 	}
 	assignment := &hushpb.RoundAssignment{Plan: &hushpb.RoundPlan{Round: s.getLastRound()}, AddressPartitions: allPartitions}
 	_, builders := s.config.SplitStageCommands(assignment, testutil.RequireValue(s.config.ParseInput(s.parts)))
-	for _, buildCommand := range builders {
+	return builders
+}
+
+// storeRound stages and commits a round of writes, and returns the duration of the commit.
+func (s *storedShard) storeRound() time.Duration {
+	for _, buildCommand := range s.generateRound() {
 		s.applyCommand(buildCommand())
 	}
 	if s.getLastRound()%8 == 0 { // The interval of a replica's checkpoints at this rate.
@@ -93,6 +114,33 @@ func (s *storedShard) storeRound() time.Duration {
 	startTime := time.Now()
 	s.applyCommand(newCommitCommand(s.getLastRound()))
 	return time.Since(startTime)
+}
+
+// storeRoundsUntil has the effect of calls to storeRound, and generates rounds while it applies earlier ones.
+func (s *storedShard) storeRoundsUntil(recordCount int) {
+	rounds := make(chan [][]byte, 8)
+	go func() {
+		defer close(rounds)
+		for s.recordCount < recordCount {
+			var commands [][]byte
+			for _, buildCommand := range s.generateRound() {
+				commands = append(commands, hushpb.Marshal(buildCommand()))
+			}
+			rounds <- append(commands, hushpb.Marshal(newCommitCommand(s.getLastRound())))
+		}
+	}()
+	var syncs sync.WaitGroup
+	defer syncs.Wait()
+	roundCount := 0
+	for commands := range rounds {
+		for _, command := range commands {
+			testutil.RequireValue(s.Apply(consensus.BootstrapIndex, command))
+		}
+		if roundCount++; roundCount%8 == 0 {
+			syncs.Wait()
+			syncs.Go(func() { testutil.RequireValue(s.Sync()) })
+		}
+	}
 }
 
 // timeReads returns the duration of the reads that addReads generates.
@@ -116,18 +164,21 @@ func (s *storedShard) timeUniformReads(recordCount int) time.Duration {
 	})
 }
 
-// populateFixtures returns a directory with a database for each of fixtureRecordCounts.
+// populateFixtures returns a directory with a database for each of fixtureRecordCounts. Each extends the previous one.
 func populateFixtures(b *testing.B) string {
 	root := cmp.Or(*fixtureDirectory, b.TempDir())
-	for _, recordCount := range fixtureRecordCounts {
+	for index, recordCount := range *fixtureRecordCounts {
 		path := filepath.Join(root, fmt.Sprint(recordCount))
 		if _, err := os.Stat(path); err == nil {
 			continue
 		}
-		shard := openShard(b, path, 0)
-		for shard.recordCount < recordCount {
-			shard.storeRound()
+		initialCount := 0
+		if index > 0 {
+			initialCount = (*fixtureRecordCounts)[index-1]
+			cloneFixture(b, root, initialCount, path)
 		}
+		shard := openShard(b, path, initialCount)
+		shard.storeRoundsUntil(recordCount)
 		testutil.RequireNoError(b, shard.Close())
 	}
 	return root
@@ -152,7 +203,7 @@ func cloneFixture(b *testing.B, root string, recordCount int, destination string
 // writes, then realistic reads, then uniformly random reads.
 func BenchmarkStorage(b *testing.B) {
 	root := populateFixtures(b)
-	for _, recordCount := range slices.Repeat(fixtureRecordCounts, 3) {
+	for _, recordCount := range slices.Repeat(*fixtureRecordCounts, 3) {
 		b.Run(fmt.Sprintf("records=%d", recordCount), func(b *testing.B) {
 			path := b.TempDir()
 			cloneFixture(b, root, recordCount, path)
@@ -185,7 +236,7 @@ func BenchmarkStorage(b *testing.B) {
 // is ready, which includes recovery and catching up with its groups.
 func BenchmarkRestart(b *testing.B) {
 	root := populateFixtures(b)
-	for _, recordCount := range slices.Repeat(fixtureRecordCounts, 3) {
+	for _, recordCount := range slices.Repeat(*fixtureRecordCounts, 3) {
 		b.Run(fmt.Sprintf("records=%d", recordCount), func(b *testing.B) {
 			cluster := testutil.RequireValue(localcluster.Create(b.TempDir(), provision.TestNetwork{}, localcluster.Options{Attached: true}))
 			defer func() { testutil.RequireNoError(b, cluster.Stop()) }()

@@ -60,7 +60,7 @@ func TestExpiredRecordsLeaveTheDisk(t *testing.T) {
 // BenchmarkErasure reports the bytes that an erasure writes, and the slowest commit of a round before and during it.
 func BenchmarkErasure(b *testing.B) {
 	const roundInterval = 100 * time.Millisecond
-	recordCount, path := slices.Max(fixtureRecordCounts), b.TempDir()
+	recordCount, path := slices.Max(*fixtureRecordCounts), b.TempDir()
 	cloneFixture(b, populateFixtures(b), recordCount, path)
 	shard := openShard(b, path, recordCount)
 	defer shard.Close()
