@@ -50,6 +50,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | --- | --- |
 | [replica-log](replica-log.md) | The Raft log's segment files and threading |
 | [replica-recovery](replica-recovery.md) | Recovering a replica whose disk may be old, before it votes |
+| [replica-rejoin](replica-rejoin.md) | Catching up and rebuilding a large replica within its disk |
 | [pebble-corruption](pebble-corruption.md) | Surviving damaged Pebble files |
 | [disk-erasure](disk-erasure.md) | Removing deleted data from logs and Pebble files within a fixed time |
 

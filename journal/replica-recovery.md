@@ -54,3 +54,22 @@ All three were deadlocks.
   every voter. Only voters now set the floor. To keep that safe, the leader accepts no proposal while a membership change is pending.
 - "The commit index can be saved lazily." A promoted replica reported ready, power loss erased the commit index everywhere, and the next
   empty disk left no quorum. A membership change now syncs it.
+
+## A planned restart while a peer is dead
+
+In a group of 3, recovery needed both peers. So one dead replica and one restart stopped the network, until the procedure for lost disks was run.
+
+| Option | Verdict |
+| --- | --- |
+| A "clean" flag on the disk | On paper: a copy has the flag too |
+| Either peer vouches for a token | The replica resumes through one peer, and its copy later passes through the other. The simulation finds two leaders at seed 16 |
+| The witness writes the token to its disk | On paper: the witness is rolled back and recovers, which restores a consumed token |
+| Witnesses named on the stopped disk keep the token in memory, for one later process | Chosen |
+
+The token is the session ID that every message already carries. If the witness vouches for every later process, the simulation fails at seed 10.
+If it may vouch after a membership change, 2,000 schedules still pass, so `TestRemovedWitnessDoesNotVouch` builds that case directly. With all rules,
+the 2,000 schedules had about 2,900 resumptions with a silent peer, and 2,000 returns of a cleanly stopped disk's copy.
+
+Two cases need the operator: a crash, and the death of the witness during the restart. The remaining peer cannot tell either from a replica that committed with
+the silent one and was then rolled back. `hush node resume` passes the operator's word through a file that a start deletes, and not through the admin endpoint,
+which has no authentication.

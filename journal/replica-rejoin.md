@@ -1,0 +1,41 @@
+# Bringing a large replica back
+
+## Problem
+
+A mailbox replica that was down for 89 s took a whole snapshot, and its disk peaked at 3.0 times the data: the old state, the snapshot
+file and the new state. Only a leader kept entries, and only for a follower that it had heard within 5 s. The documented disk is 1 TB
+for 500 GB of data, so such a replica could not return at all. Any interruption also started the transfer again.
+
+## Catching up
+
+All but the last were judged on paper only.
+
+| Option | Verdict |
+| --- | --- |
+| Keep a fixed hour of log segments | A healthy group would spend tens of GB. A start would have to read them all, or they would need an index |
+| Only the leader keeps entries | The next leader has none, and the leader's restart is the usual cause of a change |
+| Every replica spills what some member lacks, at each checkpoint | Chosen. A healthy group writes nothing extra, and an absence writes each command once more |
+
+Followers do not know each other's progress, so every message carries the lowest index that the leader has matched. Once the missed entries
+exceed the budget, all of them are dropped: a partial history is of no use to the absent replica.
+
+## Rebuilding
+
+| Option | Verdict |
+| --- | --- |
+| Copy the files of a Pebble checkpoint | Resumes only from the same sender, since each replica has other files. Its hard links keep erased data |
+| Resume the key stream at a cursor | The sender must keep its view open between attempts, which blocks erasure, and a new leader has no such view |
+| Repair the old state in place | Needs no extra space, but a voter would have a state that matches no index |
+| Load into the next database, and compare key ranges by digest | Chosen. Any replica's snapshot at any later index continues the transfer |
+
+Pages are keyed by round and never change, so they match. The mailbox keys change everywhere and are sent again. The price is that the sender reads
+what was already delivered, at up to four times the transfer rate.
+
+If the old state and the snapshot do not both fit, the replica takes the existing path for a corrupt disk. That needs no new Raft state, but
+it needs the other replicas to have a quorum, so the sender says whether they have.
+
+## Wrong guesses
+
+- I took the state's size from Pebble's `BlobFiles.Local.LiveSize`. It omits the files that existed at `Open`: a shard of 1.2 GB reported 0.46 GB.
+- The spill budget first followed the flushed size alone, which is 0 before the first flush. The test's absent replica lost its history at the first checkpoint.
+- Spill files that survive a restart outlived the erasure that a long-stopped replica runs as it starts. An overdue erasure now keeps nothing.
