@@ -262,5 +262,7 @@ func (g *Group) close() error {
 	_, _ = g.waitForStatus(context.Background(), func(status consensus.Status) bool { return status.IsStopComplete })
 	g.stop()
 	g.workers.Wait()
+	g.snapshotMutex.Lock() // A caller of EraseHistory may hold it.
+	defer g.snapshotMutex.Unlock()
 	return g.storage.close()
 }

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -128,7 +129,10 @@ func TestReplicaRejoinsOnNearlyFullDisks(t *testing.T) {
 	}
 	cluster.Restart(0)
 	select {
-	case <-cluster.Get(0).host.Failed():
+	case err := <-cluster.Get(0).host.Failed():
+		if !errors.Is(err, replica.ErrCorrupt) {
+			t.Fatalf("error = %v, expected one that discards the directory", err)
+		}
 	case <-time.After(testTimeout):
 		t.Fatal("the replica did not discard its obsolete state")
 	}
