@@ -21,15 +21,15 @@ func newSteadyGovernor(delay time.Duration) *governor {
 func TestSitesRotateFromSkippedRoundsUntilTheLoadIsLight(t *testing.T) {
 	g := newSteadyGovernor(100 * time.Millisecond)
 	for _, step := range []struct {
-		delayMs  time.Duration
-		expected bool
+		milliseconds time.Duration
+		expected     bool
 	}{{1300, false}, {1400, true}, {800, true}, {600, false}, {800, false}} {
 		for range 20 {
-			g.observeRound(roundSample{10_000, step.delayMs * time.Millisecond, true})
+			g.observeRound(roundSample{10_000, step.milliseconds * time.Millisecond, true})
 			g.planRound(modelMaxCapacity, demand{5000, 5000})
 		}
 		if g.needsAllSites() != step.expected {
-			t.Errorf("after rounds of %d ms, expected needsAllSites to be %t", step.delayMs, step.expected)
+			t.Errorf("after rounds of %d ms, expected needsAllSites to be %t", step.milliseconds, step.expected)
 		}
 	}
 }
