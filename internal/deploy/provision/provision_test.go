@@ -165,7 +165,7 @@ func TestSaveTopologiesRestoresOnlyOwnEditableTopology(t *testing.T) {
 func TestTopologyFileCoversEveryField(t *testing.T) {
 	_, store := createNetwork(t, Shape{RoundCapacity: 5, ActiveMemberCount: 7})
 	merged := proto.CloneOf(store.Topology(directory.Mailbox).Topology)
-	merged.AcceptedLossRound = 9
+	merged.AcceptedLossRound, merged.DiskReserveMib = 9, 9
 	encoded, err := encodeTopology(merged)
 	testutil.RequireNoError(t, err)
 	merged, err = parseTopology(encoded)
