@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,10 +26,11 @@ type recovery struct {
 
 // A probeRound collects the responses to one nonce, which were all produced after the round started.
 type probeRound struct {
-	nonce     uint64
-	startTick int
-	responses map[string]*hushpb.ReplicaMessage // by node name
-	minTerm   uint64                            // not 0 in a round that skips a term
+	nonce      uint64
+	startTick  int
+	responses  map[string]*hushpb.ReplicaMessage // by node name
+	knownPeers map[string]peer                   // as of when nonce was drawn
+	minTerm    uint64                            // not 0 in a round that skips a term
 
 	// Maximums over the local state and the responses.
 	term       uint64
@@ -41,7 +43,7 @@ func (n *Node) isCurrent() bool { return n.hasRecovered && n.voteFloor == positi
 func (n *Node) startProbeRound() {
 	n.round = &probeRound{
 		nonce: n.config.Random.Uint64(), startTick: n.now, responses: map[string]*hushpb.ReplicaMessage{},
-		term: n.raft.BasicStatus().GetTerm(), membership: n.log.membership,
+		term: n.raft.BasicStatus().GetTerm(), membership: n.log.membership, knownPeers: maps.Clone(n.peers),
 	}
 	n.evaluateProbeRound()
 }
@@ -138,7 +140,7 @@ func (n *Node) learnCommit(commit position) {
 
 func (n *Node) evaluateProbeRound() {
 	round := n.round
-	voterCount, silentCount, suspectCount := 0, 0, 0
+	voterCount, silentCount, suspectCount, hasNewSuspect := 0, 0, 0, false
 	for _, member := range round.membership.GetMembers() {
 		if !member.IsLearner {
 			voterCount++
@@ -147,6 +149,7 @@ func (n *Node) evaluateProbeRound() {
 			silentCount++
 		} else if response.GetFromId() != member.Id || !response.GetProbeResponse().IsCurrent {
 			suspectCount++
+			hasNewSuspect = hasNewSuspect || response != nil && response.SessionId != round.knownPeers[member.Name].sessionID
 		}
 	}
 	// A membership change may be committed and not yet applied, so this is the quorum with one voter fewer.
@@ -154,8 +157,12 @@ func (n *Node) evaluateProbeRound() {
 	switch {
 	case voterCount == 0:
 		// No membership is known yet.
-	case silentCount == 0 || n.isVouchedFor() || n.isDiskTrusted && silentCount < smallestQuorum:
+	case silentCount == 0 && !hasNewSuspect || n.isVouchedFor() || n.isDiskTrusted && silentCount < smallestQuorum:
 		n.finishProbeRound()
+	case silentCount == 0:
+		// The suspect's previous process may have completed a quorum with this replica's forgotten promise after the
+		// others responded, and then forgotten that too. That process has ended, so new responses cover what it did.
+		n.repeatProbes()
 	case silentCount+suspectCount >= smallestQuorum:
 		// Some quorum has no current member among the responders.
 	case round.minTerm != 0:
@@ -163,10 +170,16 @@ func (n *Node) evaluateProbeRound() {
 	case n.now-round.startTick >= skipTermTicks:
 		// A silent member may hold this replica's acknowledgement in round.term, or its vote in the next term, and
 		// complete a quorum with it later. Move the responders past round.term, then read their logs again.
-		round.minTerm, round.nonce = round.term+1, n.config.Random.Uint64()
-		clear(round.responses)
-		n.sendProbes()
+		round.minTerm = round.term + 1
+		n.repeatProbes()
 	}
+}
+
+// repeatProbes discards the round's responses and requests new ones.
+func (n *Node) repeatProbes() {
+	n.round.nonce, n.round.knownPeers = n.config.Random.Uint64(), maps.Clone(n.peers)
+	clear(n.round.responses)
+	n.sendProbes()
 }
 
 func (n *Node) finishProbeRound() {

@@ -85,6 +85,36 @@ func TestForgottenAcknowledgementCannotCommit(t *testing.T) {
 	}
 }
 
+// The leader commits with a forgotten acknowledgement after the followers have answered a probe, and is rolled back
+// before it answers. No response of that probe round holds the entry.
+func TestResponsesThatPredateARollbackAreCollectedAgain(t *testing.T) {
+	s, leader, followers := startScenario(1, 5)
+	restored, holder := followers[0], followers[1]
+	backup, leaderBackup := restored.disk.clone(), leader.disk.clone()
+	for _, h := range followers {
+		h.isClockStopped = h != restored // No timeout may depose the leader.
+	}
+	s.partitionHosts(leader, restored)
+	s.proposeCommand(leader)
+	s.runTicks(3)
+	s.replaceDisk(restored, backup)
+	s.partitionHosts(leader)
+	s.startHost(restored)
+	s.runTicks(2)
+	s.partitionHosts(leader, holder)
+	s.runUntil("the command commits", func() bool { return leader.process.resultCount == 1 })
+	committed := leader.process.node.applied
+	s.replaceDisk(leader, leaderBackup)
+	s.partitionHosts(leader, restored)
+	s.startHost(leader)
+	s.runTicks(3)
+	s.partitionHosts()
+	s.runUntil("recovery completes", func() bool { return restored.process.node.hasRecovered })
+	if floor := restored.process.node.voteFloor; floor.isBefore(committed) {
+		t.Errorf("vote floor = %v, expected at least %v", floor, committed)
+	}
+}
+
 func TestFiveVotersRecoverOneWhileAnotherIsDown(t *testing.T) {
 	s, leader, followers := startScenario(1, 5)
 	s.crashHost(followers[0])
