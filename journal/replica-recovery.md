@@ -73,3 +73,10 @@ the 2,000 schedules had about 2,900 resumptions with a silent peer, and 2,000 re
 Two cases need the operator: a crash, and the death of the witness during the restart. The remaining peer cannot tell either from a replica that committed with
 the silent one and was then rolled back. `hush node resume` passes the operator's word through a file that a start deletes, and not through the admin endpoint,
 which has no authentication.
+
+## Responses are not simultaneous
+
+The new faults changed the schedules, and seed 8,261 of 12,000 lost a committed entry with 5 voters, with no clean stop involved. I had assumed that a round with no silent
+member sees every commit. But E acknowledged an entry and was rolled back; D answered E's probe without the entry, and then received it; the leader committed it, was
+rolled back too, and only then answered. A round now ends only if each suspect responder's process was already known when the round began. That costs one more round trip when
+several replicas start together. The flaw needs two damaged disks, so it did not affect groups of 3.
