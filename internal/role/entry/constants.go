@@ -68,10 +68,10 @@ const (
 // Connections.
 const (
 	maxConnectionCount = 1 << 18
-	// These are shares of maxConnectionCount, or of the file descriptors. At evictionPercent, a new connection displaces a standby
-	// or a live connection. At acceptPercent none is accepted, because a node that cannot open a file restarts its roles.
-	evictionPercent = 90
-	acceptPercent   = 96
+	// reservedDescriptorCount is for files and other nodes. A node that cannot open a file restarts its roles.
+	reservedDescriptorCount = 2048
+	// evictionPercent is the share of getConnectionLimit at which a new connection displaces a standby or a live connection.
+	evictionPercent = 95
 	// maxAnonymousCount bounds the connections that have not sent a valid Hello.
 	maxAnonymousCount = 1 << 13
 	// maxAnonymousFrames bounds the frames up to and including Hello, but for those that admit a new member.

@@ -23,8 +23,10 @@ const (
 	maxJoinRequestSize     = 1 << 10
 )
 
-func scaleConnectionLimit(percent int) int {
-	return min(connlimit.GetDescriptorLimit(), maxConnectionCount) * percent / 100
+// getConnectionLimit returns the number of member connections at which none is accepted.
+func getConnectionLimit() int {
+	descriptorLimit := connlimit.GetDescriptorLimit()
+	return min(descriptorLimit-min(descriptorLimit/4, reservedDescriptorCount), maxConnectionCount)
 }
 
 // acceptConnections serves members until ctx ends, and then closes listener.
@@ -35,7 +37,7 @@ func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
 	})
 	s.workers.Go(func() { s.joins.serveQueue(ctx) })
 	anonymous := connlimit.NewTable(maxAnonymousCount) // The connections that are not in the memberTable.
-	connectionSlots := semaphore.NewWeighted(int64(scaleConnectionLimit(acceptPercent)))
+	connectionSlots := semaphore.NewWeighted(int64(getConnectionLimit()))
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {

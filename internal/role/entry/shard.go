@@ -85,7 +85,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		bufferSlots: semaphore.NewWeighted(maxBufferedSlots),
 		rounds:      map[uint64]*liveRound{},
 
-		connections:      connlimit.Budget{Limit: scaleConnectionLimit(evictionPercent)},
+		connections:      connlimit.Budget{Limit: getConnectionLimit() * evictionPercent / 100},
 		earlySubmissions: map[uint64][]*submission{},
 	}
 	s.slotAllowance.Store(directory.MaxSlotAllowance)
