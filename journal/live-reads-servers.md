@@ -56,3 +56,28 @@ The wait mostly moves from before the answer to after it, and no difference in d
 A primary, a standby and a live connection for each member made 25,700 on each of three replicas, against a limit of 20,000, and a replica that cannot open a file restarts its roles.
 Refusing standbys near the limit did not help, because the earlier ones stayed. A replica now evicts standbys, and then live connections, for those that it needs, and stops accepting before the limit.
 The largest local workloads have two entry shards.
+
+The first fix reserved 4% of the limit, which was too little. With 2,000 members and a limit of 1,600, one run each:
+
+| Version | Role restarts or failed accepts | Aborted rounds | Checker's violations | Read live |
+| --- | --- | --- | --- | --- |
+| No eviction | Hundreds | 12 | 3,798 | 75% |
+| A reserve of 4% | 44 | 2 | 6 | 95% |
+| **A quarter, up to 2,048** | 0 | 0 | 0 | 71% |
+
+## One machine is too small for 25,000 members and the flood
+
+These are three alternating runs of `quarter-burst.toml` on the idle 32-core machine, with two entry shards, 9 s of warm-up, 12 s of load and 3 s to drain. All cores were busy either way, so the entry reduced
+the slot rate, and over 1% of the deliveries missed that drain.
+
+| | Without live reads | With them |
+| --- | --- | --- |
+| Send-to-read p50, s | 5.7, 7.3, 6.1 | 4.4, 3.7, 4.1 |
+| Close to decision p50, s | 1.5, 2.1, 1.8 | 1.8, 1.4, 1.8 |
+| Onions a second | 41,300, 39,200, 40,200 | 20,000, 16,700, 19,500 |
+| Verdicts a second | 716, 1,560, 1,371 | 156, 159, 187 |
+| Read live | 0 | 99.5% to 99.9% |
+| Segments to shares, mean | | 243, 254, 298 ms |
+
+Live reads keep their rate under overload, and the entry's controller takes their CPU time from the mix, mostly from the flood's extra slots. A front could instead offer every second round while the slot rate is reduced.
+That would halve its cost and its capacity, and was not tried.
