@@ -34,6 +34,21 @@ what was already delivered, at up to four times the transfer rate.
 If the old state and the snapshot do not both fit, the replica takes the existing path for a corrupt disk. That needs no new Raft state, but
 it needs the other replicas to have a quorum, so the sender says whether they have.
 
+## Measurements
+
+These ran on a shared 32-core VM at load average 40 to 70. `BenchmarkRejoin` started from 800,000 records, and [the manual](../docs/mailbox.md#rejoining) has its last run.
+An earlier one, with an absence of 3 s, rebuilt 1.2 GB in 14 s with a peak of 1.15. At this size, the Raft log's segments are probably most of the excess. The mechanisms were not timed separately.
+
+`BenchmarkStorage`, three runs each. In the last row, the fixture's files were evicted from the page cache about once a second.
+
+| Records | Commit, µs | Realistic read, µs | Uniform read, µs |
+| --- | --- | --- | --- |
+| 400,000 | 4.6 to 5.3 | 11 to 13 | 27 to 33 |
+| 3,200,000 | 6.1 to 10.2 | 15 to 30 | 40 to 60 |
+| 3,200,000, evicted | 21 to 39 | 86 to 105 | 359 to 508 |
+
+One erasure of that evicted shard took 9.8 s without its rate limit. The slowest commit of a round took 85 ms, against 44 ms before it. A later erasure rewrote 6% of the bytes.
+
 ## Wrong guesses
 
 - I took the state's size from Pebble's `BlobFiles.Local.LiveSize`. It omits the files that existed at `Open`: a shard of 1.2 GB reported 0.46 GB.
