@@ -83,7 +83,7 @@ func (c *Client) prioritizeReads(reads *flow, r *reader, isCatchingUp bool) {
 		reads.isBulk, reads.isUrgent = false, true
 	case c.isBackground && c.isActiveGroup(r):
 		reads.isBulk = false
-	case c.isBackground && (r.kind == channelCheck || r.kind == channelFork || r.kind == channelChange):
+	case c.isBackground && (r.kind == channelCheck || r.kind == channelFork || r.kind == channelChange || r.kind == channelApproval):
 		reads.readyRound += c.network.CountRounds(maxRepairDelay)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
-	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 	"hushmarket.example/hush/onion"
 )
@@ -24,8 +23,16 @@ type floodedGroup struct {
 
 func newFloodedGroup(t tester) *floodedGroup {
 	s, groupID := newGroupWithAdmins(t, 1, "Admin", "Author", "Reader", "Flooder 1", "Flooder 2", "Flooder 3")
-	s.enableLiveReads()
+	s.useDefaultSchedule()
 	return &floodedGroup{s, s.members[0], s.members[1], s.members[2], s.members[3:], groupID, s.connectContacts(s.members[1], s.members[2])}
+}
+
+// useDefaultSchedule gives the members live reads, and the foreground slots of a real network.
+func (s *simulation) useDefaultSchedule() {
+	s.enableLiveReads()
+	for _, m := range s.members {
+		m.slotCount = s.network.Schedule.ForegroundSlots
+	}
 }
 
 // startTextFlood has each flooder spend all slots of a boost on texts of the greatest size.
@@ -228,9 +235,9 @@ func TestLinkFloodDelaysNoRequestByMinutes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(t)
-			s.enableLiveReads()
 			owner, requester := s.addMember("Owner"), s.addMember("Requester")
 			flooders := []*member{s.addMember("Flooder 1"), s.addMember("Flooder 2"), s.addMember("Flooder 3")}
+			s.useDefaultSchedule()
 			link := testutil.RequireValue(owner.CreateLink(LinkOptions{}))
 			requests := owner.findLinkReader(owner.links[parseIdentifier(link.ID)])
 			if strings.HasPrefix(name, "garbage") {
@@ -258,10 +265,11 @@ func TestLinkFloodDelaysNoRequestByMinutes(t *testing.T) {
 			testutil.RequireValue(requester.AddContact(link.Code, "", strings.Repeat("real ", 100)))
 			if owner.isOffline {
 				s.runUntil(requester.isFlushed)
-				owner.isOffline = false
-				testutil.PanicOnError(sessionHandler{owner.Client}.HandleStatus(session.Status{State: session.StateOnline, SyncRound: s.round}))
+				s.reconnectMember(owner)
+				s.runRounds(10) // This spends the catch-up credit.
+				owner.slotCount = s.network.Schedule.ForegroundSlots
 			}
-			// Sampling has a geometric tail. The median is under 30 s, and reading in order takes over 400 s.
+			// Sampling is random. The median is under 30 s, and reading in order takes over 400 s.
 			measureDuration(t, s, "the request", 3*time.Minute, func() bool {
 				return slices.ContainsFunc(testutil.RequireValue(owner.ListRequests()), func(request Request) bool { return request.Name == "Requester" })
 			})
@@ -283,20 +291,32 @@ func TestOneMemberStoresFewRequests(t *testing.T) {
 }
 
 func TestApprovingManyRequests(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t)
-	s.enableLiveReads()
-	admin := s.addMember("Admin")
-	groupID := testutil.RequireValue(admin.CreateGroup("Tenants")).ID
-	link := testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: groupID}))
-	for index := range 39 {
-		testutil.RequireValue(s.addMember(fmt.Sprint("Member ", index)).JoinGroup(link.Code, "", ""))
+	for name, limit := range map[string]time.Duration{"quiet": 10 * time.Second, "flooded": 40 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(t)
+			admin := s.addMember("Admin")
+			groupID := testutil.RequireValue(admin.CreateGroup("Tenants")).ID
+			link := testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: groupID}))
+			for index := range 39 {
+				testutil.RequireValue(s.addMember(fmt.Sprint("Member ", index)).JoinGroup(link.Code, "", ""))
+			}
+			s.useDefaultSchedule()
+			if s.runUntilIdle(); name == "flooded" {
+				mailbox := s.buildMailbox(s.members[1].readers.broadcast.list[0])
+				s.startGarbageFlood(floodWriteCount, func() onion.Operation {
+					return onion.Operation{Address: mailbox.DeriveAddress(), Bucket: onion.BucketBroadcast}
+				})
+			}
+			for _, request := range testutil.RequireValue(admin.ListRequests()) {
+				testutil.RequireValue(admin.AcceptRequest(request.ID, ""))
+			}
+			measureDuration(t, s, "the approvals", limit, func() bool {
+				return !slices.ContainsFunc(s.members, func(m *member) bool {
+					conversation := m.findConversation(groupID)
+					return conversation.MemberCount != 40 || conversation.DisplayName != "Tenants"
+				})
+			})
+		})
 	}
-	s.runUntilIdle()
-	for _, request := range testutil.RequireValue(admin.ListRequests()) {
-		testutil.RequireValue(admin.AcceptRequest(request.ID, ""))
-	}
-	measureDuration(t, s, "the approvals", 15*time.Second, func() bool {
-		return !slices.ContainsFunc(s.members, func(m *member) bool { return m.findConversation(groupID).MemberCount != 40 })
-	})
 }

@@ -87,7 +87,9 @@ func (g *groupRecord) hasMember(memberKey [32]byte) bool {
 func (c *Client) listGroupWatches(conversation *conversationRecord) (watches []watch) {
 	g := conversation.Group
 	for _, joining := range g.listJoinings() {
-		watches = append(watches, joining.getWatch())
+		if watches = append(watches, joining.getWatch()); joining.awaitsApproval() {
+			watches = append(watches, watch{channelApproval, joining.ApprovalKey})
+		}
 	}
 	if g.state != nil {
 		if watches = append(watches, watch{channelGroup, g.state.Key}); g.state.IsGuarded() {

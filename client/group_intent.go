@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -33,6 +34,7 @@ type intent struct {
 	Member             group.Member
 	IsAnnouncementOnly bool
 	WelcomeRoute       route
+	ApprovalKey        channel.Key `cbor:",omitzero"`
 	// IsProposed means that the change with groupRecord.ProposalID covers the intent.
 	IsProposed bool
 	// Name is the group's new name, and PostID identifies the envelope that carries it.

@@ -27,6 +27,8 @@ const (
 type joiningRecord struct {
 	AdminKey   [32]byte
 	WelcomeKey channel.Key
+	// ApprovalKey is that of the link's channel of approvals. It is zero for a version check.
+	ApprovalKey channel.Key `cbor:",omitzero"`
 	// RequestRound is by the local clock, as profileRecord.FirstProofRound is. It is 0 for a request from before proofs.
 	RequestRound uint64 `cbor:",omitzero"`
 	// SnapshotKey and Round are set by the welcome.
@@ -104,6 +106,9 @@ func (c *Client) sendGroupRequest(conversation *conversationRecord, g *groupReco
 	// Only the owner of this link learns this key, so another link's owner cannot read the welcome.
 	joining := &joiningRecord{AdminKey: header.MemberKey, WelcomeKey: symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:])}
 	joining.RequestRound = c.network.RoundAt(c.getLocalTime())
+	if destination.Kind == routeRequest {
+		joining.ApprovalKey = header.deriveApprovalKey()
+	}
 	authorKey := g.getAuthorKeyPair()
 	request := &hushpb.GroupRequest{
 		MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],

@@ -94,7 +94,7 @@ func (c *Client) awaitsPosts(r *reader, round uint64) bool {
 // isCongested reports whether several members can write r's channel, and its backlog would delay other channels.
 func (c *Client) isCongested(r *reader, isCatchingUp bool) bool {
 	switch r.kind {
-	case channelGroup, channelLink, channelCheck, channelFork:
+	case channelGroup, channelLink, channelCheck, channelFork, channelApproval:
 		count := r.countPending()
 		return count > maxCatchUpBacklogCount || count > maxBacklogCount && !isCatchingUp
 	}

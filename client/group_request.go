@@ -62,7 +62,7 @@ func (c *Client) receiveGroupRequest(link *linkRecord, envelope *receivedEnvelop
 	} else {
 		c.insertMessage(conversation, message)
 	}
-	c.putRequest(message, requestRecord{AuthorKey: request.member.AuthorKey, WelcomeRoute: request.welcomeRoute})
+	c.putRequest(message, requestRecord{AuthorKey: request.member.AuthorKey, WelcomeRoute: request.welcomeRoute, ApprovalKey: c.buildLinkHeader(link).deriveApprovalKey()})
 	c.saveConversation(conversation)
 	if !c.isAdmin(conversation) {
 		c.returnRequests(conversation)
@@ -89,7 +89,7 @@ func (c *Client) approveGroupRequest(conversation *conversationRecord, memberKey
 	}
 	c.addIntent(conversation, intent{
 		Kind: intentAdd, Member: group.Member{MemberKey: memberKey, AuthorKey: request.AuthorKey},
-		WelcomeRoute: request.WelcomeRoute,
+		WelcomeRoute: request.WelcomeRoute, ApprovalKey: request.ApprovalKey,
 	})
 	return nil
 }
@@ -97,17 +97,16 @@ func (c *Client) approveGroupRequest(conversation *conversationRecord, memberKey
 // sendWelcomes sends the current version to the members of the intents that match.
 func (c *Client) sendWelcomes(conversation *conversationRecord, isMatch func(intent) bool) {
 	g := conversation.Group
-	var welcome *hushpb.GroupWelcome
-	for _, added := range g.Intents {
-		if !isMatch(added) {
-			continue
-		}
-		if welcome == nil {
-			snapshot := g.state.EncodeSnapshot()
-			key := group.DeriveSnapshotKey(snapshot)
-			c.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
-			welcome = &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound}
-		}
+	intents := slices.DeleteFunc(slices.Clone(g.Intents), func(i intent) bool { return !isMatch(i) })
+	if len(intents) == 0 {
+		return
+	}
+	snapshot := g.state.EncodeSnapshot()
+	key := group.DeriveSnapshotKey(snapshot)
+	welcome := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound}
+	c.sendApprovals(conversation, intents, welcome) // Their members then read the snapshot while it is written.
+	c.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
+	for _, added := range intents {
 		payload := cmp.Or(newOwnGroupNamePayload(conversation), c.newAnnouncementPayload())
 		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: welcome}
 		c.sendAnswer(conversation, added.Member.MemberKey, added.WelcomeRoute, payload)

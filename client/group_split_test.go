@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
 )
 
 // loseChange runs change while absent is offline, and then deletes the mailboxes of its version.
@@ -60,7 +62,15 @@ func TestDivergedAdminIsToldAndCanRejoin(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 2, "Admin", "Absent")
 	admin, absent := s.members[0], s.members[1]
 	s.loseChange(id, absent, func() error { return admin.SetAnnouncementOnly(id, true) })
+	// A version check that precedes the second change would resynchronize the member instead.
+	s.alterSlot = func(m *member, slot *session.Slot) {
+		if m == absent && slot.Operation.Bucket == onion.BucketBroadcast {
+			*slot = session.Slot{}
+		}
+	}
 	testutil.PanicOnError(absent.SetAnnouncementOnly(id, false))
+	s.runUntil(func() bool { return absent.describeOutcome(id, ChangeSetAnnouncementOnly) == "applied" })
+	s.alterSlot = nil
 	s.runUntilIdle()
 	absent.sendText(id, "lost")
 	s.runUntilIdle()

@@ -24,11 +24,13 @@ const (
 	// crowdedRecordCount is the size of a mailbox from which a requester writes reminderCount reminders,
 	// and the backlog from which the owner reads them.
 	crowdedRecordCount = 128
-	reminderCount      = 128
+	reminderCount      = 192
 	// Half of the owner's samples are from the newest recentReminderCount reminders.
 	recentReminderCount = 64
-	// A search reads at most maxSearchLength records. These bound the searches of one link.
-	maxSearchLength, maxSearchCount, maxSearchesPerMember, maxSearchedMemberCount = 512, 16, 3, 4096
+	// While reminders arrive or a search runs, the backlog has a turn in backlogTurnRounds.
+	backlogTurnRounds = 8
+	// A search reads at most maxSearchLength records. The others bound the searches of one link.
+	maxSearchLength, maxSearchCount, maxSearchedMemberCount = 512, 16, 4096
 )
 
 // reminder is sealed to the link's key. The fields are encoded in order, big-endian.
@@ -44,18 +46,21 @@ type reminder struct {
 type reminderSampler struct {
 	// recordCounts holds the last known sizes of the mailboxes of reminders.
 	recordCounts map[channel.Period]uint64
-	// searchedRounds holds the LastRound of each reminder that has started a search, by member key.
-	searchedRounds map[[32]byte][]uint64
-	searches       []*requestSearch
-	servedRound    uint64
+	// isSearched holds the member keys whose reminder has started a search.
+	isSearched map[[32]byte]bool
+	// growthRound is the newest round in which a sample showed more reminders.
+	growthRound uint64
+	searches    []*requestSearch
+	servedRound uint64
 }
 
 // requestSearch reads a link's mailbox backward from a reminder's RecordCount.
 type requestSearch struct {
 	reminder
 	// indexes holds those that remain to be read, in order.
-	indexes     []uint64
-	servedRound uint64
+	indexes       []uint64
+	inFlightCount int
+	servedRound   uint64
 }
 
 func deriveReminderKey(linkKey channel.Key) channel.Key {
@@ -91,10 +96,12 @@ func (c *Client) appendReminderFlows(flows []flow, r *reader) []flow {
 		return flows
 	}
 	if link.sampler == nil {
-		link.sampler = &reminderSampler{recordCounts: map[channel.Period]uint64{}, searchedRounds: map[[32]byte][]uint64{}}
+		link.sampler = &reminderSampler{recordCounts: map[channel.Period]uint64{}, isSearched: map[[32]byte]bool{}}
 	}
 	sampler := link.sampler
-	sampler.searches = slices.DeleteFunc(sampler.searches, func(search *requestSearch) bool { return len(search.indexes) == 0 })
+	sampler.searches = slices.DeleteFunc(sampler.searches, func(search *requestSearch) bool {
+		return len(search.indexes)+search.inFlightCount == 0 || c.hasStoredRequest(search.MemberKey)
+	})
 	maps.DeleteFunc(sampler.recordCounts, func(period channel.Period, _ uint64) bool { return period.FirstRound < crowded[0].Period.FirstRound })
 	for _, search := range sampler.searches {
 		flows = append(flows, flow{isBulk: true, servedRound: &search.servedRound, startTask: func(*roundPlan) *task { return c.startSearchRead(r, search) }})
@@ -104,8 +111,12 @@ func (c *Client) appendReminderFlows(flows []flow, r *reader) []flow {
 	}})
 }
 
-// isSearching reports whether the link's backlog waits for a search.
-func (r *linkRecord) isSearching() bool { return r.sampler != nil && len(r.sampler.searches) > 0 }
+// yieldsToReminders reports whether r, a link's reader, has no turn in the round that is being filled.
+func (c *Client) yieldsToReminders(r *reader) bool {
+	sampler, round := c.links[r.ownerID].sampler, c.progress.FilledRound
+	return sampler != nil && r.findUncrowdedCursor() == nil && round < r.servedRound+backlogTurnRounds &&
+		(len(sampler.searches) > 0 || round < sampler.growthRound+backlogTurnRounds)
+}
 
 func newReadTask(mailbox channel.Mailbox, startIndex uint64, handleResult func(*onion.Result)) *task {
 	return &task{slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: mailbox.DeriveAddress(), StartIndex: startIndex}}, handleResult: handleResult}
@@ -118,11 +129,11 @@ func (c *Client) startSample(link *linkRecord, sampler *reminderSampler, mailbox
 		span = min(span, recentReminderCount)
 	}
 	return newReadTask(mailbox, recordCount-1-rand.N(span), func(result *onion.Result) {
-		if result.Kind == onion.ResultRecords {
-			sampler.recordCounts[mailbox.Period] = result.RecordCount
+		if result.Kind == onion.ResultRecords && result.RecordCount > sampler.recordCounts[mailbox.Period] {
+			sampler.recordCounts[mailbox.Period], sampler.growthRound = result.RecordCount, c.progress.FilledRound
 		}
 		for _, stored := range result.Records {
-			if received, ok := c.openReminder(link, mailbox, stored); ok {
+			if received, ok := c.openReminder(link, mailbox, stored); ok && !c.hasStoredRequest(received.MemberKey) {
 				sampler.addSearch(received)
 			}
 		}
@@ -141,17 +152,14 @@ func (c *Client) openReminder(link *linkRecord, mailbox channel.Mailbox, stored 
 }
 
 func (s *reminderSampler) addSearch(received reminder) {
-	rounds := s.searchedRounds[received.MemberKey]
-	isSearching := slices.ContainsFunc(s.searches, func(search *requestSearch) bool { return search.MemberKey == received.MemberKey })
-	if isSearching || slices.Contains(rounds, received.LastRound) || len(rounds) == maxSearchesPerMember ||
-		len(s.searches) == maxSearchCount || len(s.searchedRounds) == maxSearchedMemberCount {
+	if s.isSearched[received.MemberKey] || len(s.searches) == maxSearchCount || len(s.isSearched) == maxSearchedMemberCount {
 		return
 	}
 	search := &requestSearch{reminder: received}
 	for offset := range min(received.RecordCount, maxSearchLength) {
 		search.indexes = append(search.indexes, received.RecordCount-1-offset)
 	}
-	s.searches, s.searchedRounds[received.MemberKey] = append(s.searches, search), append(rounds, received.LastRound)
+	s.searches, s.isSearched[received.MemberKey] = append(s.searches, search), true
 }
 
 // startSearchRead passes a record to receiveRecord ahead of its turn. In its turn it is then a duplicate.
@@ -159,9 +167,11 @@ func (c *Client) startSearchRead(r *reader, search *requestSearch) *task {
 	if len(search.indexes) == 0 {
 		return nil
 	}
+	search.inFlightCount++
 	index, mailbox := search.indexes[0], r.buildMailbox(channel.FindPeriod(c.network, search.LastRound, true))
 	search.indexes = search.indexes[1:]
 	return newReadTask(mailbox, index, func(result *onion.Result) {
+		search.inFlightCount--
 		isEarly := len(result.Records) > 0 && (result.Records[0].Round > c.progress.IndexRound || c.findReader(r.ownerID, r.key) == r && c.awaitsGroupChannel(r, result.Records[0].Round))
 		switch {
 		case result.Kind != onion.ResultRecords || isEarly:

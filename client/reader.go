@@ -23,6 +23,7 @@ const (
 	channelLog
 	channelFork
 	channelChange
+	channelApproval
 )
 
 // watch names a channel to read.
@@ -32,7 +33,7 @@ type watch struct {
 }
 
 func (w watch) isBroadcast() bool {
-	return w.kind == channelSnapshot || w.kind == channelGroup || w.kind == channelCheck || w.kind == channelFork || w.kind == channelChange
+	return w.kind == channelSnapshot || w.kind == channelGroup || w.kind == channelCheck || w.kind == channelFork || w.kind == channelChange || w.kind == channelApproval
 }
 
 // reader follows one channel for a conversation or a link, its owner.
@@ -160,7 +161,7 @@ func (c *Client) appendReadFlows(flows []flow) (_, deferred []flow) {
 		}
 		reads := flow{r.kind != channelContact, false, r.cursors[0].OldestRound, &r.servedRound, func(plan *roundPlan) *task { return c.startRead(r, plan.round) }}
 		if r.kind == channelLink {
-			if deferred = c.appendReminderFlows(deferred, r); c.links[r.ownerID].isSearching() {
+			if deferred = c.appendReminderFlows(deferred, r); c.yieldsToReminders(r) {
 				continue
 			}
 		}

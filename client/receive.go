@@ -109,6 +109,8 @@ func (c *Client) receiveEnvelope(r *reader, envelope *receivedEnvelope) bool {
 		return c.receiveRequest(c.links[r.ownerID], envelope)
 	case channelWelcome:
 		return c.receiveWelcome(conversation, r.key, envelope)
+	case channelApproval:
+		return c.receiveApprovals(conversation, r.key, envelope)
 	case channelSnapshot:
 		return c.receiveSnapshot(conversation, r.key, envelope)
 	case channelFork:

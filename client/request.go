@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -23,9 +24,10 @@ type requestRecord struct {
 	FirstRound uint64
 	// OfferedLink is set if the request came through a group. Accepting then uses that link.
 	OfferedLink string `cbor:",omitzero"`
-	// AuthorKey and WelcomeRoute are those of a group request.
+	// AuthorKey, WelcomeRoute and ApprovalKey are those of a group request.
 	AuthorKey    [32]byte
 	WelcomeRoute route
+	ApprovalKey  channel.Key `cbor:",omitzero"`
 }
 
 func buildRequestKey(message *messageRecord) []byte {

@@ -17,3 +17,8 @@ func (c *Client) takeRequestQuota(request *messageRecord) bool {
 	putTransient(c, key, used.Round, used.Value+1)
 	return true
 }
+
+// hasStoredRequest reports whether the member has used any of its quota.
+func (c *Client) hasStoredRequest(memberKey [32]byte) bool {
+	return c.store.Get(buildRequestQuotaKey(memberKey)) != nil
+}

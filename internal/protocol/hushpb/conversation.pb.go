@@ -684,6 +684,61 @@ func (x *GroupWelcome) GetRound() uint64 {
 	return 0
 }
 
+// GroupApprovals holds the welcomes of several members who used one link.
+type GroupApprovals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The round of each GroupWelcome.
+	Round uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// For each member: a tag (2 bytes), the snapshot key XORed with a pad (32), and the MAC of its welcome (16).
+	Entries       []byte `protobuf:"bytes,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupApprovals) Reset() {
+	*x = GroupApprovals{}
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupApprovals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupApprovals) ProtoMessage() {}
+
+func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupApprovals.ProtoReflect.Descriptor instead.
+func (*GroupApprovals) Descriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GroupApprovals) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *GroupApprovals) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // GroupSnapshot is the state of a group after a change.
 type GroupSnapshot struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -701,7 +756,7 @@ type GroupSnapshot struct {
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +768,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +781,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupSnapshot) GetVersion() uint64 {
@@ -783,7 +838,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +850,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +863,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupChange) GetBaseVersion() uint64 {
@@ -916,7 +971,10 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"read_round\x18\a \x01(\x04R\treadRound\"G\n" +
 	"\fGroupWelcome\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\fR\vsnapshotKey\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"\x9b\x01\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"@\n" +
+	"\x0eGroupApprovals\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\fR\aentries\"\x9b\x01\n" +
 	"\rGroupSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
@@ -952,7 +1010,7 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_conversation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_hush_v1_conversation_proto_goTypes = []any{
 	(GroupRefusal)(0),      // 0: hush.v1.GroupRefusal
 	(*Payload)(nil),        // 1: hush.v1.Payload
@@ -960,14 +1018,15 @@ var file_hush_v1_conversation_proto_goTypes = []any{
 	(*ContactState)(nil),   // 3: hush.v1.ContactState
 	(*GroupRequest)(nil),   // 4: hush.v1.GroupRequest
 	(*GroupWelcome)(nil),   // 5: hush.v1.GroupWelcome
-	(*GroupSnapshot)(nil),  // 6: hush.v1.GroupSnapshot
-	(*GroupChange)(nil),    // 7: hush.v1.GroupChange
+	(*GroupApprovals)(nil), // 6: hush.v1.GroupApprovals
+	(*GroupSnapshot)(nil),  // 7: hush.v1.GroupSnapshot
+	(*GroupChange)(nil),    // 8: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
 	2, // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
 	4, // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
 	5, // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	7, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	8, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
 	3, // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
 	0, // 5: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
 	6, // [6:6] is the sub-list for method output_type
@@ -1002,7 +1061,7 @@ func file_hush_v1_conversation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
