@@ -84,6 +84,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [symmetric-kernels](symmetric-kernels.md) | SHA-256 and AES for single-use keys |
 | [round-throughput](round-throughput.md) | Stripes, submission timing, and what still limits one machine |
 | [mix-data-path](mix-data-path.md) | Bulk connections, page faults, slices and early bindings |
+| [forward-pass](forward-pass.md) | A round's roofline, early requests, socket options, and two collapses |
 | [entry-link](entry-link.md) | What a member connection costs the entry, and why the kernel sets the limit |
 | [resident-heap](resident-heap.md) | Page faults, huge pages and the host's speed |
 | [saturated-machine](saturated-machine.md) | Sharded pollers, delayed replies and the limits of one machine |
