@@ -64,9 +64,12 @@ const (
 	// A query leaves at the start of the queryTick that holds the instant queryDelay after its offer.
 	queryDelay = 3 * time.Millisecond
 	queryTick  = 2 * time.Millisecond
-	// maxQueriesPerRound bounds the rate of queries.
+	// maxQueriesPerRound bounds the rate of queries. An offer without a query counts too.
 	maxQueriesPerRound   = 16
 	maxPendingQueryCount = 8
+	// A front may send frontFramesPerRound frames in a round interval, after frontFrameBurst.
+	frontFramesPerRound = 16
+	frontFrameBurst     = 256
 
 	// A front sends something at least every round interval plus 200 ms.
 	frontSilenceMargin = 550 * time.Millisecond

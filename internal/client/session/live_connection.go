@@ -9,13 +9,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"hushmarket.example/hush/internal/client/liverows"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
 )
 
-var errBucketChanged = errors.New("the number of buckets has changed")
+var (
+	errBucketChanged  = errors.New("the number of buckets has changed")
+	errFrontFrameRate = errors.New("the front exceeds its limit of frames")
+)
 
 // frontConnection is one connection of a Live. Three kinds of goroutine share it:
 //
@@ -23,17 +28,20 @@ var errBucketChanged = errors.New("the number of buckets has changed")
 //	timer:                      ╰─ queryDelay ─▶ sendQueries
 //	timer:   checkFronts: silence, seeds and failback
 //
-// The timers take no lock that the Tracker or the Handler holds, and never wait for a selection.
+// The timers take no lock that the Tracker or the Handler holds, and never wait for a selection. The poller's
+// work depends on the member's channels, so limits on frames and offers keep a front from accumulating it ahead of a query.
 type frontConnection struct {
 	*connection
 	live        *Live
 	bucketBits  uint32
 	tryFailback func()
-	// maxRound bounds the round of an offer. checkFronts advances it.
-	maxRound atomic.Uint64
+	// The round of an offer is at most maxRound, and is ignored below minRound. checkFronts advances both.
+	minRound, maxRound atomic.Uint64
 
 	// Only the poller uses these fields.
-	table       liverows.Table
+	table        liverows.Table
+	frameLimiter *rate.Limiter
+	// lastQueryAt is when the newest offer's query is due, or would be if it had one.
 	lastQueryAt instant
 
 	// Only checkFronts uses these fields, after sendHello.
@@ -60,6 +68,7 @@ type pendingQuery struct {
 	tableDigest   live.Digest
 	tableRowCount int
 	keys          *live.SessionKeys
+	offeredAt     instant
 
 	// These fields are guarded by stateMutex, and do not change after isSent.
 	isSent    bool
@@ -69,6 +78,7 @@ type pendingQuery struct {
 
 func (f *frontConnection) sendHello() {
 	s, round, now := f.live.session, f.live.estimateRound(), readMonotonic()
+	f.frameLimiter = rate.NewLimiter(rate.Every(s.network.RoundInterval/frontFramesPerRound), frontFrameBurst)
 	signature, err := f.link.SignHello(s.network, s.config.MemberKey)
 	if err != nil {
 		f.close(err)
@@ -98,6 +108,9 @@ func (f *frontConnection) readFrames() (err error) {
 }
 
 func (f *frontConnection) handleFrame(frame *hushpb.LiveServerFrame, receivedAt instant, needsOpening *bool) (err error) {
+	if !f.frameLimiter.AllowN(monotonicOrigin.Add(receivedAt), 1) {
+		return errFrontFrameRate
+	}
 	var query *pendingQuery
 	if frame.Offer != nil { // The query is scheduled before any work that depends on a conversation.
 		if query, err = f.scheduleQuery(frame.Offer, receivedAt); err != nil {
@@ -108,11 +121,14 @@ func (f *frontConnection) handleFrame(frame *hushpb.LiveServerFrame, receivedAt 
 		*needsOpening = true
 	}
 	if frame.Answer != nil {
+		if tap := f.live.session.config.Shared.frontTap; tap != nil {
+			tap.ModifyAnswer(frame.Answer)
+		}
 		if answered := f.takeQuery(frame.Answer.Round); answered != nil && f.live.tracker.AddAnswer(&answered.selection, answered.query, frame.Answer, monotonicOrigin.Add(receivedAt)) {
 			*needsOpening = true
 		}
 	}
-	if frame.Offer != nil {
+	if frame.Offer != nil && frame.Offer.Round >= f.minRound.Load() {
 		if selection := f.live.tracker.MatchOffer(&f.table, query != nil); query != nil {
 			query.setSelection(selection)
 		}
@@ -137,11 +153,12 @@ func (f *frontConnection) scheduleQuery(offer *hushpb.LiveOffer, receivedAt inst
 	f.offered = seedPeriod{offer.DirectorySerial, offer.Round / s.network.Parameters.OnionKeyRounds}
 	// Offers in quick succession would let the front time the processing of the earlier ones.
 	keys, sendAt := f.findSeeds(f.offered), max(receivedAt+queryDelay, f.lastQueryAt+s.network.RoundInterval/maxQueriesPerRound)
-	if keys == nil || len(offer.TableDigest) != len(live.Digest{}) || sendAt > receivedAt+queryDelay+s.network.RoundInterval {
+	f.lastQueryAt = sendAt
+	if keys == nil || len(offer.TableDigest) != len(live.Digest{}) || offer.Round < f.minRound.Load() || sendAt > receivedAt+queryDelay+s.network.RoundInterval {
 		return nil, nil
 	}
-	query := &pendingQuery{front: f, round: offer.Round, tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys}
-	f.lastQueryAt, f.queries = sendAt, append(slices.Delete(f.queries, 0, max(len(f.queries)+1-maxPendingQueryCount, 0)), query)
+	query := &pendingQuery{front: f, round: offer.Round, tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys, offeredAt: receivedAt}
+	f.queries = append(slices.Delete(f.queries, 0, max(len(f.queries)+1-maxPendingQueryCount, 0)), query)
 	s.config.Shared.queries.addItem(sendAt, query)
 	return query, nil
 }
@@ -163,8 +180,12 @@ func sendQueries(queries []*pendingQuery) {
 		q.query, frame.Query.Vectors, err = q.keys.BuildQuery(frame.Query.Vectors[:0], q.round, q.tableDigest, q.tableRowCount, q.selection.ListPositions())
 		q.isSent = true
 		q.front.stateMutex.Unlock()
-		if frame.Query.Round = q.round; err == nil { // Otherwise a later round's query has overtaken it.
-			q.front.sendFrames(frame)
+		if frame.Query.Round = q.round; err != nil {
+			continue // A later round's query has overtaken it.
+		}
+		q.front.sendFrames(frame)
+		if s := q.front.live.session; s.config.Shared.frontTap != nil {
+			s.config.Shared.frontTap.RecordQuery(TappedQuery{s.memberKey, frame, readMonotonic() - q.offeredAt, q.selection.ListPositions()})
 		}
 	}
 }
@@ -188,6 +209,7 @@ func (f *frontConnection) computeSilenceTimeout() time.Duration {
 
 func (f *frontConnection) scheduleCheck(round uint64, dueAt instant) {
 	s := f.live.session
+	f.minRound.Store(round - min(round, liverows.MaxRowAge+s.network.CountRoundsCeil(s.network.RoundTimeout)))
 	f.maxRound.Store(round + s.network.CountRoundsCeil(f.computeSilenceTimeout()+maxOfferLead))
 	s.config.Shared.frontChecks.addItem(dueAt+frontCheckTick, f)
 }

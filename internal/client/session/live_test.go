@@ -5,8 +5,11 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/internal/client/liverows"
 	"hushmarket.example/hush/internal/node/nodetest"
@@ -228,5 +231,48 @@ func TestSilentFrontIsReplacedAndThenPreferredAgain(t *testing.T) {
 	preferred.runRound(entry.getPastRound(), false, false)
 	if link.SetEnabled(false); preferred.readQuery() != nil {
 		t.Fatal("the connection is open after SetEnabled(false)")
+	}
+}
+
+// The time that matching takes depends on the member's channels, so a front must not be able to add it up ahead of a query.
+func TestOffersWithoutAQueryDelayTheNextQuery(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	entry.startLiveMember(NewShared(), testChannel{})
+	front, round, startTime := entry.acceptFront(), entry.getPastRound(), time.Now()
+	const offerCount = maxQueriesPerRound - 2
+	for offset := range uint64(offerCount) {
+		testutil.RequireNoError(t, front.WriteFrame(&hushpb.LiveServerFrame{Offer: &hushpb.LiveOffer{Round: round + offset, DirectorySerial: 1}}))
+	}
+	front.runRound(round+offerCount, false, false)
+	if elapsed, expected := time.Since(startTime), offerCount*entry.network.RoundInterval/maxQueriesPerRound; elapsed < expected {
+		t.Fatalf("the query after %d offers took %v, expected at least %v", offerCount, elapsed, expected)
+	}
+}
+
+// Each outcome costs more for a member who has matched a row.
+func TestFloodOfFramesGetsNoQuery(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	entry.startLiveMember(NewShared(), testChannel{})
+	front, round := entry.acceptFront(), entry.getPastRound()
+	frames := slices.Repeat([]proto.Message{&hushpb.LiveServerFrame{Outcomes: []*hushpb.LiveOutcome{{Round: round}}}}, 2*frontFrameBurst)
+	frames = append(frames, &hushpb.LiveServerFrame{Offer: &hushpb.LiveOffer{Round: round, DirectorySerial: 1, TableDigest: front.buildTable().Digest[:]}})
+	if testutil.RequireNoError(t, front.WriteFrame(frames...)); front.readQuery() != nil {
+		t.Fatalf("an offer after %d frames got a query", len(frames)-1)
+	}
+}
+
+// A front could otherwise repeat one row on any number of connections, and average the timing of each member's reaction.
+func TestExpiredOfferIsNotMatched(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	_, records := entry.startLiveMember(NewShared(), testChannel{})
+	front, round := entry.acceptFront(), entry.getPastRound()
+	expiredRound := round - 2*liverows.MaxRowAge - entry.network.CountRoundsCeil(entry.network.RoundTimeout)
+	front.offerRow(expiredRound, true)
+	front.runRound(round, true, false)
+	if record := front.runUntilRecord(round+1, records); record.Record.Index != round {
+		t.Fatalf("the record has index %d, expected %d", record.Record.Index, round)
 	}
 }

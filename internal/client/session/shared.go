@@ -26,6 +26,7 @@ type Shared struct {
 	frontChecks                *batcher[*frontConnection]
 	handlerWorkers             *parallel.Pool
 	maxStandbyDelay            time.Duration
+	frontTap                   FrontTap
 
 	poller       netpoll.Poller
 	receiptRoots documentCache[*hushpb.ReceiptRoot]
