@@ -22,7 +22,7 @@ func newPrivacyCommand() *cobra.Command {
 		Long: `Record what each operator observes, and try to find who talks to whom.
 
 It starts a cluster of local processes in a temporary directory. With the defaults it takes about
-10 minutes. It exits non-zero if a single passive operator does better than chance, if a control
+12 minutes. It exits non-zero if a single operator does better than chance, if a control
 fails, or if a log or metric holds a secret. See docs/threat-model.md.`,
 		Example: `  hush-bench privacy
   hush-bench privacy --members 400 --pairs 40 --rounds 100 --session-rounds 20 --reports 200`,
@@ -45,9 +45,9 @@ fails, or if a log or metric holds a secret. See docs/threat-model.md.`,
 	}
 	set := command.Flags()
 	set.IntVar(&options.MemberCount, "members", 16_000, "number of members, of whom half are online at a time")
-	set.IntVar(&options.PairCount, "pairs", 100, "number of conversing pairs")
+	set.IntVar(&options.PairCount, "pairs", 100, "number of conversing pairs, and of groups of four")
 	set.IntVar(&options.BucketCount, "buckets", 16, "number of buckets, a power of two")
-	set.IntVar(&options.RoundCount, "rounds", 800, "number of committed rounds to record")
+	set.IntVar(&options.RoundCount, "rounds", 800, "number of committed rounds to record; a quarter as many follow, with corrupted live answers")
 	set.IntVar(&options.SessionRounds, "session-rounds", 160, "mean number of rounds for which a member stays online, and offline")
 	set.IntVar(&options.ReportCount, "reports", 2500, "number of reports whose verdicts are compared")
 	set.DurationVar(&options.RoundInterval, "round-interval", directory.DefaultRoundInterval, "length of a round")

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// In each round, an online member of a pair sends with messageProbability, or with
-	// replyProbability if it has just read a message. longMessageShare of them have several fragments.
+	// In each round, an online member of a pair or a group sends with messageProbability, or with
+	// replyProbability if it has just read its partner's message. longMessageShare of them have several fragments.
 	messageProbability = 0.1
 	replyProbability   = 0.5
 	longMessageShare   = 0.1
@@ -39,6 +39,7 @@ type member struct {
 	key            [32]byte
 	bucketValue    uint32
 	conversationID string
+	isInGroup      bool
 	hasUnanswered  atomic.Bool
 	// realRounds holds the rounds in which a slot was not cover. Read it only while disconnected.
 	realRounds map[uint64]bool
@@ -78,16 +79,20 @@ func (m *member) loadIdentity() error {
 type population struct {
 	plan    *schedule
 	shared  *session.Shared
+	tap     frontTap
 	members []*member
 	// backgroundMember is outside the schedule. It stays on the background schedule, to measure its traffic.
 	backgroundMember *member
 	indexByKey       map[[32]byte]int
-	readCount        atomic.Int64
+	// readCount counts messages, and the others count records.
+	readCount, recordCount, liveRecordCount atomic.Int64
 }
 
 // joinPopulation returns a population that must be closed, also with an error.
 func joinPopulation(ctx context.Context, cluster *localcluster.Cluster, plan *schedule) (*population, error) {
 	p := &population{plan: plan, shared: session.NewShared(), members: make([]*member, len(plan.sessions)), indexByKey: map[[32]byte]int{}}
+	p.tap.logs = map[[32]byte]*queryLog{}
+	p.shared.SetFrontTap(&p.tap)
 	inviteCode, err := cluster.CreateInvite(ctx, uint64(len(p.members)+1))
 	if err != nil {
 		return p, err
@@ -103,7 +108,7 @@ func joinPopulation(ctx context.Context, cluster *localcluster.Cluster, plan *sc
 		return p, fmt.Errorf("join a member: %w", err)
 	}
 	for index, joined := range p.members {
-		p.indexByKey[joined.key] = index
+		p.indexByKey[joined.key], p.tap.logs[joined.key] = index, &queryLog{byRound: map[uint64]*recordedQuery{}}
 	}
 	for _, pair := range plan.pairs {
 		first, second := p.members[pair[0]], p.members[pair[1]]
@@ -111,6 +116,19 @@ func joinPopulation(ctx context.Context, cluster *localcluster.Cluster, plan *sc
 			return p, err
 		}
 		second.conversationID = first.conversationID
+	}
+	for _, group := range plan.groups {
+		var clients []*client.Client
+		for _, index := range group {
+			clients = append(clients, p.members[index].Client)
+		}
+		conversationID, err := harness.IntroduceGroup("Group", clients[0], clients[1:])
+		if err != nil {
+			return p, err
+		}
+		for _, index := range group {
+			p.members[index].conversationID, p.members[index].isInGroup = conversationID, true
+		}
 	}
 	return p, nil
 }
@@ -123,6 +141,11 @@ func (p *population) joinMember(ctx context.Context, inviteCode string) (joined 
 			if event.Kind == client.EventMessageReceived {
 				joined.hasUnanswered.Store(true)
 				p.readCount.Add(1)
+			}
+		},
+		Record: func(_ uint64, isLive bool, _ []client.Event) {
+			if p.recordCount.Add(1); isLive {
+				p.liveRecordCount.Add(1)
 			}
 		},
 	}
@@ -157,7 +180,7 @@ func (p *population) advanceMembers(ctx context.Context, random *rand.Rand, roun
 			continue
 		}
 		probability, text := messageProbability, messageText
-		if current.hasUnanswered.Swap(false) {
+		if current.hasUnanswered.Swap(false) && !current.isInGroup {
 			probability = replyProbability
 		}
 		if random.Float64() >= probability {

@@ -1,8 +1,9 @@
 // Package privacy measures what the operators of a local cluster can infer about its members.
 //
 // Real clients come and go (schedule.go, population.go). An observer fetches what each operator
-// holds, with that operator's own certificate, so the nodes need no hook (observer.go). Analyses rank
-// each member's possible partners (analysis*.go), and are scored against the truth (statistics.go).
+// holds, with that operator's own certificate, so the nodes need no hook (observer.go). A tap in the
+// clients records their live queries, and corrupts the answers (tap.go). Analyses rank each
+// member's possible partners (analysis*.go), and are scored against the truth (statistics.go).
 // Figures that need more rounds than a run has come from a model (model.go).
 // docs/threat-model.md interprets the results.
 package privacy
@@ -29,10 +30,11 @@ const (
 // Options describes an experiment.
 type Options struct {
 	MemberCount int `json:"member_count"`
-	// PairCount pairs converse, and come and go independently. As many other pairs connect together.
+	// PairCount pairs converse, and come and go independently. As many other pairs connect together,
+	// and up to as many groups post.
 	PairCount   int `json:"pair_count"`
 	BucketCount int `json:"bucket_count"`
-	// RoundCount is the number of committed rounds to record.
+	// RoundCount is the number of committed rounds to record. A quarter as many follow, with corrupted live answers.
 	RoundCount int `json:"round_count"`
 	// SessionRounds is the mean length of a member's online periods, and of its offline periods.
 	SessionRounds int           `json:"session_rounds"`
@@ -65,6 +67,8 @@ func (o Options) Validate() error {
 	return nil
 }
 
+func (o Options) countAllRounds() int { return o.RoundCount + o.RoundCount/4 }
+
 // DescribeCluster returns the argument of bench.StartCluster for the experiment.
 func (o Options) DescribeCluster() *workload.Workload {
 	return &workload.Workload{
@@ -76,14 +80,17 @@ func (o Options) DescribeCluster() *workload.Workload {
 // Run performs the experiment on a cluster that matches options.DescribeCluster and has no other members.
 func Run(ctx context.Context, cluster *localcluster.Cluster, options Options, progress io.Writer) (*Result, error) {
 	random := rand.New(rand.NewPCG(options.Seed, 0))
-	plan := drawSchedule(random, options)
+	extended := options
+	extended.RoundCount = options.countAllRounds()
+	plan := drawSchedule(random, extended)
+	plan.drawGroups(random)
 	fmt.Fprintf(progress, "Joining %d members\n", options.MemberCount)
 	members, err := joinPopulation(ctx, cluster, plan)
 	defer members.close()
 	if err != nil {
 		return nil, err
 	}
-	recorded, err := members.recordRounds(ctx, cluster, random, options.RoundCount, progress)
+	recorded, err := members.recordRounds(ctx, cluster, random, options, progress)
 	if err != nil {
 		return nil, err
 	}
@@ -91,8 +98,7 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, options Options, pr
 		return nil, fmt.Errorf("the cluster has %d buckets, expected %d", bucketCount, options.BucketCount)
 	}
 	members.disconnectAll()
-	result := analyzeRecording(recorded, plan)
-	result.Options = options
+	result := analyzeRecording(recorded, plan, options)
 
 	fmt.Fprintf(progress, "Filing %d reports\n", options.ReportCount)
 	if result.Verdicts, err = measureVerdicts(ctx, cluster, members, random, options); err != nil {
@@ -105,29 +111,63 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, options Options, pr
 }
 
 // analyzeRecording gives each adversary only its own part of the recording.
-func analyzeRecording(recorded *recording, plan *schedule) *Result {
-	result := &Result{Traffic: recorded.Traffic, Identifiers: recorded.identifiers[:]}
-	entry, control := recorded.buildEntryView(), recorded.buildViewWithoutCover()
-	for _, analysis := range []struct {
-		name        string
-		buildScorer func(*entryView) scorer
-	}{
-		{"slot timing", correlateSlots},
-		{"intersection", intersectPresence},
-		{"index sizes", func(view *entryView) scorer {
-			return correlateIndexes(view.listSessions(), view.buckets, view.hintCounts)
-		}},
-	} {
-		result.Entry = append(result.Entry, rankPartners(analysis.name, analysis.buildScorer(entry), plan.pairs))
-		result.WithoutCover = append(result.WithoutCover, rankPartners(analysis.name, analysis.buildScorer(control), plan.pairs))
+func analyzeRecording(recorded *recording, plan *schedule, options Options) *Result {
+	result := &Result{Options: options, GroupCount: len(plan.groups), Traffic: recorded.Traffic, Identifiers: recorded.identifiers[:]}
+	passive, corrupted := recorded.selectRounds(0, options.RoundCount), recorded.selectRounds(options.RoundCount, len(recorded.rounds))
+	entry, control := passive.buildEntryView(), passive.buildViewWithoutCover()
+	queries := passive.buildLiveView(entry)
+	hop := queries.buildHopView()
+	correlateSizes := func(view *entryView) scorer {
+		return correlateIndexes(view.listSessions(), view.buckets, view.hintCounts)
 	}
-	result.Entry = append(result.Entry, rankPartners("arrival timing", correlateSeries(entry.computeArrivalResiduals(), entry.lagWeights), plan.pairs))
-	result.Arrivals = compareArrivals(entry, control)
+	correlateArrivals := correlateSeries(entry.computeArrivalResiduals(), entry.lagWeights)
+
+	result.Entry = rankWithControls(plan.pairs,
+		analysis{"slot timing", correlateSlots(entry), correlateSlots(control)},
+		analysis{"arrival timing", correlateArrivals, nil},
+		analysis{"intersection", intersectPresence(entry), intersectPresence(control)},
+		analysis{"index sizes", correlateSizes(entry), correlateSizes(control)},
+		analysis{"query timing", queries.correlateQueries(actualView, queryDelay), queries.correlateQueries(leakingView, queryDelay)},
+		analysis{"query bits", queries.correlateQueries(actualView, queryWeight), queries.correlateQueries(leakingView, queryWeight)})
+	result.EntryOnGroups = rankWithControls(plan.groups,
+		analysis{"intersection", intersectPresence(entry), intersectPresence(control)},
+		analysis{"shared rows", queries.matchRows(actualView), queries.matchRows(leakingView)})
 	result.Coordinated = rankPartners("intersection", intersectPresence(entry), plan.coordinatedPairs)
-	for _, divisor := range []int{8, 4, 2, 1} {
-		roundCount := len(recorded.rounds) / divisor
-		score := intersectMailboxes(entry, listMailboxActivity(recorded.rounds[:roundCount]), roundCount)
-		result.EntryAndExit = append(result.EntryAndExit, rankPartners(fmt.Sprintf("%d rounds", roundCount), score, plan.pairs))
+	result.MiddleHops = ControlledRankings{
+		Actual: []Ranking{
+			rankPartners("session lifetimes", intersectPresence(hop), plan.pairs),
+			rankPartners("session lifetimes, groups", intersectPresence(hop), plan.groups),
+			rankPartners("segment sizes", correlateSizes(hop), plan.pairs),
+		},
+		Controls: []Ranking{rankPartners("session lifetimes, pairs connect together", intersectPresence(hop), plan.coordinatedPairs)},
 	}
+	result.Arrivals = compareArrivals(entry, control)
+
+	corruptedEntry, corruptedControl := corrupted.buildEntryView(), corrupted.buildViewWithoutCover()
+	result.Queries = append(queries.compareQueryMeasurements(), corrupted.buildLiveView(corruptedEntry).compareReactions(corruptedControl))
+
+	for _, divisor := range []int{8, 4, 2, 1} {
+		prefix := passive.selectRounds(0, options.RoundCount/divisor)
+		score := intersectMailboxes(prefix.buildEntryView(), listMailboxActivity(prefix.rounds), (*memberHistory).scoreLiveReader)
+		result.EntryAndExit = append(result.EntryAndExit, rankPartners(fmt.Sprintf("%d rounds", len(prefix.rounds)), score, plan.pairs))
+	}
+	result.EntryAndExitOnGroups = rankPartners(fmt.Sprintf("%d rounds, groups", options.RoundCount), intersectGroupMailboxes(entry, listMailboxActivity(passive.rounds)), plan.groups)
+	result.CorruptingEntryAndExit = rankPartners(fmt.Sprintf("%d rounds, corrupted answers", len(corrupted.rounds)),
+		intersectMailboxes(corruptedEntry, listMailboxActivity(corrupted.rounds), (*memberHistory).scoreMixReader), plan.pairs)
 	return result
+}
+
+// An analysis has a scorer of what an operator sees, and optionally one of a view that leaks.
+type analysis struct {
+	name            string
+	actual, control scorer
+}
+
+func rankWithControls[P pair | group](pairs []P, analyses ...analysis) (rankings ControlledRankings) {
+	for _, next := range analyses {
+		if rankings.Actual = append(rankings.Actual, rankPartners(next.name, next.actual, pairs)); next.control != nil {
+			rankings.Controls = append(rankings.Controls, rankPartners(next.name, next.control, pairs))
+		}
+	}
+	return rankings
 }

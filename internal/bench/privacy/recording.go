@@ -55,8 +55,8 @@ type recording struct {
 }
 
 // recordRounds advances the schedule by one step for each committed round, so that a slow machine
-// changes the duration of the experiment and not its size.
-func (p *population) recordRounds(ctx context.Context, cluster *localcluster.Cluster, random *rand.Rand, roundCount int, progress io.Writer) (*recording, error) {
+// changes the duration of the experiment and not its size. All live answers are corrupted after options.RoundCount rounds.
+func (p *population) recordRounds(ctx context.Context, cluster *localcluster.Cluster, random *rand.Rand, options Options, progress io.Writer) (*recording, error) {
 	if err := p.connectInitialMembers(ctx); err != nil {
 		return nil, fmt.Errorf("connect a member: %w", err)
 	}
@@ -84,6 +84,8 @@ func (p *population) recordRounds(ctx context.Context, cluster *localcluster.Clu
 		}
 	})
 
+	defer p.tap.isCorrupting.Store(false)
+	roundCount := options.countAllRounds()
 	var lastErr error
 	for done := range pending {
 		observed := <-done
@@ -97,6 +99,10 @@ func (p *population) recordRounds(ctx context.Context, cluster *localcluster.Clu
 		}
 		if err := recorded.addRound(cluster.Network, observed); err != nil || len(recorded.rounds) == roundCount {
 			return recorded, err
+		}
+		if len(recorded.rounds) == options.RoundCount {
+			recorded.LiveRecordShare = float64(p.liveRecordCount.Load()) / float64(max(p.recordCount.Load(), 1))
+			p.tap.isCorrupting.Store(true)
 		}
 		sentCount, err := p.advanceMembers(ctx, random, len(recorded.rounds))
 		if err != nil {
@@ -185,13 +191,18 @@ type entryView struct {
 	hintCounts  [][]int
 	// buckets is by member. The entry reads it from each IndexRequest.
 	buckets []int
-	// lagWeights is the frequency of each number of rounds from a write to its read. The entry could
-	// measure it with two members of its own.
+	// lagWeights is the weight of each number of rounds from one member's action to its partner's.
 	lagWeights []float32
 }
 
+// selectRounds returns a recording of the round indexes from start to end-1, for the methods that build views.
+func (r *recording) selectRounds(start, end int) *recording {
+	return &recording{members: r.members, rounds: r.rounds[start:end]}
+}
+
 func (r *recording) buildEntryView() *entryView {
-	view := &entryView{lagWeights: countReadLags(r.rounds)}
+	// A reply follows a message by 2 to 4 rounds.
+	view := &entryView{lagWeights: []float32{0, 0, 1, 1, 1}}
 	for _, round := range r.rounds {
 		view.submissions, view.hintCounts = append(view.submissions, round.submissions), append(view.hintCounts, round.hintCounts)
 	}

@@ -15,16 +15,22 @@ const DayRounds = int(24 * time.Hour / directory.DefaultRoundInterval)
 
 // Result holds the figures of an experiment.
 type Result struct {
-	Options Options `json:"options"`
-	Traffic Traffic `json:"traffic"`
+	Options    Options `json:"options"`
+	GroupCount int     `json:"group_count"`
+	Traffic    Traffic `json:"traffic"`
 	// Identifiers has an element for each hop, and then one for the mailbox tier.
 	Identifiers []IdentifierScan `json:"identifiers"`
-	// Entry holds the analyses by the entry alone, and WithoutCover their control.
-	Entry        []Ranking `json:"entry"`
-	WithoutCover []Ranking `json:"without_cover"`
+	// These hold the analyses by one operator alone.
+	Entry         ControlledRankings `json:"entry"`
+	EntryOnGroups ControlledRankings `json:"entry_on_groups"`
+	MiddleHops    ControlledRankings `json:"middle_hops"`
 	// Coordinated is the entry's result on pairs who connect and disconnect together.
-	Coordinated  Ranking   `json:"coordinated"`
-	EntryAndExit []Ranking `json:"entry_and_exit"`
+	Coordinated            Ranking   `json:"coordinated"`
+	EntryAndExit           []Ranking `json:"entry_and_exit"`
+	EntryAndExitOnGroups   Ranking   `json:"entry_and_exit_on_groups"`
+	CorruptingEntryAndExit Ranking   `json:"corrupting_entry_and_exit"`
+	// Queries compares real live queries with cover.
+	Queries []ControlledSeparation `json:"queries"`
 	// Arrivals compares real submissions with cover, and Verdicts compares reports by their sender.
 	Arrivals    Separation      `json:"arrivals"`
 	Verdicts    []Separation    `json:"verdicts"`
@@ -33,11 +39,31 @@ type Result struct {
 	Models []PaddingModel `json:"models,omitempty"`
 }
 
+// ControlledRankings holds one operator's analyses, which must be at chance, and their controls, of which one must exceed it.
+type ControlledRankings struct {
+	Actual   []Ranking `json:"actual"`
+	Controls []Ranking `json:"controls"`
+}
+
+func (c ControlledRankings) listViolations(adversary string) (violations []string) {
+	for _, ranking := range c.Actual {
+		if ranking.IsAboveChance {
+			violations = append(violations, fmt.Sprintf("%s does better than chance by %s", adversary, ranking.Name))
+		}
+	}
+	if !slices.ContainsFunc(c.Controls, func(ranking Ranking) bool { return ranking.IsAboveChance }) {
+		violations = append(violations, fmt.Sprintf("the controls failed: %s finds no partners despite a leak", adversary))
+	}
+	return violations
+}
+
 // Traffic describes the recorded rounds.
 type Traffic struct {
 	OnionCount int `json:"onion_count"`
 	SentCount  int `json:"sent_count"`
 	ReadCount  int `json:"read_count"`
+	// LiveRecordShare is the share of the records that came by live reads, before their answers were corrupted.
+	LiveRecordShare float64 `json:"live_record_share"`
 	// ElapsedRoundCount includes the rounds that were skipped, and the LostRoundCount that aborted or could not be fetched.
 	ElapsedRoundCount int `json:"elapsed_round_count"`
 	LostRoundCount    int `json:"lost_round_count"`
@@ -72,15 +98,14 @@ func (r *Result) ListViolations() []string {
 			violations = append(violations, fmt.Sprintf("%d of the %d scanned inputs of %s identify their sender", scan.IdentifiedCount, scan.InputCount, scan.Operator))
 		}
 	}
-	for _, ranking := range r.Entry {
-		if ranking.IsAboveChance {
-			violations = append(violations, "the entry alone does better than chance by "+ranking.Name)
+	violations = slices.Concat(violations, r.Entry.listViolations("the entry"), r.EntryOnGroups.listViolations("the entry, on groups,"), r.MiddleHops.listViolations("a middle hop"))
+	separations := append([]Separation{r.Arrivals}, r.Verdicts...)
+	for _, compared := range r.Queries {
+		if separations = append(separations, compared.Separation); !compared.Control.IsSeparated {
+			violations = append(violations, fmt.Sprintf("the control failed: %s has an AUC of %.3f despite a leak", compared.Name, compared.Control.AUC.Value))
 		}
 	}
-	if !slices.ContainsFunc(r.WithoutCover, func(ranking Ranking) bool { return ranking.IsAboveChance }) {
-		violations = append(violations, "the control failed: no analysis finds the pairs without cover traffic")
-	}
-	for _, separation := range append([]Separation{r.Arrivals}, r.Verdicts...) {
+	for _, separation := range separations {
 		if separation.IsSeparated || separation.SampleCount == 0 {
 			violations = append(violations, fmt.Sprintf("%s has an AUC of %.3f in %d samples", separation.Name, separation.AUC.Value, separation.SampleCount))
 		}
@@ -94,9 +119,10 @@ func (e Estimate) String() string { return fmt.Sprintf("%.3f (%.3f to %.3f)", e.
 // WriteText prints the result as tables.
 func (r *Result) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%d pairs among %d members in %d buckets. Recorded %d of %d rounds (%d overloaded): %d onions, %d messages sent, %d read.\n",
-		r.Options.PairCount, r.Options.MemberCount, r.Options.BucketCount, r.Options.RoundCount, r.Traffic.ElapsedRoundCount,
+	fmt.Fprintf(table, "%d pairs and %d groups among %d members in %d buckets. Recorded %d of %d rounds (%d overloaded): %d onions, %d messages sent, %d read.\n",
+		r.Options.PairCount, r.GroupCount, r.Options.MemberCount, r.Options.BucketCount, r.Options.countAllRounds(), r.Traffic.ElapsedRoundCount,
 		r.Traffic.OverloadedRoundCount, r.Traffic.OnionCount, r.Traffic.SentCount, r.Traffic.ReadCount)
+	fmt.Fprintf(table, "Live reads delivered %.0f%% of the records of the first %d rounds.\n", 100*r.Traffic.LiveRecordShare, r.Options.RoundCount)
 	fmt.Fprintf(table, "Logs, metrics and status pages: %d findings in %d bytes.\n", len(r.Diagnostics.Findings), r.Diagnostics.ByteCount)
 	if rate := r.Traffic.BackgroundBytesPerRound; rate > 0 {
 		fmt.Fprintf(table, "A background member's traffic: %.0f bytes per round, or %.1f MB in %d rounds.\n", rate, rate*float64(DayRounds)/1e6, DayRounds)
@@ -109,15 +135,20 @@ func (r *Result) WriteText(output io.Writer) error {
 
 	fmt.Fprint(table, "\nADVERSARY\tANALYSIS\tPARTNERS FOUND (95% CI)\tAUC (95% CI)\tABOVE CHANCE\n")
 	fmt.Fprintf(table, "chance\t\t%.5f\t0.500\t\n", r.Coordinated.ChanceHitRate)
-	writeRankings(table, "entry", r.Entry...)
-	writeRankings(table, "entry, cover removed", r.WithoutCover...)
+	r.Entry.writeRows(table, "entry")
+	r.EntryOnGroups.writeRows(table, "entry, on groups")
+	r.MiddleHops.writeRows(table, "hops 2 to 4")
 	writeRankings(table, "entry, pairs connect together", r.Coordinated)
 	writeRankings(table, "entry and exit", r.EntryAndExit...)
+	writeRankings(table, "entry and exit", r.EntryAndExitOnGroups, r.CorruptingEntryAndExit)
 	for _, model := range r.Models {
 		writeRankings(table, "entry, a day of index sizes (model)", model.Disclosure)
 	}
 
-	fmt.Fprint(table, "\nCLASSES\tMEASUREMENT\tSAMPLES\tAUC (95% CI)\n")
+	fmt.Fprint(table, "\nCLASSES\tMEASUREMENT\tSAMPLES\tAUC (95% CI)\tCONTROL\n")
+	for _, compared := range r.Queries {
+		fmt.Fprintf(table, "real and cover queries\t%s\t%d\t%v\t%v\n", compared.Name, compared.SampleCount, compared.AUC, compared.Control.AUC)
+	}
 	fmt.Fprintf(table, "real and cover submissions\t%s\t%d\t%v\n", r.Arrivals.Name, r.Arrivals.SampleCount, r.Arrivals.AUC)
 	for _, separation := range r.Verdicts {
 		fmt.Fprintf(table, "reports, by the sender named\t%s\t%d\t%v\n", separation.Name, separation.SampleCount, separation.AUC)
@@ -126,6 +157,11 @@ func (r *Result) WriteText(output io.Writer) error {
 		writeRequiredRounds(table, r.Models)
 	}
 	return table.Flush()
+}
+
+func (c ControlledRankings) writeRows(table io.Writer, adversary string) {
+	writeRankings(table, adversary, c.Actual...)
+	writeRankings(table, "control: "+adversary, c.Controls...)
 }
 
 func writeRankings(table io.Writer, adversary string, rankings ...Ranking) {

@@ -9,7 +9,7 @@ import (
 const (
 	// intervalQuantile gives two-sided 95% confidence intervals.
 	intervalQuantile = 1.96
-	// A run makes about a dozen tests, and so each has a one-sided level of 1 in 100,000.
+	// A run makes about thirty tests, and so each has a one-sided level of 1 in 100,000.
 	significanceLevel    = 1e-5
 	significanceQuantile = 4.265
 )
@@ -50,7 +50,8 @@ type Ranking struct {
 }
 
 // rankPartners uses one target in each pair, because the two directions are not independent trials.
-func rankPartners(name string, score scorer, pairs []pair) Ranking {
+// In a group, it ranks one fellow member against those outside the group.
+func rankPartners[P pair | group](name string, score scorer, pairs []P) Ranking {
 	ranking, trials := Ranking{Name: name}, float64(len(pairs))
 	var hitCount int
 	var sum, squareSum float64
@@ -58,7 +59,11 @@ func rankPartners(name string, score scorer, pairs []pair) Ranking {
 		scores := score(pair[0])
 		var otherScores []float64
 		for member, value := range scores {
-			if member != pair[0] && member != pair[1] {
+			isInside := false
+			for index := range len(pair) {
+				isInside = isInside || member == pair[index]
+			}
+			if !isInside {
 				otherScores = append(otherScores, value)
 			}
 		}
@@ -66,7 +71,7 @@ func rankPartners(name string, score scorer, pairs []pair) Ranking {
 		if sum, squareSum = sum+auc, squareSum+auc*auc; auc == 1 {
 			hitCount++
 		}
-		ranking.ChanceHitRate = 1 / float64(len(scores)-1)
+		ranking.ChanceHitRate = 1 / float64(len(otherScores)+1)
 	}
 	ranking.HitRate = estimateRate(hitCount, len(pairs))
 	ranking.AUC = estimateProbability(sum/trials, math.Sqrt(max(squareSum-sum*sum/trials, 0)/(trials-1)/trials))
@@ -107,6 +112,12 @@ type Separation struct {
 	// IsSeparated is true if AUC or 1-AUC exceeds maxSeparationAUC, and exceeds chance at significanceLevel.
 	// From about 2,400 samples, the first implies the second.
 	IsSeparated bool `json:"is_separated"`
+}
+
+// A ControlledSeparation is of two classes that must look alike. Control repeats it with a leak, and must separate them.
+type ControlledSeparation struct {
+	Separation
+	Control Separation `json:"control"`
 }
 
 // stratum holds the samples of each class that were taken under equal conditions.

@@ -1,0 +1,144 @@
+package privacy
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+)
+
+// reactionRounds covers the retries of a corrupted row, and then its mix read.
+const reactionRounds = 6
+
+// liveView holds the members' live queries, by member and round index. An element is nil if there was none.
+type liveView struct {
+	*entryView
+	queries [][]*recordedQuery
+}
+
+func (r *recording) buildLiveView(entry *entryView) *liveView {
+	view := &liveView{entryView: entry}
+	for _, current := range r.members.members {
+		view.queries = append(view.queries, r.members.tap.logs[current.key].listQueries(r.rounds))
+	}
+	return view
+}
+
+// strataMap collects samples by a key of what the adversary knows anyway.
+type strataMap map[[3]int]stratum
+
+func (m strataMap) addSample(key [3]int, isReal bool, value float32) {
+	classes, class := m[key], 0
+	if isReal {
+		class = 1
+	}
+	classes[class] = append(classes[class], float64(value))
+	m[key] = classes
+}
+
+// compareQueries tests whether a measurement shows that a query is real, or with a lag of 1, that the previous one was.
+// It compares within one round and bucket, which determine the table, and separately for new connections.
+func (v *liveView) compareQueries(name string, viewIndex, measurement, lag int) Separation {
+	strata := strataMap{}
+	for member, queries := range v.queries {
+		var age int
+		for roundIndex, query := range queries {
+			if age++; query == nil {
+				age = 0
+			} else if age > lag {
+				key := [3]int{roundIndex, v.buckets[member], min(age, 2)}
+				strata.addSample(key, queries[roundIndex-lag].isReal, query.views[viewIndex].measurements[measurement])
+			}
+		}
+	}
+	return compareClasses(name, slices.Collect(maps.Values(strata))...)
+}
+
+// compareQueryMeasurements returns the separations by each measurement, and their controls.
+func (v *liveView) compareQueryMeasurements() (compared []ControlledSeparation) {
+	for measurement, name := range queryMeasurementNames {
+		compared = append(compared, ControlledSeparation{v.compareQueries(name, actualView, measurement, 0), v.compareQueries(name, leakingView, measurement, 0)})
+	}
+	// An answer is processed while the next offer arrives. The control is the same measurement's.
+	return append(compared, ControlledSeparation{v.compareQueries("delay of the next query", actualView, queryDelay, 1), compared[queryDelay].Control})
+}
+
+// correlateQueries looks for members whose queries deviate from the mean of their round and bucket one after the other.
+func (v *liveView) correlateQueries(viewIndex, measurement int) scorer {
+	rows := make(series, len(v.queries))
+	for member := range rows {
+		rows[member] = make([]float32, len(v.submissions))
+	}
+	for roundIndex := range v.submissions {
+		sums, counts := make([]float32, len(v.hintCounts[0])), make([]float32, len(v.hintCounts[0]))
+		for member, queries := range v.queries {
+			if query := queries[roundIndex]; query != nil {
+				rows[member][roundIndex] = query.views[viewIndex].measurements[measurement]
+				sums[v.buckets[member]] += rows[member][roundIndex]
+				counts[v.buckets[member]]++
+			}
+		}
+		for member, bucket := range v.buckets {
+			if sums[bucket] > 0 && v.queries[member][roundIndex] != nil {
+				rows[member][roundIndex] = rows[member][roundIndex]*counts[bucket]/sums[bucket] - 1
+			}
+		}
+	}
+	return correlateSeries(rows, v.lagWeights)
+}
+
+// matchRows looks for members who select the same broadcast rows in the same rounds, as a group's members do.
+func (v *liveView) matchRows(viewIndex int) scorer {
+	return func(target int) []float64 {
+		scores := make([]float64, len(v.queries))
+		for member, queries := range v.queries {
+			for roundIndex, own := range v.queries[target] {
+				if own != nil && queries[roundIndex] != nil {
+					first, second := own.views[viewIndex].newestRows, queries[roundIndex].views[viewIndex].newestRows
+					scores[member] += float64(bits.OnesCount64(first&second)) - float64(bits.OnesCount64(first)*bits.OnesCount64(second))/64
+				}
+			}
+		}
+		return scores
+	}
+}
+
+// buildHopView returns what hops 2 to 4 see: each session's bucket and rounds, and the segments' sizes, which equal the
+// indexes'. It also joins each member's sessions, which a hop cannot, so it bounds what a hop finds from above.
+func (v *liveView) buildHopView() *entryView {
+	view := &entryView{submissions: make([][]submission, len(v.submissions)), hintCounts: v.hintCounts, buckets: v.buckets}
+	for member, queries := range v.queries {
+		for roundIndex, query := range queries {
+			if query != nil {
+				view.submissions[roundIndex] = append(view.submissions[roundIndex], submission{member: member, slotCount: 1})
+			}
+		}
+	}
+	return view
+}
+
+// compareReactions tests whether the operator who corrupts a query's answer sees in the next rounds that it was real. The
+// entry sees changes in the member's slots and queries. The control counts real slots, which the exit sees as mix reads.
+func (v *liveView) compareReactions(withoutCover *entryView) ControlledSeparation {
+	slotCounts, realSlots := v.buildSeries(func(submitted submission) float32 { return float32(submitted.slotCount) }), withoutCover.buildPresence()
+	actual, control := strataMap{}, strataMap{}
+	for member, queries := range v.queries {
+		// A member's samples do not overlap. Its offset spreads them over the rounds.
+		for start := member % reactionRounds; start+reactionRounds < len(queries); start += reactionRounds {
+			if queries[start] == nil {
+				continue
+			}
+			var changeCount float32
+			for index := start; index < start+reactionRounds; index++ {
+				if slotCounts[member][index] != slotCounts[member][index+1] || (queries[index] == nil) != (queries[index+1] == nil) {
+					changeCount++
+				}
+			}
+			// A member who is catching up has more real queries, and its slots are about to change.
+			key := [3]int{int(slotCounts[member][start])}
+			actual.addSample(key, queries[start].isReal, changeCount)
+			control.addSample(key, queries[start].isReal, computeSum(realSlots[member][start+1:][:reactionRounds]))
+		}
+	}
+	const name = "reaction to a corrupted answer"
+	return ControlledSeparation{compareClasses(name, slices.Collect(maps.Values(actual))...), compareClasses(name, slices.Collect(maps.Values(control))...)}
+}
