@@ -28,9 +28,10 @@ type BulkService byte
 const (
 	// DefaultService serves dataflow fetches.
 	DefaultService BulkService = iota
-	// ShareService and RelayService serve live reads.
+	// ShareService, RelayService and OutcomeService serve live reads.
 	ShareService
 	RelayService
+	OutcomeService
 
 	bulkServiceCount = 8
 )

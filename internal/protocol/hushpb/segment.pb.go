@@ -84,10 +84,9 @@ func (x *LiveSegment) GetHeader() *LiveSegmentHeader {
 	return nil
 }
 
-// LiveSegmentHeader gives every front the same round keys, whatever its own decision stream holds.
+// LiveSegmentHeader repeats an outcome, for a front that could not get it from a relay.
 type LiveSegmentHeader struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	RoundKeyDigest []byte                 `protobuf:"bytes,1,opt,name=round_key_digest,json=roundKeyDigest,proto3" json:"round_key_digest,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// The previous opened round, or 0.
 	PreviousRound uint64 `protobuf:"varint,2,opt,name=previous_round,json=previousRound,proto3" json:"previous_round,omitempty"`
 	// Empty if that round aborted.
@@ -126,13 +125,6 @@ func (*LiveSegmentHeader) Descriptor() ([]byte, []int) {
 	return file_hush_v1_segment_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *LiveSegmentHeader) GetRoundKeyDigest() []byte {
-	if x != nil {
-		return x.RoundKeyDigest
-	}
-	return nil
-}
-
 func (x *LiveSegmentHeader) GetPreviousRound() uint64 {
 	if x != nil {
 		return x.PreviousRound
@@ -155,11 +147,10 @@ const file_hush_v1_segment_proto_rawDesc = "" +
 	"\vLiveSegment\x12\x14\n" +
 	"\x05hints\x18\x01 \x01(\fR\x05hints\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\x122\n" +
-	"\x06header\x18\x03 \x01(\v2\x1a.hush.v1.LiveSegmentHeaderR\x06header\"\x92\x01\n" +
-	"\x11LiveSegmentHeader\x12(\n" +
-	"\x10round_key_digest\x18\x01 \x01(\fR\x0eroundKeyDigest\x12%\n" +
+	"\x06header\x18\x03 \x01(\v2\x1a.hush.v1.LiveSegmentHeaderR\x06header\"n\n" +
+	"\x11LiveSegmentHeader\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12,\n" +
-	"\x12previous_round_key\x18\x03 \x01(\fR\x10previousRoundKeyB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\x12previous_round_key\x18\x03 \x01(\fR\x10previousRoundKeyJ\x04\b\x01\x10\x02B2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_segment_proto_rawDescOnce sync.Once

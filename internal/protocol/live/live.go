@@ -36,7 +36,6 @@ const (
 
 const (
 	labelRoundKey     = "hush/v1/live/round-key\x00"
-	labelKeyDigest    = "hush/v1/live/round-key-digest\x00"
 	labelHint         = "hush/v1/live/hint\x00"
 	labelRow          = "hush/v1/live/row\x00"
 	labelRowSignature = "hush/v1/live/row-signature\x00"

@@ -41,11 +41,6 @@ func DeriveRoundKey(network *directory.Network, identityKey ed25519.PrivateKey, 
 	return RoundKey(mac[:])
 }
 
-// ComputeDigest returns the value by which a broadcast segment's header binds the key before its release.
-func (k RoundKey) ComputeDigest() Digest {
-	return sha256.Sum256(append([]byte(labelKeyDigest), k[:]...))
-}
-
 // A HintKey computes the hints of one address.
 type HintKey [16]byte
 

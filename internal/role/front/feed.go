@@ -1,7 +1,6 @@
 package front
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -58,7 +57,7 @@ type update struct {
 	segments   []*segment
 }
 
-// feed turns plans, fetch results and decisions, which arrive in any order, into updates and outcomes.
+// feed turns plans and fetch results, which arrive in any order, into updates and outcomes.
 // It does no I/O and reads no clock.
 type feed struct {
 	outcomes *outcomeLog
@@ -73,7 +72,6 @@ type feed struct {
 	next         update
 	nextTime     time.Time
 	offeredRound uint64
-	keys         keyVerifier
 }
 
 func (f *feed) addPlan(plan *hushpb.RoundPlan) {
@@ -111,22 +109,8 @@ func (f *feed) addResult(round *roundFetches, kind int, result *fetchResult) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	round.results[kind] = result
-	if kind != broadcastFetch {
-		return
-	}
-	f.keys.addRound(round.plan.Round, f.outcomes, func(key *pendingKey) { key.isFetched, key.digest = true, result.header.GetRoundKeyDigest() })
 	if previous, key := result.header.GetPreviousRound(), result.header.GetPreviousRoundKey(); previous != 0 && (len(key) == 0 || len(key) == len(live.RoundKey{})) {
 		f.outcomes.addOutcome(previous, key)
-	}
-}
-
-func (f *feed) addDecision(decision *hushpb.Decision, roundKey []byte) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if !decision.Committed {
-		f.outcomes.addOutcome(decision.Round, nil)
-	} else if len(roundKey) == len(live.RoundKey{}) {
-		f.keys.addRound(decision.Round, f.outcomes, func(key *pendingKey) { key.roundKey = roundKey })
 	}
 }
 
@@ -186,32 +170,4 @@ func getEarlier(a, b time.Time) time.Time {
 		return b
 	}
 	return a
-}
-
-// keyVerifier checks the key that comes with a decision against the digest in the round's broadcast segment. The
-// mailbox tier knows which front receives a decision, but not which receives a relayed segment. A key that fails is
-// ignored, and the next round's header has the right one.
-type keyVerifier struct{ recent []*pendingKey }
-
-type pendingKey struct {
-	round    uint64
-	roundKey []byte
-	// digest is empty if the fetch failed.
-	digest    []byte
-	isFetched bool
-}
-
-// addRound applies change to the state of round, and adds its outcome to outcomes once its key is verified.
-func (v *keyVerifier) addRound(round uint64, outcomes *outcomeLog, change func(*pendingKey)) {
-	index := slices.IndexFunc(v.recent, func(key *pendingKey) bool { return key.round == round })
-	if index < 0 {
-		v.recent = append(v.recent[max(len(v.recent)+1-maxTrackedRoundCount, 0):], &pendingKey{round: round})
-		index = len(v.recent) - 1
-	}
-	key := v.recent[index]
-	if change(key); key.isFetched && key.roundKey != nil {
-		if digest := live.RoundKey(key.roundKey).ComputeDigest(); len(key.digest) == 0 || bytes.Equal(key.digest, digest[:]) {
-			outcomes.addOutcome(round, key.roundKey)
-		}
-	}
 }

@@ -102,36 +102,30 @@ func TestFirstSessionGetsTheLastRounds(t *testing.T) {
 	}
 }
 
-func TestWrongOrWithheldRoundKeyIsReplacedByTheNextHeader(t *testing.T) {
-	f := newTestFeed(1, 2, 3, 4)
-	getKey := func(round uint64) []byte { return bytes.Repeat([]byte{byte(round)}, len(live.RoundKey{})) }
-	addHeader := func(round uint64) {
-		digest := live.RoundKey(getKey(round)).ComputeDigest()
-		f.addSegment(round, broadcastFetch, 1, &hushpb.LiveSegmentHeader{RoundKeyDigest: digest[:], PreviousRound: round - 1, PreviousRoundKey: getKey(round - 1)})
+// The mailbox tier chooses what each node's decision stream holds, and may leave the key out of the header for all fronts.
+func TestOwnDecisionStreamGivesSessionsNoOutcome(t *testing.T) {
+	f, key := newTestFeed(1, 2, 3), bytes.Repeat([]byte{1}, len(live.RoundKey{}))
+	front := &Front{feed: &f.feed, relay: new(relay)}
+	for round := range uint64(3) {
+		f.addSegment(round+1, broadcastFetch, 1, new(hushpb.LiveSegmentHeader))
 	}
-	expectRounds := func(count int) {
-		t.Helper()
-		outcomes, _ := f.outcomes.listSince(0)
-		for index, outcome := range outcomes {
-			if outcome.Round != uint64(index+1) || !bytes.Equal(outcome.RoundKey, getKey(outcome.Round)) {
-				t.Fatalf("outcome %d is %v", index, outcome)
-			}
-		}
-		if len(outcomes) != count {
-			t.Fatalf("there are %d outcomes, expected %d", len(outcomes), count)
-		}
+	front.AddDecision(&hushpb.Decision{Round: 1, Committed: true}, key)
+	front.AddDecision(&hushpb.Decision{Round: 2}, nil)
+	front.AddDecision(&hushpb.Decision{Round: 3, Committed: true}, nil)
+	if outcomes, _ := f.outcomes.listSince(0); len(outcomes) > 0 || front.outcomes.hasRound(1) {
+		t.Fatalf("the sessions' outcomes are %v, expected none", outcomes)
 	}
-	f.addDecision(&hushpb.Decision{Round: 1, Committed: true}, getKey(1))
-	expectRounds(0)
-	addHeader(1)
-	expectRounds(1)
-	addHeader(2)
-	f.addDecision(&hushpb.Decision{Round: 2, Committed: true}, getKey(9))
-	expectRounds(1)
-	addHeader(3)
-	expectRounds(2)
-	addHeader(4)
-	expectRounds(3)
+	if relayed, _ := front.relay.decided.listSince(0); len(relayed) != 2 || !bytes.Equal(relayed[0].RoundKey, key) || len(relayed[1].RoundKey) > 0 {
+		t.Fatalf("the relay's outcomes are %v, expected the key of round 1 and the abort of round 2", relayed)
+	}
+}
+
+func TestNextHeaderSuppliesAMissingOutcome(t *testing.T) {
+	f, key := newTestFeed(2), bytes.Repeat([]byte{1}, len(live.RoundKey{}))
+	f.addSegment(2, broadcastFetch, 1, &hushpb.LiveSegmentHeader{PreviousRound: 1, PreviousRoundKey: key})
+	if outcome := f.outcomes.findOutcome(1); !bytes.Equal(outcome.GetRoundKey(), key) {
+		t.Fatalf("the outcome of round 1 is %v, expected the header's key", outcome)
+	}
 }
 
 // A member that applies every offer must hold the front's windows, whenever it connects and however the segments arrive.

@@ -21,9 +21,10 @@ func getFetchTimeout(env *role.Environment) time.Duration {
 	return env.Network.RoundTimeout + 2*env.Network.RoundInterval
 }
 
-// startFetches fetches the segments of the rounds that have opened since the last call.
+// startFetches fetches the segments and outcomes of the rounds that have opened since the last call.
 func (f *Front) startFetches(ctx context.Context) {
 	for _, round := range f.feed.takeFetches() {
+		f.workers.Go(func() { f.fetchOutcome(ctx, round.plan.Round) })
 		for kind, fetch := range [...]func(context.Context, *hushpb.RoundPlan, *fetchResult) error{bucketFetch: f.fetchBuckets, broadcastFetch: f.fetchBroadcast} {
 			f.workers.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, getFetchTimeout(f.env))
@@ -42,6 +43,16 @@ func (f *Front) startFetches(ctx context.Context) {
 				f.changed.Broadcast()
 			})
 		}
+	}
+}
+
+// fetchOutcome may fail, because the next broadcast segment's header has the outcome too.
+func (f *Front) fetchOutcome(ctx context.Context, round uint64) {
+	ctx, cancel := context.WithTimeout(ctx, getFetchTimeout(f.env))
+	defer cancel()
+	if outcome, err := f.relay.fetchOutcome(ctx, round); err == nil {
+		f.outcomes.addOutcome(round, outcome.RoundKey)
+		f.changed.Broadcast()
 	}
 }
 

@@ -63,10 +63,9 @@ func (f *Front) AddPlan(plan *hushpb.RoundPlan) {
 	f.changed.Broadcast()
 }
 
-// AddDecision tells the front of a verified decision, and the unverified key that came with it. It does not block.
+// AddDecision tells the relay of a verified decision, and the unverified key that came with it. It does not block.
 func (f *Front) AddDecision(decision *hushpb.Decision, roundKey []byte) {
-	f.feed.addDecision(decision, roundKey)
-	f.changed.Broadcast()
+	f.relay.addDecision(decision, roundKey)
 }
 
 // Run serves sessions until ctx ends. While there are none, it fetches nothing and sets no timer.

@@ -18,20 +18,27 @@ type outcomeLog struct {
 func (l *outcomeLog) addOutcome(round uint64, roundKey []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.hasRoundLocked(round) {
+	if l.findOutcomeLocked(round) == nil {
 		l.recent = append(l.recent[max(len(l.recent)+1-maxTrackedRoundCount, 0):], &hushpb.LiveOutcome{Round: round, RoundKey: roundKey})
 		l.totalCount++
 	}
 }
 
-func (l *outcomeLog) hasRound(round uint64) bool {
+func (l *outcomeLog) hasRound(round uint64) bool { return l.findOutcome(round) != nil }
+
+func (l *outcomeLog) findOutcome(round uint64) *hushpb.LiveOutcome {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.hasRoundLocked(round)
+	return l.findOutcomeLocked(round)
 }
 
-func (l *outcomeLog) hasRoundLocked(round uint64) bool {
-	return slices.ContainsFunc(l.recent, func(outcome *hushpb.LiveOutcome) bool { return outcome.Round == round })
+func (l *outcomeLog) findOutcomeLocked(round uint64) *hushpb.LiveOutcome {
+	for _, outcome := range l.recent {
+		if outcome.Round == round {
+			return outcome
+		}
+	}
+	return nil
 }
 
 // listSince returns a copy of the retained outcomes after the first count, and the reader's next position.

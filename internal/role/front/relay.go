@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow/segments"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -20,11 +21,16 @@ import (
 	"hushmarket.example/hush/internal/role"
 )
 
-// relay distributes broadcast segments within the entry. If each front fetched its own, the mailbox tier could omit a group's
-// row for one range of buckets, and learn from the mix reads whether the group has readers there. So only a few relays
-// fetch it, and a front asks a random one in each round. The request is a RoundPlan, and the response a LiveSegment.
+// relay distributes broadcast segments and round keys within the entry. If each front got its own, the mailbox tier could
+// withhold a group's row or key from one range of buckets, and learn from the mix reads whether the group has readers there.
+// So only a few relays take them from the mailbox tier, and every front asks a random relay in each round.
+//
+// RelayService answers a RoundPlan with a LiveSegment. OutcomeService completes a LiveOutcome that has only its round.
 type relay struct {
 	env *role.Environment
+	// decided holds the outcomes of this node's decision stream. They reach sessions only through a random choice of relay.
+	decided       outcomeLog
+	decidedSignal notify.Signal
 
 	mutex  sync.Mutex
 	recent []*relayedSegment
@@ -44,6 +50,7 @@ const maxRelayedCount = 2 * backfillRoundCount
 func newRelay(env *role.Environment) *relay {
 	r := &relay{env: env}
 	env.Server.RegisterBulkService(transport.RelayService, r.serveRequest, directory.Entry)
+	env.Server.RegisterBulkService(transport.OutcomeService, r.serveOutcome, directory.Entry)
 	return r
 }
 
@@ -57,11 +64,23 @@ func listRelays(ring live.Ring) []string {
 
 // fetchBroadcast returns the broadcast segment of a round, from any relay.
 func (r *relay) fetchBroadcast(ctx context.Context, plan *hushpb.RoundPlan) (*hushpb.LiveSegment, error) {
-	request, err := transport.RelayService.EncodeRequest(plan)
+	return callRelay[hushpb.LiveSegment](ctx, r.env, transport.RelayService, plan)
+}
+
+// fetchOutcome waits until any relay has the outcome of round.
+func (r *relay) fetchOutcome(ctx context.Context, round uint64) (*hushpb.LiveOutcome, error) {
+	return callRelay[hushpb.LiveOutcome](ctx, r.env, transport.OutcomeService, &hushpb.LiveOutcome{Round: round})
+}
+
+func callRelay[T any, P interface {
+	*T
+	proto.Message
+}](ctx context.Context, env *role.Environment, service transport.BulkService, message proto.Message) (*T, error) {
+	request, err := service.EncodeRequest(message)
 	if err != nil {
 		return nil, err
 	}
-	return transport.Hedge(ctx, r.env.Pool, listRelays(live.NewRing(r.env.Topology())), nil, func(ctx context.Context, attempt *transport.Attempt) (*hushpb.LiveSegment, error) {
+	return transport.Hedge(ctx, env.Pool, listRelays(live.NewRing(env.Topology())), nil, func(ctx context.Context, attempt *transport.Attempt) (*T, error) {
 		var encoded []byte
 		err := attempt.CallBulk(ctx, request, func(response *transport.BulkConn) (err error) {
 			encoded, err = response.ReadFrame(func(size int) []byte { return make([]byte, size) })
@@ -73,8 +92,35 @@ func (r *relay) fetchBroadcast(ctx context.Context, plan *hushpb.RoundPlan) (*hu
 		if err != nil {
 			return nil, err
 		}
-		return hushpb.Unmarshal[hushpb.LiveSegment](encoded)
+		return hushpb.Unmarshal[T, P](encoded)
 	})
+}
+
+// addDecision ignores a commit without a key, which must not pass for an abort.
+func (r *relay) addDecision(decision *hushpb.Decision, roundKey []byte) {
+	if !decision.Committed {
+		r.decided.addOutcome(decision.Round, nil)
+	} else if len(roundKey) == len(live.RoundKey{}) {
+		r.decided.addOutcome(decision.Round, roundKey)
+	}
+	r.decidedSignal.Broadcast()
+}
+
+func (r *relay) serveOutcome(ctx context.Context, request []byte, response *transport.BulkConn) error {
+	requested, err := hushpb.Unmarshal[hushpb.LiveOutcome](request)
+	if err != nil {
+		return status.Error(codes.InvalidArgument, "expected a LiveOutcome")
+	}
+	ctx, cancel := context.WithTimeout(ctx, getFetchTimeout(r.env))
+	defer cancel()
+	var outcome *hushpb.LiveOutcome
+	if err := r.decidedSignal.WaitUntil(ctx, func() bool {
+		outcome = r.decided.findOutcome(requested.Round)
+		return outcome != nil
+	}); err != nil {
+		return status.Errorf(codes.Aborted, "this relay has no outcome of round %d", requested.Round)
+	}
+	return response.WriteFrame(hushpb.Marshal(outcome))
 }
 
 func (r *relay) serveRequest(ctx context.Context, request []byte, response *transport.BulkConn) error {

@@ -92,8 +92,8 @@ func (h *harness) checkSegments(round uint64, published publishedRound, signedIn
 			}))
 		})
 	}
-	header, keyDigest := published.segments[len(published.segments)-1].Header, live.RoundKey(h.roundKeys[round]).ComputeDigest()
-	if !bytes.Equal(header.RoundKeyDigest, keyDigest[:]) || !bytes.Equal(header.PreviousRoundKey, h.roundKeys[header.PreviousRound]) {
+	header := published.segments[len(published.segments)-1].Header
+	if !bytes.Equal(header.PreviousRoundKey, h.roundKeys[header.PreviousRound]) {
 		h.tb.Fatalf("the header of round %d is %v, expected the keys of the decision stream", round, header)
 	}
 }

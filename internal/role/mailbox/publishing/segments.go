@@ -146,9 +146,9 @@ func (p *Publisher) finishSegment(d *draft) []byte {
 		copy(d.rows[index*rowSize:], entry.row)
 	}
 	if r := p.round; d.bucket == onion.BucketBroadcast {
-		keyDigest, previous := r.deriveKey(r.Opened.Open.Plan.Round).ComputeDigest(), r.Opened.PreviousDecision
+		previous := r.Opened.PreviousDecision
 		otherFields.Header = &hushpb.LiveSegmentHeader{
-			RoundKeyDigest: keyDigest[:], PreviousRound: previous.GetRound(), PreviousRoundKey: ReleaseKey(r.Network, r.IdentityKey, previous),
+			PreviousRound: previous.GetRound(), PreviousRoundKey: ReleaseKey(r.Network, r.IdentityKey, previous),
 		}
 	}
 	// Protobuf merges concatenated messages.
