@@ -24,9 +24,9 @@ func (r *recording) buildLiveView(entry *entryView) *liveView {
 }
 
 // strataMap collects samples by a key of what the adversary knows anyway.
-type strataMap map[[3]int]stratum
+type strataMap map[[2]int]stratum
 
-func (m strataMap) addSample(key [3]int, isReal bool, value float32) {
+func (m strataMap) addSample(key [2]int, isReal bool, value float32) {
 	classes, class := m[key], 0
 	if isReal {
 		class = 1
@@ -35,18 +35,47 @@ func (m strataMap) addSample(key [3]int, isReal bool, value float32) {
 	m[key] = classes
 }
 
-// compareQueries tests whether a measurement shows that a query is real, or with a lag of 1, that the previous one was.
-// It compares within one round and bucket, which determine the table, and separately for new connections.
-func (v *liveView) compareQueries(name string, viewIndex, measurement, lag int) Separation {
+// rankQueries returns each query's rank by one measurement, from -0.5 to 0.5, among those of its round and bucket,
+// which have the same table. It is 0 where there is no query.
+func (v *liveView) rankQueries(viewIndex, measurement int) series {
+	ranks := make(series, len(v.queries))
+	for member := range ranks {
+		ranks[member] = make([]float32, len(v.submissions))
+	}
+	for roundIndex := range v.submissions {
+		valuesByBucket := make([][]float64, len(v.hintCounts[0]))
+		visitQueries := func(visit func(member int, value float64)) {
+			for member, queries := range v.queries {
+				if query := queries[roundIndex]; query != nil {
+					visit(member, float64(query.views[viewIndex].measurements[measurement]))
+				}
+			}
+		}
+		visitQueries(func(member int, value float64) {
+			valuesByBucket[v.buckets[member]] = append(valuesByBucket[v.buckets[member]], value)
+		})
+		for _, values := range valuesByBucket {
+			slices.Sort(values)
+		}
+		visitQueries(func(member int, value float64) {
+			values := valuesByBucket[v.buckets[member]]
+			ranks[member][roundIndex] = float32(countDoubledWins(value, values))/float32(2*len(values)) - 0.5
+		})
+	}
+	return ranks
+}
+
+// compareQueries tests whether a query's rank shows that it is real, or with a lag of 1, that the previous one was.
+// It compares within one session, because a session keeps its position in the order of its front's writes.
+func (v *liveView) compareQueries(name string, ranks series, lag int) Separation {
 	strata := strataMap{}
 	for member, queries := range v.queries {
-		var age int
+		var start int
 		for roundIndex, query := range queries {
-			if age++; query == nil {
-				age = 0
-			} else if age > lag {
-				key := [3]int{roundIndex, v.buckets[member], min(age, 2)}
-				strata.addSample(key, queries[roundIndex-lag].isReal, query.views[viewIndex].measurements[measurement])
+			if query == nil {
+				start = roundIndex + 1
+			} else if roundIndex-lag >= start {
+				strata.addSample([2]int{member, start}, queries[roundIndex-lag].isReal, ranks[member][roundIndex])
 			}
 		}
 	}
@@ -56,34 +85,22 @@ func (v *liveView) compareQueries(name string, viewIndex, measurement, lag int) 
 // compareQueryMeasurements returns the separations by each measurement, and their controls.
 func (v *liveView) compareQueryMeasurements() (compared []ControlledSeparation) {
 	for measurement, name := range queryMeasurementNames {
-		compared = append(compared, ControlledSeparation{v.compareQueries(name, actualView, measurement, 0), v.compareQueries(name, leakingView, measurement, 0)})
+		actual, leaking := v.rankQueries(actualView, measurement), v.rankQueries(leakingView, measurement)
+		compared = append(compared, ControlledSeparation{v.compareQueries(name, actual, 0), v.compareQueries(name, leaking, 0)})
+		if measurement == queryDelay { // An answer is processed while the next offer arrives. The control has the leak one round later.
+			for member, row := range leaking {
+				leaking[member] = append([]float32{0}, row...)
+			}
+			const name = "delay of the next query"
+			compared = append(compared, ControlledSeparation{v.compareQueries(name, actual, 1), v.compareQueries(name, leaking, 1)})
+		}
 	}
-	// An answer is processed while the next offer arrives. The control is the same measurement's.
-	return append(compared, ControlledSeparation{v.compareQueries("delay of the next query", actualView, queryDelay, 1), compared[queryDelay].Control})
+	return compared
 }
 
-// correlateQueries looks for members whose queries deviate from the mean of their round and bucket one after the other.
+// correlateQueries looks for members whose queries have high ranks one after the other.
 func (v *liveView) correlateQueries(viewIndex, measurement int) scorer {
-	rows := make(series, len(v.queries))
-	for member := range rows {
-		rows[member] = make([]float32, len(v.submissions))
-	}
-	for roundIndex := range v.submissions {
-		sums, counts := make([]float32, len(v.hintCounts[0])), make([]float32, len(v.hintCounts[0]))
-		for member, queries := range v.queries {
-			if query := queries[roundIndex]; query != nil {
-				rows[member][roundIndex] = query.views[viewIndex].measurements[measurement]
-				sums[v.buckets[member]] += rows[member][roundIndex]
-				counts[v.buckets[member]]++
-			}
-		}
-		for member, bucket := range v.buckets {
-			if sums[bucket] > 0 && v.queries[member][roundIndex] != nil {
-				rows[member][roundIndex] = rows[member][roundIndex]*counts[bucket]/sums[bucket] - 1
-			}
-		}
-	}
-	return correlateSeries(rows, v.lagWeights)
+	return correlateSeries(v.rankQueries(viewIndex, measurement), v.lagWeights)
 }
 
 // matchRows looks for members who select the same broadcast rows in the same rounds, as a group's members do.
@@ -134,7 +151,7 @@ func (v *liveView) compareReactions(withoutCover *entryView) ControlledSeparatio
 				}
 			}
 			// A member who is catching up has more real queries, and its slots are about to change.
-			key := [3]int{int(slotCounts[member][start])}
+			key := [2]int{int(slotCounts[member][start])}
 			actual.addSample(key, queries[start].isReal, changeCount)
 			control.addSample(key, queries[start].isReal, computeSum(realSlots[member][start+1:][:reactionRounds]))
 		}

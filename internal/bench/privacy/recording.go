@@ -201,8 +201,8 @@ func (r *recording) selectRounds(start, end int) *recording {
 }
 
 func (r *recording) buildEntryView() *entryView {
-	// A reply follows a message by 2 to 4 rounds.
-	view := &entryView{lagWeights: []float32{0, 0, 1, 1, 1}}
+	// A reply follows a message by 1 to 3 rounds.
+	view := &entryView{lagWeights: []float32{0, 1, 1, 1}}
 	for _, round := range r.rounds {
 		view.submissions, view.hintCounts = append(view.submissions, round.submissions), append(view.hintCounts, round.hintCounts)
 	}

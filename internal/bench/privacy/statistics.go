@@ -95,9 +95,14 @@ func computeBinomialTail(successCount, trialCount int, probability float64) floa
 func computeAUC(positives, negatives []float64) float64 {
 	sorted, doubledWinCount := slices.Sorted(slices.Values(negatives)), 0
 	for _, value := range positives {
-		doubledWinCount += sort.SearchFloat64s(sorted, value) + sort.Search(len(sorted), func(index int) bool { return sorted[index] > value })
+		doubledWinCount += countDoubledWins(value, sorted)
 	}
 	return float64(doubledWinCount) / (2 * float64(len(positives)) * float64(len(negatives)))
+}
+
+// countDoubledWins counts 2 for each element of sorted below value, and 1 for each tie.
+func countDoubledWins(value float64, sorted []float64) int {
+	return sort.SearchFloat64s(sorted, value) + sort.Search(len(sorted), func(index int) bool { return sorted[index] > value })
 }
 
 // maxSeparationAUC is the most that a measurement may separate two classes that must look alike.
