@@ -79,6 +79,23 @@ and the new one deea637, which also has other work on the forward pass. No run h
 
 The gap of 8 s did not appear at this size in either build.
 
+Each row below is the new build with one change disabled, in three runs of 21 s. The outage lasts 8 s. The other changes were not measured alone.
+
+| Scenario | Without | p99, s | Close to offer p50, s | Refused, % | Longest gap, s |
+| --- | --- | --- | --- | --- | --- |
+| No fault | Nothing | 2.3, 2.3, 2.0 | 0.56, 0.53, 0.53 | 0.24, 0.05, 0.19 | 0.5, 0.6, 0.5 |
+| | Rounds in one site | 13.5, 13.2, 11.6 | 2.33, 1.68, 1.70 | 50, 42, 47 | 2.7, 1.7, 2.1 |
+| | Leaders in that site | 2.5, 2.4, 2.5 | 0.77, 0.67, 0.69 | 0.33, 0.14, 0.28 | 0.6, 0.5, 0.6 |
+| Outage | Nothing | 3.4, 3.4, 2.8 | 0.64, 0.58, 0.57 | 21, 9, 7 | 1.7, 1.6, 1.5 |
+| | Suspecting a whole site | 5.6, 4.3, 4.2 | 0.89, 0.56, 0.57 | 28, 24, 24 | 3.2, 2.6, 1.5 |
+| | Avoidance until a node has caught up | 5.9, 10.7, 2.9 | 0.97, 0.71, 0.56 | 28, 68, 8 | 2.0, 6.3, 1.4 |
+
+Two runs without rounds in one site had one violation each: a message was still unread when the drain's 12 s ended. That build is slower than the old one, for a reason that was not isolated.
+So a network whose P needs several distant sites may have become slower.
+
+With each node limited to 100 Mbit/s, 800 members and one worker in each site, rounds took 1.2 s and 12% of the submissions were refused, although only one round was skipped. The sites did not
+take turns at that delay. Whether they should have is open: the one comparison ran on a saturated machine.
+
 ## One package for these rules
 
 The failure detector, the overload and site rules and the outlier classifier moved to `internal/base/health`, where they have no clock or socket. Seven moving averages became
