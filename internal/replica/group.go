@@ -34,6 +34,9 @@ type Group struct {
 	name    string
 	logger  *slog.Logger
 	storage *storage
+	// wireName is the group name of messages. It includes the version.
+	wireName    string
+	listMembers func() []string
 
 	ctx     context.Context // canceled, under mutex, when the group stops
 	cancel  context.CancelFunc
@@ -59,6 +62,8 @@ type Group struct {
 	pendingReads    map[uint64]chan struct{}
 	senders         map[senderKey]*sender
 	latestSessions  map[string]uint64 // by peer name; messages of other sessions are refused
+	// incompatiblePeers holds the members whose last stream had another version.
+	incompatiblePeers map[string]bool
 }
 
 // A logWrite is either a record or a request to rewrite the log.
@@ -88,15 +93,17 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 	}
 	g := &Group{
 		host: host, name: config.Name, logger: logger, storage: storage, node: node,
-		writes:          newQueue[logWrite](),
-		applyTasks:      newQueue[func() error](),
-		erasureRequests: make(chan erasureRequest),
-		catchUpLimiter:  rate.NewLimiter(catchUpBytesPerSecond, backgroundBurstSize),
-		statusChanged:   make(chan struct{}),
-		proposalResults: map[uint64]chan []byte{},
-		pendingReads:    map[uint64]chan struct{}{},
-		senders:         map[senderKey]*sender{},
-		latestSessions:  map[string]uint64{},
+		wireName: formatWireName(config.Name, max(config.Version, 1)), listMembers: config.Members,
+		incompatiblePeers: map[string]bool{},
+		writes:            newQueue[logWrite](),
+		applyTasks:        newQueue[func() error](),
+		erasureRequests:   make(chan erasureRequest),
+		catchUpLimiter:    rate.NewLimiter(catchUpBytesPerSecond, backgroundBurstSize),
+		statusChanged:     make(chan struct{}),
+		proposalResults:   map[uint64]chan []byte{},
+		pendingReads:      map[uint64]chan struct{}{},
+		senders:           map[senderKey]*sender{},
+		latestSessions:    map[string]uint64{},
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.updateNode(func() {})

@@ -31,6 +31,10 @@ type HostConfig struct {
 // GroupConfig configures the local replica of a group.
 type GroupConfig struct {
 	Name string
+	// Version identifies the rules of StateMachine.Apply, and defaults to 1. Replicas with different versions exchange no
+	// messages. Increase it when the previous version would apply a new command differently. A new version must still
+	// apply the commands of earlier ones as they did, because it replays their log.
+	Version int
 	// Directory belongs to the replica, which deletes all of its content if it is corrupt.
 	Directory string
 	// Members returns the desired node names. The result may change at run time: the leader adds new names as

@@ -103,4 +103,6 @@ type Status struct {
 	AppliedIndex uint64
 	Voters       []string // node names, sorted
 	Learners     []string // node names, sorted
+	// IncompatiblePeers names the members that last called with another GroupConfig.Version, sorted.
+	IncompatiblePeers []string
 }

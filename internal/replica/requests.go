@@ -92,7 +92,7 @@ func (g *Group) Status() Status {
 	current, _ := g.watchStatus()
 	status := Status{
 		Name: g.name, Ready: current.IsReady, Scrubbed: g.isScrubbed.Load(), IsLeader: current.IsLeader, Leader: current.Leader,
-		Term: current.Term, CommitIndex: current.CommitIndex, AppliedIndex: current.AppliedIndex,
+		Term: current.Term, CommitIndex: current.CommitIndex, AppliedIndex: current.AppliedIndex, IncompatiblePeers: g.listIncompatiblePeers(),
 	}
 	for _, member := range current.Membership.GetMembers() {
 		if member.IsLearner {

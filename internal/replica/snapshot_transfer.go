@@ -57,7 +57,7 @@ func (g *Group) sendSnapshot(request consensus.SnapshotRequest, snapshot Snapsho
 	if header.Message == nil {
 		return errors.New("snapshot request is obsolete")
 	}
-	header.Message.Group = g.name
+	header.Message.Group = g.wireName
 	connection, err := g.host.config.Dial(header.Message.ToName)
 	if err != nil {
 		return err

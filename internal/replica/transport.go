@@ -35,7 +35,7 @@ func getPayloadSize(message *hushpb.ReplicaMessage) (size int64) {
 
 // enqueueMessage requires g.mutex.
 func (g *Group) enqueueMessage(message *hushpb.ReplicaMessage) {
-	message.Group = g.name
+	message.Group = g.wireName
 	key := senderKey{message.ToName, message.IsBulk}
 	peer := g.senders[key]
 	if peer == nil {
@@ -115,13 +115,6 @@ func (g *Group) loadSpilledEntries(ctx context.Context, message *hushpb.ReplicaM
 type server struct {
 	hushpb.UnimplementedReplicaServer
 	host *Host
-}
-
-func (s *server) findGroup(message *hushpb.ReplicaMessage) (*Group, error) {
-	if group := s.host.findGroup(message.GetGroup()); group != nil {
-		return group, nil
-	}
-	return nil, status.Errorf(codes.Unavailable, "group %q is not started", message.GetGroup())
 }
 
 func (s *server) Send(stream hushpb.Replica_SendServer) error {

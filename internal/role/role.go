@@ -61,10 +61,11 @@ func (e *Environment) CurrentRound() uint64 {
 	return e.Network.RoundAt(e.Clock.Now())
 }
 
-// StartGroup starts this node's replica of group. The node closes it.
-func (e *Environment) StartGroup(group Group, open func(stateDirectory string) (replica.StateMachine, error)) (*replica.Group, error) {
+// StartGroup starts this node's replica of group. The node closes it. version is replica.GroupConfig.Version.
+func (e *Environment) StartGroup(group Group, version int, open func(stateDirectory string) (replica.StateMachine, error)) (*replica.Group, error) {
 	return e.Replicas.StartGroup(replica.GroupConfig{
 		Name:       group.Name,
+		Version:    version,
 		Directory:  filepath.Join(e.DataDirectory, group.Name),
 		Members:    func() []string { return group.ListMembers(e.Topology()) },
 		Successors: func() []string { return group.listSuccessors(e.Topology()) },

@@ -15,6 +15,7 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
 )
 
@@ -58,6 +59,8 @@ type ReplicaStatus struct {
 	Voters    []string `json:"voters"`
 	// Scrubbed means that the replica has verified the checksums of its files since it started. Ready does not wait for it.
 	Scrubbed bool `json:"scrubbed"`
+	// IncompatiblePeers run a release with which this replica cannot share a log.
+	IncompatiblePeers []string `json:"incompatible_peers,omitempty"`
 }
 
 // TaskStatus describes a running task of a round.
@@ -92,7 +95,7 @@ func (d *daemon) getStatus() *Status {
 		status.TopologyVersions[directory.FormatOperator(operator)] = d.store.Topology(operator).Version
 	}
 	for _, group := range current.Groups {
-		status.Replicas = append(status.Replicas, ReplicaStatus{group.Name, group.Ready, group.Leader, group.Voters, group.Scrubbed})
+		status.Replicas = append(status.Replicas, ReplicaStatus{group.Name, group.Ready, group.Leader, group.Voters, group.Scrubbed, group.IncompatiblePeers})
 	}
 	for _, task := range current.Tasks {
 		status.Tasks = append(status.Tasks, TaskStatus{task.Round, dataflow.FormatStage(task.Task.Stage), task.Task.Partition, task.ComputeTime.Seconds()})
@@ -167,15 +170,17 @@ func (s *Status) ExplainRecovery() string {
 }
 
 func (s *Status) describeWait() string {
-	for _, replica := range s.Replicas {
+	for _, group := range s.Replicas {
 		switch {
-		case replica.Ready:
-		case len(replica.Voters) == 0:
-			return replica.RaftGroup + " has no state yet, and waits for its peers"
-		case replica.Leader == "":
-			return replica.RaftGroup + " waits for its peers or for a leader"
+		case group.Ready:
+		case len(group.IncompatiblePeers) > 0:
+			return replica.ExplainIncompatibility(group.RaftGroup, group.IncompatiblePeers)
+		case len(group.Voters) == 0:
+			return group.RaftGroup + " has no state yet, and waits for its peers"
+		case group.Leader == "":
+			return group.RaftGroup + " waits for its peers or for a leader"
 		default:
-			return replica.RaftGroup + " is catching up"
+			return group.RaftGroup + " is catching up"
 		}
 	}
 	if !s.HasAgreedTime {

@@ -16,6 +16,9 @@ import (
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
+// roundsVersion is the replica.GroupConfig.Version of the rounds group.
+const roundsVersion = 1
+
 // Control is one replica of the group that opens rounds.
 type Control struct {
 	hushpb.UnimplementedEntryRoundsServer
@@ -46,7 +49,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 		metrics:   newControlMetrics(env.Metrics),
 	}
 	var err error
-	c.group, err = env.StartGroup(role.RoundsGroup, func(string) (replica.StateMachine, error) {
+	c.group, err = env.StartGroup(role.RoundsGroup, roundsVersion, func(string) (replica.StateMachine, error) {
 		c.state = entrystate.NewControl()
 		return c.state, nil
 	})

@@ -23,6 +23,9 @@ import (
 	"hushmarket.example/hush/internal/role/front"
 )
 
+// shardVersion is the replica.GroupConfig.Version of an entry shard. Version 1 admits no slots beyond Schedule.SlotLimit.
+const shardVersion = 2
+
 // Shard is one replica of an entry shard. A submission passes through listener.go, admission.go,
 // seal_timing.go, round.go and replies.go. Members also receive frames from index.go, members.go and suspensions.go.
 type Shard struct {
@@ -91,7 +94,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	s.slotAllowance.Store(directory.MaxSlotAllowance)
 	s.front = front.New(env, s.checkLiveMember)
 	var err error
-	s.group, err = env.StartGroup(role.ShardGroup(number), func(string) (replica.StateMachine, error) {
+	s.group, err = env.StartGroup(role.ShardGroup(number), shardVersion, func(string) (replica.StateMachine, error) {
 		s.state = entrystate.NewShard(s.slotSize, env.Network.Schedule)
 		return s.state, nil
 	})

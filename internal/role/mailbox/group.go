@@ -21,6 +21,10 @@ import (
 	"hushmarket.example/hush/internal/role/mailbox/statehead"
 )
 
+// groupVersion is the replica.GroupConfig.Version of the control group and the shards. Version 1 stores other
+// dummy hints, and neither records accepted losses nor defers imported ones.
+const groupVersion = 2
+
 var (
 	errNotReady = status.Error(codes.Unavailable, "the mailbox replica is recovering or has no leader")
 	errHalted   = status.Error(codes.Unavailable, "the mailbox group is halted because it lost committed state")
@@ -49,7 +53,7 @@ func startGroup[H any, P statehead.Pointer[H]](env *role.Environment, name role.
 	}
 	config.Logger, config.AfterLoad = env.Logger, publishHead
 	config.AfterCommit = func(uint64) { _ = g.state.View(publishHead) } // The next Apply reports a broken database.
-	g.Group, err = env.StartGroup(name, func(directory string) (_ replica.StateMachine, err error) {
+	g.Group, err = env.StartGroup(name, groupVersion, func(directory string) (_ replica.StateMachine, err error) {
 		g.state, err = pebblestate.Open(directory, config)
 		return g.state, err
 	})

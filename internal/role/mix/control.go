@@ -15,6 +15,9 @@ import (
 	"hushmarket.example/hush/internal/role/mix/hopstate"
 )
 
+// controlVersion is the replica.GroupConfig.Version of a hop's control group.
+const controlVersion = 1
+
 // clockTolerance is how long before its close time, by this operator's clock, a round may be bound.
 const clockTolerance = 200 * time.Millisecond
 
@@ -34,7 +37,7 @@ type Control struct {
 func NewControl(env *role.Environment) (*Control, error) {
 	control := &Control{env: env, startTime: time.Now()}
 	var err error
-	control.group, err = env.StartGroup(role.ControlGroup, func(string) (replica.StateMachine, error) {
+	control.group, err = env.StartGroup(role.ControlGroup, controlVersion, func(string) (replica.StateMachine, error) {
 		control.state = hopstate.New(env.Network)
 		return control.state, nil
 	})

@@ -63,7 +63,7 @@ func New(env *role.Environment) (*Moderation, error) {
 	m := &Moderation{env: env, issuer: ratelimit.NewIssuer(env.IdentityKey.Seed()), recovered: make(chan struct{}), revocationsRecovered: make(chan struct{})}
 	m.keys.Store(&loadedKeys{cache: keyring.NewCache(nil)})
 	var err error
-	m.group, err = env.StartGroup(role.ControlGroup, func(stateDirectory string) (_ replica.StateMachine, err error) {
+	m.group, err = env.StartGroup(role.ControlGroup, state.Version, func(stateDirectory string) (_ replica.StateMachine, err error) {
 		m.database, err = pebblestate.Open(stateDirectory, pebblestate.Config{
 			Apply:       state.Machine{Sign: m.signDocument}.Apply,
 			AfterCommit: func(uint64) { m.applied.Broadcast() },
