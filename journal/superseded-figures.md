@@ -1,0 +1,56 @@
+# Superseded figures
+
+These were measured before live reads, sites and the earlier requests of the forward pass. Those changed what a round costs, so the manual no longer
+gives them as current. They are kept with their methods, for comparison with later runs.
+
+## Faults, failover and overload
+
+Each row is `hush-bench run workloads/FILE`, with 500 ms rounds. Latency is from send to read. Unmarked rows are of commit 4674ea9, with the servers and the generator together on 7 or 8 cores of a busy 32-core VM; `rollback.toml` shared 14 with two soaks.
+Rows marked † predate standby connections and the seal's wait, and had their own 8-core VM unless they say otherwise. Rows marked * also predate the handling of slow nodes, and ran on part of a busy 32-core VM.
+
+| File | Run | Result |
+| --- | --- | --- |
+| `soak.toml` | Seeds 9130201 to 9130204, in [four variants](final-check.md#runs-of-the-fourth-check) that overloaded their cores | 1,281 faults, 5,595 client restarts, 700,709 messages and 30,712 verdicts: no violation, and no failed message. p99 32 to 214 s |
+| `soak.toml` † | Seeds 7410005 to 7410018, in [seven variants](final-check.md#soak-variants) | 9,650 faults, 9,769 client restarts, 5,360,917 messages and 195,988 verdicts: no violation, and no failed message. p99 29 to 132 s |
+| `burst.toml` † | 1,600 members and 300 messages/s for 130 s, on 27 one-core servers. Power loss, which drops unsynced writes, hit one entry replica; then all of a mailbox shard, of an entry shard with the control group, and of moderation; then every server, twice | All 31,689 messages and 7,596 verdicts right. 5 rounds aborted |
+| `mixed-faults.toml` † | 198 faults and 172 client restarts | 12,164 messages and 8,749 verdicts: no violation, and no failed message. p99 26 s |
+| `slow-nodes.toml` | 7 slow links, disks and nodes, for 10 s each | No round aborted, and 2 skipped. In each fault's second half, p99 is 1.7 to 1.9 s, against 1.7 s without one. Over a whole fault it is 1.8 to 5.0 s, and the maximum 5.8 s |
+| `simultaneous-failures.toml` * | 16 of 88 nodes at once, three times | No round aborted, and 2 skipped. Maximum 6.6 s |
+| `partitions.toml` | 10 partial partitions of 14 s | No round aborted, and 2 skipped. Maximum 5.5 s |
+| `rollback.toml` | 3 rollbacks, 3 wipes and 4 clock jumps, each of a whole operator | All 2,153 messages read once, and all 188 reports verified. Maximum 14.2 s |
+| | The mailbox tier, one shard, or the control nodes rolled back instead, with 1 s rounds * | It halts each time. The checker finds missing answers and no wrong one |
+| `overload.toml` * | 3 times `round_capacity`, for 20 s | p50 1.1 s, p99 3.3 s, maximum 5.4 s. At most 143 MB a node |
+
+The target for one killed or paused node is that no round aborts, and that no message takes over 2 s longer. These are single runs of `failover.toml` at commit 4674ea9, with 5,000 members, 250 messages/s and `warmup="15s"`.
+Other clusters used the rest of the VM. The time from send to read includes queueing in the client, so the table has two other measures. `send_to_read_isolated` covers the 22% of messages that wait in no queue.
+The time from the first attempt covers all messages, but omits the wait for a slot.
+
+| Cores | Kills and pauses | Rounds skipped | Isolated: minimum, p50, maximum, s | First attempt to read: p50, maximum, s |
+| --- | --- | --- | --- | --- |
+| 15 | None | 0 | 0.65, 1.00, 1.38 | 0.76, 1.76 |
+| | 28, over all replica sets | 0 | 0.65, 1.04, 1.86 | 0.78, 1.85 |
+| | 12 of entry nodes, 70 s apart in each shard | 0 | 0.63, 1.02, 2.19 | 0.77, 2.28 |
+| | 24 of entry nodes, each 3 s after a recovery | 1 | 0.66, 1.10, 2.43 | 0.82, 2.74 |
+| 8 | None | 1 | 0.70, 1.18, 6.42 ‡ | 0.92, 6.63 ‡ |
+| | 50, over all replica sets | 0 | 0.68, 1.23, **4.40** | 0.94, **4.52** |
+| | 14 of entry nodes, 70 s apart in each shard | 3 | 0.68, 1.29, **7.50** ‡ | 1.03, **8.26** ‡ |
+| | 37 of entry nodes, each 3 s after a recovery | 1 | 0.71, 1.68, **5.00** | 1.43, **5.39** |
+
+‡ These two clusters stalled in the same 10 s, presumably because of their host. At the other 13 entry faults, both maxima were **3.4 s**.
+
+No round aborted in those 165 faults. On 15 cores, about half busy, **a single fault meets the target**: by either measure, the slowest message took at most 1.7 s longer than the fastest without a fault.
+Entry faults in quick succession, before members have their next [standby](../docs/entry.md#standby-connections), are at the limit. From its first attempt, the slowest message took 2.0 s longer than the median without a fault, and 2.1 s longer than the fastest.
+On 8 cores, 70 to 80% busy, **every run with faults misses the target**.
+
+[`hush-bench overload`](../docs/benchmarking.md#overload) offers 3 times the peak for 30 s, with default settings. These are six runs of each cluster, four clusters at a time, on a 32-core AMD EPYC VM without AVX-512. In the order of the rows, `--members` is 1,050, 800, 1,750 and 1,400.
+No round aborted, no sampled submission had a receipt without a reply, and no answer was wrong or missing. The bottleneck was idle for 1 to 7% of the overload.
+
+| On one core | Peak, onions/s | Goodput, % of the peak: mean (range) | At equal CPU speed | Rounds until p50 is normal | The same for p90 | Most memory of a node |
+| --- | --- | --- | --- | --- | --- | --- |
+| Hops 2 to 5 | 3,600 to 5,400 | 86 (**77** to 98) | 82 to 95 | 1 to 5 | 0 to **16** | 335 MB |
+| The same, `--max-speed 14000` | 3,300 to 4,000 | 88 (**79** to 91) | 81 to 93 | 0 to **10** | 0 to **20** | 290 MB |
+| Hop 1 | 6,400 to 8,200 | 84 (**68** to 95) | 77 to 91 | 0 to 4 | 0 to 3 | 488 MB |
+| The same, `--max-speed 14000` | 5,400 to 7,300 | 85 (**79** to 96) | 81 to 97 | 0 to 2 | 1 to 3 | 389 MB |
+
+The targets are 80% and 5 rounds. Each cluster meets them on average, and by p50 so do 18 of the 24 runs. Five **miss** the goodput target and one the recovery target. By p90, six mix-bound runs **miss** the recovery target. The peak comes from an earlier ramp, and [varies with the host](entry-overload.md#why-single-runs-miss).
+In a queueing model of 1 to 12 machines in series, goodput is at least 80%, and recovery takes at most 5 rounds. [entry.md](../docs/entry.md#overload) describes the controller.
