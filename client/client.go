@@ -56,13 +56,15 @@ type Client struct {
 
 	// An idle round reads none of the remaining fields.
 	storedProgress progressRecord // It equals the store's record. progress may be newer.
-	conversations  map[identifier]*conversationRecord
-	links          map[identifier]*linkRecord
-	subscribers    map[chan Event]bool
-	profile        profileRecord
-	requestCount   int
-	syncCount      int // The number of calls of Sync in progress.
-	cancelRun      context.CancelFunc
+	// receivedIndexRound ends the newest index of the member's bucket. After a crash, it may be below progress.IndexRound.
+	receivedIndexRound uint64
+	conversations      map[identifier]*conversationRecord
+	links              map[identifier]*linkRecord
+	subscribers        map[chan Event]bool
+	profile            profileRecord
+	requestCount       int
+	syncCount          int // The number of calls of Sync in progress.
+	cancelRun          context.CancelFunc
 }
 
 // profileVersion is the version of the records in a store, and so of a backup.
@@ -111,6 +113,9 @@ type progressRecord struct {
 	SweepRound  uint64
 	// CatchUpCredit is what the last session had not spent.
 	CatchUpCredit int `cbor:",omitzero"`
+	// A new session asks for the indexes after ResumeRound, which the entry sees. It advances only periodically and on
+	// Close, because after a crash IndexRound is the round of the last message (I10).
+	ResumeRound uint64 `cbor:",omitzero"`
 }
 
 func (*progressRecord) getKey() []byte { return tableProgress.buildKey() }
@@ -239,10 +244,13 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 func (c *Client) createSession(shared *session.Shared) (err error) {
 	membership := *c.profile.Membership
 	membership.Genesis, membership.PublicState = c.store.Get(genesisKey), c.store.Get(publicStateKey)
+	if c.progress.ResumeRound == 0 { // The profile is new, or from release 1.
+		c.progress.ResumeRound = c.progress.IndexRound
+	}
 	c.session, err = session.New(session.Config{
 		Shared: shared, Membership: membership, MemberKey: ed25519.NewKeyFromSeed(c.profile.MemberSeed[:]),
 		Handler: sessionHandler{c}, BucketValue: c.profile.BucketValue,
-		NextIndexRound: c.progress.IndexRound + 1, LastFilledRound: c.progress.FilledRound, CatchUpCredit: c.progress.CatchUpCredit,
+		NextIndexRound: c.progress.ResumeRound + 1, LastFilledRound: c.progress.FilledRound, CatchUpCredit: c.progress.CatchUpCredit,
 	})
 	if err != nil {
 		return err
@@ -294,7 +302,11 @@ func (c *Client) startRun(cancel context.CancelFunc) error {
 
 // Close ends Run, closes the subscriptions and releases the profile.
 func (c *Client) Close() error {
-	err := c.runTransaction(func() error { c.saveRecord(&c.progress); return nil })
+	err := c.runTransaction(func() error {
+		c.progress.ResumeRound = max(c.progress.ResumeRound, c.receivedIndexRound)
+		c.saveRecord(&c.progress)
+		return nil
+	})
 	c.mutex.Lock()
 	wasClosed := errors.Is(c.err, ErrClosed)
 	c.stopClient(ErrClosed)

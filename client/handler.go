@@ -18,7 +18,7 @@ func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotC
 			h.clampBlockHistory(round)
 		}
 		if h.progress.CatchUpCredit > 0 {
-			h.progress.CatchUpCredit = h.session.GetCatchUpCredit()
+			h.saveCatchUpCredit(h.session.GetCatchUpCredit())
 		}
 		return h.fillSlots(round, keys, slotCount), nil
 	})
@@ -93,7 +93,8 @@ func (h sessionHandler) HandleStatus(status session.Status) error {
 		if status.State != h.sessionStatus.State {
 			h.readCount = 0
 		}
-		h.sessionStatus, h.progress.CatchUpCredit = status, h.session.GetCatchUpCredit()
+		h.sessionStatus = status
+		h.saveCatchUpCredit(h.session.GetCatchUpCredit())
 		h.updateLiveReads()
 		if status.State != session.StateOnline {
 			for _, plan := range h.scheduler.plans {

@@ -16,8 +16,20 @@ const (
 	backgroundProbeInterval = 10 * time.Minute
 )
 
+// saveCatchUpCredit stores each change at once. The next session's slots would otherwise show when the last record was saved.
+func (c *Client) saveCatchUpCredit(slotCount int) {
+	if slotCount != c.progress.CatchUpCredit {
+		c.progress.CatchUpCredit = slotCount
+		c.saveRecord(&c.progress)
+	}
+}
+
 func (c *Client) applyBucketIndex(index session.Index) {
 	previousRound := c.progress.IndexRound
+	if c.receivedIndexRound = index.LastRound; index.LastRound <= previousRound {
+		return
+	}
+	index.DropRoundsBefore(previousRound + 1)
 	// A round is lost if its hints have expired, or if its messages are too old to be shown.
 	if firstRound := max(index.FirstRound, c.getFirstLiveRound(max(index.LastRound, c.sessionStatus.SyncRound))); firstRound > previousRound+1 {
 		c.addNotice(NoticeMissedMessages, identifier{}, c.network.OpenTime(firstRound))
@@ -30,6 +42,7 @@ func (c *Client) applyBucketIndex(index session.Index) {
 	c.progress.IndexRound = max(previousRound, index.LastRound)
 	c.resumeReaders()
 	if interval := c.network.CountRoundsCeil(progressSaveInterval); previousRound/interval != c.progress.IndexRound/interval {
+		c.progress.ResumeRound = c.progress.IndexRound
 		c.saveRecord(&c.progress)
 		c.sweepTransients()
 	}

@@ -61,12 +61,8 @@ func (s *Session) handleIndex(signed *hushpb.Signed) error {
 	if index.LastRound < *nextRound {
 		return nil
 	}
-	firstIdleRound := index.FirstRound - index.IdleRoundCount
-	index.FollowsGap, index.FirstRound = index.FirstRound > *nextRound || *nextRound == 0, max(index.FirstRound, *nextRound)
-	for len(index.Rounds) > 0 && index.Rounds[0].Round < index.FirstRound {
-		firstIdleRound, index.Rounds = index.Rounds[0].Round+1, index.Rounds[1:]
-	}
-	index.IdleRoundCount = index.FirstRound - firstIdleRound
+	index.FollowsGap = index.FirstRound > *nextRound || *nextRound == 0
+	index.DropRoundsBefore(*nextRound)
 	if len(index.Rounds) > 0 {
 		s.recordCommit(index.Rounds[len(index.Rounds)-1].Round)
 	}
@@ -79,6 +75,16 @@ func (s *Session) handleIndex(signed *hushpb.Signed) error {
 	s.schedule.credit.indexRound = index.LastRound
 	s.dispatcher.enqueueBulkCall(call, len(index.Rounds) > maxPromptIndexRounds)
 	return nil
+}
+
+// DropRoundsBefore makes the index start at round or later. round must be at most LastRound.
+func (i *Index) DropRoundsBefore(round uint64) {
+	firstIdleRound := i.FirstRound - i.IdleRoundCount
+	i.FirstRound = max(i.FirstRound, round)
+	for len(i.Rounds) > 0 && i.Rounds[0].Round < i.FirstRound {
+		firstIdleRound, i.Rounds = i.Rounds[0].Round+1, i.Rounds[1:]
+	}
+	i.IdleRoundCount = i.FirstRound - firstIdleRound
 }
 
 // updateSubscription returns the IndexRequest to send, or nil if connection's is current. The caller
@@ -104,4 +110,11 @@ func (s *Session) updateSubscription(connection *connection) *hushpb.IndexReques
 	}
 	connection.subscription = &hushpb.IndexRequest{BucketPrefix: prefix, FirstRound: s.nextIndexRound, Foreground: isForeground}
 	return connection.subscription
+}
+
+// GetNextIndexRound returns the first round that the session's next IndexRequest would ask for.
+func (s *Session) GetNextIndexRound() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.nextIndexRound
 }
