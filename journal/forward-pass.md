@@ -51,6 +51,18 @@ The third column has 3 or 4 rounds a row, with five hops on the same 48 machines
 - **The priority of the forward pass** gains only where the passes cross in the middle of the chain, as in the first column. It delayed replies by 30 to 50 ms.
 - **The early digest** ended hop 2's binding 9 ms sooner, and the other hops' no sooner. It needs no new format: the same frame leaves in two writes.
 
+## Across sites
+
+`three-sites.toml` with 300 members and 4 slots each, at round trips of 40 ms. Both versions keep workers beside their leaders. The machine's 32 cores had a load of 110 to 380, so these runs
+do not separate the versions, and the socket options' gain on long links is unmeasured.
+
+| | Median close to decision, in each run |
+| --- | --- |
+| Without the changes above, and without socket options | 674, 682 and 1,890 ms |
+| With them | 560, 709, 754 and 558 ms |
+
+In the first of the faster runs, the seal ended after 109 ms, each of hops 2 to 5 took 64 to 77 ms, the staging 71 and the decision 85. That is 14 round trips, with seven commits.
+
 ## Socket options
 
 | Options | P = 8, 17 to 42 rounds | P = 48, five hops on the same machines, 8 to 13 rounds |
