@@ -70,7 +70,7 @@ func (c *Client) requestByText(conversation *conversationRecord, message *messag
 		c.sendContactState(conversation, true) // The answer has the name.
 	}
 	conversation.State = ConversationRequested
-	c.putRequest(message, requestRecord{FirstRound: c.getCurrentRound()})
+	c.putRequest(message, requestRecord{FirstRound: c.getCurrentRound(), IsText: true})
 	c.saveConversation(conversation)
 }
 

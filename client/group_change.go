@@ -125,6 +125,9 @@ func (c *Client) insertRosterEvents(conversation *conversationRecord, actor part
 	}
 	previousMembers, nextMembers := mapRoster(previous), mapRoster(g.state)
 	for _, member := range previous.Roster {
+		if nextMembers[member.MemberKey].AuthorKey != member.AuthorKey {
+			c.retireAuthorKey(conversation, member)
+		}
 		if _, isInRoster := nextMembers[member.MemberKey]; !isInRoster && !slices.Contains(g.Departed, member.MemberKey) {
 			insert(HistoryRemoved, c.describeEntry(conversation, member))
 			c.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.WasRemoved = true })

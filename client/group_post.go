@@ -65,40 +65,6 @@ type receivedPost struct {
 	role, laterRole group.Role
 }
 
-func buildFragmentChannelKey(groupID identifier, digest channel.Digest) []byte {
-	return buildScopedKey(groupID, deriveIdentifier(digest[:]))
-}
-
-// recordFragmentChannel notes the channel of a fragment whose post an older channel may yet complete.
-func (c *Client) recordFragmentChannel(r *reader, fragment channel.Fragment, round uint64) {
-	if len(c.conversations[r.ownerID].Group.Retired) == 0 || fragment.IsChannelBound {
-		return
-	}
-	if key := buildFragmentChannelKey(r.ownerID, fragment.ComputeDigest()); c.store.Get(key) == nil {
-		putTransient(c, key, round, deriveIdentifier(r.key[:]))
-	}
-}
-
-// locateNewestFragment returns the channel of the last-written fragment of a post that a record on the
-// channel with key completed, and makes its round the completionRound. Channels are read in no fixed order.
-func (c *Client) locateNewestFragment(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) channel.Key {
-	if conversation.Group.findRetired(key) == nil || envelope.head.Fragment.IsChannelBound || len(envelope.digests) == 0 {
-		return key
-	}
-	for _, digest := range append(envelope.digests, envelope.head.Fragment.ComputeDigest()) {
-		var stored transientValue[identifier]
-		if !c.loadValue(buildFragmentChannelKey(conversation.ID, digest), &stored) || stored.Round <= envelope.completionRound {
-			continue
-		}
-		for _, w := range c.listGroupWatches(conversation) {
-			if w.kind == channelGroup && deriveIdentifier(w.key[:]) == stored.Value {
-				key, envelope.completionRound, envelope.announcementRound = w.key, stored.Round, max(envelope.announcementRound, stored.Round)
-			}
-		}
-	}
-	return key
-}
-
 // receivePost takes an envelope whose last-written fragment is on the group's channel with the given key.
 func (c *Client) receivePost(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
 	g := conversation.Group
@@ -130,7 +96,9 @@ func (c *Client) receivePost(conversation *conversationRecord, key channel.Key, 
 	case payload.GetContactOffer() != nil && author.MemberKey != c.profile.MemberKey && post.role != group.RoleNone:
 		return c.receiveOffer(conversation, author.MemberKey, payload.GetContactOffer(), envelope)
 	case len(payload.Content) == 0 || payload.GetIsRepeatedName() && conversation.DisplayName != "":
-	case conversation.State != ConversationActive || post.role == group.RoleNone || c.wasBlocked(author.MemberKey, envelope.head.Round):
+	case post.role == group.RoleNone:
+		return false // These fragments may be copies of ones that precede the removal.
+	case conversation.State != ConversationActive || c.wasBlocked(author.MemberKey, envelope.head.Round):
 	case !isAuthenticated:
 		c.recordWithheld(conversation, author, envelope.completionRound)
 		return false
@@ -166,11 +134,14 @@ func (c *Client) applyGroupContent(conversation *conversationRecord, post receiv
 	switch message := c.verifyContent(post.receivedEnvelope, post.payload, post.author.MemberKey); {
 	case message == nil:
 		return false
-	case message.Content.Kind == franking.KindText && post.role >= group.RolePoster:
+	case message.Content.Kind == franking.KindText && post.role < group.RolePoster,
+		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:
+		return false // These fragments may be copies of ones that precede the change of role.
+	case message.Content.Kind == franking.KindText:
 		c.insertText(conversation, message)
 	case message.Content.Kind == franking.KindDisplayName && message.Author != c.profile.MemberKey:
 		c.insertName(conversation, message, message.Content.Text)
-	case message.Content.Kind == franking.KindGroupName && post.laterRole == group.RoleAdmin:
+	case message.Content.Kind == franking.KindGroupName:
 		if !post.payload.GetIsRepeatedName() && message.Content.Text != conversation.DisplayName {
 			c.insertEvent(conversation, message.Round, historyEventRecord{
 				Kind: HistoryGroupRenamed, Actor: c.describeMember(conversation, message.Author), Text: message.Content.Text,

@@ -49,6 +49,10 @@ func (c *Client) receiveGroupRequest(link *linkRecord, envelope *receivedEnvelop
 			c.welcomeAgain(conversation, request)
 			return true
 		}
+		if len(request.KeyId) == 0 && c.loadAuthor(conversation.ID, request.member.MemberKey).RemovedKey == request.member.AuthorKey {
+			c.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+			return false // See retireAuthorKey. The link stays valid.
+		}
 	}
 	message := c.verifyRequest(envelope, request.payload, request.MemberKey)
 	if message == nil || request.isAuthenticated && !c.takeRequestQuota(message) {
@@ -135,6 +139,20 @@ func (c *Client) returnRequests(conversation *conversationRecord) {
 		}
 	}
 	c.deleteRequests(prefix)
+}
+
+// retireAuthorKey ends the requests and additions of member, whose entry has left the roster. Its client erases that author key,
+// and so could not use another welcome. The refusal makes a requester who never had the first welcome draw a new key.
+func (c *Client) retireAuthorKey(conversation *conversationRecord, member group.Member) {
+	c.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.RemovedKey = member.AuthorKey })
+	key, request := tableRequests.buildKey(conversation.ID[:], member.MemberKey[:]), new(requestRecord)
+	if c.loadValue(key, request) && request.AuthorKey == member.AuthorKey {
+		c.sendRefusal(conversation, member.MemberKey, request.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+		c.deleteRequests(key)
+	}
+	c.finishIntents(conversation, CauseNotMember, func(i intent) bool {
+		return i.Kind == intentAdd && i.Member.MemberKey == member.MemberKey && i.Member.AuthorKey == member.AuthorKey
+	})
 }
 
 // releaseGroupLinks revokes the links to groups that this member no longer administers, once their earlier requests are read.

@@ -69,6 +69,8 @@ type authorRecord struct {
 	WithheldKey [32]byte   `cbor:",omitzero"`
 	// WasRemoved is set from the author's removal by an admin until it is added again.
 	WasRemoved bool `cbor:",omitzero"`
+	// RemovedKey is the author key that last left the roster. The author erases it on reading that change.
+	RemovedKey [32]byte `cbor:",omitzero"`
 }
 
 // getFirstName returns the name under which to show what arrived before any name.

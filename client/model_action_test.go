@@ -149,7 +149,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "toggleAnnouncement":
 		isOn := !findModelConversation(actor, o.groupID).IsAnnouncementOnly
 		if w.recordCall(actor.SetAnnouncementOnly(o.groupID, isOn), "%v sets announcements only: %t", getModelName(actor), isOn) {
-			o.hasGroupChanged = true
+			o.hasGroupChanged, o.hasAudienceChanged = true, true
 		}
 
 	case "flood": // The backlog lets a change overtake the posts.
@@ -286,6 +286,7 @@ func (w *modelWorld) requestMembership(joiner, admin *member, isSingleUse bool, 
 	for ; err == nil && pasteCount > 0; pasteCount-- {
 		if w.recordCall(getError(joiner.JoinGroup(link.Code, "", "")), "%v asks %v to join (single use: %t)", getModelName(joiner), getModelName(admin), isSingleUse) {
 			w.oracle.recordMembershipChange(joiner)
+			w.oracle.hasAudienceChanged = true
 		}
 	}
 }
@@ -293,7 +294,9 @@ func (w *modelWorld) requestMembership(joiner, admin *member, isSingleUse bool, 
 func (w *modelWorld) answerRequests(m *member, isAccepted bool) {
 	for _, request := range testutil.RequireValue(m.ListRequests()) {
 		if isAccepted {
-			w.recordCall(getError(m.AcceptRequest(request.ID, "")), "%v accepts %s (group: %t)", getModelName(m), request.Name, request.IsGroup)
+			if !w.recordCall(getError(m.AcceptRequest(request.ID, "")), "%v accepts %s (group: %t)", getModelName(m), request.Name, request.IsGroup) {
+				continue
+			}
 			// The admin's later choice replaces its removal.
 			maps.DeleteFunc(w.oracle.removals, func(pair modelPair, _ bool) bool {
 				return request.IsGroup && pair.first == m && getModelName(pair.second) == request.Name

@@ -84,6 +84,8 @@ type modelOracle struct {
 	// removals holds each admin and the member whom it was allowed to remove, until either outcome is seen.
 	removals                     map[modelPair]bool
 	hasGroupChanged, hasLostData bool
+	// hasAudienceChanged follows a request to join or a change of the announcement-only flag.
+	hasAudienceChanged, hasRolledBack bool
 }
 
 func newModelOracle(network *simulation) *modelOracle {
@@ -217,7 +219,7 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int) {
 }
 
 func (o *modelOracle) recordRollback(lastKeptRound uint64) {
-	o.hasLostData = true
+	o.hasLostData, o.hasRolledBack = true, true
 	clear(o.removals)
 	clear(o.blocks)
 	for _, message := range o.messages {
@@ -324,9 +326,14 @@ func (o *modelOracle) observeNotice(m *member, notice Notice) {
 // isResendPromised reports whether the notice of a rollback says that message is sent again, and so tells of no loss.
 func (o *modelOracle) isResendPromised(message *modelMessage, recipient *member) bool {
 	if message.conversationID == o.groupID {
-		return !message.isAbandoned && !o.hasGroupChanged
+		return !message.isAbandoned && !o.isResendPrevented(message, recipient)
 	}
 	return !message.isAbandoned && !o.hasBlocked[modelPair{message.author, recipient}]
+}
+
+// isResendPrevented reports whether a change may keep a post from being sent again. A third member's removal or departure cannot.
+func (o *modelOracle) isResendPrevented(post *modelMessage, recipient *member) bool {
+	return o.hasAudienceChanged || o.hasChanged[post.author] || o.hasChanged[recipient]
 }
 
 func (o *modelOracle) observeBlocks(m *member) {
@@ -335,9 +342,10 @@ func (o *modelOracle) observeBlocks(m *member) {
 		switch delivery := message.deliveries[m]; {
 		case delivery == nil:
 		case len(blocked) > 0 && slices.Contains(blocked, message.author.GetProfile().Member):
-			delivery.isOwed = false
 			if choice := o.blocks[modelPair{m, message.author}]; choice != nil && !choice.isBlocked {
 				delivery.blockedRoundCount = -1 // A restored profile has yet to read that the block has ended.
+			} else {
+				delivery.isOwed = false
 			}
 		default:
 			delivery.blockedRoundCount = -1
@@ -405,7 +413,7 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 		if message.state != MessageDelivered || !delivery.isOwed || delivery.isShown || m.isOffline || !isPost && o.isAwaitingAcceptance(message, m) {
 			continue
 		}
-		if isPost && delivery.isResendAnnounced && o.hasGroupChanged { // The change may have preceded the resend.
+		if isPost && delivery.isResendAnnounced && o.isResendPrevented(message, m) { // The change may have preceded the resend.
 			continue
 		}
 		// A deleted chat shows no gap. Its notice of the unanswered resend request takes minutes, and finishRun checks the message again.
@@ -492,10 +500,10 @@ func (o *modelOracle) checkGroup() {
 	clear(o.removals)
 }
 
-// omitFormerMembers returns roster without those who have left, if a loss of data may have erased their departure.
+// omitFormerMembers returns roster without those who have left, if a rollback of the servers may have erased their departure.
 func (o *modelOracle) omitFormerMembers(roster []string) []string {
 	return slices.DeleteFunc(slices.Clone(roster), func(entry string) bool {
-		return o.hasLostData && slices.ContainsFunc(o.network.members, func(m *member) bool {
+		return o.hasRolledBack && slices.ContainsFunc(o.network.members, func(m *member) bool {
 			state := findModelConversation(m, o.groupID).State
 			return strings.HasPrefix(entry, m.GetProfile().Member) && (state == ConversationLeft || state == ConversationPending)
 		})

@@ -36,8 +36,8 @@ func (c *Client) receiveRecord(r *reader, mailbox channel.Mailbox, stored *onion
 	if !ok || (r.kind == channelGroup || r.kind == channelChange) && c.conversations[r.ownerID].Group.isChannelClosed(r.key, stored.Round) {
 		return
 	}
-	if r.kind == channelGroup {
-		c.recordFragmentChannel(r, fragment, stored.Round)
+	if r.kind == channelGroup && c.recordFragmentLocation(r, fragment, stored.Round) {
+		defer c.retryRefusedPosts(r, fragment, stored.Round)
 	}
 	if fragment.IsHead {
 		c.assembleEnvelope(r, headRecord{fragment, stored.WriteID, stored.Round, stored.Trailer}, stored.Round)
@@ -45,12 +45,16 @@ func (c *Client) receiveRecord(r *reader, mailbox channel.Mailbox, stored *onion
 	}
 	digest := fragment.ComputeDigest()
 	putTransient(c, r.buildFragmentKey(tableFragments, fragment, digest), stored.Round, fragment)
-	waitingPrefix := r.buildFragmentKey(tableHeads, fragment, digest)
+	c.assembleWaitingHeads(r, r.buildFragmentKey(tableHeads, fragment, digest), stored.Round)
+}
+
+// assembleWaitingHeads deletes the heads under waitingPrefix, and assembles each for a record of round.
+func (c *Client) assembleWaitingHeads(r *reader, waitingPrefix []byte, round uint64) {
 	waitingHeads := listValues[transientValue[headRecord]](c, waitingPrefix)
 	c.deletePrefix(waitingPrefix)
 	for _, head := range waitingHeads {
 		if c.findReader(r.ownerID, r.key) == r { // An envelope can close its own channel.
-			c.assembleEnvelope(r, head.Value, stored.Round)
+			c.assembleEnvelope(r, head.Value, round)
 		}
 	}
 }
@@ -118,7 +122,7 @@ func (c *Client) receiveEnvelope(r *reader, envelope *receivedEnvelope) bool {
 	case channelCheck:
 		return c.receiveCheck(conversation, envelope)
 	default:
-		return c.receivePost(conversation, c.locateNewestFragment(conversation, r.key, envelope), envelope)
+		return c.receiveLocatedPost(conversation, r, envelope)
 	}
 }
 

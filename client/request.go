@@ -22,6 +22,8 @@ type requestRecord struct {
 	EarlierIDs []identifier `cbor:",omitempty"`
 	// FirstRound is that of a contact request.
 	FirstRound uint64
+	// IsText is set if MessageID is a former contact's text.
+	IsText bool `cbor:",omitzero"`
 	// OfferedLink is set if the request came through a group. Accepting then uses that link.
 	OfferedLink string `cbor:",omitzero"`
 	// AuthorKey, WelcomeRoute and ApprovalKey are those of a group request.

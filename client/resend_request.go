@@ -79,6 +79,9 @@ func (c *Client) ensureResend(conversation *conversationRecord) *resendRecord {
 
 // recordUnreadable queues a request for an envelope of the contact that did not decrypt.
 func (c *Client) recordUnreadable(conversation *conversationRecord, envelope *receivedEnvelope) {
+	if envelope.head.Round < c.getFirstTimelyRound(envelope.completionRound) {
+		return // No payload can be shown with this head. The contact writes it again: see renewStaleFragments.
+	}
 	key := tableUnreadable.buildKey(conversation.ID[:], envelope.id[:])
 	if c.store.Get(key) != nil || c.store.Get(buildScopedKey(conversation.ID, envelope.id)) != nil {
 		return

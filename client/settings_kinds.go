@@ -75,7 +75,9 @@ func (c *Client) collectSettings() map[string][]byte {
 		}
 	}
 	for _, request := range listValues[requestRecord](c, tableRequests.buildKey()) {
-		settings[settingRequest.buildKey(request.MessageID[:])] = encodedTrue
+		if !request.IsText { // Another copy discards the message of an answered request, and must not discard a text.
+			settings[settingRequest.buildKey(request.MessageID[:])] = encodedTrue
+		}
 	}
 	for id, link := range c.links {
 		if !link.IsRevoked {
@@ -215,7 +217,7 @@ func (c *Client) applyRequestSetting(id identifier, isAnswered bool) {
 		return
 	}
 	c.markReceived(id)
-	if message, _, err := c.getRequest(id.String()); err == nil {
+	if message, request, err := c.getRequest(id.String()); err == nil && request.MessageID == id { // A later message is still unanswered.
 		conversation := c.conversations[message.ConversationID]
 		c.deleteRequests(buildRequestKey(message))
 		if c.saveConversation(conversation); conversation.State == ConversationRequested {

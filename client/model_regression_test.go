@@ -1,0 +1,121 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
+)
+
+func TestUnreadableTextWithRenewedHeadIsShown(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	items := bob.takeBackup()
+	s.exchangeTexts(id, "lost ", 4, alice, bob)
+	bob.isOffline = true
+	restored := s.openFileCopy(items)
+	text := restored.sendText(id, strings.Repeat("x", 3300))
+	s.runUntil(func() bool {
+		return restored.listEntries(restored.conversations[parseIdentifier(id)])[0].Fragments[0].IsStored
+	})
+	s.skipTime(25 * time.Hour)
+	s.runUntilIdle()
+	expectEqual(t, "state", restored.getState(text), MessageDelivered)
+	expectEqual(t, "the text is shown", getError(alice.GetMessage(text.ID)) == nil, true)
+	expectEqual(t, "gaps", alice.formatGaps(id), "")
+}
+
+func TestRestoreKeepsTextsOfAFormerContact(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	items := alice.takeBackup()
+	testutil.PanicOnError(alice.DeleteConversation(id))
+	for _, text := range []string{"first", "second"} {
+		bob.sendText(id, text)
+		s.runUntilIdle()
+	}
+	alice.isOffline = true
+	restored := s.restoreItems(items)
+	s.runUntilIdle()
+	s.expectTexts(restored, id, "first", "second")
+}
+
+func TestRequestEndsWithItsAuthorKey(t *testing.T) {
+	for _, timing := range []string{"listed", "unread", "accepted"} {
+		for _, isRemoved := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/removed=%t", timing, isRemoved), func(t *testing.T) {
+				s, id := newGroupWithAdmins(t, 2, "First", "Second")
+				first, second, joiner := s.members[0], s.members[1], s.addMember("Joiner")
+				link := testutil.RequireValue(first.CreateLink(LinkOptions{GroupID: id}))
+				testutil.RequireValue(joiner.JoinGroup(link.Code, "", ""))
+				s.runUntilIdle()
+				requestAgain := func() {
+					testutil.RequireValue(joiner.JoinGroup(testutil.RequireValue(second.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
+					s.runUntilIdle()
+				}
+				second.isOffline = timing == "unread"
+				requestAgain()
+				if second.isOffline = true; timing == "accepted" {
+					s.acceptRequests(second)
+				}
+				s.acceptRequests(first)
+				if isRemoved {
+					testutil.PanicOnError(first.RemoveGroupMember(id, joiner.GetProfile().Member))
+				} else {
+					testutil.PanicOnError(joiner.LeaveGroup(id))
+				}
+				s.runUntilIdle()
+				second.isOffline = false
+				s.acceptRequests(second)
+				expectEqual(t, "roster", second.describeRoster(id), "First* Second*")
+				s.joinGroup(id, second, joiner)
+				expectEqual(t, "state after a new request", joiner.findConversation(id).State, ConversationActive)
+			})
+		}
+	}
+}
+
+func TestCopiedFragmentDoesNotSuppressAPost(t *testing.T) {
+	const fragmentCount = 3
+	for copiedIndex := range fragmentCount {
+		for _, isRemoved := range []bool{false, true} {
+			t.Run(fmt.Sprintf("fragment=%d/removed=%t", copiedIndex, isRemoved), func(t *testing.T) {
+				s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Lagging")
+				admin, author, lagging := s.members[0], s.members[1], s.members[2]
+				// The backlog lets the change, and then the copy, overtake the post.
+				lagging.isOffline = true
+				s.startGarbageFlood(8*maxBacklogCount, s.buildPostGarbage(admin.findPostReader(id)))
+				s.runRound()
+				s.listForeignWrites = nil
+				post := author.sendText(id, strings.Repeat("x", 1000))
+				fragments := author.listEntries(author.conversations[parseIdentifier(id)], routePost)[0].Fragments
+				expectEqual(t, "fragment count", len(fragments), fragmentCount)
+				s.runUntil(func() bool { return author.getState(post) == MessageDelivered })
+				if isRemoved {
+					testutil.PanicOnError(admin.RemoveGroupMember(id, author.GetProfile().Member))
+				} else {
+					testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
+				}
+				s.runUntilIdle()
+				s.copyFragment(admin.findPostReader(id), fragments[copiedIndex].Fragment)
+				lagging.isOffline = false
+				s.runUntilIdle()
+				s.expectTexts(lagging, id, post.Text)
+			})
+		}
+	}
+}
+
+// copyFragment writes fragment to the channel of posts in the next round, as a modified client could.
+func (s *simulation) copyFragment(posts *reader, fragment channel.Fragment) {
+	s.listForeignWrites = func() []onion.Operation {
+		write := s.buildPostGarbage(posts)()
+		write.Kind = onion.OperationWrite
+		write.WriteID, write.Body = s.buildMailbox(posts).Seal(fragment, 0, s.network.OnionLayout.RecordBodySize)
+		return []onion.Operation{write}
+	}
+	s.runRound()
+	s.listForeignWrites = nil
+}
