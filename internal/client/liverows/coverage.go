@@ -55,7 +55,8 @@ func (t *Tracker) DismissRows(progress Progress) {
 // must do so. hintRound is the round of the hint that announced it, or 0 if progress.RecordCount includes it.
 // decidedRound is the newest round that a signed index covers.
 //
-// The mix reads a record that has no row, one whose queries have failed for graceRounds, and the excess of a backlog.
+// The mix reads a record that has no row, one whose queries have failed for graceRounds, the excess of a backlog,
+// and one that would wait for a front that sheds load.
 func (t *Tracker) ClaimRecord(progress Progress, index, hintRound, decidedRound uint64) bool {
 	if !t.IsHealthy(decidedRound) {
 		return true
@@ -75,7 +76,7 @@ func (t *Tracker) ClaimRecord(progress Progress, index, hintRound, decidedRound 
 			return false
 		case r.firstQueryRound != 0:
 			return r.firstQueryRound+graceRounds <= decidedRound
-		case t.countEarlierRows(w.queue, r) >= maxQueueLength:
+		case t.countEarlierRows(w.queue, r) >= maxQueueLength || t.cadence.isMixFaster(r.round, decidedRound):
 			r.state = rowFinished
 			return true
 		default:

@@ -30,6 +30,7 @@ func (t *Tracker) MatchOffer(table *Table, hasQuery bool) Selection {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.matchTable(table)
+	t.cadence.addOffer(table.round, t.answeredRound.Load(), hasQuery)
 	if !hasQuery || len(t.queues) == 0 {
 		return Selection{}
 	}

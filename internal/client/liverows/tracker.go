@@ -50,6 +50,7 @@ type Tracker struct {
 	store *directory.Store
 	// answeredRound is the newest round whose answer was not empty, whatever its slots held.
 	answeredRound atomic.Uint64
+	cadence       cadence
 
 	// mutex is never held during a signature check or a callback, other than Channel.FindMailbox.
 	mutex sync.Mutex
@@ -144,10 +145,10 @@ func (t *Tracker) PauseChannel(channel Channel, resumeRound uint64) {
 }
 
 // IsHealthy reports whether answers keep pace with decidedRound, the newest round that a signed index covers.
-// It does not depend on the member's channels.
+// An offer without a query needs no answer. The result does not depend on the member's channels.
 func (t *Tracker) IsHealthy(decidedRound uint64) bool {
 	answeredRound := t.answeredRound.Load()
-	return answeredRound != 0 && answeredRound+graceRounds >= decidedRound
+	return answeredRound != 0 && max(answeredRound, t.cadence.skippedRound.Load())+graceRounds >= decidedRound
 }
 
 func (t *Tracker) findWatch(channel Channel) *watch {

@@ -50,8 +50,12 @@ type shareChunk struct {
 	usedCount int
 }
 
-// startExchanges gives a ticket to each session that has seeds for the view's round, and requests their shares.
-func (f *Front) startExchanges(ctx context.Context, current *view, sessions []*session) (exchanges []*exchange) {
+// startExchanges gives a ticket to each session that has seeds for the view's round, and requests their shares, evenly over
+// pacingDuration. Unless sessions is empty, it later passes the requests' durations to onFinished.
+func (f *Front) startExchanges(ctx context.Context, current *view, sessions []*session, pacingDuration time.Duration, onFinished func([]time.Duration)) (exchanges []*exchange) {
+	if len(sessions) == 0 {
+		return nil
+	}
 	byBucket, encapsulations := map[uint32]*exchange{}, map[uint32][][]byte{}
 	period, totalCount := current.round/f.env.Network.Parameters.OnionKeyRounds, 0
 	for _, session := range sessions {
@@ -70,24 +74,30 @@ func (f *Front) startExchanges(ctx context.Context, current *view, sessions []*s
 	// The sessions divide this front's range of positions, so that each hop's workers get equal loads and few callers.
 	ring, startedCount := live.NewRing(f.env.Topology()), 0
 	frontIndex := max(slices.Index(ring, f.env.NodeName), 0)
+	requestSize := min((totalCount/(pacedRequestCount*share.ChunkSessionCount)+1)*share.ChunkSessionCount, share.MaxSessionCount)
+	var allFetches sync.WaitGroup
+	var durations []*time.Duration
 	for _, bucket := range slices.Sorted(maps.Keys(byBucket)) {
 		started := byBucket[bucket]
 		started.chunks = make([]shareChunk, (len(started.queries)+share.ChunkSessionCount-1)/share.ChunkSessionCount)
 		var fetches sync.WaitGroup
-		for first := 0; first < len(started.queries); first += share.MaxSessionCount {
-			group := encapsulations[bucket][first:min(first+share.MaxSessionCount, len(started.queries))]
+		for first := 0; first < len(started.queries); first += requestSize {
+			group := encapsulations[bucket][first:min(first+requestSize, len(started.queries))]
 			middle := (float64(frontIndex) + (float64(startedCount)+float64(len(group))/2)/float64(totalCount)) / float64(len(ring))
 			batch := &share.Batch{
 				Round: current.round, DirectorySerial: current.directorySerial, Position: uint32(middle * (1 << 32)),
 				Windows: current.buckets[started.queries[0].session.bucket]().Windows,
 			}
-			startedCount += len(group)
+			startTime, duration := current.createTime.Add(pacingDuration*time.Duration(startedCount)/time.Duration(totalCount)), new(time.Duration)
+			startedCount, durations = startedCount+len(group), append(durations, duration)
 			fetches.Go(func() {
+				_ = notify.Sleep(ctx, time.Until(startTime)) // fetchShares then fails at once.
 				batch.Encapsulations = groupByHop(group)
-				started.fetchShares(ctx, batch, first/share.ChunkSessionCount)
+				*duration = started.fetchShares(ctx, batch, first, len(group))
 				f.metrics.shareDelay.Observe(time.Since(current.createTime).Seconds())
 			})
 		}
+		allFetches.Go(fetches.Wait)
 		f.workers.Go(func() {
 			_ = notify.Sleep(ctx, f.env.Network.RoundInterval+queryTimeout) // The exchange expires either way.
 			fetches.Wait()
@@ -95,6 +105,14 @@ func (f *Front) startExchanges(ctx context.Context, current *view, sessions []*s
 		})
 		exchanges = append(exchanges, started)
 	}
+	f.workers.Go(func() {
+		allFetches.Wait()
+		values := make([]time.Duration, len(durations))
+		for index, duration := range durations {
+			values[index] = *duration
+		}
+		onFinished(values)
+	})
 	for _, started := range exchanges {
 		for index := range started.queries {
 			started.queries[index].session.addTicket(ticket{started, index})
@@ -115,17 +133,22 @@ func groupByHop(sessions [][]byte) [][]byte {
 	return hops
 }
 
-// fetchShares settles the chunks of batch, from firstChunk on.
-func (e *exchange) fetchShares(ctx context.Context, batch *share.Batch, firstChunk int) {
-	nextChunk := firstChunk
+// fetchShares settles the chunks of batch, which has the queries from firstIndex on. It returns the request's
+// duration, or queryTimeout if it failed.
+func (e *exchange) fetchShares(ctx context.Context, batch *share.Batch, firstIndex, sessionCount int) time.Duration {
+	nextChunk, start := firstIndex/share.ChunkSessionCount, time.Now()
 	err := e.front.shares.FetchShares(ctx, batch, func(_ int, shares *share.Chunk) error {
 		e.settleChunk(nextChunk, shares)
 		nextChunk++
 		return nil
 	})
-	for ; err != nil && nextChunk < min(firstChunk+share.MaxSessionCount/share.ChunkSessionCount, len(e.chunks)); nextChunk++ {
+	if err == nil {
+		return time.Since(start)
+	}
+	for ; nextChunk*share.ChunkSessionCount < firstIndex+sessionCount; nextChunk++ {
 		e.settleChunk(nextChunk, nil)
 	}
+	return queryTimeout
 }
 
 // settleChunk takes ownership of shares, which is nil if they failed.

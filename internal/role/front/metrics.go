@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	sessions                                   prometheus.Gauge
+	sessions, queryPeriod                      prometheus.Gauge
 	refusals                                   *prometheus.CounterVec
 	frames, answers, emptyAnswers, lostFetches prometheus.Counter
 	offerLatency, offerDuration                prometheus.Histogram
@@ -22,7 +22,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.002, 1.5, 20)})
 	}
 	return &metrics{
-		sessions: factory.NewGauge(prometheus.GaugeOpts{Name: "hush_live_sessions", Help: "Open live sessions."}),
+		sessions:    factory.NewGauge(prometheus.GaugeOpts{Name: "hush_live_sessions", Help: "Open live sessions."}),
+		queryPeriod: factory.NewGauge(prometheus.GaugeOpts{Name: "hush_live_query_period", Help: "Offers for each query of a session. Above 1, this front sheds load."}),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "hush_live_refusals_total", Help: "Live connections that this front has refused or ended.",
 		}, []string{"reason"}),

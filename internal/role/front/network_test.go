@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -42,10 +43,15 @@ type testNetwork struct {
 
 // startNetwork changes the onion keys every 12 rounds, so that every test crosses periods.
 func startNetwork(t *testing.T, shardCount int) *testNetwork {
+	return startNetworkWithDialer(t, shardCount, func(_ string, dial transport.Dialer) transport.Dialer { return dial })
+}
+
+func startNetworkWithDialer(t *testing.T, shardCount int, wrapDialer func(nodeName string, dial transport.Dialer) transport.Dialer) *testNetwork {
 	n, parameters := &testNetwork{ctx: t.Context()}, directory.NewDefaultParameters()
 	parameters.RoundIntervalMs, parameters.OnionKeyRounds, parameters.EpochRounds = 250, 12, 12*128
 	n.Cluster = nodetest.Start(t, nodetest.Options{
-		Parameters: parameters, ShardCount: shardCount, ActiveMemberCount: 1000 << bucketBits, NewDialer: n.pauser.NewDialer,
+		Parameters: parameters, ShardCount: shardCount, ActiveMemberCount: 1000 << bucketBits,
+		NewDialer: func(nodeName string) transport.Dialer { return wrapDialer(nodeName, n.pauser.NewDialer(nodeName)) },
 		BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 			if env.Operator == directory.Moderation && n.moderation.list.Load() != nil {
 				hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), &n.moderation)

@@ -10,7 +10,8 @@ import (
 // A publisher sends everything but answers, for one period in which a front has sessions. One goroutine owns it.
 type publisher struct {
 	*Front
-	view *view
+	view    *view
+	shedder *shedder
 	// held holds the view's exchanges while their answers wait for its round's outcome, so that the two share a write.
 	held []*exchange
 	// outcomeCount is the publisher's position in the outcomeLog.
@@ -23,12 +24,17 @@ func (p *publisher) publishViews(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer, interval := time.NewTimer(0), p.env.Network.RoundInterval
+	p.shedder = newShedder(interval)
+	defer p.metrics.queryPeriod.Set(1)
 	for lastSession := time.Now(); ctx.Err() == nil; {
 		changed, now := p.changed.Changed(), time.Now()
 		if p.sessions.countSessions() > 0 {
 			lastSession = now
 		} else if now.Sub(lastSession) > idleDelay && p.sessions.clearViewIfEmpty() {
 			return
+		}
+		if p.shares.IsIsolated() { // The members move to fronts that have shares.
+			p.sendToSessions(p.sessions.listSessions(), func(session *session) { session.closeWithRefusal(errIsolated.Refusal) })
 		}
 		p.startFetches(ctx)
 		dueOutcomeCount := p.takeOutcomes()
@@ -82,10 +88,17 @@ func (p *publisher) releaseAnswers() {
 func (p *publisher) offerUpdate(ctx context.Context, update *update) {
 	p.view = p.view.applyUpdate(update, live.NewRing(p.env.Topology()).ListBuckets(p.env.NodeName, update.bucketBits), p.rowSize)
 	sessions := p.sessions.replaceView(p.view)
-	if p.held = p.startExchanges(ctx, p.view, sessions); p.outcomes.hasRound(p.view.round) {
+	queried, pacingDuration := p.shedder.planOffer(sessions, p.measureViewAge(), p.env.Network.RoundInterval, p.view.createTime)
+	p.metrics.queryPeriod.Set(float64(p.shedder.getPeriod()))
+	if p.held = p.startExchanges(ctx, p.view, queried, pacingDuration, p.shedder.finishShares); p.outcomes.hasRound(p.view.round) {
 		p.releaseAnswers()
 	}
 	p.sendToSessions(sessions, func(session *session) { session.sendOffer(p.view) })
 	p.metrics.offerDuration.Observe(time.Since(p.view.createTime).Seconds())
-	p.metrics.offerLatency.Observe(p.env.Clock.Now().Sub(p.env.Network.CloseTime(p.view.round)).Seconds())
+	p.metrics.offerLatency.Observe(p.measureViewAge().Seconds())
+}
+
+// measureViewAge returns the time since the close of the view's round.
+func (p *publisher) measureViewAge() time.Duration {
+	return p.env.Clock.Now().Sub(p.env.Network.CloseTime(p.view.round))
 }

@@ -33,6 +33,7 @@ var (
 	errNoQueries    = newRefusal(hushpb.Refusal_REASON_INVALID, "the session has sent no query for too many offers")
 	errWrongFront   = newRefusal(hushpb.Refusal_REASON_WRONG_SHARD, "this front does not serve the bucket, or bucket_bits has changed")
 	errNoDirectory  = newRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this front has no directory for the current round")
+	errIsolated     = newRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this front reaches no worker of hop 2")
 	errFull         = newRefusal(hushpb.Refusal_REASON_OVERLOADED, "this front has no capacity for another session")
 	errReplaced     = newRefusal(hushpb.Refusal_REASON_OVERLOADED, "the member has a newer live connection")
 	errFrameRate    = newRefusal(hushpb.Refusal_REASON_OVERLOADED, "the connection exceeds its limit of frames")
@@ -138,6 +139,9 @@ func (f *Front) openSession(opened *session, link *memberlink.Conn, admit func(e
 	}
 	if refusal := f.checkMember(opened.member); refusal != nil {
 		return refusalError{refusal}
+	}
+	if f.shares.IsIsolated() {
+		return errIsolated
 	}
 	if err := opened.handleFrame(&frame, time.Now()); err != nil {
 		return err

@@ -58,22 +58,37 @@ func (b *Batch) encodeRequest(nodeName string, hasAllRows bool) ([]byte, error) 
 // errIsolated is not final, because another worker of this hop may reach the next one.
 var errIsolated = status.Error(codes.Unavailable, "no worker of the next hop answers this node")
 
+// errOverloaded ends a request at every hop, because a copy on another worker would add to the overload.
+var errOverloaded = status.Error(codes.ResourceExhausted, "a worker has no capacity for this share request")
+
 // A Client fetches shares from the next hop.
 type Client struct {
 	env        *role.Environment
 	shareSize  int
 	retryCount *prometheus.CounterVec
+	// unreachable holds the candidates of a request that ended with errIsolated, or nil.
+	unreachable atomic.Pointer[[]string]
 }
 
 // NewClient may be called once for each node.
 func NewClient(env *role.Environment) *Client {
-	return &Client{env, getShareSize(env), promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
+	return &Client{env: env, shareSize: getShareSize(env), retryCount: promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "hush_live_share_retries_total", Help: "Share requests sent again: to another worker (hedge), or with all rows (miss).",
 	}, []string{"cause"})}
 }
 
 func getShareSize(env *role.Environment) int {
 	return live.SlotCount * live.GetRowSize(env.Network.OnionLayout)
+}
+
+// IsIsolated reports whether a request has found every candidate unreachable, and none has answered a probe since.
+func (c *Client) IsIsolated() bool {
+	candidates := c.unreachable.Load()
+	if candidates == nil || c.env.Pool.IsIsolatedFrom(*candidates) {
+		return candidates != nil
+	}
+	c.unreachable.CompareAndSwap(candidates, nil)
+	return false
 }
 
 // FetchShares passes each chunk of the later hops' XORed shares to consume, once and in order. consume must
@@ -104,7 +119,12 @@ func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chu
 	}
 
 	var attemptCount atomic.Int32
-	_, err := transport.Hedge(transport.WithIsolationHandler(ctx, func() { cancel(errIsolated) }), c.env.Pool, c.listCandidates(batch.Position), nil,
+	candidates := c.listCandidates(batch.Position)
+	handleIsolation := func() {
+		c.unreachable.Store(&candidates)
+		cancel(errIsolated)
+	}
+	_, err := transport.Hedge(transport.WithIsolationHandler(ctx, handleIsolation), c.env.Pool, candidates, nil,
 		func(ctx context.Context, attempt *transport.Attempt) (struct{}, error) {
 			switch count := attemptCount.Add(1); {
 			case count > maxAttemptCount:
@@ -118,8 +138,11 @@ func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chu
 				c.retryCount.WithLabelValues("miss").Inc()
 				err = c.callWorker(ctx, attempt, batch, true, consumeOnce)
 			}
+			if status.Code(err) == codes.ResourceExhausted {
+				cancel(errOverloaded)
+			}
 			if err != nil {
-				// No refusal is final: it may come from a worker of an older version.
+				// No other refusal is final: it may come from a worker of an older version.
 				err = errors.New(err.Error())
 			}
 			return struct{}{}, err

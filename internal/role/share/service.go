@@ -209,7 +209,9 @@ func (s *Service) streamShares(ctx context.Context, batch *Batch, write func([]b
 		go getSeeds() //nolint:errcheck // addShares reports the error.
 		forwarded := *batch
 		forwarded.Encapsulations = batch.Encapsulations[1:]
-		if err := s.next.FetchShares(ctx, &forwarded, addShares); err != nil {
+		if err := s.next.FetchShares(ctx, &forwarded, addShares); errors.Is(err, errOverloaded) {
+			return errOverloaded
+		} else if err != nil {
 			return status.Error(codes.Unavailable, err.Error())
 		}
 		return nil
@@ -224,12 +226,15 @@ func (s *Service) streamShares(ctx context.Context, batch *Batch, write func([]b
 	return nil
 }
 
+// runOnCore drops a request that has waited for a quarter of requestTimeout. The next round replaces it.
 func (s *Service) runOnCore(ctx context.Context, compute func()) error {
 	select {
 	case s.cores <- struct{}{}:
 		defer func() { <-s.cores }()
 		compute()
 		return nil
+	case <-time.After(requestTimeout / 4):
+		return errOverloaded
 	case <-ctx.Done():
 		return ctx.Err()
 	}
