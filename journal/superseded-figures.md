@@ -54,3 +54,11 @@ No round aborted, no sampled submission had a receipt without a reply, and no an
 
 The targets are 80% and 5 rounds. Each cluster meets them on average, and by p50 so do 18 of the 24 runs. Five **miss** the goodput target and one the recovery target. By p90, six mix-bound runs **miss** the recovery target. The peak comes from an earlier ramp, and [varies with the host](entry-overload.md#why-single-runs-miss).
 In a queueing model of 1 to 12 machines in series, goodput is at least 80%, and recovery takes at most 5 rounds. [entry.md](../docs/entry.md#overload) describes the controller.
+
+## Receipt latency
+
+With 400 members, two entry shards and default parameters, p50 is 15 ms and p99 is 40 ms. That is one run, with all 27 nodes and the members on 3 cores of an AMD EPYC VM.
+
+```sh
+hush-bench run workloads/failover.toml --set 'random_faults.kinds=[]' --set 'phase=[{duration="1m",rate=20}]'
+```
