@@ -62,3 +62,19 @@ With 400 members, two entry shards and default parameters, p50 is 15 ms and p99 
 ```sh
 hush-bench run workloads/failover.toml --set 'random_faults.kinds=[]' --set 'phase=[{duration="1m",rate=20}]'
 ```
+
+## The mailbox burst without segments
+
+`CGO_ENABLED=0 go test ./internal/role/mailbox -run '^$' -bench Burst -benchtime 40x -segments never`, in three runs on reserved cores of a busy 32-core AMD EPYC VM.
+
+`Burst` sends 8,000 messages and 2,000 reports a second to one shard: 8,000 records and 6,000 reads in each 500 ms round.
+Three replicas, control and a stand-in for the exit share one process, 8 cores and one disk. These runs had lookup tasks of 512 items, and took results from each replica in turn.
+
+| | 40 rounds | 270 rounds, one run |
+| --- | --- | --- |
+| Staging, median | 32 to 38 ms | 29 ms |
+| From the exit's output to the signed indexes, median | 53 to 60 ms | 49 ms |
+| The same, maximum | 112 to 143 ms | 113 ms |
+| From the decision to the last result at the exit, median | 58 to 70 ms | 83 ms |
+| The same, maximum | 102 to 123 ms | 266 ms |
+| CPU of the whole process | 1.7 to 1.8 cores | 2.0 cores |
