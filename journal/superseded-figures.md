@@ -78,3 +78,14 @@ Three replicas, control and a stand-in for the exit share one process, 8 cores a
 | From the decision to the last result at the exit, median | 58 to 70 ms | 83 ms |
 | The same, maximum | 102 to 123 ms | 266 ms |
 | CPU of the whole process | 1.7 to 1.8 cores | 2.0 cores |
+
+## Moderation without priority credentials
+
+On reserved cores of a shared 32-core AMD EPYC machine with AVX-512 IFMA, at a load average of 20 to 95. A join now also costs 0.6 ms of CPU for its credential.
+
+| Measure | Result | Command |
+| --- | --- | --- |
+| Intake of reports that each open a case, on 8 cores | 14,100 to 14,700/s; 11,900 to 14,300/s over 300,000 | `taskset -c 0-7 go test ./internal/role/moderation -run '^$' -bench Intake -benchtime 40000x` |
+| 3 million joins, with 21 nodes and the tool on 16 cores (one run) | 40,300/s. Each replica: 1.9 cores, 690 MB of memory, 220 MB of disk | `hush-bench certify --dir network --count 3000000 --connections 128` |
+| At 3 million members: `hush mod status`, `queue`, `cases`, `audit` or `invite`; a restart after every replica was killed | 40 to 70 ms; 2.3 s | `time` of the command; of `hush cluster up --detach` |
+| Joins with one connection each, with 21 nodes and the tool on 8 cores (one run) | 1,700/s. The entry spends 1.3 ms on each | `hush-bench certify --dir network --count 10000 --connections 512 --keys-per-connection 1` |
