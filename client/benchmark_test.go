@@ -128,7 +128,9 @@ func BenchmarkFullGroup(b *testing.B) {
 // BenchmarkLargeHistory uses an encrypted profile with 100,000 incoming messages and their evidence.
 func BenchmarkLargeHistory(b *testing.B) {
 	s, options := newSimulation(b), Options{Directory: b.TempDir(), Passphrase: "passphrase"}
-	m, contact := s.addMemberWithStore("Member", testutil.RequireValue(store.Open(options.Directory, options.Passphrase, store.Create))), s.addMember("Contact")
+	file := testutil.RequireValue(store.Open(options.Directory, options.Passphrase, store.Create))
+	m, contact := s.addMemberWithStore("Member", file), s.addMember("Contact")
+	testutil.PanicOnError(file.Finish())
 	id := s.connectContacts(m, contact)
 	testutil.PanicOnError(m.updateConversation(id, func(conversation *conversationRecord) error {
 		for i := range uint64(100_000) {
