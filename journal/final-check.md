@@ -202,7 +202,7 @@ and the generator took 1.9 to 2.7 cores. No older commit ran beside them, so the
 | 9130203 | Only `mailbox-*`, 0.5 s apart; 3 mailbox shards and P = 3; 32 restarting | 187, 1,010 | 163,111 | 7 | 4, 32 |
 | 9130204 | Clock skew, pauses, kills and slow links, 1 s apart; 60-round epochs; a tenth of the texts long; 5% boosted; 64 restarting | 455, 1,980 | 163,102 | 8 | 56, 214 |
 
-[Guarantees](../docs/guarantees.md#measurements) has the other figures. Seeds: `rollback.toml` 9130301, `partitions.toml` 9130302 and `slow-nodes.toml` 9130106. `failover.toml`, in the order
+[Another entry](superseded-figures.md#faults-failover-and-overload) has the other figures. Seeds: `rollback.toml` 9130301, `partitions.toml` 9130302 and `slow-nodes.toml` 9130106. `failover.toml`, in the order
 of its table: 9130109 (60 s), 9130108 (170 s), 9130102 (450 s), 9130107 (150 s), 9130104 (180 s), 9130105 (300 s), 9130101 (520 s) and 9130103 (240 s).
 
 ## Failover

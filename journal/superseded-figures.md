@@ -89,3 +89,14 @@ On reserved cores of a shared 32-core AMD EPYC machine with AVX-512 IFMA, at a l
 | 3 million joins, with 21 nodes and the tool on 16 cores (one run) | 40,300/s. Each replica: 1.9 cores, 690 MB of memory, 220 MB of disk | `hush-bench certify --dir network --count 3000000 --connections 128` |
 | At 3 million members: `hush mod status`, `queue`, `cases`, `audit` or `invite`; a restart after every replica was killed | 40 to 70 ms; 2.3 s | `time` of the command; of `hush cluster up --detach` |
 | Joins with one connection each, with 21 nodes and the tool on 8 cores (one run) | 1,700/s. The entry spends 1.3 ms on each | `hush-bench certify --dir network --count 10000 --connections 512 --keys-per-connection 1` |
+
+## Clients that read only through the mix
+
+`go test ./client -run '^$' -bench NAME -benchtime 1x`, with real servers and clients in one process, on a shared 32-core AMD EPYC VM.
+
+| Measure | Result | `NAME` |
+| --- | --- | --- |
+| A post to 1,000 online members, 20 posts | p50 1.1 s, p99 1.9 s | `NetworkGroup` |
+| Removal from a group of 500, until all have read a post under the new key | 20 s | `NetworkGroup` |
+| 150 direct messages after a day offline, with 100 contacts, 20 groups and a nearly empty index | 9.8 s | `NetworkCatchUp` |
+| Median latency of a direct message to that member, and to one with a single contact | 1.0 s and 0.9 s | `NetworkCatchUp` |
