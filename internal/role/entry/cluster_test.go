@@ -39,6 +39,7 @@ func markParallel(t *testing.T) {
 func startCluster(t testing.TB, shardCount int, roundInterval time.Duration) *nodetest.Cluster {
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundIntervalMs = uint32(roundInterval.Milliseconds())
+	parameters.RoundTimeoutMs = max(parameters.RoundTimeoutMs, 5*parameters.RoundIntervalMs)
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ShardCount: shardCount, Parameters: parameters})
 	cluster.WaitReady()
 	return cluster
@@ -278,7 +279,19 @@ func TestRestartOfAWholeHopAbortsRoundsBeforeTheirTimeout(t *testing.T) {
 
 func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
 	markParallel(t)
-	cluster := startCluster(t, 1, 2*time.Second)
+	// The entry must stop before the round closes. A machine that is too slow for one interval gets a longer one.
+	for roundInterval := 2 * time.Second; roundInterval < time.Minute; roundInterval *= 2 {
+		var isChecked bool
+		if !t.Run(roundInterval.String(), func(t *testing.T) { isChecked = checkEntryRollback(t, roundInterval) }) || isChecked {
+			return
+		}
+	}
+	t.Fatal("the entry stopped after the round closed, at every round interval")
+}
+
+// checkEntryRollback returns false if the entry did not stop before the round of the lost submission closed.
+func checkEntryRollback(t *testing.T, roundInterval time.Duration) bool {
+	cluster := startCluster(t, 1, roundInterval)
 	member, backup := newMember(t, cluster, 1), t.TempDir()
 	member.connectNode("hop1-1").deliverWrite()
 	runOnNodes(firstShard, cluster.StopNode)
@@ -291,7 +304,7 @@ func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
 	lost := link.saveWrites(1)
 	runOnNodes(firstShard, cluster.StopNode)
 	if link.getCurrentRound() > lost.Round {
-		t.Skip("stopping the nodes took longer than a round")
+		return false
 	}
 	for _, name := range firstShard {
 		testutil.RequireNoError(t, os.RemoveAll(cluster.GetDataDirectory(name)))
@@ -302,6 +315,7 @@ func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
 		t.Fatalf("round %d committed without its saved submission", lost.Round)
 	}
 	link.deliverWrite()
+	return true
 }
 
 func TestRoundsContinueWithoutAFailedShard(t *testing.T) {
