@@ -1,12 +1,12 @@
 package dataflow
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/base/bytepool"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -74,14 +74,14 @@ func (c *collector) receiveChunk(index int, received *chunk) {
 
 // frameBuffers holds buffers that one goroutine fills, processes and releases. No Part ever refers to
 // them, so neither a hedged copy nor a slow reader can see a recycled buffer.
-var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var frameBuffers bytepool.Pool
 
 func acquireFrame(size int) []byte {
-	return slices.Grow((*frameBuffers.Get().(*[]byte))[:0], size)[:size]
+	return (*frameBuffers.AcquireBuffer(size))[:size]
 }
 
 func releaseFrame(frame []byte) {
 	if frame != nil {
-		frameBuffers.Put(&frame)
+		frameBuffers.ReleaseBuffer(&frame)
 	}
 }

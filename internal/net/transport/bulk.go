@@ -74,7 +74,7 @@ func (c *BulkConn) appendHeader(code codes.Code, prefix []byte, parts [][]byte) 
 
 func (c *BulkConn) appendBytes(parts ...[]byte) {
 	if c.unsent == nil {
-		c.unsent = acquireWriteBuffer()
+		c.unsent = writeBuffers.AcquireBuffer(0)
 	}
 	for _, part := range parts {
 		*c.unsent = append(*c.unsent, part...)
@@ -88,7 +88,7 @@ func (c *BulkConn) Flush() error {
 	}
 	_ = c.conn.SetWriteDeadline(time.Now().Add(bulkWriteTimeout)) // It fails only if the write does.
 	_, err := c.conn.Write(*c.unsent)
-	writeBuffers.Put(c.unsent)
+	writeBuffers.ReleaseBuffer(c.unsent)
 	c.unsent = nil
 	return err
 }

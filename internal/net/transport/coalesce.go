@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"google.golang.org/grpc/credentials"
+
+	"hushmarket.example/hush/internal/base/bytepool"
 )
 
 // crypto/tls makes one system call, and so sends at least one packet, for each record of 16 KiB. The
@@ -15,13 +17,7 @@ import (
 //
 //	gRPC or BulkConn ─▶ coalescingConn ─▶ tls.Conn ─▶ recordConn ─▶ socket
 
-var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func acquireWriteBuffer() *[]byte {
-	buffer := writeBuffers.Get().(*[]byte)
-	*buffer = (*buffer)[:0]
-	return buffer
-}
+var writeBuffers bytepool.Pool
 
 // recordConn buffers reads. It buffers writes between startBatch and flushBatch.
 type recordConn struct {
@@ -53,14 +49,14 @@ func (c *recordConn) Write(record []byte) (int, error) {
 func (c *recordConn) startBatch() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.batch = acquireWriteBuffer()
+	c.batch = writeBuffers.AcquireBuffer(0)
 }
 
 func (c *recordConn) flushBatch() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, err := c.Conn.Write(*c.batch)
-	writeBuffers.Put(c.batch)
+	writeBuffers.ReleaseBuffer(c.batch)
 	c.batch = nil
 	return err
 }

@@ -2,8 +2,8 @@ package live
 
 import (
 	"slices"
-	"sync"
 
+	"hushmarket.example/hush/internal/base/bytepool"
 	"hushmarket.example/hush/internal/crypto/hpkebatch"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -65,14 +65,13 @@ func (k shareKey) xorPad(slot int, row []byte) {
 }
 
 // queryBuffers holds buffers of zeros. The page faults of new ones cost as much as the multiplication.
-var queryBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var queryBuffers bytepool.Pool
 
 // XORShares XORs one hop's share for each of seeds into the corresponding one of the concatenated answers.
 // A share is pseudorandom for any table and round, so a hop need not trust either.
 func (t *Table) XORShares(answers []byte, seeds []Seed, round uint64) {
-	buffer := queryBuffers.Get().(*[]byte)
-	defer queryBuffers.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], len(seeds)*t.QuerySize())
+	buffer := queryBuffers.AcquireBuffer(len(seeds) * t.QuerySize())
+	defer queryBuffers.ReleaseBuffer(buffer)
 	queries := (*buffer)[:len(seeds)*t.QuerySize()]
 	defer clear(queries)
 	for index := range seeds {

@@ -13,11 +13,11 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/base/bytepool"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/live"
 )
@@ -44,7 +44,7 @@ const (
 var ErrMalformedFrame = errors.New("malformed frame")
 
 // bufferPool lends a buffer for the duration of one frame, so that an idle connection holds none.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+var bufferPool bytepool.Pool
 
 // Conn carries length-prefixed protobuf frames. One goroutine may read while any number write.
 // After an error other than netpoll.ErrWouldBlock, the connection must be closed.
@@ -129,7 +129,7 @@ func (f *partialFrame) readFrame(reader io.Reader, sizeLimit int, decode func([]
 	if err = decode(*f.body); err != nil {
 		err = fmt.Errorf("%w: %w", ErrMalformedFrame, err)
 	}
-	bufferPool.Put(f.body)
+	bufferPool.ReleaseBuffer(f.body)
 	*f = partialFrame{}
 	return err
 }
@@ -144,8 +144,7 @@ func (f *partialFrame) readRemainder(reader io.Reader, sizeLimit int) error {
 		return fmt.Errorf("%w: size %d exceeds the limit of %d bytes", ErrMalformedFrame, size, sizeLimit)
 	}
 	if f.body == nil {
-		f.body = bufferPool.Get().(*[]byte)
-		*f.body = slices.Grow((*f.body)[:0], int(size))
+		f.body = bufferPool.AcquireBuffer(int(size))
 	}
 	body := *f.body
 	count, err = io.ReadFull(reader, body[len(body):size])
@@ -155,9 +154,9 @@ func (f *partialFrame) readRemainder(reader io.Reader, sizeLimit int) error {
 
 // WriteFrame sends each message as a frame, in one system call for every 16 KiB.
 func (c *Conn) WriteFrame(messages ...proto.Message) (err error) {
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
-	encoded := (*buffer)[:0]
+	buffer := bufferPool.AcquireBuffer(0)
+	defer bufferPool.ReleaseBuffer(buffer)
+	encoded := *buffer
 	for _, message := range messages {
 		start := len(encoded)
 		encoded = append(encoded, make([]byte, headerSize)...)
