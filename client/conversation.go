@@ -59,27 +59,45 @@ func (c *Client) ListConversations() ([]Conversation, error) {
 	})
 }
 
-// FindConversation returns the conversation with the given ID or local name, or else the only one
+// FindConversation returns the conversation with the given ID, local name or contact fingerprint, or else the only one
 // with that display name. It ignores letter case and surrounding spaces.
 func (c *Client) FindConversation(nameOrID string) (Conversation, error) {
 	return evaluateTransaction(c, func() (Conversation, error) {
 		if stored := cmp.Or(c.conversations[parseIdentifier(nameOrID)], c.findByLocalName(nameOrID)); stored != nil && !stored.isHidden() {
 			return c.presentConversation(stored), nil
 		}
-		var match *conversationRecord
+		// A fingerprint precedes display names: a contact could choose another's fingerprint as a name.
+		member := normalizeFingerprint(nameOrID)
+		var byMember, byName []*conversationRecord
 		for _, stored := range c.conversations {
-			if !stored.isListed() || !isSameName(stored.DisplayName, nameOrID) {
-				continue
+			switch {
+			case !stored.isListed():
+			case stored.Contact != nil && franking.FormatFingerprint(stored.Contact.MemberKey) == member:
+				byMember = append(byMember, stored)
+			case isSameName(stored.DisplayName, nameOrID):
+				byName = append(byName, stored)
 			}
-			if match != nil {
-				return Conversation{}, fmt.Errorf("%w: several conversations are called %.40q; use an ID or a local name", ErrInvalidArgument, nameOrID)
-			}
-			match = stored
 		}
-		if match == nil {
+		matches := byMember
+		if len(matches) == 0 {
+			matches = byName
+		}
+		switch len(matches) {
+		case 0:
 			return Conversation{}, fmt.Errorf("conversation %.40q %w", nameOrID, ErrNotFound)
+		case 1:
+			return c.presentConversation(matches[0]), nil
 		}
-		return c.presentConversation(match), nil
+		var ids []string
+		for _, match := range matches {
+			if match.Contact != nil && len(byMember) == 0 {
+				ids = append(ids, franking.FormatFingerprint(match.Contact.MemberKey))
+			} else {
+				ids = append(ids, match.ID.String())
+			}
+		}
+		slices.Sort(ids)
+		return Conversation{}, fmt.Errorf("%w: several conversations are called %.40q; use a local name or one of the IDs %s", ErrInvalidArgument, nameOrID, strings.Join(ids, ", "))
 	})
 }
 

@@ -15,7 +15,7 @@ func FuzzLink(f *testing.F) {
 	owner, m := s.addMember("Owner"), s.addMember("Member")
 	for _, groupID := range []string{"", testutil.RequireValue(owner.CreateGroup("Group")).ID} {
 		code := testutil.RequireValue(owner.CreateLink(LinkOptions{GroupID: groupID})).Code
-		f.Add(testutil.RequireValue(textcode.Decode(textcode.DetectKind(code), linkVersion, code)))
+		f.Add(testutil.RequireValue(textcode.Decode(textcode.ListKinds(code)[0], linkVersion, code)))
 	}
 	f.Add(slices.Concat(s.network.ID[:4], make([]byte, 132)))
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -13,6 +13,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/textfold"
 )
 
 // GetProfile returns this member's fingerprint and display name.
@@ -60,7 +61,7 @@ func normalizeName(name string) (string, error) {
 }
 
 func normalizeFingerprint(member string) string {
-	return strings.ToLower(strings.Join(strings.Fields(member), ""))
+	return textfold.FoldIdentifier(member)
 }
 
 // ListNotices returns the notices that have not been dismissed, oldest first.

@@ -4,12 +4,22 @@ import (
 	"os"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 )
 
-// saveAsUTF16 implements "save-utf16 FILE", which encodes a file as Windows PowerShell's > does.
-func saveAsUTF16(script *testscript.TestScript, _ bool, arguments []string) {
-	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(script.ReadFile(arguments[0]))
-	script.Check(err)
-	script.Check(os.WriteFile(script.MkAbs(arguments[0]), []byte(encoded), 0o600))
+// newSaveCommand returns a command that encodes the file in its argument.
+func newSaveCommand(fileEncoding encoding.Encoding) func(*testscript.TestScript, bool, []string) {
+	return func(script *testscript.TestScript, _ bool, arguments []string) {
+		encoded, err := fileEncoding.NewEncoder().String(script.ReadFile(arguments[0]))
+		script.Check(err)
+		script.Check(os.WriteFile(script.MkAbs(arguments[0]), []byte(encoded), 0o600))
+	}
 }
+
+// These encode a file as Windows PowerShell's > and Set-Content do.
+var (
+	saveAsUTF16       = newSaveCommand(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM))
+	saveAsWindows1252 = newSaveCommand(charmap.Windows1252)
+)

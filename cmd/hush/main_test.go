@@ -32,7 +32,7 @@ func TestScripts(t *testing.T) {
 			})
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitForOutput, "extract-release": extractRelease, "save-utf16": saveAsUTF16, "cmp-report": compareReports},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitForOutput, "extract-release": extractRelease, "save-utf16": saveAsUTF16, "save-windows-1252": saveAsWindows1252, "cmp-report": compareReports},
 	})
 }
 

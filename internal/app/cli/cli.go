@@ -103,6 +103,9 @@ func Print(command *cobra.Command, value any, writeText func(io.Writer)) error {
 	if reflected := reflect.ValueOf(value); reflected.Kind() == reflect.Slice && reflected.IsNil() {
 		value = []any{}
 	}
+	if zone, isSet := command.Context().Value(zoneKey{}).(Zone); isSet && value != nil {
+		value = zone.convertTimes(reflect.ValueOf(value)).Interface()
+	}
 	encoder := json.NewEncoder(command.OutOrStdout())
 	encoder.SetEscapeHTML(false)
 	encoder.SetIndent("", "  ")
@@ -128,10 +131,7 @@ func PrintTable[T any](command *cobra.Command, rows []T, header string, listCell
 
 // FormatTime returns t in the local time zone, to the minute, or "-" if t is zero.
 func FormatTime(t time.Time) string {
-	if t.IsZero() {
-		return "-"
-	}
-	return t.Local().Format("2006-01-02 15:04")
+	return Zone(nil).FormatTime(t)
 }
 
 // ReadPassphrase returns the named environment variable, or else prompts on the terminal, twice if isNew.

@@ -17,3 +17,8 @@ func Fold(text string) string {
 		return unicode.ToLower(r)
 	}, norm.NFD.String(text))
 }
+
+// FoldIdentifier is Fold without white space, which displaying or pasting adds to an ID or a fingerprint.
+func FoldIdentifier(text string) string {
+	return strings.Join(strings.Fields(Fold(text)), "")
+}

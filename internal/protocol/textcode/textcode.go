@@ -1,8 +1,9 @@
 // Package textcode is the one encoding of the codes that people copy and paste.
 //
 // A code is "hush-KIND-" and then base32 of version || payload || checksum. The checksum is the
-// first 4 bytes of SHA-256 over the kind, version and payload. Decoding ignores letter case, white
-// space, dashes and invisible formatting characters. No error contains the payload, which is often secret.
+// first 4 bytes of SHA-256 over the kind, version and payload. Decoding finds a code anywhere in a text,
+// and ignores letter case and all characters but ASCII letters and digits. The checksum determines where
+// the code ends. No error contains the payload, which is often secret.
 package textcode
 
 import (
@@ -10,9 +11,9 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // Kind says what a code is for. No kind is a prefix of another.
@@ -57,43 +58,77 @@ func Decode(kind Kind, version byte, text string) ([]byte, error) {
 	if len(text) > MaxTextSize {
 		return nil, fmt.Errorf("this is not %s: it has %d bytes, and the limit is %d", description, len(text), MaxTextSize)
 	}
-	actualKind, encoded := splitCode(text)
-	if actualKind == "" {
-		return nil, fmt.Errorf("this is not %s: it does not start with \"%s-%s-\"", description, scheme, kind)
+	candidates := listCandidates(text)
+	var data []byte
+	for _, found := range candidates {
+		if found.kind != kind || found.data == nil {
+			continue
+		}
+		if data != nil && !bytes.Equal(data, found.data) {
+			return nil, fmt.Errorf("this text contains %s more than once, and they differ: paste only one", description)
+		}
+		data = found.data
 	}
-	if actualKind != kind {
-		return nil, fmt.Errorf("this is %s, not %s", descriptions[actualKind], description)
-	}
-	data, err := encoding.DecodeString(encoded)
-	end := len(data) - checksumSize
-	if err != nil || end < 1 || encoding.EncodeToString(data) != encoded || !bytes.Equal(data[end:], computeChecksum(kind, data[:end])) {
+	switch {
+	case len(candidates) == 0:
+		return nil, fmt.Errorf("this is not %s: it does not contain \"%s-%s-\"", description, scheme, kind)
+	case !slices.ContainsFunc(candidates, func(found candidate) bool { return found.kind == kind }):
+		return nil, fmt.Errorf("this is %s, not %s", descriptions[candidates[len(candidates)-1].kind], description)
+	case data == nil:
 		return nil, fmt.Errorf("this is %s with a missing, extra or mistyped character: copy all of it again", description)
-	}
-	if data[0] != version {
+	case data[0] != version:
 		return nil, fmt.Errorf("this is %s of version %d, and this program reads version %d", description, data[0], version)
 	}
-	return data[1:end:end], nil
+	return slices.Clip(data[1:]), nil
 }
 
-// DetectKind returns the kind that text claims to have, or "" if it is not a code.
-func DetectKind(text string) Kind {
-	kind, _ := splitCode(text)
-	return kind
-}
-
-func splitCode(text string) (kind Kind, encoded string) {
-	normalized := strings.Map(func(character rune) rune {
-		if unicode.In(character, unicode.White_Space, unicode.Dash, unicode.Cf) {
-			return -1
-		}
-		return unicode.ToLower(character)
-	}, text)
-	for kind := range descriptions {
-		if encoded, found := strings.CutPrefix(normalized, scheme+string(kind)); found {
-			return kind, encoded
+// ListKinds returns the distinct kinds of the codes in text that have a valid checksum.
+func ListKinds(text string) []Kind {
+	kinds := map[Kind]bool{}
+	for _, found := range listCandidates(text[:min(len(text), MaxTextSize)]) {
+		if found.data != nil {
+			kinds[found.kind] = true
 		}
 	}
-	return "", ""
+	return slices.Sorted(maps.Keys(kinds))
+}
+
+// candidate is one occurrence of the scheme and a kind. data is the version and the payload, or nil if no valid checksum follows.
+type candidate struct {
+	kind Kind
+	data []byte
+}
+
+// listCandidates returns the candidates in text, last first. Each starts and ends at a word boundary, and ends before the next.
+func listCandidates(text string) (candidates []candidate) {
+	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') })
+	joined := strings.Join(words, "")
+	start, wordCount := len(joined), 0
+	for index, word := range slices.Backward(words) {
+		start, wordCount = start-len(word), wordCount+1
+		for kind := range descriptions {
+			if strings.HasPrefix(joined[start:], scheme+string(kind)) {
+				candidates = append(candidates, candidate{kind, decodeWords(kind, words[index:index+wordCount])})
+				wordCount = 0
+			}
+		}
+	}
+	return candidates
+}
+
+// decodeWords returns the data of the code that consists of the first of words, or nil if there is none.
+func decodeWords(kind Kind, words []string) []byte {
+	joined, size := strings.Join(words, ""), 0
+	for _, word := range words {
+		size += len(word)
+		encoded := strings.TrimPrefix(joined[:size], scheme+string(kind))
+		data, err := encoding.DecodeString(encoded)
+		end := len(data) - checksumSize
+		if err == nil && end >= 1 && bytes.Equal(data[end:], computeChecksum(kind, data[:end])) && encoding.EncodeToString(data) == encoded {
+			return data[:end]
+		}
+	}
+	return nil
 }
 
 func computeChecksum(kind Kind, data []byte) []byte {

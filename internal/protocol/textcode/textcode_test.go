@@ -2,6 +2,8 @@ package textcode
 
 import (
 	"bytes"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,6 +22,23 @@ func TestDecodeToleratesPasting(t *testing.T) {
 			t.Fatalf("Decode = %x, %v; expected %x", decoded, err, payload)
 		}
 	})
+}
+
+func TestDecodeFindsCodeInText(t *testing.T) {
+	payload := []byte("sixteen byte key")
+	code, link := Encode(Invite, 1, payload), Encode(GroupLink, 1, payload)
+	for _, template := range []string{
+		`"CODE"`, "“CODE”", "<CODE>", "[CODE](CODE)", "`CODE`", "CODE.", "**CODE**", "¿Usaste CODE?", "代码是CODE。",
+		"Your Hush invite: CODE and it expires in 10 days", "Join with CODE then paste " + link, link + "\nCODE",
+		"> " + code[:30] + "\r\n> " + code[30:] + "\r\n> See you",
+	} {
+		if decoded, err := Decode(Invite, 1, strings.ReplaceAll(template, "CODE", code)); err != nil || !bytes.Equal(decoded, payload) {
+			t.Errorf("%q: Decode = %x, %v; expected %x", template, decoded, err, payload)
+		}
+	}
+	if kinds := ListKinds("My Hush contact gave me " + code + " and " + link); !slices.Equal(kinds, []Kind{GroupLink, Invite}) {
+		t.Errorf("ListKinds = %v, expected group and invite", kinds)
+	}
 }
 
 func TestDecodeDetectsEverySubstitutionAndTruncation(t *testing.T) {
@@ -42,7 +61,8 @@ func TestErrorsNameTheCause(t *testing.T) {
 	for expected, text := range map[string]string{
 		"this is a contact link, not an invite code": contactLink,
 		"mistyped character":                         strings.Replace(contactLink, "contact", "invite", 1),
-		`does not start with "hush-invite-"`:         "hello",
+		`does not contain "hush-invite-"`:            "hello",
+		"paste only one":                             Encode(Invite, 1, []byte{1}) + " or " + Encode(Invite, 1, []byte{2}),
 		"of version 2":                               Encode(Invite, 2, nil),
 		"the limit is":                               strings.Repeat("a", MaxTextSize+1),
 	} {
@@ -53,10 +73,12 @@ func TestErrorsNameTheCause(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
+	separatorPattern := regexp.MustCompile(`[^a-z0-9]`)
 	f.Add(Encode(Invite, 1, []byte("payload")))
 	f.Fuzz(func(t *testing.T, text string) {
 		payload, err := Decode(Invite, 1, text)
-		if _, encoded := splitCode(text); err == nil && Encode(Invite, 1, payload) != "hush-invite-"+encoded {
+		normalizeText := func(text string) string { return separatorPattern.ReplaceAllString(strings.ToLower(text), "") }
+		if err == nil && !strings.Contains(normalizeText(text), normalizeText(Encode(Invite, 1, payload))) {
 			t.Fatalf("accepted the non-canonical code %q", text)
 		}
 	})

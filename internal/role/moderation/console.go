@@ -3,12 +3,12 @@ package moderation
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"hushmarket.example/hush/internal/base/textfold"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role/moderation/state"
 )
@@ -61,5 +61,5 @@ func checkLimit(name string, value, limit int) error {
 
 // normalizeIdentifier removes what typing or pasting adds to an ID or a fingerprint.
 func normalizeIdentifier(text string) string {
-	return strings.ToLower(strings.Join(strings.Fields(text), ""))
+	return textfold.FoldIdentifier(text)
 }

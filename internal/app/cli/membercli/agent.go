@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/net/connlimit"
 )
 
@@ -97,7 +99,7 @@ func answerCommand(ctx context.Context, connection net.Conn, member *client.Clie
 	root.SetArgs(request.Arguments)
 	root.SetOut(&output)
 	root.SetErr(&errorOutput)
-	err := root.ExecuteContext(context.WithValue(ctx, forwardedKey{}, forwardedCall{member, request.Caller}))
+	err := root.ExecuteContext(context.WithValue(cli.WithZone(ctx, request.Caller.Zone), forwardedKey{}, forwardedCall{member, request.Caller}))
 	response := agentResponse{Output: output.Bytes(), ErrorOutput: errorOutput.Bytes()}
 	if err != nil {
 		response.Error = err.Error()
@@ -116,6 +118,7 @@ func forwardCommand(home string, call *invocation) (isAnswered bool, err error) 
 	arguments := strings.Fields(call.command.CommandPath())[1:]
 	call.command.Flags().Visit(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
 	request := agentRequest{Arguments: append(append(arguments, "--"), call.arguments...), Caller: call.caller}
+	request.Caller.Zone = cli.NewZone(time.Now())
 	var response agentResponse
 	if err = gob.NewEncoder(connection).Encode(request); err == nil {
 		err = gob.NewDecoder(connection).Decode(&response)

@@ -85,12 +85,12 @@ func listConversations(i *invocation) error {
 	if err != nil {
 		return err
 	}
-	return cli.PrintTable(i.command, conversations, "NAME\tUNREAD\tSTATE\tTIMER\tWITH", func(conversation client.Conversation) []any {
+	return cli.PrintTable(i.command, conversations, "NAME\tUNREAD\tSTATE\tTIMER\tWITH\tID", func(conversation client.Conversation) []any {
 		participants := conversation.Member
 		if conversation.IsGroup {
 			participants = fmt.Sprintf("group of %d", conversation.MemberCount)
 		}
-		return []any{formatConversationName(conversation), conversation.UnreadCount, formatState(conversation), formatTimer(conversation), participants}
+		return []any{formatConversationName(conversation), conversation.UnreadCount, formatState(conversation), formatTimer(conversation), participants, conversation.ID}
 	})
 }
 

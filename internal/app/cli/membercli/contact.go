@@ -36,7 +36,7 @@ func newContactCommand() *cobra.Command {
 				addWaitFlag(flags)
 			},
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				_, err := i.RequestGroupContact(group.ID, i.arguments[1], i.getString("note"))
+				_, err := i.RequestGroupContact(group.ID, i.resolveMember(i.arguments[1]), i.getString("note"))
 				return i.confirmSent(err, "Requested. The chat appears once they accept; until then 'hush contact links' lists the request.")
 			}),
 		},
@@ -101,9 +101,10 @@ func newDeclineAction(parentName string) action {
 
 // resolveMember returns the fingerprint of the named contact, or else its argument.
 func (i *invocation) resolveMember(nameOrFingerprint string) string {
-	// Only the local name counts: a contact could choose another member's fingerprint as a display name.
+	// Only the local name and the ID count: a contact could choose another member's fingerprint as a display name.
 	contact, err := i.FindConversation(nameOrFingerprint)
-	if err == nil && !contact.IsGroup && strings.EqualFold(contact.Name, strings.TrimSpace(nameOrFingerprint)) {
+	typed := strings.TrimSpace(nameOrFingerprint)
+	if err == nil && !contact.IsGroup && (strings.EqualFold(contact.Name, typed) || strings.EqualFold(contact.ID, typed)) {
 		return contact.Member
 	}
 	return nameOrFingerprint
@@ -151,7 +152,7 @@ func listLinks(i *invocation) error {
 		if link.Member != "" {
 			link.Label = "request to " + link.Member
 		}
-		return []any{link.ID, cli.FormatTime(link.CreatedAt), link.GroupID != "", link.IsSingleUse, link.RequestCount, link.IsPaused, link.Label}
+		return []any{link.ID, i.caller.Zone.FormatTime(link.CreatedAt), link.GroupID != "", link.IsSingleUse, link.RequestCount, link.IsPaused, link.Label}
 	})
 }
 

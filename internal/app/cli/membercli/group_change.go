@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/base/textfold"
 )
 
 const pendingChangeText = "Queued, and not yet in effect. 'hush group log' shows the outcome."
@@ -35,7 +35,7 @@ func (i *invocation) confirmGroupChange(err error, group client.Conversation, ki
 	if err != nil {
 		return err
 	}
-	isApplied, err := i.awaitChanges(group.ID, kind, strings.ToLower(strings.Join(strings.Fields(member), "")))
+	isApplied, err := i.awaitChanges(group.ID, kind, textfold.FoldIdentifier(member))
 	if err != nil {
 		return err
 	}

@@ -86,9 +86,9 @@ func formatEvent(event client.HistoryEvent) string {
 }
 
 // writeEvents writes the leading events that precede the message with beforeID, and returns the others.
-func writeEvents(output io.Writer, events []client.HistoryEvent, beforeID string) []client.HistoryEvent {
+func (i *invocation) writeEvents(output io.Writer, events []client.HistoryEvent, beforeID string) []client.HistoryEvent {
 	for ; len(events) > 0 && (events[0].BeforeID == beforeID || beforeID == ""); events = events[1:] {
-		fmt.Fprintf(output, "%s  * %s\n", cli.FormatTime(events[0].Time), formatEvent(events[0]))
+		fmt.Fprintf(output, "%s  * %s\n", i.caller.Zone.FormatTime(events[0].Time), formatEvent(events[0]))
 	}
 	return events
 }
@@ -98,5 +98,5 @@ func listGroupEvents(i *invocation, group client.Conversation) error {
 	if err != nil {
 		return err
 	}
-	return cli.Print(i.command, events, func(output io.Writer) { writeEvents(output, events, "") })
+	return cli.Print(i.command, events, func(output io.Writer) { i.writeEvents(output, events, "") })
 }

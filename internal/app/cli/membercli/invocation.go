@@ -38,6 +38,8 @@ type invocation struct {
 type caller struct {
 	Input            string
 	WorkingDirectory string
+	// Zone is nil unless the command is forwarded.
+	Zone cli.Zone
 }
 
 func (i *invocation) runOneShot(run func(*invocation) error) error {
@@ -56,7 +58,7 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 	defer cancel()
 	err := explainDamage(run(i))
 	if !i.hasWrittenNotices {
-		writeNotices(i.command.ErrOrStderr(), listCopyNotices(i.Client))
+		writeNotices(i.command.ErrOrStderr(), i.caller.Zone, listCopyNotices(i.Client))
 	}
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"unicode/utf8"
 
@@ -15,6 +16,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/safetext"
+	"hushmarket.example/hush/internal/base/textfile"
 )
 
 const textIndent = "    "
@@ -32,11 +34,7 @@ func newSendCommand() *cobra.Command {
 			if arguments[1] != "-" {
 				return arguments[1], nil
 			}
-			text, err := io.ReadAll(io.LimitReader(command.InOrStdin(), client.MaxTextSize+1))
-			if len(text) > client.MaxTextSize {
-				return "", fmt.Errorf("standard input exceeds the limit of %d bytes: split it into several messages", client.MaxTextSize)
-			}
-			return string(text), err
+			return readMessageText(command.InOrStdin())
 		},
 		run: withConversation(func(i *invocation, conversation client.Conversation) error {
 			if conversation.IsGroup && !conversation.CanSend { // An acceptance or a new role may be waiting.
@@ -49,6 +47,18 @@ func newSendCommand() *cobra.Command {
 			return i.deliverMessage(i.SendReply(conversation.ID, i.caller.Input, i.getString("reply-to")))
 		}),
 	}.buildCommand()
+}
+
+// readMessageText reads UTF-8, or UTF-16 with a byte order mark.
+func readMessageText(input io.Reader) (string, error) {
+	text, err := textfile.Read(input, client.MaxTextSize)
+	if errors.Is(err, textfile.ErrTooLarge) {
+		return "", fmt.Errorf("standard input exceeds the limit of %d bytes: split it into several messages", client.MaxTextSize)
+	}
+	if err == nil && (!utf8.ValidString(text) || strings.ContainsRune(text, 0)) {
+		return "", errors.New("standard input is not UTF-8 text; it may be Windows-1252 (ANSI), or UTF-16 without a byte order mark: save it as UTF-8")
+	}
+	return text, err
 }
 
 // checkReinstatement asks the entry whether a suspension that the profile has recorded still holds.
@@ -190,13 +200,13 @@ func searchMessages(i *invocation) (err error) {
 	return i.printMessages(i.SearchMessages(conversation.ID, i.arguments[0], limit))
 }
 
-// printMessages returns err, or else prints each message as a heading and its indented text.
 type messageView struct {
 	client.Message
 	// TextBase64 is set if Text is invalid UTF-8, which a JSON string cannot hold.
 	TextBase64 []byte `json:"text_base64,omitempty"`
 }
 
+// printMessages returns err, or else prints each message as a heading and its indented text.
 func (i *invocation) printMessages(messages []client.Message, err error, events ...client.HistoryEvent) error {
 	if err != nil {
 		return err
@@ -209,7 +219,7 @@ func (i *invocation) printMessages(messages []client.Message, err error, events 
 	}
 	return cli.Print(i.command, views, func(output io.Writer) {
 		for _, message := range messages {
-			events = writeEvents(output, events, message.ID)
+			events = i.writeEvents(output, events, message.ID)
 			// Members choose their own names, so the fingerprint comes first.
 			author := message.Sender + "  from " + safetext.Escape(cmp.Or(message.SenderName, message.Sender))
 			if message.Direction == client.Outgoing {
@@ -221,8 +231,8 @@ func (i *invocation) printMessages(messages []client.Message, err error, events 
 			if message.ReplyTo != "" {
 				author = "reply to " + message.ReplyTo + "  " + author
 			}
-			fmt.Fprintf(output, "%s  %s  %s\n%s%s\n", cli.FormatTime(message.Time), message.ID, author, textIndent, safetext.RenderLines(message.Text, textIndent))
+			fmt.Fprintf(output, "%s  %s  %s\n%s%s\n", i.caller.Zone.FormatTime(message.Time), message.ID, author, textIndent, safetext.RenderLines(message.Text, textIndent))
 		}
-		writeEvents(output, events, "")
+		i.writeEvents(output, events, "")
 	})
 }

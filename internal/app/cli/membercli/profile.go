@@ -191,18 +191,18 @@ func showProfile(i *invocation) error {
 // writeNotices also repeats the hint of an unconfirmed restore.
 func (i *invocation) writeNotices(output io.Writer, notices []client.Notice) {
 	i.hasWrittenNotices = true
-	if writeNotices(output, notices); !i.GetProfile().RestoredFrom.IsZero() {
+	if writeNotices(output, i.caller.Zone, notices); !i.GetProfile().RestoredFrom.IsZero() {
 		fmt.Fprintln(output, confirmHint)
 	}
 }
 
-func writeNotices(output io.Writer, notices []client.Notice) {
+func writeNotices(output io.Writer, zone cli.Zone, notices []client.Notice) {
 	for _, notice := range notices {
 		text := noticeTexts[notice.Kind]
 		if notice.Kind == client.NoticeWarning {
 			text += " " + formatSanction(notice.Warning)
 		}
-		fmt.Fprintf(output, "Notice, %s: %s ('hush profile dismiss %s')\n", cli.FormatTime(notice.Time), text, notice.ID)
+		fmt.Fprintf(output, "Notice, %s: %s ('hush profile dismiss %s')\n", zone.FormatTime(notice.Time), text, notice.ID)
 	}
 }
 

@@ -30,7 +30,7 @@ var gapTexts = map[client.GapKind]string{
 func (i *invocation) writeGaps(output io.Writer, conversation client.Conversation) error {
 	gaps, err := i.ListGaps(conversation.ID)
 	for _, gap := range gaps {
-		fmt.Fprintf(output, "Gap, %s to %s: %s.\n", cli.FormatTime(gap.Start), cli.FormatTime(gap.End), gapTexts[gap.Kind])
+		fmt.Fprintf(output, "Gap, %s to %s: %s.\n", i.caller.Zone.FormatTime(gap.Start), i.caller.Zone.FormatTime(gap.End), gapTexts[gap.Kind])
 	}
 	return err
 }
@@ -52,7 +52,7 @@ func followCopyNotices(ctx context.Context, output io.Writer, member *client.Cli
 		for event, isOpen := (client.Event{Kind: client.EventNotices}), true; isOpen; event, isOpen = <-events {
 			if event.Kind == client.EventNotices {
 				notices := listCopyNotices(member)
-				writeNotices(output, slices.DeleteFunc(slices.Clone(notices), func(notice client.Notice) bool { return printed[notice] }))
+				writeNotices(output, nil, slices.DeleteFunc(slices.Clone(notices), func(notice client.Notice) bool { return printed[notice] }))
 				clear(printed)
 				for _, notice := range notices {
 					printed[notice] = true

@@ -55,8 +55,8 @@ func reportMessage(i *invocation) error {
 	}
 	if i.getBool("preview") {
 		return i.printLine(preview, "A moderator would see only this, and not who reported it:\nSender\t%s\nSent\t%s\nKind\t%s\n%s%s\nYou can report it until %s.",
-			preview.Sender, cli.FormatTime(preview.Time), preview.Kind, textIndent,
-			safetext.RenderLines(strings.TrimPrefix(preview.Name+"\n"+preview.Text, "\n"), textIndent), cli.FormatTime(preview.ReportableUntil))
+			preview.Sender, i.caller.Zone.FormatTime(preview.Time), preview.Kind, textIndent,
+			safetext.RenderLines(strings.TrimPrefix(preview.Name+"\n"+preview.Text, "\n"), textIndent), i.caller.Zone.FormatTime(preview.ReportableUntil))
 	}
 	report, err := i.SubmitReport(messageID, client.Category(strings.ToLower(strings.TrimSpace(i.getString("category")))))
 	if err == nil && i.getBool("block") {
@@ -102,6 +102,6 @@ func listReports(i *invocation) error {
 		return err
 	}
 	return cli.PrintTable(i.command, reports, "ID\tCATEGORY\tSTATE\tDUE\tRESOLUTION", func(report client.Report) []any {
-		return []any{report.ID, report.Category, report.State, cli.FormatTime(report.DueAt), cmp.Or(report.Resolution, "-")}
+		return []any{report.ID, report.Category, report.State, i.caller.Zone.FormatTime(report.DueAt), cmp.Or(report.Resolution, "-")}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -109,7 +110,10 @@ func createBackup(c call) (any, error) {
 
 // sendRequest takes either kind of link, so that the member need not know which one they hold.
 func sendRequest(c call) (any, error) {
-	if textcode.DetectKind(c.Link) == textcode.GroupLink {
+	if kinds := textcode.ListKinds(c.Link); slices.Contains(kinds, textcode.GroupLink) {
+		if slices.Contains(kinds, textcode.ContactLink) {
+			return nil, fmt.Errorf("%w: the text contains a contact link and a group link", client.ErrMalformedLink)
+		}
 		return c.JoinGroup(c.Link, c.Name, c.Text)
 	}
 	return c.AddContact(c.Link, c.Name, c.Text)

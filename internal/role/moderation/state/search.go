@@ -18,8 +18,7 @@ type searchQuery struct {
 }
 
 func parseQuery(typed string) searchQuery {
-	folded := textfold.Fold(strings.TrimSpace(typed))
-	return searchQuery{folded, strings.Join(strings.Fields(folded), "")}
+	return searchQuery{textfold.Fold(strings.TrimSpace(typed)), textfold.FoldIdentifier(typed)}
 }
 
 func (q searchQuery) matchText(text string) bool {
