@@ -243,6 +243,7 @@ func (c *Client) presentConversation(stored *conversationRecord) Conversation {
 		conversation.MemberCount, conversation.IsAdmin = len(g.state.Roster)-len(g.Departed), c.isAdmin(stored)
 		conversation.IsAnnouncementOnly, conversation.MayBeStale = g.state.IsAnnouncementOnly, g.isPossiblyStale()
 		conversation.PendingChangeCount = len(g.Intents)
+		conversation.IsNameUnshared = conversation.IsAdmin && c.isGroupNameUnshared(stored)
 	}
 	return conversation
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -57,16 +58,23 @@ func (c *Client) getEvidence(messageID string) (ReportPreview, []byte, error) {
 // verdict. If the message was already reported, SubmitReport returns that report, unless it was
 // rejected or category is higher. The earlier report then gets another ID.
 func (c *Client) SubmitReport(messageID string, category Category) (Report, error) {
+	return c.SubmitPreviewedReport(messageID, category, ReportPreview{}, nil)
+}
+
+// SubmitPreviewedReport is SubmitReport for a message that may have disappeared since
+// [Client.PreviewReport] returned preview and [Client.ExportReport] returned evidence.
+func (c *Client) SubmitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
 	return evaluateTransaction(c, func() (Report, error) {
 		id := parseIdentifier(messageID)
 		if existing := c.findReport(id); existing != nil {
 			return c.repeatReport(existing, category)
 		}
-		preview, evidence, err := c.getEvidence(messageID)
-		if err != nil {
+		if storedPreview, storedEvidence, err := c.getEvidence(messageID); err == nil {
+			preview, evidence = storedPreview, storedEvidence
+		} else if !errors.Is(err, ErrNotFound) || len(evidence) == 0 || id.isZero() {
 			return Report{}, err
 		}
-		return c.addReport(&reportRecord{ID: id, MessageID: id, Preview: preview}, evidence, category)
+		return c.addReport(&reportRecord{ID: id, MessageID: id, Preview: preview}, bytes.Clone(evidence), category)
 	})
 }
 

@@ -98,6 +98,8 @@ type Conversation struct {
 	MemberCount        int  `json:"member_count,omitempty"`
 	IsAdmin            bool `json:"is_admin,omitempty"`
 	IsAnnouncementOnly bool `json:"is_announcement_only,omitempty"`
+	// IsNameUnshared tells an admin that new members get no name, because its author is no longer an admin. [Client.RenameGroup] ends that.
+	IsNameUnshared bool `json:"is_name_unshared,omitempty"`
 	// PendingChangeCount is the number of this admin's changes that have not yet taken effect.
 	PendingChangeCount int `json:"pending_change_count,omitempty"`
 	// MayBeStale means that the member may have missed a change of the group's key, and has received nothing

@@ -87,6 +87,9 @@ func (i *invocation) confirmAdditions(group client.Conversation, members []strin
 	if err != nil {
 		return err
 	}
+	if group.IsNameUnshared {
+		i.command.PrintErrln("New members do not see the group's name, because its author is no longer an admin. Set it again with 'hush group rename'.")
+	}
 	if !isApplied {
 		message = pendingChangeText
 	}

@@ -68,9 +68,10 @@ func New(home string, member *client.Client) *API {
 	a.addMethod("unlock", decodeArguments(a.unlockProfile))
 	a.addMethod("restore", a.restoreProfile)
 	a.addMethod("changePassphrase", decodeArguments(a.changePassphrase))
+	page := newPageState()
 	for name, method := range memberMethods {
 		a.addMethod(name, decodeArguments(func(ctx context.Context, arguments call) (any, error) {
-			if arguments.ctx, arguments.Client = ctx, a.member.Load(); arguments.Client == nil {
+			if arguments.ctx, arguments.page, arguments.Client = ctx, page, a.member.Load(); arguments.Client == nil {
 				return nil, errNotOpen
 			}
 			return method(arguments)

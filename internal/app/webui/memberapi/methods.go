@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,23 +22,26 @@ const boostDuration = time.Minute
 type call struct {
 	*client.Client `json:"-"`
 	ctx            context.Context
+	page           *pageState
 
 	// ID names the object in the method's name.
-	ID             string           `json:"id"`
-	ConversationID string           `json:"conversation_id"`
-	Member         string           `json:"member"`
-	Name           string           `json:"name"`
-	Text           string           `json:"text"`
-	Link           string           `json:"link"`
-	ReplyTo        string           `json:"reply_to"`
-	Passphrase     string           `json:"passphrase"`
-	IsEnabled      bool             `json:"is_enabled"`
-	Seconds        uint32           `json:"seconds"`
-	AnchorIDs      []string         `json:"anchor_ids"`
-	MessageIDs     []string         `json:"message_ids"`
-	Category       client.Category  `json:"category"`
-	DataUsage      client.DataUsage `json:"data_usage"`
-	Evidence       []byte           `json:"evidence"`
+	ID             string               `json:"id"`
+	ConversationID string               `json:"conversation_id"`
+	Member         string               `json:"member"`
+	Name           string               `json:"name"`
+	Text           string               `json:"text"`
+	Link           string               `json:"link"`
+	ReplyTo        string               `json:"reply_to"`
+	Passphrase     string               `json:"passphrase"`
+	IsEnabled      bool                 `json:"is_enabled"`
+	Seconds        uint32               `json:"seconds"`
+	AnchorIDs      []string             `json:"anchor_ids"`
+	MessageIDs     []string             `json:"message_ids"`
+	Category       client.Category      `json:"category"`
+	DataUsage      client.DataUsage     `json:"data_usage"`
+	Evidence       []byte               `json:"evidence"`
+	Preview        client.ReportPreview `json:"preview"`
+	PageIndex      int                  `json:"page_index"`
 	client.LinkOptions
 }
 
@@ -64,7 +66,9 @@ var memberMethods = map[string]func(call) (any, error){
 	"listDismissedRequests": func(c call) (any, error) { return c.ListDismissedRequests() },
 
 	"getHistory":          getHistory,
-	"searchMessages":      func(c call) (any, error) { return c.SearchMessages("", c.Text, pageSize) },
+	"searchMessages":      searchMessages,
+	"saveDraft":           saveDraft,
+	"listDrafts":          listDrafts,
 	"findDeletedMessages": findDeletedMessages,
 	"sendMessage":         func(c call) (any, error) { return c.SendReply(c.ConversationID, c.Text, c.ReplyTo) },
 	"retryMessage":        func(c call) (any, error) { return c.RetryMessage(c.ID) },
@@ -76,7 +80,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"setLocalName":       func(c call) (any, error) { return nil, c.SetLocalName(c.ConversationID, c.Name) },
 	"setPinned":          func(c call) (any, error) { return nil, c.SetPinned(c.ConversationID, c.IsEnabled) },
 	"setVerified":        func(c call) (any, error) { return nil, c.SetVerified(c.ConversationID, c.IsEnabled) },
-	"deleteConversation": func(c call) (any, error) { return nil, c.DeleteConversation(c.ConversationID) },
+	"deleteConversation": deleteConversation,
 	"setTimer": func(c call) (any, error) {
 		return nil, c.SetTimer(c.ConversationID, time.Duration(c.Seconds)*time.Second)
 	},
@@ -89,7 +93,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"setAnnouncementOnly": func(c call) (any, error) { return nil, c.SetAnnouncementOnly(c.ConversationID, c.IsEnabled) },
 
 	"previewReport":  previewReport,
-	"submitReport":   submitReport,
+	"submitReport":   func(c call) (any, error) { return c.SubmitPreviewedReport(c.ID, c.Category, c.Preview, c.Evidence) },
 	"refreshReports": refreshReports,
 	"getReportProof": func(c call) (any, error) { return c.GetReportProof(c.ID) },
 }
@@ -144,15 +148,6 @@ func previewReport(c call) (any, error) {
 	}
 	evidence, err := c.ExportReport(c.ID)
 	return map[string]any{"preview": preview, "name": []byte(preview.Name), "text": []byte(preview.Text), "evidence": evidence}, err
-}
-
-// submitReport uses the evidence from previewReport if the message has disappeared since.
-func submitReport(c call) (any, error) {
-	report, err := c.SubmitReport(c.ID, c.Category)
-	if errors.Is(err, client.ErrNotFound) && len(c.Evidence) > 0 {
-		return c.SubmitEncodedReport(c.Evidence, c.Category)
-	}
-	return report, err
 }
 
 func refreshReports(c call) (any, error) {

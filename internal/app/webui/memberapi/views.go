@@ -7,7 +7,7 @@ import (
 	"hushmarket.example/hush/client"
 )
 
-// pageSize is the most messages on each side of an anchor, the most search results, and the most requests listed.
+// pageSize is the most messages on each side of an anchor, the most search results on a page, and the most requests listed.
 const pageSize = 100
 
 // maxEventCount is the most events in a history's window. It covers a change of a whole roster.
@@ -15,6 +15,7 @@ const maxEventCount = 2 * client.MaxGroupSize
 
 type conversationView struct {
 	client.Conversation
+	RouteKey      string          `json:"route_key"`
 	LastMessage   *client.Message `json:"last_message,omitempty"`
 	FirstUnreadID string          `json:"first_unread_id,omitempty"`
 }
@@ -65,7 +66,7 @@ func getOverview(c call) (any, error) {
 func (c call) listConversationViews() (views []conversationView, err error) {
 	conversations, err := c.ListConversations()
 	for _, conversation := range conversations {
-		view := conversationView{Conversation: conversation}
+		view := conversationView{Conversation: conversation, RouteKey: c.page.deriveRouteKey(conversation.ID)}
 		// These fail only for a conversation that was deleted meanwhile, which causes another load.
 		if newest, _ := c.ListMessages(conversation.ID, client.Page{Limit: 1}); len(newest) > 0 {
 			view.LastMessage = &newest[0]
@@ -126,6 +127,16 @@ func (c call) loadWindow(anchorID string) (view history, err error) {
 		}
 	}
 	return view, nil
+}
+
+// searchMessages returns the page of matches with PageIndex, or the last page if there are fewer.
+func searchMessages(c call) (any, error) {
+	matches, err := c.SearchMessages("", c.Text, 0)
+	pageIndex := max(min(c.PageIndex, (len(matches)-1)/pageSize), 0)
+	firstIndex := pageIndex * pageSize
+	return map[string]any{
+		"messages": matches[firstIndex:min(firstIndex+pageSize, len(matches))], "page_index": pageIndex, "first_index": firstIndex, "total_count": len(matches),
+	}, err
 }
 
 func findDeletedMessages(c call) (any, error) {

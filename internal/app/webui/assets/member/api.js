@@ -22,10 +22,10 @@ import { postJSON } from '../shared/rpc.js';
  */
 /**
  * @typedef {{
- *   id: string, is_group: boolean, state: 'pending' | 'requested' | 'active' | 'left' | 'removed' | 'returned', name: string, display_name: string,
+ *   id: string, route_key: string, is_group: boolean, state: 'pending' | 'requested' | 'active' | 'left' | 'removed' | 'returned', name: string, display_name: string,
  *   unread_count: number, updated_at: string, is_pinned: boolean, can_send: boolean, last_message?: Message, first_unread_id?: string, failed_count?: number,
  *   member?: string, is_blocked?: boolean, is_verified?: boolean, own_timer_seconds?: number, peer_timer_seconds?: number, timer_change?: 'in' | 'out',
- *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean,
+ *   member_count?: number, is_admin?: boolean, is_announcement_only?: boolean, pending_change_count?: number, may_be_stale?: boolean, is_name_unshared?: boolean,
  * }} Conversation
  */
 /** @typedef {{id: string, conversation_id: string, is_group: boolean, member: string, name: string, note: string, time: string, earlier?: Message[], was_removed?: boolean}} Request */
@@ -64,6 +64,7 @@ import { postJSON } from '../shared/rpc.js';
  */
 /** @typedef {{kind: 'awaiting_resend' | 'lost' | 'restored', start: string, end: string}} Gap */
 /** @typedef {{messages: Message[], events: HistoryEvent[], gaps: Gap[], has_earlier: boolean, has_later: boolean}} History */
+/** @typedef {{messages: Message[], page_index: number, first_index: number, total_count: number}} SearchResults */
 /** @typedef {{safety_number?: string, members?: GroupMember[], changes?: GroupChange[], names: Message[]}} Details */
 /** @typedef {{kind: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
 
@@ -96,7 +97,9 @@ import { postJSON } from '../shared/rpc.js';
  *   requestGroupContact: [InConversation & {member: string, text: string}, Link],
  *   listDismissedRequests: [{}, Message[]],
  *   getHistory: [InConversation & {anchor_ids: string[]}, History],
- *   searchMessages: [{text: string}, Message[]],
+ *   searchMessages: [{text: string, page_index: number}, SearchResults],
+ *   saveDraft: [InConversation & {text: string, reply_to?: string}, null],
+ *   listDrafts: [{}, Record<string, import('./state.js').Draft>],
  *   findDeletedMessages: [{message_ids: string[]}, string[]],
  *   sendMessage: [InConversation & {text: string, reply_to?: string}, Message],
  *   retryMessage: [ById, Message],
@@ -116,7 +119,7 @@ import { postJSON } from '../shared/rpc.js';
  *   setGroupAdmin: [InConversation & Toggle & {member: string}, null],
  *   setAnnouncementOnly: [InConversation & Toggle, null],
  *   previewReport: [ById, {preview: ReportPreview, name: string, text: string, evidence: string}],
- *   submitReport: [ById & {category: string, evidence: string}, Report],
+ *   submitReport: [ById & {category: string, evidence?: string, preview?: ReportPreview}, Report],
  *   refreshReports: [{}, null],
  *   getReportProof: [ById, object],
  * }} Methods

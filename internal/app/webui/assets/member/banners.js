@@ -13,7 +13,7 @@ import { strings } from './strings/index.js';
 
 export function renderBanners() {
   return html.div({ class: 'banners', role: 'status', 'aria-atomic': 'false' },
-    state.isDisconnected ? renderBanner('danger', sharedStrings.disconnected) : state.status && renderStatusBanner(state.status),
+    state.disconnection ? renderBanner('danger', sharedStrings[state.disconnection]) : state.status && renderStatusBanner(state.status),
     state.overview.notices.map(renderNotice), renderRestoreBanner());
 }
 

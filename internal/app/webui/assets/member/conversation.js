@@ -5,10 +5,11 @@ import { focusElement, getInputValue, html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatDuration } from '../shared/locale.js';
 import { renderPage } from '../shared/page.js';
-import { renderText } from '../shared/text.js';
+import { isolateText, renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
 import { openDetailsDialog } from './details.js';
+import { updateDraft } from './drafts.js';
 import { renderHistory, renderQuote } from './history.js';
 import { renderHeader } from './layout.js';
 import { openNewLinkDialog } from './links.js';
@@ -33,7 +34,7 @@ export function renderConversation() {
         html.small({ class: 'truncate' }, describeConversation(conversation))),
       conversation.is_admin && renderButton(strings.invite, () => openNewLinkDialog(chat.id), { class: 'button small' }),
       renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
-    html.div({ role: 'status' }, renderConversationBanner(conversation)),
+    html.div({ role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation)),
     renderHistory(chat, conversation),
     conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
   ];
@@ -68,6 +69,14 @@ function renderConversationBanner({ id, state: conversationState, can_send, may_
 }
 
 /** @param {Conversation} conversation */
+function renderUnsharedNameBanner({ id, display_name, is_name_unshared, pending_change_count }) {
+  if (!is_name_unshared || pending_change_count) return null;
+  if (!display_name) return renderBanner('neutral', strings.missingGroupName);
+  const adoptName = () => applyChange('renameGroup', { conversation_id: id, name: display_name });
+  return renderBanner('neutral', strings.unsharedGroupName(isolateText(display_name)), renderButton(strings.adoptGroupName, adoptName, { class: 'button small' }));
+}
+
+/** @param {Conversation} conversation */
 function renderReadOnlyFooter({ state: conversationState, is_blocked, member }) {
   return html.div({ class: 'composer read-only' }, is_blocked && member
     ? [html.p({}, strings.contactBlocked), renderBlockButton(member, 'button small')]
@@ -78,7 +87,7 @@ function renderReadOnlyFooter({ state: conversationState, is_blocked, member }) 
 function renderComposer(conversationId) {
   const draft = getDraft(conversationId);
   const cancelReply = () => {
-    draft.replyTo = undefined;
+    updateDraft(conversationId, { replyTo: undefined });
     focusElement('#composer');
     renderPage();
   };
@@ -93,7 +102,7 @@ function renderComposer(conversationId) {
     if (event.key === 'Escape') cancelReply();
     if (event.key === 'Enter' && !event.shiftKey) onsubmit(event);
   };
-  const oninput = (/** @type {Event} */ event) => { draft.text = getInputValue(event); };
+  const oninput = (/** @type {Event} */ event) => updateDraft(conversationId, { text: getInputValue(event) });
   return html.form({ class: 'composer', onsubmit },
     draft.replyTo && html.div({ class: 'row' }, html.div({ class: 'quote grow' }, renderQuote(draft.replyTo)), renderIconButton('close', strings.cancelReply, cancelReply)),
     html.div({ class: 'composer-row' },
@@ -110,7 +119,7 @@ async function sendDraft(conversationId) {
   const { text, replyTo } = draft;
   focusElement('#composer');
   if (!text.trim()) return;
-  Object.assign(draft, { text: '', replyTo: undefined });
+  updateDraft(conversationId, { text: '', replyTo: undefined });
   if (state.chat) state.chat.firstUnreadId = undefined;
   renderPage();
   const send = previousSend.then(() => callMethod('sendMessage', { conversation_id: conversationId, text, reply_to: replyTo?.id }));
@@ -118,7 +127,7 @@ async function sendDraft(conversationId) {
   try {
     await send;
   } catch (error) {
-    draft.text = draft.text ? `${text}\n${draft.text}` : text;
+    updateDraft(conversationId, { text: draft.text ? `${text}\n${draft.text}` : text });
     throw error;
   }
   if (state.chat?.id === conversationId && !isScrolledToNewest()) await openConversation(conversationId, '');

@@ -5,9 +5,10 @@ import { announceText, renderPage, showToast } from '../shared/page.js';
 import { CallError, postRequest, readLines, waitMilliseconds } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
 import { callMethod } from './api.js';
+import { loadDrafts } from './drafts.js';
 import { describeMember, getSenderName } from './names.js';
 import { findConversation, state } from './state.js';
-import { applyPreferences, refreshState } from './store.js';
+import { applyPreferences, refreshState, restoreRoute } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { ClientEvent } from './api.js' */
 
@@ -19,21 +20,29 @@ const idleRefreshIntervalMs = 15_000;
 export async function loadSession() {
   state.session = await callMethod('getSession', {});
   applyPreferences(state.session.preferences);
-  if (state.session.phase === 'open') void followEvents();
+  if (state.session.phase !== 'open') return;
+  await Promise.all([loadDrafts(), refreshState()]);
+  void followEvents();
+  if (history.state) void restoreRoute();
+}
+
+/** @param {unknown} error */
+export function showDisconnection(error) {
+  state.disconnection = error instanceof CallError && error.code === 'unauthorized' ? error.code : 'disconnected';
+  renderPage();
 }
 
 async function followEvents() {
-  setInterval(() => state.isDisconnected || refreshState(), idleRefreshIntervalMs);
+  setInterval(() => state.disconnection || refreshState(), idleRefreshIntervalMs);
   for (;;) {
     try {
       const stream = await postRequest('watchEvents', '');
-      state.isDisconnected = false;
+      state.disconnection = '';
       void refreshState();
       for await (const lines of readLines(stream)) void handleEvents(lines.map((line) => JSON.parse(line)));
     } catch (error) {
       if (!(error instanceof CallError || error instanceof TypeError)) throw error; // A broken stream throws TypeError.
-      state.isDisconnected = true;
-      renderPage();
+      showDisconnection(error);
     }
     await waitMilliseconds(reconnectDelayMs);
   }

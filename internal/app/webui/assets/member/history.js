@@ -6,12 +6,13 @@ import { renderIcon } from '../shared/icons.js';
 import { formatDuration, formatTime, isSameDay } from '../shared/locale.js';
 import { renderPage } from '../shared/page.js';
 import { renderText } from '../shared/text.js';
+import { updateDraft } from './drafts.js';
 import { renderEvents } from './history_events.js';
 import { getColorClass, getSenderName, renderAuthor } from './names.js';
 import { renderGaps } from './recovery.js';
 import { isReported, openReportDialog } from './reports.js';
 import { isScrolledToNewest } from './scroll.js';
-import { findConversation, getDraft } from './state.js';
+import { findConversation } from './state.js';
 import { applyChange, markVisibleRead, openConversation, refreshState } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation, Message } from './api.js' */
@@ -82,7 +83,7 @@ function renderMessage(chat, conversation, message, { startsRun, isActive }) {
     if (!isActive) renderPage();
   };
   const startReply = () => {
-    getDraft(chat.id).replyTo = message;
+    updateDraft(chat.id, { replyTo: message });
     renderPage();
     focusElement('#composer');
   };

@@ -2,10 +2,10 @@
 
 import { html } from '../shared/dom.js';
 import { setLanguage } from '../shared/locale.js';
-import { renderPage, startPage } from '../shared/page.js';
+import { startPage } from '../shared/page.js';
 import { renderBanners } from './banners.js';
 import { renderConversation } from './conversation.js';
-import { loadSession } from './events.js';
+import { loadSession, showDisconnection } from './events.js';
 import { renderHome } from './home.js';
 import { renderLinks } from './links.js';
 import { renderReports } from './reports.js';
@@ -15,7 +15,7 @@ import { renderSettings } from './settings.js';
 import { renderSetup } from './setup.js';
 import { renderSidebar } from './sidebar.js';
 import { state } from './state.js';
-import { markVisibleRead } from './store.js';
+import { markVisibleRead, restoreRoute } from './store.js';
 import { describeError } from './strings/index.js';
 
 const views = { home: renderHome, conversation: renderConversation, requests: renderRequests, links: renderLinks, reports: renderReports, settings: renderSettings };
@@ -33,7 +33,5 @@ function renderContent() {
 setLanguage('');
 startPage({ renderContent, describeError, captureScroll });
 watchInput(markVisibleRead);
-loadSession().catch(() => {
-  state.isDisconnected = true;
-  renderPage();
-});
+addEventListener('popstate', restoreRoute);
+loadSession().catch(showDisconnection);

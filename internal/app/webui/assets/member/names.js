@@ -12,7 +12,8 @@ const shortIdLength = 16;
 
 /** @param {Conversation | undefined} conversation */
 export function getConversationName(conversation) {
-  return conversation?.name || conversation?.display_name || (conversation?.is_group ? `${strings.unnamedGroup} ${conversation.id.slice(0, 4)}` : strings.unnamedContact);
+  const groupLabel = conversation?.state === 'pending' ? strings.requestedGroup : strings.unnamedGroup;
+  return conversation?.name || conversation?.display_name || (conversation?.is_group ? `${groupLabel} ${conversation.id.slice(0, 4)}` : strings.unnamedContact);
 }
 
 /** @param {Message} message */
@@ -62,9 +63,9 @@ export function renderConversationAvatar(conversation) {
   return renderAvatar(conversation.member ?? conversation.id, getConversationName(conversation), conversation.is_group);
 }
 
-/** @param {string} text */
-function foldText(text) {
-  return text.normalize('NFD').replace(/\p{Mn}/gu, '').toLowerCase();
+/** @param {string} text It is folded as by textfold.Fold. */
+export function foldText(text) {
+  return text.normalize('NFD').replace(/[\p{Mn}\p{Cf}]/gu, '').toLowerCase();
 }
 
 /**

@@ -39,13 +39,13 @@ export async function openReportDialog(id) {
   const { preview, name, text, evidence } = await callMethod('previewReport', { id });
   /** @param {FormValues} values */
   const onSubmit = async (values) => {
-    const report = await applyChange('submitReport', { id, evidence, category: values.getText('category') });
+    const report = await applyChange('submitReport', { id, evidence, preview, category: values.getText('category') });
     if (values.has('block')) await applyChange('setBlocked', { member: preview.sender, is_enabled: true });
     return report;
   };
   const describeDeadline = Date.parse(preview.reportable_until) > Date.now() ? strings.reportableUntil : strings.reportWindowEnded;
   const report = await openFormDialog(strings.reportTitle, { submitLabel: strings.sendReport, isDestructive: true, onSubmit },
-    html.div({ class: 'stack compact' },
+    html.div({ class: 'stack compact report-preview' },
       html.h3({}, strings.reportPreview),
       text && renderEvidence(text),
       renderDefinitions([
@@ -64,7 +64,7 @@ export async function openReportDialog(id) {
 function renderRepeatButton({ id, message_id, category, state: reportState }) {
   const choices = categories.slice(0, categories.indexOf(category) + (reportState === 'rejected' ? 1 : 0));
   /** @param {FormValues} values */
-  const onSubmit = (values) => applyChange('submitReport', { id, evidence: '', category: values.getText('category') });
+  const onSubmit = (values) => applyChange('submitReport', { id, category: values.getText('category') });
   const openDialog = () => openFormDialog(strings.reportAgain, { submitLabel: strings.sendReport, isDestructive: true, onSubmit }, renderCategories(choices));
   return id === message_id && reportState !== 'expired' && choices.length > 0 && renderButton(strings.reportAgain, openDialog);
 }
@@ -86,12 +86,13 @@ function renderReport(report) {
     downloadFile('hush-report-proof.json', new Blob([JSON.stringify(await callMethod('getReportProof', { id }))]));
     showToast(strings.proofSaved);
   };
-  return html.li({ key: id, class: 'card stack' },
+  return html.li({ key: id, class: 'card stack report-card' },
     html.div({ class: 'row' }, html.h2({ class: 'grow' }, strings.categories[report.category]), renderBadge(strings.reportStates[report.state], stateTones[report.state])),
     preview && html.p({ class: 'evidence' }, preview.name && renderText(preview.name), renderText(preview.text)),
     html.p({}, resolution ? strings.resolutions[resolution] : strings.reportExplanations[report.state], report.verdict === 'entry_fault' && ` ${strings.entryFault}`),
     renderDefinitions([
       [strings.sender, preview && renderFingerprint(preview.sender)],
+      [strings.kind, preview && strings.kinds[preview.kind]],
       [strings.reportedAt, formatTime(report.created_at)],
       [strings.dueAt, !resolution && due_at && formatTime(due_at)],
     ]),

@@ -5,12 +5,11 @@ import { getInputValue, html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime, isSameDay } from '../shared/locale.js';
 import { openDialog, renderPage } from '../shared/page.js';
-import { coalesceCalls } from '../shared/rpc.js';
 import { renderText } from '../shared/text.js';
-import { callMethod } from './api.js';
 import { describeConversation } from './conversation.js';
 import { renderStartOptions } from './home.js';
 import { getConversationName, getSenderName, matchesQuery, renderConversationAvatar, renderShortId } from './names.js';
+import { renderMatch, renderSearchPager, startSearch } from './search.js';
 import { findConversation, state } from './state.js';
 import { openConversation, openView } from './store.js';
 import { strings } from './strings/index.js';
@@ -25,8 +24,9 @@ phoneWidthQuery.addEventListener('change', renderPage);
 
 export function renderSidebar() {
   const { conversations, request_count } = state.overview;
-  const connection = state.isDisconnected ? 'offline' : state.status?.is_stalled ? 'stalled' : state.status?.state ?? 'connecting';
+  const connection = state.disconnection ? 'offline' : state.status?.is_stalled ? 'stalled' : state.status?.state ?? 'connecting';
   const isSavingData = connection === 'online' && state.status?.is_background;
+  const oninput = (/** @type {Event} */ event) => startSearch(getInputValue(event));
   return html.div({ class: 'sidebar', role: phoneWidthQuery.matches ? 'main' : 'navigation', 'aria-label': strings.chats },
     html.div({ class: 'sidebar-header row' },
       html.h1({ class: 'row' }, renderBrand('Hush')),
@@ -34,7 +34,7 @@ export function renderSidebar() {
       renderIconButton('plus', strings.newChat, () => openDialog(strings.newChat, renderStartOptions), { class: 'icon-button primary' })),
     html.div({ class: 'search', role: 'search' },
       renderIcon('search'),
-      html.input({ type: 'search', 'aria-label': strings.search, placeholder: strings.search, autocomplete: 'off', spellcheck: 'false', oninput: updateQuery })),
+      html.input({ type: 'search', 'aria-label': strings.search, placeholder: strings.search, autocomplete: 'off', spellcheck: 'false', oninput })),
     html.div({ class: 'sidebar-list' },
       request_count > 0 && renderViewButton('requests', 'list-row', [
         html.span({ class: 'avatar color-0' }, renderIcon('inbox')), html.strong({ class: 'grow' }, strings.requests), html.span({ class: 'count' }, String(request_count)),
@@ -65,7 +65,7 @@ function renderRow(conversation, match) {
   const message = match ?? conversation.last_message;
   const hasAuthor = conversation.is_group || message?.direction === 'out';
   const excerpt = message
-    ? [hasAuthor && [conversation.is_group && message.direction === 'in' && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '], renderText(message.text.slice(0, maxExcerptLength))]
+    ? [hasAuthor && [conversation.is_group && message.direction === 'in' && [renderShortId(message.sender), ' '], renderText(getSenderName(message)), ': '], match ? renderMatch(match.text) : renderText(message.text.slice(0, maxExcerptLength))]
     : describeConversation(conversation);
   return html.li({ key: match?.id ?? id }, renderButton([
     renderConversationAvatar(conversation),
@@ -75,24 +75,10 @@ function renderRow(conversation, match) {
         conversation.is_pinned && html.small({ class: 'row' }, renderIcon('pin', strings.pinned)),
         message && html.small({}, formatTime(message.time, isSameDay(message.time, Date.now()) ? 'time' : 'shortDate'))),
       html.span({ class: 'row' },
-        html.small({ class: 'grow truncate' }, excerpt),
+        html.small({ class: match ? 'grow excerpt' : 'grow truncate' }, excerpt),
         !match && conversation.failed_count ? html.small({ class: 'row failure' }, renderIcon('alert'), strings.failedCount(conversation.failed_count)) : null,
         !match && unread_count > 0 && html.span({ class: 'count' }, String(unread_count), html.span({ class: 'visually-hidden' }, ` ${strings.unread}`)))),
   ], () => openConversation(id, match?.id), { class: 'list-row', 'data-target': id, 'aria-current': !match && state.chat?.id === id }));
-}
-
-const searchMessages = coalesceCalls(async () => {
-  const { query } = state;
-  const results = query ? await callMethod('searchMessages', { text: query }) : null;
-  if (query === state.query) state.searchResults = results;
-  renderPage();
-}, 200);
-
-/** @param {Event} event */
-function updateQuery(event) {
-  state.query = getInputValue(event).trim();
-  renderPage();
-  return searchMessages();
 }
 
 function renderSearchResults() {
@@ -100,10 +86,11 @@ function renderSearchResults() {
   const conversations = state.overview.conversations.filter((conversation) => matchesQuery(getConversationName(conversation), query));
   return [
     html.ul({}, conversations.map((conversation) => renderRow(conversation))),
-    html.p({ class: 'hint list-heading', role: 'status' }, searchResults ? strings.searchResultCount(searchResults.length) : strings.searching),
-    html.ul({ class: 'search-results' }, searchResults?.map((message) => {
+    html.p({ class: 'hint list-heading', role: 'status' }, searchResults ? strings.searchResultRange(searchResults.first_index + 1, searchResults.first_index + searchResults.messages.length, searchResults.total_count) : strings.searching),
+    html.ul({ class: 'search-results' }, searchResults?.messages.map((message) => {
       const conversation = findConversation(message.conversation_id);
       return conversation && renderRow(conversation, message);
     })),
+    searchResults && renderSearchPager(searchResults),
   ];
 }

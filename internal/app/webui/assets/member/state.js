@@ -1,6 +1,6 @@
-// The page's state. None of it is written to the browser's storage or history.
+// The page's state. Only the view and a conversation's route_key are written to the browser's history.
 
-/** @import { Details, History, Message, Overview, Session, Status } from './api.js' */
+/** @import { Details, History, Message, Overview, SearchResults, Session, Status } from './api.js' */
 
 /** @typedef {'home' | 'conversation' | 'requests' | 'links' | 'reports' | 'settings'} View */
 /**
@@ -17,7 +17,8 @@
 export const state = {
   session: /** @type {Session | null} */ (null),
   status: /** @type {Status | null} */ (null),
-  isDisconnected: false,
+  /** Why the page has no connection to the hush process. */
+  disconnection: /** @type {'' | 'disconnected' | 'unauthorized'} */ (''),
   isLoaded: false,
   /** @type {Overview} */
   overview: { profile: { member: '', name: '' }, conversations: [], requests: [], request_count: 0, notices: [], links: [], reports: [], blocked: [] },
@@ -27,7 +28,7 @@ export const state = {
   drafts: {},
   query: '',
   /** It is null until the first search for a query ends. */
-  searchResults: /** @type {Message[] | null} */ (null),
+  searchResults: /** @type {SearchResults | null} */ (null),
 };
 
 /** @param {string | undefined} id */

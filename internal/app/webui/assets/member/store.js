@@ -6,6 +6,7 @@ import { renderPage, showToast } from '../shared/page.js';
 import { coalesceCalls } from '../shared/rpc.js';
 import { callMethod } from './api.js';
 import { isFollowingNewest, isMemberActive, listVisibleMessageIds, scrollToMessage } from './scroll.js';
+import { refreshSearch } from './search.js';
 import { findConversation, state } from './state.js';
 /** @import { Caller, Preferences } from './api.js' */
 /** @import { View } from './state.js' */
@@ -17,7 +18,7 @@ let navigationCount = 0;
 
 export const refreshState = coalesceCalls(async () => {
   const overview = await callMethod('getOverview', {});
-  await dropDeletedMessages();
+  await dropDeletedQuotes();
   const { chat } = state;
   if (chat && overview.conversations.some(({ id }) => id === chat.id)) {
     const [history, details] = await Promise.all([
@@ -27,6 +28,7 @@ export const refreshState = coalesceCalls(async () => {
     chat.history = history;
     chat.details &&= details ?? chat.details;
   } else if (chat) {
+    delete state.drafts[chat.id];
     state.chat = null;
     state.view = 'home';
   }
@@ -34,15 +36,15 @@ export const refreshState = coalesceCalls(async () => {
   state.isLoaded = true;
   renderPage();
   void markVisibleRead();
+  void refreshSearch().catch(() => {}); // The event stream reports a lost connection.
 }, refreshIntervalMs);
 
-/** Removes the search results and quotes whose messages have disappeared or were deleted. */
-async function dropDeletedMessages() {
+/** Removes the quotes whose messages have disappeared or were deleted. */
+async function dropDeletedQuotes() {
   const drafts = Object.values(state.drafts);
-  const message_ids = [...(state.searchResults ?? []), ...drafts.flatMap(({ replyTo }) => replyTo ?? [])].map(({ id }) => id);
+  const message_ids = drafts.flatMap(({ replyTo }) => replyTo?.id ?? []);
   if (message_ids.length === 0) return;
   const deletedIds = await callMethod('findDeletedMessages', { message_ids });
-  state.searchResults &&= state.searchResults.filter(({ id }) => !deletedIds.includes(id));
   for (const draft of drafts) {
     if (draft.replyTo && deletedIds.includes(draft.replyTo.id)) draft.replyTo = undefined;
   }
@@ -68,12 +70,39 @@ export const markVisibleRead = coalesceCalls(async () => {
   }
 }, 250);
 
+/**
+ * A history entry. It is not part of the URL, which browsers synchronize and suggest.
+ * @typedef {{view: View, routeKey?: string}} Route
+ */
+
+/** Returns the history entry. A conversation that no longer exists gives the home view. */
+function readRoute() {
+  const { view, routeKey } = /** @type {Route} */ (history.state ?? { view: 'home' });
+  const id = state.overview.conversations.find(({ route_key }) => route_key === routeKey)?.id;
+  return { view: view === 'conversation' && !id ? 'home' : view, id };
+}
+
+/** Adds a history entry, unless the current one is for the open view. */
+function pushRoute() {
+  const { view, id } = readRoute();
+  if (view !== state.view || id !== state.chat?.id) history.pushState({ view: state.view, routeKey: findConversation(state.chat?.id)?.route_key }, '');
+}
+
+/** Opens the history entry's view, after a reload, Back or Forward. */
+export async function restoreRoute() {
+  const { view, id } = readRoute();
+  document.querySelectorAll('dialog').forEach((dialog) => dialog.close());
+  if (id) await openConversation(id);
+  else openView(view);
+}
+
 /** @param {View} view */
 export function openView(view) {
   const previousId = state.chat?.id ?? state.view;
   navigationCount++;
   state.view = view;
   state.chat = null;
+  pushRoute();
   showToast('');
   focusElement(view === 'home' ? `[data-target="${previousId}"]` : 'main h1');
 }
@@ -90,6 +119,7 @@ export async function openConversation(id, messageId) {
   if (navigation !== navigationCount) return;
   state.view = 'conversation';
   state.chat = { id, history, firstUnreadId };
+  pushRoute();
   renderPage();
   scrollToMessage(targetId);
   if (messageId) focusElement(`[data-message="${messageId}"]`);

@@ -3,7 +3,7 @@
 import { getInputValue, html } from './dom.js';
 import { renderIcon } from './icons.js';
 import { sharedStrings } from './locale.js';
-import { describeError, openDialog, showToast } from './page.js';
+import { describeError, openDialog, renderPage, showToast } from './page.js';
 import { CallError } from './rpc.js';
 /** @import { Attributes, Content } from './dom.js' */
 /** @import { IconName } from './icons.js' */
@@ -81,14 +81,27 @@ export function renderCheckbox(label, attributes, hint) {
   return html.label({ class: 'checkbox' }, html.input({ type: 'checkbox', ...attributes }), html.span({}, label, hint && html.small({}, hint)));
 }
 
+/** @type {Map<string, {checked: boolean, saved: Promise<unknown>}>} The newest unfinished change of each switch, by label. */
+const pendingSwitches = new Map();
+
 /**
+ * Shows a change at once, and saves changes in the order of the clicks.
  * @param {string} label
  * @param {boolean | undefined} isChecked
  * @param {(isChecked: boolean) => unknown} onChange
  * @param {string} [hint]
  */
 export function renderSwitch(label, isChecked, onChange, hint) {
-  return renderCheckbox(label, { role: 'switch', checked: Boolean(isChecked), onchange: () => onChange(!isChecked) }, hint);
+  const onchange = async (/** @type {Event} */ event) => {
+    const { checked } = /** @type {HTMLInputElement} */ (event.target);
+    const change = { checked, saved: Promise.allSettled([pendingSwitches.get(label)?.saved]).then(() => onChange(checked)) };
+    pendingSwitches.set(label, change);
+    await change.saved.finally(() => {
+      if (pendingSwitches.get(label) === change) pendingSwitches.delete(label);
+      renderPage();
+    });
+  };
+  return renderCheckbox(label, { role: 'switch', checked: pendingSwitches.get(label)?.checked ?? Boolean(isChecked), onchange }, hint);
 }
 
 /**

@@ -48,6 +48,7 @@ export const sharedStrings = selectCatalog({
     invalid: 'Check the highlighted field.',
     hiddenCharacter: 'Invisible character',
     exactCharacters: 'Exact characters',
+    unauthorized: 'Hush is running, but this tab lacks its secret address. Open the whole address that the program printed, or duplicate a tab that works.',
     disconnected: 'This page cannot reach the Hush program on your computer. Start it again, and open the address that it prints.',
   },
   es: {
@@ -59,6 +60,7 @@ export const sharedStrings = selectCatalog({
     invalid: 'Revisa el campo resaltado.',
     exactCharacters: 'Caracteres exactos',
     hiddenCharacter: 'Carácter invisible',
+    unauthorized: 'Hush está en marcha, pero esta pestaña no tiene su dirección secreta. Abre la dirección completa que mostró el programa, o duplica una pestaña que funcione.',
     disconnected: 'Esta página no encuentra el programa Hush en tu equipo. Inícialo de nuevo y abre la dirección que muestra.',
   },
 });

@@ -36,7 +36,7 @@ export function startPage(definition) {
 
 /** @param {CallError} error */
 export function describeError(error) {
-  return error.code === 'disconnected' ? sharedStrings.disconnected : page.describeError(error);
+  return error.code === 'disconnected' || error.code === 'unauthorized' ? sharedStrings[error.code] : page.describeError(error);
 }
 
 /** Makes the document match the state. */

@@ -1,6 +1,6 @@
 // Calls the local hush process.
 
-/** A failed call. The code "disconnected" means that the process did not answer. */
+/** A failed call. The code "disconnected" means that the process did not answer, and "unauthorized" that it refused this tab's token. */
 export class CallError extends Error {
   /**
    * @param {string} method
@@ -35,6 +35,7 @@ export async function postRequest(method, body) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem('token')}` };
   const response = await fetch(`/api/${method}`, { method: 'POST', headers, body }).catch(() => null);
   if (response?.ok) return response;
+  if (response?.status === 401) throw new CallError(method, 'unauthorized', 'missing or wrong token');
   if (response?.headers.get('Content-Type') !== 'application/json') throw new CallError(method, 'disconnected', 'no answer from hush');
   /** @type {{code: string, message: string}} */
   const { code, message } = await response.json();

@@ -1,0 +1,59 @@
+// The search of stored messages.
+
+import { renderButton } from '../shared/controls.js';
+import { html } from '../shared/dom.js';
+import { renderPage } from '../shared/page.js';
+import { coalesceCalls } from '../shared/rpc.js';
+import { renderText } from '../shared/text.js';
+import { callMethod } from './api.js';
+import { foldText } from './names.js';
+import { state } from './state.js';
+import { strings } from './strings/index.js';
+/** @import { SearchResults } from './api.js' */
+
+/** The characters of an excerpt that precede and follow the match. */
+const leadingLength = 20;
+const trailingLength = 100;
+
+let pageIndex = 0;
+
+export const refreshSearch = coalesceCalls(async () => {
+  const { query } = state;
+  if (!query && !state.searchResults) return;
+  const results = query ? await callMethod('searchMessages', { text: query, page_index: pageIndex }) : null;
+  if (query === state.query) state.searchResults = results;
+  renderPage();
+}, 200);
+
+/** @param {string} query */
+export function startSearch(query) {
+  state.query = query.trim();
+  pageIndex = 0;
+  renderPage();
+  return refreshSearch();
+}
+
+/** @param {SearchResults} results */
+export function renderSearchPager({ messages, page_index, first_index, total_count }) {
+  const openPage = async (/** @type {number} */ index) => {
+    pageIndex = index;
+    await refreshSearch();
+    document.querySelector('.list-heading')?.scrollIntoView();
+  };
+  return html.div({ class: 'row search-pager' },
+    page_index > 0 && renderButton(strings.newerResults, () => openPage(page_index - 1), { class: 'button small' }),
+    first_index + messages.length < total_count && renderButton(strings.olderResults, () => openPage(page_index + 1), { class: 'button small' }));
+}
+
+/** @param {string} text It is shortened to the surroundings of its first match of state.query. */
+export function renderMatch(text) {
+  const characters = [...text];
+  const folded = characters.map(foldText);
+  const query = [...state.query].map(foldText).join('');
+  const sourceIndexes = folded.flatMap((part, index) => Array(part.length).fill(index));
+  const offset = folded.join('').indexOf(query);
+  const [start, end] = offset < 0 ? [0, 0] : [sourceIndexes[offset], sourceIndexes[offset + query.length] ?? characters.length];
+  const renderRange = (/** @type {number} */ from, /** @type {number} */ to) => renderText(characters.slice(Math.max(from, 0), to).join(''));
+  return html.span({ dir: 'auto' },
+    start > leadingLength && '…', renderRange(start - leadingLength, start), html.mark({}, renderRange(start, end)), renderRange(end, end + trailingLength));
+}
