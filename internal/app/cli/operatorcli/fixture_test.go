@@ -1,7 +1,6 @@
 package operatorcli_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -11,11 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"hushmarket.example/hush/client"
-	"hushmarket.example/hush/internal/app/cli"
-	"hushmarket.example/hush/internal/app/cli/operatorcli"
+	"hushmarket.example/hush/internal/app/cli/operatorcli/operatortest"
 	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/deploy/provision"
@@ -26,19 +22,9 @@ import (
 
 const testTimeout = 5 * time.Minute
 
-func newRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "hush", SilenceErrors: true, SilenceUsage: true}
-	root.AddCommand(operatorcli.NewCommands()...)
-	return root
-}
-
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "node" {
-		os.Exit(cli.Execute(newRootCommand()))
-	}
 	os.Setenv("HUSH_BACKUP_PASSPHRASE", "test passphrase")
-	os.Setenv("GOMAXPROCS", "2") // For the nodes, of which a hundred share the machine.
-	m.Run()
+	operatortest.RunTests(m)
 }
 
 type fixture struct {
@@ -55,13 +41,7 @@ func newFixture(t *testing.T) fixture {
 }
 
 func (f fixture) executeCommand(arguments []string) (string, error) {
-	var output bytes.Buffer
-	root := newRootCommand()
-	root.SetArgs(arguments)
-	root.SetOut(&output)
-	root.SetErr(f.Output())
-	err := root.ExecuteContext(f.ctx)
-	return output.String(), err
+	return operatortest.ExecuteCommand(f.ctx, f.Output(), arguments)
 }
 
 func (f fixture) runCommand(arguments ...string) string {

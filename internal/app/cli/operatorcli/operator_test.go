@@ -1,17 +1,16 @@
 package operatorcli_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"hushmarket.example/hush/internal/app/cli/operatorcli/operatortest"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/daemon"
@@ -20,93 +19,31 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-// separateOperators takes the steps of docs/operations.md, in one directory for each of six operators.
 type separateOperators struct {
 	fixture
-	root           string
-	groups         []string
-	adminAddresses map[string]string
-}
-
-func (s *separateOperators) getDirectory(group string) string {
-	return filepath.Join(s.root, strings.Replace(group, "mailbox", "hop5", 1))
-}
-
-func (s *separateOperators) getConfigFlag(nodeName string) string {
-	return "--config=" + filepath.Join(s.root, nodeName, "node.toml")
-}
-
-func (s *separateOperators) runAs(group string, arguments ...string) string {
-	s.Helper()
-	return s.runCommand(append([]string{"operator", "--dir=" + s.getDirectory(group)}, arguments...)...)
-}
-
-func (s *separateOperators) sharePublicFile(owner, fileName string) {
-	content := testutil.RequireValue(os.ReadFile(filepath.Join(s.getDirectory(owner), "public", fileName)))
-	for _, group := range s.groups {
-		publicDirectory := filepath.Join(s.getDirectory(group), "public")
-		testutil.PanicOnError(os.MkdirAll(publicDirectory, 0o700))
-		testutil.PanicOnError(os.WriteFile(filepath.Join(publicDirectory, fileName), content, 0o600))
-	}
-}
-
-func (s *separateOperators) startNode(group, nodeName string) {
-	s.adminAddresses[nodeName] = testutil.RequireValue(provision.AllocateLoopback(nil))
-	s.runAs(group, "bundle", nodeName, "--output", filepath.Join(s.root, nodeName), "--data-dir=data", "--admin-address", s.adminAddresses[nodeName])
-	s.runCommand("node", "check", s.getConfigFlag(nodeName))
-	s.runCommand("node", "bootstrap", s.getConfigFlag(nodeName))
-	process := exec.Command(testutil.RequireValue(os.Executable()), "node", "run", "--exit-with-stdin", s.getConfigFlag(nodeName))
-	input := testutil.RequireValue(process.StdinPipe())
-	testutil.PanicOnError(process.Start())
-	s.Cleanup(func() {
-		input.Close()
-		testutil.PanicOnError(process.Wait())
-	})
-}
-
-func (s *separateOperators) waitForNode(nodeName string) (status daemon.Status) {
-	testutil.PanicOnError(json.Unmarshal([]byte(s.runCommand("node", "status", s.getConfigFlag(nodeName), "--wait=2m", "--json")), &status))
-	return status
-}
-
-func (s *separateOperators) editTopology(group string, edit func(string) string) {
-	path := filepath.Join(s.getDirectory(group), group, "topology.toml")
-	testutil.PanicOnError(os.WriteFile(path, []byte(edit(string(testutil.RequireValue(os.ReadFile(path))))), 0o600))
+	*operatortest.Network
 }
 
 func (s *separateOperators) startNetwork() {
-	for _, group := range s.groups {
-		s.runAs(group, "init", group, "a.invalid", "b.invalid", "c.invalid")
-		s.editTopology(group, func(text string) string {
-			return regexp.MustCompile(`.\.invalid:\d+`).ReplaceAllStringFunc(text, func(string) string { return testutil.RequireValue(provision.AllocateLoopback(nil)) })
-		})
-		s.sharePublicFile(group, group+".identity")
-	}
-	s.runAs("hop3", "genesis", "--round-interval-ms=250")
-	s.sharePublicFile("hop3", "genesis")
-	for _, group := range s.groups {
-		s.runAs(group, "sign", group)
-		s.sharePublicFile(group, group+".topology")
-	}
 	// The status names the operator that has not started, and then its missing replica.
-	for _, group := range s.groups {
+	for _, group := range s.Groups {
 		for number := 1; number <= 3 && group != "hop3"; number++ {
-			s.startNode(group, fmt.Sprintf("%s-%d", group, number))
+			s.StartNode(group, fmt.Sprintf("%s-%d", group, number))
 		}
 	}
 	s.waitForCause("hop2-1", "waits for the current directory.*; no answer from any control replica of hop3\n")
-	s.startNode("hop3", "hop3-1")
-	s.startNode("hop3", "hop3-2")
+	s.StartNode("hop3", "hop3-1")
+	s.StartNode("hop3", "hop3-2")
 	s.waitForCause("hop3-1", "; no answer from hop3-3\n")
-	s.startNode("hop3", "hop3-3")
-	for nodeName := range s.adminAddresses {
-		s.waitForNode(nodeName)
+	s.StartNode("hop3", "hop3-3")
+	for nodeName := range s.AdminAddresses {
+		s.WaitForNode(nodeName)
 	}
 }
 
 func (s *separateOperators) waitForCause(nodeName, pattern string) {
 	nodetest.WaitUntil(s.T, nodeName+" reports "+pattern, func() bool {
-		if _, err := daemon.FetchStatus(s.Context(), s.adminAddresses[nodeName]); err != nil {
+		if _, err := daemon.FetchStatus(s.Context(), s.AdminAddresses[nodeName]); err != nil {
 			return false
 		}
 		_, body := s.fetchAdminPage(nodeName, "/readyz")
@@ -115,7 +52,7 @@ func (s *separateOperators) waitForCause(nodeName, pattern string) {
 }
 
 func (s *separateOperators) fetchAdminPage(nodeName, path string) (statusCode int, body string) {
-	response := testutil.RequireValue(http.Get("http://" + s.adminAddresses[nodeName] + path)) //nolint:bodyclose // The linter does not see through testutil.RequireValue.
+	response := testutil.RequireValue(http.Get("http://" + s.AdminAddresses[nodeName] + path)) //nolint:bodyclose // The linter does not see through testutil.RequireValue.
 	defer response.Body.Close()
 	return response.StatusCode, string(testutil.RequireValue(io.ReadAll(response.Body)))
 }
@@ -123,7 +60,7 @@ func (s *separateOperators) fetchAdminPage(nodeName, path string) (statusCode in
 // checkAlertRules checks that some node exports each metric of the alert rules and the dashboard, with the label that the rule selects.
 func (s *separateOperators) checkAlertRules() {
 	var exported strings.Builder
-	for nodeName := range s.adminAddresses {
+	for nodeName := range s.AdminAddresses {
 		_, body := s.fetchAdminPage(nodeName, "/metrics")
 		exported.WriteString(body)
 	}
@@ -140,44 +77,42 @@ func (s *separateOperators) checkAlertRules() {
 }
 
 func TestSeparateOperators(t *testing.T) {
-	s := &separateOperators{fixture: newFixture(t), root: t.TempDir(), adminAddresses: map[string]string{}}
-	for _, operator := range directory.Operators {
-		s.groups = append(s.groups, directory.FormatOperator(operator))
-	}
+	f := newFixture(t)
+	s := &separateOperators{f, operatortest.CreateNetwork(t)}
 	s.startNetwork()
-	c := s.startConversation(s.createInvite(testutil.RequireValue(localcluster.Open(s.getDirectory("moderation"), localcluster.Options{}))))
+	c := s.startConversation(s.createInvite(testutil.RequireValue(localcluster.Open(s.GetDirectory("moderation"), localcluster.Options{}))))
 	messageID := c.deliverMessage()
 
 	// Hop 2's operator loses its directory, restores it, and moves all mixing to a new worker.
-	backupPath := filepath.Join(s.root, "hop2.age")
-	s.runAs("hop2", "backup", "hop2", backupPath)
-	testutil.PanicOnError(os.RemoveAll(s.getDirectory("hop2")))
-	testutil.PanicOnError(os.CopyFS(filepath.Join(s.getDirectory("hop2"), "public"), os.DirFS(filepath.Join(s.root, "hop2-1", "public"))))
-	s.runAs("hop2", "restore", "hop2", backupPath)
-	staleDirectory := filepath.Join(s.root, "stale")
-	testutil.PanicOnError(os.CopyFS(staleDirectory, os.DirFS(s.getDirectory("hop2"))))
-	s.editTopology("hop2", func(text string) string {
+	backupPath := filepath.Join(s.Root, "hop2.age")
+	s.RunAs("hop2", "backup", "hop2", backupPath)
+	testutil.PanicOnError(os.RemoveAll(s.GetDirectory("hop2")))
+	testutil.PanicOnError(os.CopyFS(filepath.Join(s.GetDirectory("hop2"), "public"), os.DirFS(filepath.Join(s.Root, "hop2-1", "public"))))
+	s.RunAs("hop2", "restore", "hop2", backupPath)
+	staleDirectory := filepath.Join(s.Root, "stale")
+	testutil.PanicOnError(os.CopyFS(staleDirectory, os.DirFS(s.GetDirectory("hop2"))))
+	s.EditTopology("hop2", func(text string) string {
 		text = regexp.MustCompile(`workers = .*`).ReplaceAllString(text, `workers = ["hop2-new"]`)
 		return text + fmt.Sprintf("[[node]]\nname = 'hop2-new'\naddress = %q\n", testutil.RequireValue(provision.AllocateLoopback(nil)))
 	})
-	s.runAs("hop2", "publish", "hop2", "--admin-address", s.adminAddresses["hop2-1"])
-	s.startNode("hop2", "hop2-new")
-	if _, err := os.Stat(filepath.Join(s.root, "hop2-new", "identity.key")); err == nil {
+	s.RunAs("hop2", "publish", "hop2", "--admin-address", s.AdminAddresses["hop2-1"])
+	s.StartNode("hop2", "hop2-new")
+	if _, err := os.Stat(filepath.Join(s.Root, "hop2-new", "identity.key")); err == nil {
 		t.Error("the bundle of a node that only mixes holds the identity key")
 	}
-	nodetest.WaitUntil(t, "hop4 has hop2's new topology", func() bool { return s.waitForNode("hop4-1").TopologyVersions["hop2"] == 2 })
-	s.runAs("hop4", "sync", "--admin-address", s.adminAddresses["hop4-1"])
-	if version := testutil.RequireValue(provision.Deployment(s.getDirectory("hop4")).LoadStore()).Topology(directory.Hops[1]).Version; version != 2 {
+	nodetest.WaitUntil(t, "hop4 has hop2's new topology", func() bool { return s.WaitForNode("hop4-1").TopologyVersions["hop2"] == 2 })
+	s.RunAs("hop4", "sync", "--admin-address", s.AdminAddresses["hop4-1"])
+	if version := testutil.RequireValue(provision.Deployment(s.GetDirectory("hop4")).LoadStore()).Topology(directory.Hops[1]).Version; version != 2 {
 		t.Errorf("after sync, hop4's operator has version %d of hop2's topology, expected 2", version)
 	}
 	c.deliverMessage()
 	c.checkReceived()
 	c.checkReportVerifies(messageID)
 
-	s.expectFailure("based on version 1", "operator", "publish", "hop2", "--dir", staleDirectory, "--admin-address", s.adminAddresses["hop2-1"])
-	s.expectFailure("no control replica", "operator", "publish", "hop2", "--dir", staleDirectory, "--admin-address", s.adminAddresses["hop2-new"])
-	s.expectFailure("a running node holds", "node", "bootstrap", s.getConfigFlag("hop2-1"), "--discard-state")
-	if output := s.runCommand("node", "bootstrap", s.getConfigFlag("hop2-1"), "--data-dir", t.TempDir()); !strings.Contains(output, "from version 2") {
+	s.expectFailure("based on version 1", "operator", "publish", "hop2", "--dir", staleDirectory, "--admin-address", s.AdminAddresses["hop2-1"])
+	s.expectFailure("no control replica", "operator", "publish", "hop2", "--dir", staleDirectory, "--admin-address", s.AdminAddresses["hop2-new"])
+	s.expectFailure("a running node holds", "node", "bootstrap", s.GetConfigFlag("hop2-1"), "--discard-state")
+	if output := s.runCommand("node", "bootstrap", s.GetConfigFlag("hop2-1"), "--data-dir", t.TempDir()); !strings.Contains(output, "from version 2") {
 		t.Errorf("a node with an old bundle did not bootstrap from the current topology: %s", output)
 	}
 	for path, expected := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusOK, "/debug/pprof/": http.StatusNotFound} {
@@ -190,7 +125,7 @@ func TestSeparateOperators(t *testing.T) {
 }
 
 func (s *separateOperators) checkPublishRequiresRetainedReplica() {
-	deployment, operator := provision.Deployment(s.getDirectory("hop4")), directory.Hops[3]
+	deployment, operator := provision.Deployment(s.GetDirectory("hop4")), directory.Hops[3]
 	original := testutil.RequireValue(deployment.LoadStore()).Topology(operator)
 	for oldText, newText := range map[string]string{
 		"hop4-1":                            "hop4-new",
@@ -198,8 +133,8 @@ func (s *separateOperators) checkPublishRequiresRetainedReplica() {
 		original.FindNode("hop4-1").Address: testutil.RequireValue(provision.AllocateLoopback(nil)),
 	} {
 		testutil.PanicOnError(deployment.WriteTopology(original.Topology))
-		s.editTopology("hop4", func(text string) string { return strings.ReplaceAll(text, oldText, newText) })
-		s.expectFailure("publish through one of [hop4-2 hop4-3]", "operator", "publish", "hop4", "--dir", string(deployment), "--admin-address", s.adminAddresses["hop4-1"])
+		s.EditTopology("hop4", func(text string) string { return strings.ReplaceAll(text, oldText, newText) })
+		s.expectFailure("publish through one of [hop4-2 hop4-3]", "operator", "publish", "hop4", "--dir", string(deployment), "--admin-address", s.AdminAddresses["hop4-1"])
 	}
 	if version := testutil.RequireValue(deployment.LoadStore()).Topology(operator).Version; version != original.Version {
 		s.Errorf("a refused publish signed version %d", version)

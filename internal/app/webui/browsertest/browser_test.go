@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -37,6 +38,8 @@ var (
 	screenshotDirectory = flag.String("screenshots", "", "save screenshots in this `directory`")
 	axePath             = flag.String("axe", "", "check accessibility with this axe.min.js `file`")
 
+	refusalPattern = regexp.MustCompile(`status of (401|422)`)
+
 	//go:embed testdata/locate.js
 	locateScript string
 )
@@ -47,6 +50,8 @@ type tab struct {
 	ctx               context.Context
 	downloadDirectory string
 	closeBrowser      func()
+	// url includes the token.
+	url string
 	// requestedPaths is a set of strings.
 	requestedPaths sync.Map
 }
@@ -74,7 +79,7 @@ func openTab(t *testing.T, served webui.Page, api http.Handler) *tab {
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	var background sync.WaitGroup
-	b := &tab{t: t, ctx: ctx, downloadDirectory: t.TempDir()}
+	b := &tab{t: t, ctx: ctx, downloadDirectory: t.TempDir(), url: server.URL()}
 	b.closeBrowser = sync.OnceFunc(func() {
 		closeTab()
 		stopBrowser()
@@ -96,7 +101,7 @@ func openTab(t *testing.T, served webui.Page, api http.Handler) *tab {
 	background.Go(func() {
 		for message, err := range messages {
 			// Chromium logs each refusal of the API, which the page handles.
-			if err == nil && ctx.Err() == nil && message.Type != chromedp.ConsoleDebug && !strings.Contains(message.Text, "status of 422") {
+			if err == nil && ctx.Err() == nil && message.Type != chromedp.ConsoleDebug && !refusalPattern.MatchString(message.Text) {
 				t.Errorf("console: %v", message)
 			}
 		}

@@ -59,6 +59,10 @@ func TestUntrustedTextAndCaseQueue(t *testing.T) {
 	testutil.PanicOnError(recipient.DeleteMessage(threat.ID))
 	member.submitDialog("Send report")
 	member.waitForText("main", "You blocked this contact")
+	member.clickControls("Reports")
+	for _, expected := range []string{shownText, "TypeMessage", sender.GetProfile().Member} {
+		member.waitForText(".report-card:first-child", expected)
+	}
 
 	// The threat leads its sender's one row, although it was reported last.
 	moderator.waitForText(".case-row", fmt.Sprint(spamCount+1, " cases"))

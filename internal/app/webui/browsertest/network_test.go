@@ -15,15 +15,20 @@ import (
 	"hushmarket.example/hush/internal/node/server"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/testutil"
 )
 
 const passphrase = "test passphrase"
 
 func startNetwork(t *testing.T) (*nodetest.Cluster, *modclient.Client) {
+	return startNetworkWithRoles(t, server.BuildRoles)
+}
+
+func startNetworkWithRoles(t *testing.T, buildRoles func(*role.Environment) ([]role.Role, error)) (*nodetest.Cluster, *modclient.Client) {
 	findBrowser(t)
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles})
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: buildRoles})
 	cluster.WaitReady()
 	console := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
 	t.Cleanup(func() { console.Close() })
