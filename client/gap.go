@@ -18,7 +18,7 @@ const (
 	// GapLost covers a contact's messages that did not decrypt, and that the contact could not send again.
 	GapLost GapKind = "lost"
 	// GapRestored covers a time in which another copy of the profile was in use. The history has what
-	// the mailboxes and the contact still had of it.
+	// the mailboxes and the contact still had of it. In a group, it also covers posts that a restore of the servers kept from this member.
 	GapRestored GapKind = "restored"
 )
 

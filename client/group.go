@@ -204,6 +204,7 @@ func (g *groupRecord) listMembers() []group.Member {
 
 // closeGroup erases the group's keys, and stops all reading and writing but the answers to requests.
 func (c *Client) closeGroup(conversation *conversationRecord, state ConversationState) {
+	c.sendFinalForkClaims(conversation)
 	intents, isDeleted := conversation.Group.Intents, conversation.Group.IsDeleted
 	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents}
 	c.deletePrefix(tableGroupStates.buildKey(conversation.ID[:]))

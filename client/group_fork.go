@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 )
@@ -15,8 +16,12 @@ import (
 
 const (
 	labelForkChannel = "hush/v1/group/fork-channel\x00"
-	// A claim is version || ID of the fork channel's key || ID of the successor's key.
-	forkClaimVersion = 1
+	// A claim is type || ID of the fork channel's key || ID of the successor's key, which only forkClaimSuccessor has.
+	forkClaimSuccessor = 1
+	// forkClaimAbandoned is from an admin who has replaced the version with another admin's snapshot.
+	forkClaimAbandoned = 2
+	// forkClaimPosted is from a member who posted after the interruption, and can no longer learn of a fork.
+	forkClaimPosted = 3
 	// maxForkWatchCount bounds forkRecord.ForkWatches.
 	maxForkWatchCount = 16
 )
@@ -32,6 +37,8 @@ type forkRecord struct {
 	// Interruption is the newest range of rounds whose records may be lost.
 	Interruption roundRange   `cbor:",omitzero"`
 	ForkWatches  []*forkWatch `cbor:",omitempty"`
+	// IsAdopted means that the member has replaced a version with a snapshot, whose admin may yet abandon it.
+	IsAdopted bool `cbor:",omitzero"`
 }
 
 // succession is a change that this member has applied in Round. ForkKey is that of the superseded version.
@@ -51,6 +58,8 @@ type forkWatch struct {
 	InterruptionRound uint64
 	// IsLost means that an interruption covers the change to SuccessorID.
 	IsLost, IsWritten, IsNotified bool
+	// IsAbandoned is set by the first forkClaimAbandoned, so that further ones cause no version check.
+	IsAbandoned bool `cbor:",omitzero"`
 }
 
 func (w *forkWatch) isContradicted() bool {
@@ -128,9 +137,9 @@ func (c *Client) watchForks(conversation *conversationRecord, interruption round
 	c.saveRecord(conversation)
 }
 
-// watchCurrentFork reads the fork channel of a version that precedes the end of the newest interruption.
+// watchCurrentFork reads the fork channel of a version that precedes the end of the newest interruption, or that is adopted.
 func (c *Client) watchCurrentFork(conversation *conversationRecord) {
-	if g := conversation.Group; g.state != nil && g.Interruption.LastRound >= max(g.VersionRound, 1) && !c.isExpired(g.Interruption.LastRound) {
+	if g := conversation.Group; g.state != nil && g.Interruption.LastRound != 0 && (g.IsAdopted || g.Interruption.LastRound >= g.VersionRound) && !c.isExpired(g.Interruption.LastRound) {
 		c.addForkWatch(conversation, deriveForkKey(g.state.Key))
 	}
 }
@@ -151,18 +160,50 @@ func (c *Client) addForkWatch(conversation *conversationRecord, key channel.Key)
 	return w
 }
 
-func buildForkClaim(key channel.Key, successorID identifier) []byte {
+func (c *Client) sendForkClaim(conversation *conversationRecord, claimType byte, key channel.Key, successorID identifier) {
 	keyID := deriveIdentifier(key[:])
-	return slices.Concat([]byte{forkClaimVersion}, keyID[:], successorID[:])
+	c.enqueueEnvelope(conversation, route{Kind: routeFork, Key: key}, slices.Concat([]byte{claimType}, keyID[:], successorID[:]), nil)
+}
+
+// reconcileAdoption follows the replacement of previous with a snapshot. Members whom this admin has welcomed to
+// previous would otherwise stay there unwarned, as this member would if the snapshot's admin abandoned its version.
+func (c *Client) reconcileAdoption(conversation *conversationRecord, previous *group.State) {
+	if self, _ := previous.FindMember(c.profile.MemberKey); self.IsAdmin {
+		c.sendForkClaim(conversation, forkClaimAbandoned, deriveForkKey(previous.Key), identifier{})
+	}
+	conversation.Group.IsAdopted = true
+	c.watchCurrentFork(conversation)
+}
+
+// sendFinalForkClaims precedes the end of a membership. Members who applied a lost change have not read this member's later posts.
+func (c *Client) sendFinalForkClaims(conversation *conversationRecord) {
+	g := conversation.Group
+	isRecent := func(sent *transientValue[sentEnvelope]) bool {
+		return sent.Value.Route.Kind == routePost && sent.Round > g.Interruption.LastRound
+	}
+	if len(g.ForkWatches) == 0 || !slices.ContainsFunc(listValues[transientValue[sentEnvelope]](c, tableSentEnvelopes.buildKey(conversation.ID[:])), isRecent) {
+		return
+	}
+	for _, w := range g.ForkWatches {
+		if !w.IsLost {
+			c.sendForkClaim(conversation, forkClaimPosted, w.Key, identifier{})
+		}
+	}
 }
 
 // receiveForkClaim takes an envelope from the fork channel with key.
 func (c *Client) receiveForkClaim(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
-	if len(envelope.data) != 1+2*len(identifier{}) || envelope.data[0] != forkClaimVersion {
+	if len(envelope.data) != 1+2*len(identifier{}) {
 		return false
 	}
 	w, claimedID := conversation.Group.findForkWatch(key), identifier(envelope.data[1+len(identifier{}):])
-	if len(w.ClaimedIDs) < 2 && !slices.Contains(w.ClaimedIDs, claimedID) {
+	switch g, claimType := conversation.Group, envelope.data[0]; {
+	case claimType == forkClaimAbandoned && w.SuccessorID.isZero() && !w.IsAbandoned:
+		w.IsAbandoned, g.IsCheckDue = true, true
+		c.saveRecord(conversation)
+	case claimType == forkClaimPosted && w.IsLost:
+		c.addGap(conversation, gapRecord{GapRestored, min(w.InterruptionRound, envelope.completionRound), envelope.completionRound})
+	case claimType == forkClaimSuccessor && len(w.ClaimedIDs) < 2 && !slices.Contains(w.ClaimedIDs, claimedID):
 		w.ClaimedIDs = append(w.ClaimedIDs, claimedID)
 		c.saveConversation(conversation)
 		c.reconcileForks(conversation)
@@ -181,7 +222,7 @@ func (c *Client) reconcileForks(conversation *conversationRecord) {
 		}
 		if !w.IsWritten && !w.SuccessorID.isZero() && (w.IsLost || w.isContradicted()) {
 			w.IsWritten = true
-			c.enqueueEnvelope(conversation, route{Kind: routeFork, Key: w.Key}, buildForkClaim(w.Key, w.SuccessorID), nil)
+			c.sendForkClaim(conversation, forkClaimSuccessor, w.Key, w.SuccessorID)
 			c.saveRecord(conversation)
 		}
 	}

@@ -200,5 +200,6 @@ func (c *Client) finishResynchronization(conversation *conversationRecord, previ
 	c.insertEvent(conversation, round, historyEventRecord{Kind: HistoryResynchronized})
 	c.addNotice(NoticeResynchronized, conversation.ID, c.network.CloseTime(round))
 	c.insertRosterEvents(conversation, participantRecord{}, round, previous)
+	c.reconcileAdoption(conversation, previous)
 	c.enforceRole(conversation, postDeadline{Key: previous.Key})
 }

@@ -421,7 +421,9 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 			continue
 		}
 		// While its author has it and answers, only a loss of data may turn a message into a gap.
-		if !message.isExposed && !message.isAbandoned && !o.hasBlocked[modelPair{message.author, m}] || !o.hasGap(m, message) {
+		// An author who has left after a rollback may have posted on a version that the recipient had superseded.
+		isAuthorUnreachable := o.hasBlocked[modelPair{message.author, m}] || isPost && o.hasRolledBack && o.hasChanged[message.author]
+		if !message.isExposed && !message.isAbandoned && !isAuthorUnreachable || !o.hasGap(m, message) {
 			reportModelViolation("silent_loss", "%s from %s to %s is delivered, but %s does not see it, and neither was told",
 				message.label, getModelName(message.author), o.describeConversation(message.author, message.conversationID), getModelName(m))
 		}

@@ -119,3 +119,56 @@ func (s *simulation) copyFragment(posts *reader, fragment channel.Fragment) {
 	s.runRound()
 	s.listForeignWrites = nil
 }
+
+// forkByRollback erases a change that only applier has read. The other members are left offline.
+func (s *simulation) forkByRollback(groupID string, applier *member) {
+	backupRound := s.round
+	for _, m := range s.members {
+		m.isOffline = m != applier
+	}
+	testutil.PanicOnError(applier.SetAnnouncementOnly(groupID, false))
+	s.runUntilIdle()
+	s.rollBackServers(backupRound)
+	s.skipTime(5 * time.Minute)
+	applier.isOffline = true
+}
+
+func TestPostOfADepartedMemberOnAForkLeavesAGap(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author := s.members[0], s.members[1]
+	s.forkByRollback(id, admin)
+	author.isOffline = false
+	post := author.sendText(id, "on the superseded version")
+	testutil.PanicOnError(author.LeaveGroup(id))
+	s.runUntilIdle()
+	expectEqual(t, "state", author.getState(post), MessageDelivered)
+	admin.isOffline = false
+	s.runUntilIdle()
+	s.expectTexts(admin, id)
+	expectEqual(t, "gaps", admin.formatGaps(id), "restored")
+}
+
+func TestMemberOfAnAbandonedVersionIsTold(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Member")
+	first, second, m := s.members[0], s.members[1], s.members[2]
+	s.forkByRollback(id, first)
+	second.isOffline = false
+	testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
+	s.runUntilIdle()
+	second.isOffline, first.isOffline = true, false
+	s.runUntilIdle()
+	m.isOffline = false
+	s.runUntilIdle()
+	s.joinGroup(id, first, m)
+	expectEqual(t, "the member has the first admin's key", m.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
+	second.isOffline = false
+	s.runUntilIdle()
+	expectEqual(t, "the member has the first admin's key", m.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
+	for _, notice := range testutil.RequireValue(m.ListNotices()) {
+		testutil.PanicOnError(m.DismissNotice(notice.ID))
+	}
+	s.joinGroup(id, second, first)
+	s.runRounds(2) // The version check is queued in the round after the claim is read.
+	s.runUntilIdle()
+	expectEqual(t, "notice", m.hasNoticeKind(NoticeGroupDiverged), true)
+}
