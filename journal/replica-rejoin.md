@@ -36,8 +36,15 @@ it needs the other replicas to have a quorum, so the sender says whether they ha
 
 ## Measurements
 
-These ran on a shared 32-core VM at load average 40 to 70. `BenchmarkRejoin` started from 800,000 records, and [the manual](../docs/mailbox.md#rejoining) has its last run.
-An earlier one, with an absence of 3 s, rebuilt 1.2 GB in 14 s with a peak of 1.15. At this size, the Raft log's segments are probably most of the excess. The mechanisms were not timed separately.
+[The manual](../docs/mailbox.md#a-large-shard) has the runs on an idle machine. Its 79 GB of free disk could not hold a rebuild of 40,000,000 records beside their source.
+
+- The rebuild of 15 GB took 62 s to its interruption and 91 s after it. At the rate limit, all of it would take 113 s, so the restart repeated less than the first half.
+- **From 4,000,000 to 40,000,000 records, uniform reads slow by 2.7 to 3.2 times and commits by 3.5 to 5.7,** which misses the goal of 2. I did not profile that.
+- `BenchmarkErasure` at 40,000,000 records, evicted, had not finished its two erasures at my timeout of 80 s, so it has no figure.
+- No absence longer than 30 s was run. At the 8 MB/s that it spilled, an hour would be 30 GB, and about 4 minutes at the rate limit.
+
+The rest ran on a shared 32-core VM at load average 40 to 70. From 800,000 records, an absence of 30 s spilled 247 MB and took 2.3 s to catch up. Rebuilds of 1.2 and
+1.5 GB took 14 and 17 s, with peaks of 1.15 and 1.13. At this size, the Raft log's segments are probably most of the excess. The mechanisms were not timed separately.
 
 `BenchmarkStorage`, three runs each. In the last row, the fixture's files were evicted from the page cache about once a second.
 
