@@ -31,6 +31,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [live-reads-design](live-reads-design.md) | Reading new records by private information retrieval, and what a review of that design found |
 | [live-reads-servers](live-reads-servers.md) | Streaming shares along the chain, what a session costs, and running out of file descriptors |
 | [pir-kernel](pir-kernel.md) | Multiplying bit vectors by a table, in constant time |
+| [live-reads-shedding](live-reads-shedding.md) | Pacing shares and shedding queries, so that live reads yield to rounds |
 | [early-rows](early-rows.md) | Sending the rows of live reads before their round commits |
 | [mailbox-resharding-and-loss](mailbox-resharding-and-loss.md) | Moving partitions while rounds commit, and losing a whole group |
 | [restore-of-every-server](restore-of-every-server.md) | How clients notice a restore that no server can, and what they send again |
