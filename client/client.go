@@ -307,6 +307,11 @@ func (c *Client) Close() error {
 		c.saveRecord(&c.progress)
 		return nil
 	})
+	return c.releaseProfile(err)
+}
+
+// releaseProfile stops c and commits nothing more. It adds saveErr to its result, unless c was already closed.
+func (c *Client) releaseProfile(saveErr error) error {
 	c.mutex.Lock()
 	wasClosed := errors.Is(c.err, ErrClosed)
 	c.stopClient(ErrClosed)
@@ -315,7 +320,7 @@ func (c *Client) Close() error {
 	if wasClosed {
 		return nil
 	}
-	return errors.Join(err, c.store.Close())
+	return errors.Join(saveErr, c.store.Close())
 }
 
 // getNetworkTime returns the entry's time if that is known, and otherwise the local time.

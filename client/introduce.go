@@ -16,6 +16,7 @@ func init() {
 	harness.IntroduceGroup = func(name string, admin, others any) (string, error) {
 		return introduceGroup(name, admin.(*Client), others.([]*Client))
 	}
+	harness.Kill = func(c any) error { return c.(*Client).releaseProfile(nil) }
 	harness.SetShared = func(options any, shared *session.Shared) { options.(*Options).shared = shared }
 }
 

@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/bench/history"
+	"hushmarket.example/hush/internal/client/harness"
 )
 
 const (
@@ -46,7 +47,7 @@ func (m *member) startRun() {
 func (m *member) restartRepeatedly(ctx context.Context) (err error) {
 	random := m.generator.Plan.Workload.NewRandom("client restarts", m.number)
 	for m.waitForTrigger(ctx, random); ctx.Err() == nil; m.waitForTrigger(ctx, random) {
-		stop := client.Kill
+		stop := func(c *client.Client) error { return harness.Kill(c) }
 		if random.IntN(3) == 0 {
 			stop = (*client.Client).Close
 		}

@@ -9,6 +9,8 @@ var (
 	Introduce func(first, second any) (conversationID string, err error)
 	// IntroduceGroup creates a group of a *client.Client and a []*client.Client without the network.
 	IntroduceGroup func(name string, admin, others any) (conversationID string, err error)
+	// Kill stops a *client.Client as the end of its process would. The profile stays as the last transaction left it.
+	Kill func(c any) error
 	// SetShared makes the clients that are opened with a *client.Options share verified documents, and
 	// build their onions in batches. All must be of one network.
 	SetShared func(options any, shared *session.Shared)

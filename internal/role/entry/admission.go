@@ -67,44 +67,20 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 	isEarly := currentRound <= sub.Round && sub.Round <= lastRound && s.state.ViewRound(sub.Round).Phase == entrystate.PhaseUnknown
 	switch {
 	case !isEarly && s.answerFromState(ctx, sub):
-	case !s.bufferSlots.TryAcquire(int64(slotCount)):
+	case !s.queue.slots.TryAcquire(int64(slotCount)):
 		s.dropSubmission(ctx, sub, errQueueFull)
-	case isEarly:
-		s.holdEarlySubmission(ctx, sub)
-	default:
-		s.queue <- sub
+	case !isEarly:
+		s.queue.ready <- sub
+	case s.queue.holdEarly(sub):
+		s.workers.Go(func() { s.releaseEarlySubmissions(ctx, request.Round) })
 	}
 }
 
-func (s *Shard) holdEarlySubmission(ctx context.Context, sub *submission) {
-	s.earlyMutex.Lock()
-	defer s.earlyMutex.Unlock()
-	round := sub.Round
-	held, isWaiting := s.earlySubmissions[round]
-	if s.earlySubmissions[round] = append(held, sub); !isWaiting {
-		s.workers.Go(func() { s.releaseEarlySubmissions(ctx, round) })
-	}
-}
-
-// releaseEarlySubmissions queues the submissions that are held for round, once it opens or its close
-// time passes. It queues those of a closed connection earlier, or one member could fill bufferSlots by reconnecting.
+// releaseEarlySubmissions returns once round has opened or its close time has passed.
 func (s *Shard) releaseEarlySubmissions(ctx context.Context, round uint64) {
-	for isDue := false; !isDue; {
+	for isDue := false; !isDue; s.queue.releaseEarly(round, isDue) {
 		remaining := s.env.Network.CloseTime(round).Sub(s.env.Clock.Now())
 		isDue = s.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) || remaining <= retryInterval || ctx.Err() != nil
-		s.earlyMutex.Lock()
-		s.earlySubmissions[round] = slices.DeleteFunc(s.earlySubmissions[round], func(sub *submission) bool {
-			isReleased := isDue || !sub.conn.isOpen()
-			if isReleased {
-				sub.received = time.Now()
-				s.queue <- sub
-			}
-			return isReleased
-		})
-		if isDue {
-			delete(s.earlySubmissions, round)
-		}
-		s.earlyMutex.Unlock()
 	}
 }
 
@@ -173,14 +149,9 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 	cores := parallel.NewCoreLimiter() // With that of dataflow, receipts would wait for the previous round's chunks.
 	window := semaphore.NewWeighted(maxUncommittedSlotsPerCore)
 	for {
-		batches, slotCount := map[uint64][]*submission{}, 0
-		for slotCount == 0 || slotCount < maxBatchSlots && len(s.queue) > 0 {
-			select {
-			case sub := <-s.queue:
-				batches[sub.Round], slotCount = append(batches[sub.Round], sub), slotCount+sub.SlotCount
-			case <-ctx.Done():
-				return
-			}
+		batches, slotCount := s.queue.takeBatches(ctx)
+		if slotCount == 0 {
+			return
 		}
 		for _, batch := range batches {
 			batchSlotCount := int64(countSlots(batch))
@@ -192,7 +163,7 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 			}
 			releaseCore := cores.AcquireCore()
 			s.workers.Go(func() {
-				defer s.bufferSlots.Release(batchSlotCount)
+				defer s.queue.slots.Release(batchSlotCount)
 				defer window.Release(slotsPerCore)
 				// The round may have filled or closed while the batch was queued.
 				batch = slices.DeleteFunc(batch, func(sub *submission) bool {

@@ -12,4 +12,9 @@
 //
 // The replicated state machines (package entrystate) and the overload controller
 // (governor.go) use no clock and do no I/O. docs/entry.md describes the protocol.
+//
+// A goroutine may take connection.mutex while it holds one of memberTable.mutex, admissionQueue.mutex,
+// liveRound.mutex and indexSubscription.mutex, and never the reverse. Under indexSubscription.mutex it may
+// also take those of indexCache, decisionFeed and flushSchedule, and under Control.governorMutex
+// that of decisionFeed. No other mutexes of this package nest.
 package entry

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"hushmarket.example/hush/internal/base/notify"
@@ -42,6 +41,7 @@ type Shard struct {
 	decisions *decisionFeed
 	indexes   *indexCache
 	joins     *joinForwarder
+	queue     *admissionQueue
 	front     *front.Front
 	members   memberTable
 	flushes   flushSchedule
@@ -60,14 +60,6 @@ type Shard struct {
 	// sealSignal is broadcast when a round has been sealed.
 	sealSignal notify.Signal
 
-	// queue never blocks a sender, because each submission in it holds at least one of bufferSlots.
-	queue       chan *submission
-	bufferSlots *semaphore.Weighted
-
-	earlyMutex sync.Mutex
-	// earlySubmissions holds, by round, the submissions that enter queue when it opens. releaseEarlySubmissions runs for each key.
-	earlySubmissions map[uint64][]*submission
-
 	roundsMutex sync.Mutex
 	rounds      map[uint64]*liveRound
 }
@@ -75,21 +67,19 @@ type Shard struct {
 // NewShard starts this node's replica of the numbered shard and registers the Sealed stage.
 func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	s := &Shard{
-		env:         env,
-		number:      number,
-		slotSize:    memberlink.GetSlotSize(env.Network),
-		uptime:      newUptime(env),
-		metrics:     newShardMetrics(env.Metrics),
-		decisions:   newDecisionFeed(env),
-		indexes:     newIndexCache(env),
-		joins:       newJoinForwarder(env),
-		members:     memberTable{byKey: map[entrystate.MemberKey][]*connection{}},
-		queue:       make(chan *submission, maxBufferedSlots),
-		bufferSlots: semaphore.NewWeighted(maxBufferedSlots),
-		rounds:      map[uint64]*liveRound{},
+		env:       env,
+		number:    number,
+		slotSize:  memberlink.GetSlotSize(env.Network),
+		uptime:    newUptime(env),
+		metrics:   newShardMetrics(env.Metrics),
+		decisions: newDecisionFeed(env),
+		indexes:   newIndexCache(env),
+		joins:     newJoinForwarder(env),
+		members:   memberTable{byKey: map[entrystate.MemberKey][]*connection{}},
+		queue:     newAdmissionQueue(maxBufferedSlots),
+		rounds:    map[uint64]*liveRound{},
 
-		connections:      connlimit.Budget{Limit: getConnectionLimit() * evictionPercent / 100},
-		earlySubmissions: map[uint64][]*submission{},
+		connections: connlimit.Budget{Limit: getConnectionLimit() * evictionPercent / 100},
 	}
 	s.slotAllowance.Store(directory.MaxSlotAllowance)
 	s.front = front.New(env, s.checkLiveMember)

@@ -12,8 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/clock"
@@ -43,7 +41,7 @@ func newUnstartedShard(t *testing.T) *Shard {
 	slotSize := memberlink.GetSlotSize(network)
 	s := &Shard{
 		env: env, number: 1, slotSize: slotSize, state: entrystate.NewShard(slotSize, network.Schedule), decisions: newDecisionFeed(env),
-		queue: make(chan *submission, 1), bufferSlots: semaphore.NewWeighted(1), earlySubmissions: map[uint64][]*submission{},
+		queue: newAdmissionQueue(1),
 	}
 	s.joins = newJoinForwarder(env)
 	t.Cleanup(s.workers.Wait)
@@ -138,12 +136,12 @@ func TestClosedConnectionHoldsNoEarlySubmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, conn := newUnstartedShard(t), newPipeConnection(t)
 		s.receiveSubmission(t.Context(), conn, &hushpb.Submission{Round: 1, Slots: make([]byte, s.slotSize)})
-		if synctest.Wait(); len(s.queue) != 0 {
+		if synctest.Wait(); len(s.queue.ready) != 0 {
 			t.Fatal("the submission did not wait for its round")
 		}
 		conn.closeImmediately()
 		time.Sleep(retryInterval)
-		if synctest.Wait(); len(s.queue) != 1 {
+		if synctest.Wait(); len(s.queue.ready) != 1 {
 			t.Error("the submission of a closed connection still waits for its round")
 		}
 	})
