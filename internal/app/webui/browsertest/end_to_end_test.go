@@ -137,7 +137,7 @@ func TestFromInviteToResolution(t *testing.T) {
 		member.waitUntil("location.href === location.origin + '/' && localStorage.length === 0 && sessionStorage.length === 1")
 	}
 
-	// The language survives a reload, and covers errors.
+	// The language and the view survive a reload. The language covers errors.
 	steward.clickControls("Settings")
 	evaluateScript[chromedp.Void](steward, "performance.clearResourceTimings()")
 	steward.selectOption("Language", "es")
@@ -150,5 +150,5 @@ func TestFromInviteToResolution(t *testing.T) {
 	steward.checkScreen("error-spanish")
 	steward.waitUntil("performance.getEntriesByName(location.origin + '/api/setPreferences').length")
 	steward.runActions(chromedp.Reload())
-	steward.waitForText("html[lang=es] h1", "Hola, Steward")
+	steward.waitForText("html[lang=es] main h1", "Ajustes")
 }

@@ -77,7 +77,7 @@ func TestVerdictsOtherThanVerified(t *testing.T) {
 	member.waitForText(".report-card:nth-child(2) .badge", "Submitted")
 	member.checkScreen("verdicts")
 	moderator.clickControls("Queue")
-	moderator.waitUntil("document.querySelectorAll('.case-row').length === 1 && hasText('.case', 'Reported text') && !findControl('Suspend')")
+	moderator.waitUntil("document.querySelectorAll('.case-row').length === 1 && hasText('.case', 'Entry fault: no sender') && !hasText('.case button', 'Suspend')")
 	moderator.checkScreen("entry-fault")
 }
 
