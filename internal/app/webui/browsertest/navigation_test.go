@@ -59,11 +59,7 @@ func TestBackReloadAndNewTab(t *testing.T) {
 	page.waitForText(".banners", "Hush is running")
 	page.checkScreen("new-tab")
 	evaluateScript[chromedp.Void](page, fmt.Sprintf("void setTimeout(() => { location.href = %q; })", page.url))
-	testutil.PollUntil(stepTimeout, pollInterval, func() bool { // An evaluation fails while the page reloads.
-		isLoaded, _ := chromedp.Run(page.ctx, chromedp.Evaluate[bool]("hasText('.sidebar', 'Treasurer')"))
-		return isLoaded
-	})
-	page.waitForText(".sidebar", "Treasurer")
+	page.waitAcrossNavigation("hasText('.sidebar', 'Treasurer')")
 }
 
 func TestSearchShowsMatchesPagesAndRefreshes(t *testing.T) {
