@@ -100,3 +100,14 @@ On reserved cores of a shared 32-core AMD EPYC machine with AVX-512 IFMA, at a l
 | Removal from a group of 500, until all have read a post under the new key | 20 s | `NetworkGroup` |
 | 150 direct messages after a day offline, with 100 contacts, 20 groups and a nearly empty index | 9.8 s | `NetworkCatchUp` |
 | Median latency of a direct message to that member, and to one with a single contact | 1.0 s and 0.9 s | `NetworkCatchUp` |
+
+## A shard of 400,000 and of 4,000,000 records
+
+`go test ./internal/role/mailbox -run '^$' -bench Storage -benchtime 16x`, in three runs on one reserved core of a busy 32-core AMD EPYC VM. [The manual](../docs/mailbox.md#measurements) has later runs, up to 40,000,000 records.
+
+| Records | 400,000 | 4,000,000 | Ratio |
+| --- | --- | --- | --- |
+| Realistic read | 12 to 14 µs | 17 to 18 µs | 1.3 to 1.6 |
+| Uniformly random read | 23 to 27 µs | 35 to 50 µs | 1.5 to 1.8 |
+| Commit of a write | 6.7 to 7.4 µs | 9.4 to 11.3 µs | 1.3 to 1.7 |
+| Opening the database alone | 6 to 15 ms | 14 to 21 ms | 1.4 to 2.5 |
