@@ -288,7 +288,7 @@ type LiveOffer struct {
 	Round uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// The directory of round, which the seeds must be for.
 	DirectorySerial uint64 `protobuf:"varint,2,opt,name=directory_serial,json=directorySerial,proto3" json:"directory_serial,omitempty"`
-	// Empty if the front has no seeds of this connection for the round. Otherwise the member sends a query.
+	// Empty if the front has no seeds of this connection for the round, or sheds load. Otherwise the member sends a query.
 	TableDigest []byte `protobuf:"bytes,3,opt,name=table_digest,json=tableDigest,proto3" json:"table_digest,omitempty"`
 	// The segments that this connection has not been sent, ascending by round.
 	BucketSegments    []*LiveHints `protobuf:"bytes,4,rep,name=bucket_segments,json=bucketSegments,proto3" json:"bucket_segments,omitempty"`
