@@ -139,8 +139,8 @@ func (v *liveView) compareReactions(withoutCover *entryView) ControlledSeparatio
 	slotCounts, realSlots := v.buildSeries(func(submitted submission) float32 { return float32(submitted.slotCount) }), withoutCover.buildPresence()
 	actual, control := strataMap{}, strataMap{}
 	for member, queries := range v.queries {
-		// A member's samples do not overlap. Its offset spreads them over the rounds.
-		for start := member % reactionRounds; start+reactionRounds < len(queries); start += reactionRounds {
+		// A member's samples do not overlap.
+		for start := reactionRounds / 2; start+reactionRounds < len(queries); start += reactionRounds {
 			if queries[start] == nil {
 				continue
 			}
@@ -150,8 +150,8 @@ func (v *liveView) compareReactions(withoutCover *entryView) ControlledSeparatio
 					changeCount++
 				}
 			}
-			// A member who is catching up has more real queries, and its slots are about to change.
-			key := [2]int{int(slotCounts[member][start])}
+			// A member who is catching up has more real queries, and its slots are about to change. So has a round before a stall.
+			key := [2]int{start, int(slotCounts[member][start])}
 			actual.addSample(key, queries[start].isReal, changeCount)
 			control.addSample(key, queries[start].isReal, computeSum(realSlots[member][start+1:][:reactionRounds]))
 		}

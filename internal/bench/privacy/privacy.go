@@ -25,6 +25,8 @@ const (
 	stepTimeout = 2 * time.Minute
 	// membersPerBucket is the number of active members for which moderation makes one bucket.
 	membersPerBucket = 1000
+	// minCorruptedRoundCount gives each member three samples of its reaction.
+	minCorruptedRoundCount = 4 * reactionRounds
 )
 
 // Options describes an experiment.
@@ -34,7 +36,8 @@ type Options struct {
 	// and up to as many groups post.
 	PairCount   int `json:"pair_count"`
 	BucketCount int `json:"bucket_count"`
-	// RoundCount is the number of committed rounds to record. A quarter as many follow, with corrupted live answers.
+	// RoundCount is the number of committed rounds to record. A quarter as many follow, and at least
+	// minCorruptedRoundCount, with corrupted live answers.
 	RoundCount int `json:"round_count"`
 	// SessionRounds is the mean length of a member's online periods, and of its offline periods.
 	SessionRounds int           `json:"session_rounds"`
@@ -67,7 +70,7 @@ func (o Options) Validate() error {
 	return nil
 }
 
-func (o Options) countAllRounds() int { return o.RoundCount + o.RoundCount/4 }
+func (o Options) countAllRounds() int { return o.RoundCount + max(o.RoundCount/4, minCorruptedRoundCount) }
 
 // DescribeCluster returns the argument of bench.StartCluster for the experiment.
 func (o Options) DescribeCluster() *workload.Workload {

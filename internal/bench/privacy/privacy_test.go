@@ -24,7 +24,7 @@ func TestMain(m *testing.M) {
 func TestNoSingleOperatorFindsThePairs(t *testing.T) {
 	t.Cleanup(testutil.AcquireClusterSlot())
 	// With a shorter RoundInterval, these members overload two cores, and the rounds have no onions to analyze.
-	options := Options{MemberCount: 128, PairCount: 32, BucketCount: 16, RoundCount: 64, SessionRounds: 20, ReportCount: 60, RoundInterval: time.Second, Seed: 1}
+	options := Options{MemberCount: 128, PairCount: 32, BucketCount: 16, RoundCount: 56, SessionRounds: 20, ReportCount: 60, RoundInterval: time.Second, Seed: 1}
 	testutil.RequireNoError(t, options.Validate())
 	cluster, err := bench.StartCluster(t.Context(), t.TempDir(), options.DescribeCluster())
 	testutil.RequireNoError(t, err)
