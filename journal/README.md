@@ -13,6 +13,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [dummy-hints](dummy-hints.md) | Why additive noise in index sizes leaked, and the padding that replaced it |
 | [padding-level](padding-level.md) | A padding level that follows the load without showing who writes |
 | [privacy-statistics](privacy-statistics.md) | Two intervals that excluded chance: sampling error, a confounded test, and the size of the real leak |
+| [review-live-reads](review-live-reads.md) | A model's review of live reads and the catch-up: four leaks, and their fixes |
 | [time-and-directories](time-and-directories.md) | Agreed time, and directories that survive a rollback |
 
 ## Rounds
