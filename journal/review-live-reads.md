@@ -29,4 +29,6 @@ Survivors of a full segment are ranked by a secret stream. A live record never s
 - Comparing real and cover queries within a round and bucket gave a delay AUC of 0.558 (0.526 to 0.590) with 128 members. A session keeps its position in its front's writes, so its samples are not independent.
   Ranks within the round and bucket are now compared within one session.
 - Reactions to corrupted answers, pooled over rounds, gave 0.70 on a starved machine that skipped 117 of 197 rounds. Real queries gather in the rounds before a stall, so the test now compares within a round.
+- The count of real slots was first the control for those reactions. It gives 0.94 among 4,000 members, and only 0.60 to 0.84 among 128, who all converse. The run now requires that corruption stops live records,
+  and that a simulated faulty client is detected.
 - The old analysis for the entry and the exit penalized a candidate who was online and did not read. With live reads, that describes the true reader. It now expects a read after each return.

@@ -35,6 +35,10 @@ func (m strataMap) addSample(key [2]int, isReal bool, value float32) {
 	m[key] = classes
 }
 
+func (m strataMap) compareSamples(name string) Separation {
+	return compareClasses(name, slices.Collect(maps.Values(m))...)
+}
+
 // rankQueries returns each query's rank by one measurement, from -0.5 to 0.5, among those of its round and bucket,
 // which have the same table. It is 0 where there is no query.
 func (v *liveView) rankQueries(viewIndex, measurement int) series {
@@ -79,7 +83,7 @@ func (v *liveView) compareQueries(name string, ranks series, lag int) Separation
 			}
 		}
 	}
-	return compareClasses(name, slices.Collect(maps.Values(strata))...)
+	return strata.compareSamples(name)
 }
 
 // compareQueryMeasurements returns the separations by each measurement, and their controls.
@@ -134,10 +138,11 @@ func (v *liveView) buildHopView() *entryView {
 }
 
 // compareReactions tests whether the operator who corrupts a query's answer sees in the next rounds that it was real. The
-// entry sees changes in the member's slots and queries. The control counts real slots, which the exit sees as mix reads.
-func (v *liveView) compareReactions(withoutCover *entryView) ControlledSeparation {
+// entry sees changes in the member's slots and queries. In the control, a faulty client changes its slots in each of those rounds.
+// The second result counts real slots, which the exit sees as mix reads.
+func (v *liveView) compareReactions(withoutCover *entryView) (ControlledSeparation, Separation) {
 	slotCounts, realSlots := v.buildSeries(func(submitted submission) float32 { return float32(submitted.slotCount) }), withoutCover.buildPresence()
-	actual, control := strataMap{}, strataMap{}
+	actual, control, mixReads := strataMap{}, strataMap{}, strataMap{}
 	for member, queries := range v.queries {
 		// A member's samples do not overlap.
 		for start := reactionRounds / 2; start+reactionRounds < len(queries); start += reactionRounds {
@@ -153,9 +158,13 @@ func (v *liveView) compareReactions(withoutCover *entryView) ControlledSeparatio
 			// A member who is catching up has more real queries, and its slots are about to change. So has a round before a stall.
 			key := [2]int{start, int(slotCounts[member][start])}
 			actual.addSample(key, queries[start].isReal, changeCount)
-			control.addSample(key, queries[start].isReal, computeSum(realSlots[member][start+1:][:reactionRounds]))
+			if queries[start].isReal {
+				changeCount = reactionRounds
+			}
+			control.addSample(key, queries[start].isReal, changeCount)
+			mixReads.addSample(key, queries[start].isReal, computeSum(realSlots[member][start+1:][:reactionRounds]))
 		}
 	}
 	const name = "reaction to a corrupted answer"
-	return ControlledSeparation{compareClasses(name, slices.Collect(maps.Values(actual))...), compareClasses(name, slices.Collect(maps.Values(control))...)}
+	return ControlledSeparation{actual.compareSamples(name), control.compareSamples(name)}, mixReads.compareSamples("real slots after a corrupted answer")
 }

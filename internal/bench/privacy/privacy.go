@@ -70,7 +70,9 @@ func (o Options) Validate() error {
 	return nil
 }
 
-func (o Options) countAllRounds() int { return o.RoundCount + max(o.RoundCount/4, minCorruptedRoundCount) }
+func (o Options) countAllRounds() int {
+	return o.RoundCount + max(o.RoundCount/4, minCorruptedRoundCount)
+}
 
 // DescribeCluster returns the argument of bench.StartCluster for the experiment.
 func (o Options) DescribeCluster() *workload.Workload {
@@ -147,7 +149,8 @@ func analyzeRecording(recorded *recording, plan *schedule, options Options) *Res
 	result.Arrivals = compareArrivals(entry, control)
 
 	corruptedEntry, corruptedControl := corrupted.buildEntryView(), corrupted.buildViewWithoutCover()
-	result.Queries = append(queries.compareQueryMeasurements(), corrupted.buildLiveView(corruptedEntry).compareReactions(corruptedControl))
+	reactions, mixReads := corrupted.buildLiveView(corruptedEntry).compareReactions(corruptedControl)
+	result.Queries, result.MixReads = append(queries.compareQueryMeasurements(), reactions), mixReads
 
 	for _, divisor := range []int{8, 4, 2, 1} {
 		prefix := passive.selectRounds(0, options.RoundCount/divisor)

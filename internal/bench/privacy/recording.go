@@ -98,10 +98,11 @@ func (p *population) recordRounds(ctx context.Context, cluster *localcluster.Clu
 			scanned <- observed
 		}
 		if err := recorded.addRound(cluster.Network, observed); err != nil || len(recorded.rounds) == roundCount {
+			recorded.CorruptedLiveRecordShare = p.takeLiveRecordShare()
 			return recorded, err
 		}
 		if len(recorded.rounds) == options.RoundCount {
-			recorded.LiveRecordShare = float64(p.liveRecordCount.Load()) / float64(max(p.recordCount.Load(), 1))
+			recorded.LiveRecordShare = p.takeLiveRecordShare()
 			p.tap.isCorrupting.Store(true)
 		}
 		sentCount, err := p.advanceMembers(ctx, random, len(recorded.rounds))
@@ -113,6 +114,11 @@ func (p *population) recordRounds(ctx context.Context, cluster *localcluster.Clu
 		}
 	}
 	return nil, errors.Join(context.Cause(followContext), lastErr)
+}
+
+// takeLiveRecordShare covers the records since its previous call.
+func (p *population) takeLiveRecordShare() float64 {
+	return float64(p.liveRecordCount.Swap(0)) / float64(max(p.recordCount.Swap(0), 1))
 }
 
 func (r *recording) addRound(network *directory.Network, observed *observation) error {

@@ -31,6 +31,8 @@ type Result struct {
 	CorruptingEntryAndExit Ranking   `json:"corrupting_entry_and_exit"`
 	// Queries compares real live queries with cover.
 	Queries []ControlledSeparation `json:"queries"`
+	// MixReads is what corrupted answers cause for the exit to see.
+	MixReads Separation `json:"mix_reads"`
 	// Arrivals compares real submissions with cover, and Verdicts compares reports by their sender.
 	Arrivals    Separation      `json:"arrivals"`
 	Verdicts    []Separation    `json:"verdicts"`
@@ -62,8 +64,9 @@ type Traffic struct {
 	OnionCount int `json:"onion_count"`
 	SentCount  int `json:"sent_count"`
 	ReadCount  int `json:"read_count"`
-	// LiveRecordShare is the share of the records that came by live reads, before their answers were corrupted.
-	LiveRecordShare float64 `json:"live_record_share"`
+	// LiveRecordShare is the share of the records that came by live reads, before their answers were corrupted and after.
+	CorruptedLiveRecordShare float64 `json:"corrupted_live_record_share"`
+	LiveRecordShare          float64 `json:"live_record_share"`
 	// ElapsedRoundCount includes the rounds that were skipped, and the LostRoundCount that aborted or could not be fetched.
 	ElapsedRoundCount int `json:"elapsed_round_count"`
 	LostRoundCount    int `json:"lost_round_count"`
@@ -99,6 +102,9 @@ func (r *Result) ListViolations() []string {
 		}
 	}
 	violations = slices.Concat(violations, r.Entry.listViolations("the entry"), r.EntryOnGroups.listViolations("the entry, on groups,"), r.MiddleHops.listViolations("a middle hop"))
+	if t := r.Traffic; t.CorruptedLiveRecordShare >= t.LiveRecordShare/2 {
+		violations = append(violations, fmt.Sprintf("the control failed: live reads delivered %.2f of the records, and %.2f with corrupted answers", t.LiveRecordShare, t.CorruptedLiveRecordShare))
+	}
 	separations := append([]Separation{r.Arrivals}, r.Verdicts...)
 	for _, compared := range r.Queries {
 		if separations = append(separations, compared.Separation); !compared.Control.IsSeparated {
@@ -122,7 +128,8 @@ func (r *Result) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "%d pairs and %d groups among %d members in %d buckets. Recorded %d of %d rounds (%d overloaded): %d onions, %d messages sent, %d read.\n",
 		r.Options.PairCount, r.GroupCount, r.Options.MemberCount, r.Options.BucketCount, r.Options.countAllRounds(), r.Traffic.ElapsedRoundCount,
 		r.Traffic.OverloadedRoundCount, r.Traffic.OnionCount, r.Traffic.SentCount, r.Traffic.ReadCount)
-	fmt.Fprintf(table, "Live reads delivered %.0f%% of the records of the first %d rounds.\n", 100*r.Traffic.LiveRecordShare, r.Options.RoundCount)
+	fmt.Fprintf(table, "Live reads delivered %.0f%% of the records of the first %d rounds, and %.0f%% with corrupted answers.\n",
+		100*r.Traffic.LiveRecordShare, r.Options.RoundCount, 100*r.Traffic.CorruptedLiveRecordShare)
 	fmt.Fprintf(table, "Logs, metrics and status pages: %d findings in %d bytes.\n", len(r.Diagnostics.Findings), r.Diagnostics.ByteCount)
 	if rate := r.Traffic.BackgroundBytesPerRound; rate > 0 {
 		fmt.Fprintf(table, "A background member's traffic: %.0f bytes per round, or %.1f MB in %d rounds.\n", rate, rate*float64(DayRounds)/1e6, DayRounds)
@@ -149,6 +156,7 @@ func (r *Result) WriteText(output io.Writer) error {
 	for _, compared := range r.Queries {
 		fmt.Fprintf(table, "real and cover queries\t%s\t%d\t%v\t%v\n", compared.Name, compared.SampleCount, compared.AUC, compared.Control.AUC)
 	}
+	fmt.Fprintf(table, "the same, with the exit\t%s\t%d\t%v\n", r.MixReads.Name, r.MixReads.SampleCount, r.MixReads.AUC)
 	fmt.Fprintf(table, "real and cover submissions\t%s\t%d\t%v\n", r.Arrivals.Name, r.Arrivals.SampleCount, r.Arrivals.AUC)
 	for _, separation := range r.Verdicts {
 		fmt.Fprintf(table, "reports, by the sender named\t%s\t%d\t%v\n", separation.Name, separation.SampleCount, separation.AUC)
