@@ -27,6 +27,8 @@ type announcementRecord struct {
 	AnnouncementID identifier
 	// OwesName is set if the newest announcement lacked the name, which a restore holds back.
 	OwesName bool
+	// HasSentProof is false if release 1 sent the newest announcement, which then had no author proof.
+	HasSentProof bool
 }
 
 func (a authorRecord) isAuthenticated(authorKey [32]byte) bool {
@@ -84,14 +86,16 @@ func (c *Client) markAuthenticated(conversation *conversationRecord, member grou
 
 // authenticateAuthor reports whether author's keys belong together, by an earlier proof or by proof, which is for state.
 func (c *Client) authenticateAuthor(conversation *conversationRecord, state *group.State, author group.Member, proof []byte) bool {
-	if c.loadAuthor(conversation.ID, author.MemberKey).isAuthenticated(author.AuthorKey) {
+	record := c.loadAuthor(conversation.ID, author.MemberKey)
+	// In an unguarded group, canGuard needs the proof of a trusted author too.
+	if slices.Contains(record.ProvenKeys, author.AuthorKey) || !record.NeedsProof && state.IsGuarded() {
 		return true
 	}
 	isProven := state.VerifyAuthor(conversation.ID[:], author, proof)
 	if isProven {
 		c.markAuthenticated(conversation, author)
 	}
-	return isProven
+	return isProven || !record.NeedsProof
 }
 
 // describeEntry is describeMember for a roster entry, which may be unauthenticated.
@@ -162,6 +166,7 @@ func (c *Client) announceName(conversation *conversationRecord) {
 		return
 	}
 	g.NextAnnouncementRound = c.getCurrentRound() + c.network.CountRounds(directory.MessageLifetime/2)
+	g.HasSentProof = true
 	g.AnnouncementID, g.OwesName = c.sendVersionPayload(conversation, routeAnnouncement, c.newAnnouncementPayload()), c.isNameHeld()
 }
 
@@ -176,6 +181,8 @@ func (c *Client) newAnnouncementPayload() *hushpb.Payload {
 // reconcileAnnouncement sends the announcement that a post waits for, or releases the posts once it is stored.
 func (c *Client) reconcileAnnouncement(conversation *conversationRecord) {
 	switch g := conversation.Group; {
+	case !g.HasSentProof && g.NextAnnouncementRound != 0:
+		c.invalidateAnnouncement(conversation)
 	case !g.AwaitsAnnouncement || c.hasEntry(conversation, routeAnnouncement):
 	case g.NextAnnouncementRound != 0:
 		g.AwaitsAnnouncement = false

@@ -120,10 +120,10 @@ func (c *Client) retryLostIntents(conversation *conversationRecord) {
 }
 
 // proposeChange sends one change for the departures, and for as many intents as can go together. A version without
-// a guard gets a change in any case.
+// a guard gets a change in any case, once canGuard holds.
 func (c *Client) proposeChange(conversation *conversationRecord) {
 	g := conversation.Group
-	if len(g.Intents)+len(g.Departed) == 0 && g.state.IsGuarded() {
+	if len(g.Intents)+len(g.Departed) == 0 && (g.state.IsGuarded() || !c.canGuard(conversation, nil)) {
 		return
 	}
 	if _, ok := g.state.UnwrapSecret(c.profile.MemberKey, g.AuthorSeed); !ok && g.state.IsGuarded() { // The previous change was a demotion in effect.
@@ -168,13 +168,17 @@ func (c *Client) proposeChange(conversation *conversationRecord) {
 			isTargeted[i.Member.MemberKey] = true
 		}
 	}
-	if len(isTargeted) == 0 && g.state.IsGuarded() {
+	canGuard := c.canGuard(conversation, removedKeys)
+	if len(isTargeted) == 0 && (g.state.IsGuarded() || !canGuard) {
 		return
 	}
 	change, err := g.state.BuildChange(updated, removedKeys, isAnnouncementOnly)
 	if err != nil { // The other rules of a change have been checked.
 		c.finishIntents(conversation, CauseOnlyAdmin, func(i intent) bool { return i.IsProposed })
 		return
+	}
+	if !canGuard {
+		change.Guard = nil
 	}
 	c.sendChangeNotice(conversation)
 	g.ProposalID = c.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
