@@ -24,16 +24,18 @@ Each row is one run, on a 32-core machine with other load. Latency includes up t
 | Run | Direct messages | Posts | Lost or repeated | Reports verified | Worst latency | Observed |
 | --- | --- | --- | --- | --- | --- | --- |
 | The documented order, then the clients, admin last. Before both fixes | 42 | 44 | 0 | 7 of 7 | 3.9 s | Mailbox, moderation and entry restarted in 0.7, 0.9 and 1.4 s. All 3 clients then had live sessions |
+| The same, admin first. After both fixes | 43 | 44 | 0 | 7 of 7 | 3.8 s | Those restarts took 0.9, 1.0 and 1.6 s. 3 live sessions |
 | Rolling: entry, moderation, mailbox. Before the first fix | 25 | 26 | 0 | 4 of 4 | 2.7 s | Every mixed group was ready. Old moderation replicas stopped at a version 2 command, 12 times |
-| The same, after it | 39 | 40 | 0 | 6 of 6 | 14.6 s | Each mixed group named its cause. Delivery paused for 15.6, 8.1 and 7.6 s, from the second node of a group to its third |
+| The same, after that fix | 39 | 40 | 0 | 6 of 6 | 14.6 s | Each mixed group named its cause. Delivery paused for 15.6, 8.1 and 7.6 s, from the second node of a group to its third |
 
 The exported evidence of every direct message verified afterwards.
 
 ## Mixed replicas
 
-The second run looks best, and is the unsafe one. A new mailbox leader opens a round with a padding level that an old replica ignores, so they
+The first rolling run looks best, and is the unsafe one. A new mailbox leader opens a round with a padding level that an old replica ignores, so they
 store different dummy hints. Whoever gets both indexes finds the real hints in their intersection. That run's databases were equal, because
 the fault needs a new leader with an old follower. With that for 12 s, **50 stored indexes differed** between the control replicas, while every node was ready and every message arrived.
+After the fix, the same sequence left the control replicas unready until the last was upgraded, and their databases equal.
 
 | Option | Result |
 | --- | --- |
