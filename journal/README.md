@@ -118,3 +118,4 @@ Language models that wrote none of the code made these. None is an audit.
 | [review-design](review-design.md) | Structure, duplicated logic, names and documentation |
 | [model-checker](model-checker.md) | What members see, against a model and against workloads with their actions |
 | [final-check](final-check.md) | Each promise, against new fault runs and the command line |
+| [upgrade-rehearsal](upgrade-rehearsal.md) | The order of an upgrade, and what mixed replicas and mixed clients do |
