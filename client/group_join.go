@@ -194,7 +194,7 @@ func (c *Client) receiveSnapshot(conversation *conversationRecord, key channel.K
 	if conversation.State == ConversationPending {
 		conversation.State = ConversationActive
 	}
-	g.Departed, g.MayBeStale = nil, false
+	g.Departed, g.MayBeStale, g.Divergence = nil, false, nil
 	c.clearSuccessions(conversation)
 	c.setGroupState(conversation, state, joining.Round)
 	if admin, isInRoster := state.FindMember(joining.AdminKey); isInRoster { // The welcome's MAC covers the snapshot.

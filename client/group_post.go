@@ -123,8 +123,8 @@ func (c *Client) observePost(conversation *conversationRecord, post receivedPost
 	case post.author.MemberKey != c.profile.MemberKey:
 		g.HeardRound = max(g.HeardRound, post.completionRound)
 		c.saveRecord(conversation)
-		if g.MayBeStale {
-			g.MayBeStale = false
+		if g.MayBeStale && g.isVersionConfirmed(post) {
+			g.MayBeStale, g.Divergence = false, nil
 			c.saveConversation(conversation)
 		}
 	}

@@ -37,6 +37,21 @@ type splitRecord struct {
 	// HasPosted and IsCheckDue are cleared by a check.
 	HasPosted, IsCheckDue bool
 	MayBeStale            bool
+	// Divergence is the newest refusal that set MayBeStale, or nil.
+	Divergence *divergence `cbor:",omitempty"`
+}
+
+// divergence is an admin's answer, stored in Round, that it has another key than this member.
+type divergence struct {
+	AdminKey [32]byte
+	Round    uint64
+}
+
+// isVersionConfirmed reports whether another member's post on the current channel ends MayBeStale. While the admin
+// who refused is in the roster, only its later post does: any other may come from this member's side of a fork.
+func (g *groupRecord) isVersionConfirmed(post receivedPost) bool {
+	d := g.Divergence
+	return d == nil || !g.hasMember(d.AdminKey) || post.author.MemberKey == d.AdminKey && post.completionRound > d.Round
 }
 
 func buildVersionKey(conversation *conversationRecord, keyID identifier) []byte {
@@ -190,7 +205,7 @@ func (c *Client) applyCheckRefusal(conversation *conversationRecord, adminKey [3
 		c.addNotice(NoticeResynchronized, conversation.ID, c.network.CloseTime(round)) // Its posts since the removal reached nobody.
 		c.applyRemoval(conversation, admin, postDeadline{Key: g.state.Key, Round: round})
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED:
-		g.MayBeStale = true
+		g.MayBeStale, g.Divergence = true, &divergence{adminKey, round}
 		c.addNotice(NoticeGroupDiverged, conversation.ID, c.network.CloseTime(round))
 	}
 }

@@ -149,17 +149,17 @@ func TestPostOfADepartedMemberOnAForkLeavesAGap(t *testing.T) {
 }
 
 func TestMemberOfAnAbandonedVersionIsTold(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Member")
-	first, second, m := s.members[0], s.members[1], s.members[2]
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Member", "Other")
+	first, second, m, other := s.members[0], s.members[1], s.members[2], s.members[3]
 	s.forkByRollback(id, first)
 	second.isOffline = false
 	testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
 	s.runUntilIdle()
 	second.isOffline, first.isOffline = true, false
 	s.runUntilIdle()
-	m.isOffline = false
+	m.isOffline, other.isOffline = false, false
 	s.runUntilIdle()
-	s.joinGroup(id, first, m)
+	s.joinGroup(id, first, m, other)
 	expectEqual(t, "the member has the first admin's key", m.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
 	second.isOffline = false
 	s.runUntilIdle()
@@ -171,4 +171,7 @@ func TestMemberOfAnAbandonedVersionIsTold(t *testing.T) {
 	s.runRounds(2) // The version check is queued in the round after the claim is read.
 	s.runUntilIdle()
 	expectEqual(t, "notice", m.hasNoticeKind(NoticeGroupDiverged), true)
+	other.sendText(id, "a post on the abandoned version does not end the warning")
+	s.runUntilIdle()
+	expectEqual(t, "MayBeStale", m.findConversation(id).MayBeStale, true)
 }
