@@ -70,14 +70,14 @@ func requireValidArguments(command *cobra.Command) {
 	}
 }
 
-// ExplainWait prints the result of describeWait on standard error, unless that is empty or stop is
+// ExplainWait prints the result of describeWait on output, unless that is empty or stop is
 // called within waitNoticeDelay. Nothing is printed after stop returns.
-func ExplainWait(describeWait func() string) (stop func()) {
+func ExplainWait(output io.Writer, describeWait func() string) (stop func()) {
 	printed := make(chan struct{})
 	timer := time.AfterFunc(waitNoticeDelay, func() {
 		defer close(printed)
 		if description := describeWait(); description != "" {
-			fmt.Fprintf(os.Stderr, "Still trying: %s. Ctrl-C cancels. 'hush cluster up' starts a local network.\n", safetext.Escape(description))
+			fmt.Fprintf(output, "Still trying: %s. Ctrl-C cancels. 'hush cluster up' starts a local network.\n", safetext.Escape(description))
 		}
 	})
 	return func() {

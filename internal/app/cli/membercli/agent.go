@@ -1,12 +1,10 @@
 package membercli
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/gob"
 	"errors"
-	"fmt"
 	"net"
 	"strings"
 	"time"
@@ -26,11 +24,6 @@ const maxConcurrentCommands = 64
 type agentRequest struct {
 	Arguments []string
 	Caller    caller
-}
-
-type agentResponse struct {
-	Output, ErrorOutput []byte
-	Error               string
 }
 
 // forwardedKey is the context key of a forwardedCall.
@@ -93,18 +86,18 @@ func answerCommand(ctx context.Context, connection net.Conn, member *client.Clie
 		_, _ = connection.Read(make([]byte, 1)) // It returns when the caller exits.
 		cancel()
 	}()
-	var output, errorOutput bytes.Buffer
+	stream := &responseStream{encoder: gob.NewEncoder(connection)}
 	root := &cobra.Command{Use: "hush", SilenceErrors: true, SilenceUsage: true}
 	AddCommands(root, "")
 	root.SetArgs(request.Arguments)
-	root.SetOut(&output)
-	root.SetErr(&errorOutput)
+	root.SetOut(writerFunc(stream.writeOutput))
+	root.SetErr(writerFunc(stream.writeErrorOutput))
 	err := root.ExecuteContext(context.WithValue(cli.WithZone(ctx, request.Caller.Zone), forwardedKey{}, forwardedCall{member, request.Caller}))
-	response := agentResponse{Output: output.Bytes(), ErrorOutput: errorOutput.Bytes()}
+	response := agentResponse{IsFinal: true}
 	if err != nil {
 		response.Error = err.Error()
 	}
-	_ = gob.NewEncoder(connection).Encode(response) // It fails only if the caller has exited.
+	_ = stream.sendResponse(response) // It fails only if the caller has exited.
 }
 
 // forwardCommand runs call in the profile's running client. It returns false if there is none.
@@ -119,16 +112,8 @@ func forwardCommand(home string, call *invocation) (isAnswered bool, err error) 
 	call.command.Flags().Visit(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
 	request := agentRequest{Arguments: append(append(arguments, "--"), call.arguments...), Caller: call.caller}
 	request.Caller.Zone = cli.NewZone(time.Now())
-	var response agentResponse
-	if err = gob.NewEncoder(connection).Encode(request); err == nil {
-		err = gob.NewDecoder(connection).Decode(&response)
+	if err := gob.NewEncoder(connection).Encode(request); err != nil {
+		return true, explainUnanswered(err)
 	}
-	if err != nil {
-		return true, fmt.Errorf("the running client did not answer, so the command may or may not have taken effect: %w", err)
-	}
-	call.command.PrintErr(string(response.ErrorOutput))
-	if _, err := call.command.OutOrStdout().Write(response.Output); err != nil || response.Error == "" {
-		return true, err
-	}
-	return true, errors.New(response.Error)
+	return true, copyResponses(connection, call.command.OutOrStdout(), call.command.ErrOrStderr())
 }

@@ -106,7 +106,7 @@ func (a action) executeCommand(command *cobra.Command, arguments []string) (err 
 			return err
 		}
 	}
-	readOptions := sync.OnceValues(func() (client.Options, error) { return readProfileOptions(home) })
+	readOptions := sync.OnceValues(func() (client.Options, error) { return readProfileOptions(command) })
 	return retryWhileLocked(command.Context(), getTimeout(command), func() error {
 		if isAnswered, err := forwardCommand(home, call); isAnswered {
 			return err

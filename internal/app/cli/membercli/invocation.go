@@ -48,7 +48,6 @@ func (i *invocation) runOneShot(run func(*invocation) error) error {
 	ctx, cancel := context.WithCancelCause(i.command.Context())
 	defer cancel(nil)
 	i.goOnline = sync.OnceFunc(func() { online.Go(func() { cancel(i.Run(ctx)) }) })
-	defer cli.ExplainWait(func() string { return i.GetStatus().Cause })()
 	return i.runWithTimeout(ctx, run)
 }
 
@@ -56,6 +55,7 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 	var cancel context.CancelFunc
 	i.ctx, cancel = context.WithTimeout(ctx, getTimeout(i.command))
 	defer cancel()
+	defer cli.ExplainWait(i.command.ErrOrStderr(), func() string { return i.GetStatus().Cause })()
 	err := explainDamage(run(i))
 	if !i.hasWrittenNotices {
 		writeNotices(i.command.ErrOrStderr(), i.caller.Zone, listCopyNotices(i.Client))

@@ -50,7 +50,12 @@ func getHome(command *cobra.Command) (string, error) {
 	return filepath.Join(configDirectory, "hush"), nil
 }
 
-func readProfileOptions(home string) (client.Options, error) {
+// readProfileOptions returns the options that open command's profile, and may prompt for the passphrase.
+func readProfileOptions(command *cobra.Command) (client.Options, error) {
+	home, err := getHome(command)
+	if err != nil {
+		return client.Options{}, err
+	}
 	if !client.HasProfile(home) {
 		return client.Options{}, fmt.Errorf("%s holds no profile: run 'hush join CODE --name NAME', or pass --home", home)
 	}
@@ -105,7 +110,7 @@ func newJoinCommand() *cobra.Command {
 			return createProfile(command, func(options client.Options) (*client.Client, error) {
 				ctx, cancel := context.WithTimeout(command.Context(), getTimeout(command))
 				defer cancel()
-				defer cli.ExplainWait(func() string { return "the network has not answered" })()
+				defer cli.ExplainWait(command.ErrOrStderr(), func() string { return "the network has not answered" })()
 				member, err := client.Join(ctx, options, strings.Join(arguments, ""), name)
 				if errors.Is(err, client.ErrExists) {
 					err = fmt.Errorf("%w\npass --home with another directory for a second profile", err)

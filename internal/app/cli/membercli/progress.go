@@ -26,8 +26,7 @@ func (i *invocation) syncWithProgress() error {
 	ctx, cancel := context.WithCancel(i.connectClient())
 	var printer sync.WaitGroup
 	printer.Go(func() {
-		// A running client returns a command's output only at its end.
-		for i.goOnline != nil && notify.Sleep(ctx, progressInterval) == nil {
+		for notify.Sleep(ctx, progressInterval) == nil {
 			if status := i.GetStatus(); status.IsCatchingUp {
 				i.command.PrintErrf("Catching up: %s.\n", formatProgress(status))
 			}

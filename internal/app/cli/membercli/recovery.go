@@ -79,11 +79,7 @@ func newPassphraseCommand() *cobra.Command {
 		Use: "passphrase", Short: "Change the profile's passphrase (new one: prompt or " + newPassphraseVariable + ")", Example: "  hush profile passphrase",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			home, err := getHome(command)
-			if err != nil {
-				return err
-			}
-			options, err := readProfileOptions(home)
+			options, err := readProfileOptions(command)
 			if err != nil {
 				return err
 			}

@@ -21,11 +21,7 @@ func newRunCommand() *cobra.Command {
 		Example: "  hush run",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			home, err := getHome(command)
-			if err != nil {
-				return err
-			}
-			options, err := readProfileOptions(home)
+			options, err := readProfileOptions(command)
 			if err != nil {
 				return err
 			}
@@ -38,7 +34,7 @@ func newRunCommand() *cobra.Command {
 			var printer sync.WaitGroup
 			defer printer.Wait()
 			printer.Go(func() { followCopyNotices(command.Context(), command.ErrOrStderr(), member) })
-			return errors.Join(explainDamage(RunAgent(command.Context(), home, member)), member.Close())
+			return errors.Join(explainDamage(RunAgent(command.Context(), options.Directory, member)), member.Close())
 		},
 	}
 	command.Flags().BoolVar(&isBackground, "background", false, "use far less data in this run; messages take up to 3 minutes ('hush profile data saver' lasts)")

@@ -76,7 +76,7 @@ func newConsoleCommand(use, short, example string, run func(invocation) error) *
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		defer cli.ExplainWait(func() string { return "moderation has not answered" })()
+		defer cli.ExplainWait(command.ErrOrStderr(), func() string { return "moderation has not answered" })()
 		return errors.Join(run(invocation{console, ctx, command, arguments}), console.Close())
 	}
 	return command

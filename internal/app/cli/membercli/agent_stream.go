@@ -1,0 +1,75 @@
+package membercli
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+)
+
+// agentResponse is one part of a forwarded command's result. Output precedes ErrorOutput.
+type agentResponse struct {
+	Output, ErrorOutput []byte
+	// IsFinal means that the command has returned, with Error if it failed.
+	IsFinal bool
+	Error   string
+}
+
+// responseStream sends a forwarded command's standard error as it is written. It buffers standard output,
+// which tables write cell by cell, until the next response. It is safe for concurrent use.
+type responseStream struct {
+	mutex   sync.Mutex
+	encoder *gob.Encoder
+	output  []byte
+}
+
+// writerFunc adapts a function to io.Writer.
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func (s *responseStream) writeOutput(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.output = append(s.output, data...)
+	return len(data), nil
+}
+
+func (s *responseStream) writeErrorOutput(data []byte) (int, error) {
+	if err := s.sendResponse(agentResponse{ErrorOutput: data}); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// sendResponse sends response with the buffered standard output.
+func (s *responseStream) sendResponse(response agentResponse) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	response.Output, s.output = s.output, nil
+	return s.encoder.Encode(response)
+}
+
+// copyResponses writes each response from connection as it arrives, and returns the command's error.
+func copyResponses(connection io.Reader, output, errorOutput io.Writer) error {
+	for decoder := gob.NewDecoder(connection); ; {
+		var response agentResponse
+		if err := decoder.Decode(&response); err != nil {
+			return explainUnanswered(err)
+		}
+		if _, err := output.Write(response.Output); err != nil {
+			return err
+		}
+		_, _ = errorOutput.Write(response.ErrorOutput) // A command that is not forwarded also ignores this error.
+		if response.Error != "" {
+			return errors.New(response.Error)
+		} else if response.IsFinal {
+			return nil
+		}
+	}
+}
+
+func explainUnanswered(err error) error {
+	return fmt.Errorf("the running client did not answer, so the command may or may not have taken effect: %w", err)
+}
