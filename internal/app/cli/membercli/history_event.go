@@ -70,6 +70,9 @@ func formatFailure(change client.GroupChange, subject string) string {
 
 func formatEvent(event client.HistoryEvent) string {
 	actor, subject := formatParticipant(event.Actor), formatParticipant(event.Subject)
+	if event.Kind == client.HistoryDemoted && event.Actor.Member == event.Subject.Member {
+		return subject + " stopped being an admin"
+	}
 	var by, failure string
 	if actor != "" {
 		by = " by " + actor

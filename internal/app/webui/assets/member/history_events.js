@@ -29,6 +29,7 @@ function describeEvent(conversation, { kind, actor, subject, text = '', timer_se
     actor: describeParticipant(conversation, actor), subject: describeParticipant(conversation, subject),
     text: isolateText(text), duration: timer_seconds ? formatDuration(timer_seconds) : '',
   };
+  if (kind === 'demoted' && actor?.member === subject?.member) return strings.selfDemotion(words);
   return change ? `${strings.failedChanges[change.kind](words)} ${strings.failureCauses[change.cause ?? 'not_admin']}` : strings.historyEvents[kind](words);
 }
 

@@ -172,6 +172,7 @@ export const spanish = {
     timer_ended: ({ actor }) => `${actor} cambió el temporizador. Desde aquí, los mensajes se conservan.`,
     resynchronized: () => 'Hasta aquí no tuviste conexión con el grupo. Pueden faltar mensajes, y los últimos tuyos no llegaron al grupo.',
   },
+  selfDemotion: ({ subject }) => `${subject} dejó de ser administrador.`,
   failedChanges: {
     add: ({ subject }) => `No se añadió a ${subject}.`,
     remove: ({ subject }) => `No se quitó a ${subject}.`,
