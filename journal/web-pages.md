@@ -36,7 +36,7 @@ much was unread. Batches do not make it faster. They let rounds run in between.
 - **The schedule does not follow tab visibility.** A notification brings the member back to the tab, so a switch to the foreground would tell the
   entry when a message arrived. The browser test asserts that a whole session calls neither `setBackground` nor `boost`.
 - **No routes in the URL.** A conversation's ID is the same for all of its members, and browser history is unencrypted and often synchronized.
-  The cost is that the browser's Back button does not move within the page.
+  Back and reload use `history.state` instead, which holds only the view and a key derived from the ID.
 - **A random port.** On a fixed port, another local user could install a service worker while Hush is stopped, and later read the token. The cost is
   that the browser forgets the notification permission, and that preferences live in a file.
 - **`hush ui` does not start a browser.** The token would be in the browser's command line, which other local users can read.
@@ -44,6 +44,18 @@ much was unread. Batches do not make it faster. They let rounds run in between.
 - **The report dialog holds the evidence,** so a timer that ends while it is open cannot void the report.
 - **`<bdi>` is not enough,** because a U+2069 in the text ends the isolate. Bidirectional controls are always marked. Joiners and variation selectors,
   which emoji need, are marked only in evidence, and evidence travels as bytes because JSON replaces invalid UTF-8.
+
+## Drafts, tabs and group names
+
+Members lost drafts on a reload, could not open a second tab, and saw groups called "New group". The alternatives were rejected on paper.
+
+- **Drafts stay in the process's memory.** Browser storage would write their text to disk unencrypted. A draft survives Back and a reload, and is lost
+  when `hush ui` stops.
+- **A new tab asks for the whole address.** Tabs could pass the token to each other, but a browser identifies the page only by its host and port.
+  On a reused port, another program's page could ask an open tab for the token.
+- **A remaining admin must adopt a group's name.** New members get the name from the admin who chose it. Another admin's client could repeat it
+  automatically, but would then frank text that its member never chose, and that member could be reported for it (I2). So it takes **Adopt this name**.
+- **A pending group has no name,** because links carry none. The member can give it a local name until an admin's arrives.
 
 ## Checks
 
