@@ -87,7 +87,9 @@ func listConversations(i *invocation) error {
 	}
 	return cli.PrintTable(i.command, conversations, "NAME\tUNREAD\tSTATE\tTIMER\tWITH\tID", func(conversation client.Conversation) []any {
 		participants := conversation.Member
-		if conversation.IsGroup {
+		if conversation.IsGroup && conversation.MemberCount == 0 { // Only a current member has the roster.
+			participants = "group"
+		} else if conversation.IsGroup {
 			participants = fmt.Sprintf("group of %d", conversation.MemberCount)
 		}
 		return []any{formatConversationName(conversation), conversation.UnreadCount, formatState(conversation), formatTimer(conversation), participants, conversation.ID}

@@ -43,15 +43,15 @@ func listCopyNotices(member *client.Client) []client.Notice {
 	})
 }
 
-// followCopyNotices prints each such notice as it arises, until ctx ends.
-func followCopyNotices(ctx context.Context, output io.Writer, member *client.Client) {
+// followNotices prints each notice as it arises, until ctx ends.
+func followNotices(ctx context.Context, output io.Writer, member *client.Client) {
 	printed := map[client.Notice]bool{}
 	for ctx.Err() == nil {
 		events, unsubscribe := member.Subscribe(1024)
 		stop := context.AfterFunc(ctx, unsubscribe)
 		for event, isOpen := (client.Event{Kind: client.EventNotices}), true; isOpen; event, isOpen = <-events {
 			if event.Kind == client.EventNotices {
-				notices := listCopyNotices(member)
+				notices, _ := member.ListNotices() // A stopped client ends the outer loop.
 				writeNotices(output, nil, slices.DeleteFunc(slices.Clone(notices), func(notice client.Notice) bool { return printed[notice] }))
 				clear(printed)
 				for _, notice := range notices {

@@ -33,7 +33,7 @@ func newRunCommand() *cobra.Command {
 			command.PrintErrln("Running. Press Ctrl-C to stop.")
 			var printer sync.WaitGroup
 			defer printer.Wait()
-			printer.Go(func() { followCopyNotices(command.Context(), command.ErrOrStderr(), member) })
+			printer.Go(func() { followNotices(command.Context(), command.ErrOrStderr(), member) })
 			return errors.Join(explainDamage(RunAgent(command.Context(), options.Directory, member)), member.Close())
 		},
 	}

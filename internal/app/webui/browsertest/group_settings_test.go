@@ -51,6 +51,7 @@ func TestNewcomerGetsGroupNameAfterFounderLeaves(t *testing.T) {
 	adminPage.waitUntil("findControl('Invite') && !findControl('Adopt this name')")
 	testutil.PanicOnError(founder.LeaveGroup(groupID))
 	adminPage.waitForText("main .banner", "New members do not see the name Building")
+	adminPage.waitForText("main", "stopped being an admin.")
 	adminPage.checkScreen("unshared-name")
 
 	adminPage.clickControls("Invite", "Create link")
