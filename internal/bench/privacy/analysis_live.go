@@ -70,7 +70,8 @@ func (v *liveView) rankQueries(viewIndex, measurement int) series {
 }
 
 // compareQueries tests whether a query's rank shows that it is real, or with a lag of 1, that the previous one was.
-// It compares within one session, because a session keeps its position in the order of its front's writes.
+// It compares within one session, because a session keeps its position in the order of its front's writes. A new session
+// is last in that order and has more real queries, so its first returnRounds are compared with those of the same age.
 func (v *liveView) compareQueries(name string, ranks series, lag int) Separation {
 	strata := strataMap{}
 	for member, queries := range v.queries {
@@ -78,8 +79,12 @@ func (v *liveView) compareQueries(name string, ranks series, lag int) Separation
 		for roundIndex, query := range queries {
 			if query == nil {
 				start = roundIndex + 1
-			} else if roundIndex-lag >= start {
-				strata.addSample([2]int{member, start}, queries[roundIndex-lag].isReal, ranks[member][roundIndex])
+			} else if age := roundIndex - start; age >= lag {
+				key := [2]int{member, start}
+				if age < returnRounds {
+					key = [2]int{-1, age}
+				}
+				strata.addSample(key, queries[roundIndex-lag].isReal, ranks[member][roundIndex])
 			}
 		}
 	}
