@@ -97,14 +97,16 @@ func (c *console) VerifyReport(ctx context.Context, request *hushpb.VerifyReport
 	}
 	encoded, attachments := reportwire.ParseFile(request.Report)
 	c.mergeSuppliedDirectory(attachments)
-	found := verifier.decideReport(writtenReport{encoded, verifier.currentRound, attachments.GetKeysId()})
+	written := writtenReport{encoded: encoded, round: verifier.currentRound, keysID: attachments.GetKeysId(), isRoundLocal: true}
+	found := verifier.decideReport(written)
 	if found.Verdict == franking.VerdictExpired {
 		// All of this operator's clocks may be ahead, so expiry also needs another operator's round.
 		committedRound, err := c.fetchCommittedRound(ctx)
 		if err != nil {
 			return nil, err
 		}
-		found = verifier.decideReport(writtenReport{encoded, min(committedRound, verifier.currentRound), attachments.GetKeysId()})
+		written.round = min(committedRound, written.round)
+		found = verifier.decideReport(written)
 	}
 	response := &hushpb.VerifyReportResponse{Verdict: uint32(found.Verdict)}
 	if !found.opensCase() {

@@ -171,7 +171,7 @@ func (m *Moderation) decideRecords(verifier verifier, records []*hushpb.ReportRe
 		if reports[index] = (&decidedReport{opened: opened}); opened != nil {
 			m.mergeSuppliedDirectory(opened.Attachments)
 			answerable = append(answerable, reports[index])
-			written = append(written, writtenReport{opened.Report, records[index].Round, opened.Attachments.GetKeysId()})
+			written = append(written, writtenReport{encoded: opened.Report, round: records[index].Round, keysID: opened.Attachments.GetKeysId()})
 		}
 	}
 	answers := make([]*hushpb.ReportAnswer, len(written))

@@ -58,6 +58,8 @@ type writtenReport struct {
 	round   uint64
 	// keysID names the franking keys under which the reporter found the chain valid, or is 0.
 	keysID uint64
+	// isRoundLocal means that no mailbox stored the report, so round is from moderation's clock, which may lag.
+	isRoundLocal bool
 }
 
 // verification is the progress of one report through the keys of its epoch.
@@ -154,6 +156,11 @@ func (v verifier) concludeVerification(verified *verification, written writtenRe
 func (v verifier) mayLackDirectory(verified *verification, written writtenReport) bool {
 	network, messageRound := v.store.Network, verified.report.Round
 	if messageRound > max(written.round, v.currentRound)+network.CountRounds(maxClockLag) {
+		return false
+	}
+	// Committed rounds increase, whatever a clock says. Only a reporter that names keys can hold a message
+	// of a later round, from before a restore of every server.
+	if messageRound > written.round && !written.isRoundLocal && written.keysID == 0 {
 		return false
 	}
 	return !slices.ContainsFunc(verified.directories, func(held *directory.Directory) bool {

@@ -130,3 +130,27 @@ func FuzzDecideReport(f *testing.F) {
 		}
 	})
 }
+
+func TestReportStoredBeforeItsMessageIsRejected(t *testing.T) {
+	network := moderationtest.NewNetwork(512)
+	store, ratchet := directory.NewStore(network), keyring.GenerateRatchet()
+	chain := issueDirectory(t, store, 1, ratchet)
+	sender, _ := frankingtest.NewMember()
+	// messageRound is in an epoch without a directory, and less than maxClockLag after reportRound.
+	const messageRound, reportRound = 200_000, 199_000
+	report := moderationtest.BuildReport(chain, sender, messageRound, "text")
+	for name, test := range map[string]struct {
+		written  writtenReport
+		expected franking.Verdict
+	}{
+		"stored earlier":            {writtenReport{encoded: report, round: reportRound}, franking.VerdictRejected},
+		"stored later":              {writtenReport{encoded: report, round: messageRound + 1}, franking.VerdictUnavailable},
+		"stored earlier, with keys": {writtenReport{encoded: report, round: reportRound, keysID: 1}, franking.VerdictUnavailable},
+		"round of the local clock":  {writtenReport{encoded: report, round: reportRound, isRoundLocal: true}, franking.VerdictUnavailable},
+	} {
+		decider := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), reportRound}
+		if verdict := decider.decideReport(test.written).Verdict; verdict != test.expected {
+			t.Errorf("%s: verdict is %v, expected %v", name, verdict, test.expected)
+		}
+	}
+}
