@@ -57,10 +57,30 @@ the unused single-use invites. The check runs only when a replica starts, so a j
 | A profile recovers a contact from the log, and that contact had blocked the acceptance | The recovered contact owed no proof, so its texts were discarded |
 | A deleted chat awaits a resend from a member who has blocked it | The oracle's: a deleted chat shows no gap, so the message is judged at the end of the run |
 | An admin removes a member, and then accepts its request | The oracle's: the later choice counts |
-| A rollback erases a departure that the admins missed | Open: they list that member until they remove it. No message is lost, and the oracle allows it |
+| A rollback erases a departure that the admins missed | Open: they list that member until they remove it, because a resend needs the erased key. The notice of the rollback says so |
 | An author is muted or removed before its resend is stored | The post stays lost, and the notice of the rollback now says that it can |
-| `contactRestores/688` | Open, on some runs: a member deletes a chat, returns to copied files and deletes it again. A text that was shown as a request then leaves the history |
-| `members/676` and `members/637`, with live reads | Open, and not seen again in 25 runs each: an admin lists a member who has left, and a failed post is shown |
-| `groups/468` | Open: an admin accepts a second request that preceded its author's removal, and then lists a member who sees itself removed |
+| `contactRestores/688` and `/165` | The log took a former contact's text for a request, and its replacement or deletion for an answer, so a restored profile discarded or hid it. Texts are no longer logged |
+| `members/676`, `members/637`, `groups/202`, `groups/990`, `groupRollbacks/334` | Not diagnosed: none recurred in 12 runs before the fixes below, or 16 after. The first has the symptom of `groups/468`. In the second, a failed post was shown |
+| `groups/468` | An admin accepted a second request after its author's removal. A request now ends when its author key leaves the roster |
 | A restore between the log entry of a timer and its envelope | Caused by writing the log first: only one side had the timer. A replay now sends it |
-| `restores/541`, with live reads | Open: a long text follows a restore of files, and a day passes between its fragments. It is delivered, and not shown |
+| `restores/541` | An unreadable text kept its first head, which was a day older than its last fragment, and ignored the renewed one |
+| `groupRollbacks/543` | A member posted on a superseded version, and left before it read the fork channel. It now writes a claim on leaving, and the others mark a gap |
+| `groupRollbacks/581` | An admin welcomed a member to its version, and then adopted another. A claim now causes a version check. That alone failed 6 of 16 runs, because any member's post ended the warning |
+| Found by reading: a member copies a fragment to a newer channel | Lagging readers judged the post by the copy. The earliest copy now counts, and a refused post is judged again when one is read |
+
+## A second review of the oracle
+
+| Exemption | Judgement |
+| --- | --- |
+| A departure that a loss erased | Narrowed in the comparison of rosters: only a rollback of the servers excuses it |
+| An acceptance after a removal | Narrowed: only an acceptance that succeeds replaces the removal |
+| A restored profile's stale block | Removed in part: a message that follows the unblocking is still owed |
+| A deleted chat that awaits a resend | Kept: it only postpones the check to the end of the run |
+| A resend after a group change | Narrowed: a third member's removal or departure no longer excuses it |
+| New: the post of an author who left after a rollback | A gap counts as telling, even if the post followed the rollback |
+
+The last run covered seeds 1 to 500 of all 12 mixes, with and without live reads: 12,000 schedules, and no failure. The first 125 seeds preceded the last fix.
+A saturated host left no time for 1,000 seeds. Keys, retry delays and map order are still not seeded, so a rare failure remains possible with any seed.
+
+With live reads, `rollback-epochs.toml` had no violation in 2 runs. `member-actions.toml` had one `missed_deadline` at a load average of 500, where one client took
+up to 2 s to queue each of several texts, and showed `retrying` after 6 s. A second run, at a load average of 300, had no violation.
