@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/protocol/live"
 )
 
@@ -16,39 +15,20 @@ const (
 	// that causes congestion, and halves whenever it does not.
 	recoveryLoad               = 0.8
 	minHoldCount, maxHoldCount = 8, 128
-	// baseRiseCount is the number of samples over which a delay that shedding does not remove becomes the base delay.
-	baseRiseCount = 128
 	// maxPendingViewCount bounds the views whose shares are in flight.
 	maxPendingViewCount = 2
 )
-
-// A delaySignal compares delays with their least value, so that a network that is slow without load sheds nothing.
-type delaySignal struct {
-	// The limit is margin more than base, within minLimit and maxLimit.
-	margin, minLimit, maxLimit time.Duration
-	base                       health.Estimator[time.Duration]
-	// load is the last delay divided by the limit.
-	load float64
-}
-
-func (s *delaySignal) addSample(delay time.Duration, canBaseRise bool) {
-	gains := health.Gains{Fall: 1}
-	if canBaseRise && s.load > recoveryLoad {
-		gains.Rise = 1.0 / baseRiseCount
-	}
-	s.base.AddSample(min(delay, s.maxLimit), gains)
-	// recoveryLoad of the limit must exceed the base, or the period could never fall.
-	s.load = float64(delay) / float64(min(max(s.base.Value*5/4+s.margin, s.minLimit), s.maxLimit))
-}
 
 // A shedder is the delay-based congestion controller of one front. It chooses the period: the number of offers
 // for each query of a session. It reads no clock, and none of its inputs depends on a query's content.
 type shedder struct {
 	mutex sync.Mutex
-	// rounds has the time from a round's close to its offer, and shares has the duration of share requests.
-	rounds, shares delaySignal
-	period         int
-	score          int
+	// roundLimit bounds the time from a round's close to its offer, and shareLimit the duration of share requests.
+	roundLimit, shareLimit time.Duration
+	// shareLoad is the last view's mean duration divided by shareLimit.
+	shareLoad float64
+	period    int
+	score     int
 	// calmCount counts up to holdCount. It starts at a random value, so that fronts do not recover at once.
 	calmCount, holdCount int
 	// isProbing means that the last change halved the period.
@@ -58,16 +38,11 @@ type shedder struct {
 	pacingEnd time.Time
 }
 
-// newShedder keeps the limit of rounds below the delay at which the entry skips or throttles them, which is about 3 intervals.
+// newShedder sets the limit of rounds just below the delay at which the entry skips or throttles them. Below that,
+// late rounds cost a lively group less than halving its read rate does. See journal/live-reads-shedding.md.
 func newShedder(roundInterval time.Duration) *shedder {
 	interval := max(roundInterval, 500*time.Millisecond) // As in the entry's governor.
-	s := &shedder{
-		rounds: delaySignal{margin: interval / 2, minLimit: 3 * interval / 2, maxLimit: 9 * interval / 4},
-		shares: delaySignal{margin: interval / 4, maxLimit: interval},
-		period: 1, holdCount: minHoldCount,
-	}
-	s.rounds.base.Value, s.shares.base.Value = s.rounds.maxLimit, s.shares.maxLimit
-	return s
+	return &shedder{roundLimit: 9 * interval / 4, shareLimit: interval, period: 1, holdCount: minHoldCount}
 }
 
 // planOffer takes an offer's delay since its round's close. It returns the elements of sessions that get a query, and
@@ -75,8 +50,7 @@ func newShedder(roundInterval time.Duration) *shedder {
 func (s *shedder) planOffer(sessions []*session, roundDelay, roundInterval time.Duration, now time.Time) (queried []*session, pacingDuration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.rounds.addSample(roundDelay, s.period == live.MaxQueryPeriod)
-	s.updatePeriod(max(s.rounds.load, s.shares.load))
+	s.updatePeriod(max(float64(roundDelay)/float64(s.roundLimit), s.shareLoad))
 	// Rounds that catch up, or shares that stall, must not multiply the traffic.
 	if now.Before(s.pacingEnd) || s.pendingViewCount >= maxPendingViewCount {
 		return nil, 0
@@ -104,7 +78,7 @@ func (s *shedder) finishShares(durations []time.Duration) {
 		sum += duration
 	}
 	if len(durations) > 0 {
-		s.shares.addSample(sum/time.Duration(len(durations)), s.period == live.MaxQueryPeriod)
+		s.shareLoad = float64(sum) / float64(len(durations)) / float64(s.shareLimit)
 	}
 }
 

@@ -46,7 +46,7 @@ func TestShedderFindsThePeriodAndRecovers(t *testing.T) {
 	for _, test := range []struct {
 		addedRoundDelay, addedShareDelay time.Duration
 		expectedPeriod                   int
-	}{{0, 0, 1}, {380 * time.Millisecond, 0, 2}, {time.Second, 0, 4}, {0, 380 * time.Millisecond, 4}, {0, 700 * time.Millisecond, 8}} {
+	}{{600 * time.Millisecond, 400 * time.Millisecond, 1}, {900 * time.Millisecond, 0, 2}, {1800 * time.Millisecond, 0, 4}, {0, 1200 * time.Millisecond, 4}, {0, 2400 * time.Millisecond, 8}} {
 		m := newShedderModel()
 		m.runRounds(4, idleDelay, 0, 0)
 		if m.runRounds(10, idleDelay, test.addedRoundDelay, test.addedShareDelay); m.getPeriod() < test.expectedPeriod {
@@ -64,8 +64,8 @@ func TestShedderFindsThePeriodAndRecovers(t *testing.T) {
 
 func TestShedderRarelyProbesARateThatCongests(t *testing.T) {
 	m := newShedderModel()
-	m.runRounds(200, 400*time.Millisecond, 380*time.Millisecond, 0)
-	if counts := m.runRounds(1000, 400*time.Millisecond, 380*time.Millisecond, 0); counts[2] < 950 {
+	m.runRounds(200, 400*time.Millisecond, 900*time.Millisecond, 0)
+	if counts := m.runRounds(1000, 400*time.Millisecond, 900*time.Millisecond, 0); counts[2] < 950 {
 		t.Errorf("the rounds by period are %v, expected at least 950 with period 2", counts)
 	}
 }
@@ -75,6 +75,17 @@ func TestShedderIgnoresAFixedDelayAndOneLateRound(t *testing.T) {
 	m.runRounds(20, 850*time.Millisecond, 0, 0)
 	m.runRounds(1, 3*time.Second, 0, 0)
 	if counts := m.runRounds(20, 850*time.Millisecond, 0, 0); counts[1] != 20 {
+		t.Errorf("the rounds by period are %v, expected only period 1", counts)
+	}
+}
+
+// A failover makes a few rounds very late, and leaves the rest somewhat later than before.
+func TestShedderReturnsToTheFullRateAfterAFailover(t *testing.T) {
+	m := newShedderModel()
+	m.runRounds(20, 400*time.Millisecond, 0, 0)
+	m.runRounds(2, 3*time.Second, 0, 0)
+	m.runRounds(2*minHoldCount, 750*time.Millisecond, 0, 0)
+	if counts := m.runRounds(20, 750*time.Millisecond, 0, 0); counts[1] != 20 {
 		t.Errorf("the rounds by period are %v, expected only period 1", counts)
 	}
 }
