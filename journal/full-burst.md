@@ -87,3 +87,83 @@ Slot queueing gives 1.87 s, and the client's lead 0.17 s. That leaves 0.96 s, wh
 | The next hop fetches straight from the Peel tasks, which halves the transfers | It would learn each onion's input partition |
 | Cover slots read the busiest mailboxes ahead of the index, which saves a round | The exit would see that polling stop when the entry sees the member leave |
 | One slot carries a write and a read | The exit would link the two addresses |
+
+## The figures before live reads
+
+These runs read through the mix, had one-fragment messages, and left out about 50 members who were over their slot rate.
+
+### Test machines
+
+The machines were virtual, with AMD EPYC cores on shared hosts and 4 GiB per core. Their network ran through tunnels on their own cores, with round trips of 2 to 5 ms and 100 to 290 MB/s for each machine. Speeds vary between runs and between machines.
+
+| Role | Machines | Cores each |
+| --- | --- | --- |
+| Entry shards | 28 × 3 (run A), or 26 × 3 | 3 |
+| Mix workers, P = 48 | 5 × 48 | 2 |
+| Mailbox shards | 6 × 3 | 3 |
+| Control groups; moderation | 6 × 3; 3 | 2; 6 |
+| Load generators | 50 | 4 |
+
+```sh
+hush cluster provision --dir network --hosts-file hosts --dedicated-control --expose-admin --max-round-size 450000 \
+  --entry-shards 28 --extra-workers 48 --partitions 48 --mailbox-shards 6 --active-members 400000
+# On each machine. The small send buffer keeps bursts within these tunnels' queues.
+sysctl -w net.ipv4.tcp_congestion_control=cubic net.ipv4.tcp_slow_start_after_idle=0 net.ipv4.tcp_rto_min_us=30000 \
+  net.ipv4.tcp_wmem='4096 131072 200000' net.ipv4.tcp_rmem='4096 2000000 33554432'
+hush cluster start --dir network --host "$HOST" --state-dir /srv/hush --bootstrap   # on each server
+hush-bench certify --dir network --count 58000 --connections 16                     # on each generator
+hush-bench run workloads/burst.toml --dir network --slice "$I" --slices 50 --start-at "$START" --history "$I.zst"
+hush-bench summarize --fault-at 66s,126s ./*.zst
+```
+
+### The full burst
+
+Run A had 3 million certified members. Its host starved three entry machines of CPU, two of them in one shard. Runs B and C used the same machines without those and three others, and certified only their own members. No round aborted in any.
+
+| | Run A | Run B | Run C |
+| --- | --- | --- | --- |
+| Duration | 300 s | 60 s | 90 s |
+| Round trip between operators | 2 to 5 ms | 2 to 5 ms | 20 ms |
+| Messages/s; onions/s | 7,925; 197,000 | 7,899; 208,000 | 7,855; 207,000 |
+| Send to read p50, p99, whole run with its faults | 2.8 s, 7.9 s | 2.7 s, 4.8 s | 3.0 s, 5.8 s |
+| Verdict p99, whole run | 8.3 s | 5.6 s | 7.1 s |
+| Receipt p99, whole run | 299 ms | 271 ms | 259 ms |
+| **Send to read p99 in the 30 s around:** | | | |
+| No injected fault | 3.8, 4.1, 4.0 and 19.4 s | 3.9 s | 4.4 s |
+| One entry replica, cut off (A) or paused (C) | 4.1 s | | 4.3 s |
+| One worker's power loss | 4.0 s | | |
+| One mailbox replica paused | 9.6 s | | |
+| One machine of every Raft group and one worker of each hop (44 to 46 machines), cut off (A) or paused | 9.7 s | 5.2 s | 6.4 s |
+| Those machines staying down | 4.4 s | | |
+| Messages checked | 1,948,729 | 437,945 | 638,772 |
+| Wrong answers | 0 | 0 | 0 |
+| Missing answers at the drain timeout | 71 | 0 | 0 |
+
+Run A was slow from about 170 s to 260 s, which covers its three highest figures. The starved machines are the likely cause: these runs predate the [handling of slow nodes](slow-replica.md). Its 71 missing answers are messages of members over their slot rate, still queued after 5 minutes in which other runs overloaded the network. The checker counts them as violations.
+
+### Throughput against machines
+
+![Onions per second against server machines](scaling.svg)
+
+Two networks of one-core machines ran `quarter-burst.toml` for 20 s at each load, without skew or flood, at 0.08 messages/s for each member. No run had a violation.
+The smaller had `--partitions 3`, and the larger `--entry-shards 4 --extra-workers 9 --partitions 12 --mailbox-shards 4`. Each p99 is that of the slowest generator.
+
+| Members: 21 servers; 84 | 21 servers: onions/s, send to read p99 | 84 servers |
+| --- | --- | --- |
+| 1,500; 6,000 | 2,978, 2.4 s | 11,916, 3.3 s |
+| 1,750; 7,000 | 3,428, 2.9 s | 13,606, 4.7 s |
+| 2,000; 8,000 | 4,016, 2.7 s | 13,658, 7.7 s |
+| 2,500; 10,000 | 4,675, 4.6 s | 10,250, 9.3 s |
+| 4,000; 16,000 | 3,239, 12.0 s | 6,901, 35.9 s |
+
+Four times the machines give **2.9 times the peak**, and 3.4 times the highest load of which 95% is carried. The target is 3.2. The rows past the peak predate the [delay of throttled members' indexes](../docs/entry.md#indexes).
+
+The highest sustained rate is **208,000 onions/s with 7,900 messages/s**, in run B, against a target of twice that. With 200,000 members, those 357 servers saturated at about 184,000 onions/s; that figure is extrapolated from one generator, and no load between was tried.
+
+The limits, in order:
+
+1. **The entry.** Each member costs it about four packets a round, and a round waits for every lane. At twice the burst, hop 1 alone takes 0.9 s, and rounds are skipped.
+2. **Transfers in series.** A shuffle cannot release an onion before it has all of them, so a round has nine transfers in each direction, here of 30 to 60 ms each. The decision takes 0.58 s and the replies 0.95 s. Every index therefore misses the next round. Slot queueing alone gives a p99 of 1.87 s.
+3. **The exchange.** It has P² fetches at each hop, and `3 × entry shards × P` at hop 1. An empty round takes 0.24 s at P = 48, so more machines cannot replace faster links.
+
+A run on 1,000 one-core machines has not been made with this version. The [journal](real-machines.md) has one with an earlier version.

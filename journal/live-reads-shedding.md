@@ -41,3 +41,5 @@ The 32-core machine was shared and overloaded, and its load varied more than the
 | After | 375 | 90% | 9 | 3.1 s | Unfinished |
 
 At load averages of 600 to 1,000, two runs before and one after refused 91 to 99%.
+
+The limits above were relative to the least delay. On real machines they shed far too early, and are now fixed: see [quarter-burst](quarter-burst.md).
