@@ -240,3 +240,54 @@ Both checkers still rely on the client's signature verification. The script coul
 
 `TestStagingReplicaComputesResults` passed on 2 cores and failed on 32. Its 30 rounds took 1.5 s, within the 2 s for which a node that was not yet listening is asked last. With more rounds, six of eight runs passed at the 42nd to 44th, and two at the third.
 It now runs 60 rounds first, and keeps its 30 checked rounds and its criterion.
+
+# Fifth check, with live reads
+
+A reviewer who wrote none of the code wrote a recorder on the `client` package and a checker. They share no code with `hush-bench check`, and are not committed.
+The checks found one fault, which is fixed, and one limit, which is not. The last runs are of commit `fa83a80`.
+
+The recorder runs 60 members: 34 with live reads, 10 on the low-data setting, 6 who disconnect, 5 who are killed and reopened from disk, and 5 who are offline until the end.
+They send direct messages and group posts of 30 to 8,192 bytes, cancel some, and remove a group member. Each operator has its own sequence of kills, pauses, restarts, old disks and
+empty disks, and some faults hit all of its nodes. Every node is then killed, and a third of the reports is filed afterwards.
+
+| Promise | What the checker requires |
+| --- | --- |
+| Exactly once | Each recipient's events and final history hold a delivered message once, with its text, author, round and tag, in its author's order. A cancelled one is never shown |
+| Within three rounds | A round is decided, and its senders are told, by the first receipt of the third round after it, plus 3 s. The latest decision was 77 ms after that receipt |
+| All or nothing | An attempt with a receipt in a committed round is stored by then. An aborted round yields no acknowledgement, record or live row. Decisions do not fork |
+| Reports | A genuine report is verified and has one case with the right sender. Forged, spliced, truncated and extended ones, flipped bits and changed rounds are rejected |
+| A report reveals one message | Neither it nor its case holds a name, a conversation ID or another text. A case holds no other member's fingerprint |
+| Members' choices | A removed member reads none of the admin's later posts. A low-data member makes no live read. No notice tells of a loss |
+
+It detected each of 14 planted errors. After the last run, the disks held no display name, and the only texts were the 138 reported ones, at moderation.
+
+| Commit | Faults, client kills | Messages, reads | Reports | Aborted rounds | Send to read p50, p99, s | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cabb8a5` | 56, 22 | 1,222, 2,231 | 108 | 1 | 0.8, 11 | 0 |
+| `a4e1e6a` | 32, 10 | 691, 1,973 | 170 | 5 | 2.7, 26 | 0 |
+| `28bdd2c` | 95, 27 | 1,716, 5,056 | 479 | 9 | 8.5, 50 | 0 |
+| `fa83a80` | 89, 26 | 1,855, 5,350 | 451 | 8 | 2.5, 26 | 0 |
+
+## Shortened workloads
+
+Each had seed 81741 and 100 members. `mixed-faults.toml` had 200, at a quarter of its message rates. The machine's load average was 200 to 1,044 during the first runs, and under 30 at the start of the last.
+
+| Workload, seconds of load | Faults, messages | Violations at `cabb8a5` | At `fa83a80` |
+| --- | --- | --- | --- |
+| `mixed-faults.toml`, 65 | 112 to 115, 1,494 | **25** | 0 |
+| `failover.toml`, 60 | 8 or 9, 669 | **122**, and 0 in a second run | 0 |
+| `rollback.toml`, 130 | 10, 1,376 | 0 | 0 |
+| `partitions.toml`, 80 | 5, 878 | 0 | Not repeated |
+| `long-outage.toml`, 100 | 2, 307 | 0 | Not repeated |
+
+**An altered report was not rejected. Fixed in `28bdd2c`.** One of 286 stayed `unavailable`, so the drain never connected the offline members, who had 24 unread messages.
+Moderation allowed a message's round to be an hour ahead, for its own clock, and had no directory for that epoch. A committed round needs no such allowance.
+The history lacks the altered bytes, so the cause was confirmed by adding 2,048 to the round: none of 8 such reports was rejected before the fix, and all 83 after it.
+
+**An altered exported file can get `unavailable`. Not fixed.** Of 16 flipped bits in a file's round, the 7 that moved it to a nearby epoch gave that verdict, because `keys_id` then matches no directory of the epoch.
+A flipped bit in `keys_id` or in the attached directory leaves the report itself intact, and it verifies with the right sender.
+
+**The first `failover.toml` run did not drain.** It coincided with the load average of 1,044 on 32 cores. Raft leaders changed up to 255 times a minute, summed over the nodes' logs, and no member got a receipt for 2 minutes.
+All 122 violations were unfinished or unread messages, and none was a wrong answer. Starvation is the probable cause; that cluster was stopped before the load fell, so its recovery was not observed.
+
+Not repeated: the 30-day window, power loss, several machines, the privacy runs and the pages. The recorder relies on the client's signature verification.
