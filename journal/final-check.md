@@ -270,15 +270,15 @@ It detected each of 14 planted errors. After the last run, the disks held no dis
 
 ## Shortened workloads
 
-Each had seed 81741 and 100 members. `mixed-faults.toml` had 200, at a quarter of its message rates. The machine's load average was 200 to 1,044 during the first runs, and under 30 at the start of the last.
+Each had seed 81741 and 100 members. `mixed-faults.toml` had 200, at a quarter of its message rates. The machine's load average was about 200 to 1,044 during the runs of `cabb8a5`, and 19 to 37 at the starts of the last ones.
 
 | Workload, seconds of load | Faults, messages | Violations at `cabb8a5` | At `fa83a80` |
 | --- | --- | --- | --- |
 | `mixed-faults.toml`, 65 | 112 to 115, 1,494 | **25** | 0 |
 | `failover.toml`, 60 | 8 or 9, 669 | **122**, and 0 in a second run | 0 |
 | `rollback.toml`, 130 | 10, 1,376 | 0 | 0 |
-| `partitions.toml`, 80 | 5, 878 | 0 | Not repeated |
-| `long-outage.toml`, 100 | 2, 307 | 0 | Not repeated |
+| `partitions.toml`, 80 | 5, 878 | 0 | 0 |
+| `long-outage.toml`, 100 | 2, 307 | 0 | 0 |
 
 **An altered report was not rejected. Fixed in `28bdd2c`.** One of 286 stayed `unavailable`, so the drain never connected the offline members, who had 24 unread messages.
 Moderation allowed a message's round to be an hour ahead, for its own clock, and had no directory for that epoch. A committed round needs no such allowance.
