@@ -38,6 +38,10 @@ const (
 // DefaultRoundInterval is the production round interval. See journal/slot-schedule.md.
 const DefaultRoundInterval = 500 * time.Millisecond
 
+// MinCongestionInterval is the least round interval from which congestion controllers derive their delay limits.
+// Shorter rounds do not shorten a failover or the scheduler's delays.
+const MinCongestionInterval = 500 * time.Millisecond
+
 // NewDefaultParameters returns the production parameters. The key periods are left for NewNetwork
 // to derive, so that they follow a change of the round interval.
 func NewDefaultParameters() *hushpb.Parameters {

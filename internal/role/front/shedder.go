@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/live"
 )
 
@@ -41,7 +42,7 @@ type shedder struct {
 // newShedder sets the limit of rounds just below the delay at which the entry skips or throttles them. Below that,
 // late rounds cost a lively group less than halving its read rate does. See journal/live-reads-shedding.md.
 func newShedder(roundInterval time.Duration) *shedder {
-	interval := max(roundInterval, 500*time.Millisecond) // As in the entry's governor.
+	interval := max(roundInterval, directory.MinCongestionInterval)
 	return &shedder{roundLimit: 9 * interval / 4, shareLimit: interval, period: 1, holdCount: minHoldCount}
 }
 
