@@ -69,6 +69,7 @@ func describeNetwork(load *workload.Workload) provision.TestNetwork {
 			MailboxShardCount: load.Cluster.MailboxShards,
 			PartitionCount:    load.Cluster.Partitions,
 			ExtraWorkerCount:  load.Cluster.ExtraWorkers,
+			ShareWorkerCount:  load.Cluster.ShareWorkers,
 			DedicatedControl:  load.Cluster.DedicatedControl,
 			RoundCapacity:     load.Cluster.RoundCapacity,
 			ActiveMemberCount: uint64(load.Members.Count),

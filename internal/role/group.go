@@ -43,10 +43,13 @@ func ListGroups(topology *directory.Topology, nodeName string) []Group {
 }
 
 // ListSimilarNodes returns the nodes that have the same work as the named one, and includes it: the
-// replicas of its shard, or else of its control group, or else the workers.
+// replicas of its shard, or else of its control group, or else the share workers or fronts, or else the workers.
 func ListSimilarNodes(topology *directory.Topology, nodeName string) []string {
 	if groups := ListGroups(topology, nodeName); len(groups) > 0 {
 		return groups[len(groups)-1].ListMembers(topology)
+	}
+	if liveNodes := topology.ListLiveNodes(); !topology.CarriesRounds(nodeName) && slices.Contains(liveNodes, nodeName) {
+		return liveNodes
 	}
 	return topology.Workers
 }

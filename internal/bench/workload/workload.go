@@ -69,6 +69,7 @@ type Cluster struct {
 	MailboxShards    int      `toml:"mailbox_shards"`
 	Partitions       uint32   `toml:"partitions"`
 	ExtraWorkers     int      `toml:"extra_workers"`
+	ShareWorkers     int      `toml:"share_workers"`
 	DedicatedControl bool     `toml:"dedicated_control"`
 	RoundCapacity    uint32   `toml:"round_capacity"`
 	RoundInterval    Duration `toml:"round_interval"`

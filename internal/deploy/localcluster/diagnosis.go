@@ -79,9 +79,13 @@ func (d *Diagnosis) findOutages(store *directory.Store, statuses []NodeStatus) {
 				d.addProblem(directory.FormatOperator(operator), "%s has no quorum: %d of %d replicas are ready", group.Name, countReady(group, members), len(members))
 			}
 		}
-		hasWorker := slices.ContainsFunc(statuses, func(status NodeStatus) bool { return slices.Contains(topology.Workers, status.Name) })
-		if operator <= directory.Exit && !hasWorker {
-			d.addProblem(directory.FormatOperator(operator), "has no worker that answers")
+		for _, listed := range []struct {
+			roleName  string
+			nodeNames []string
+		}{{"worker", topology.Workers}, {"share worker", topology.ShareWorkers}, {"front", topology.Fronts}} {
+			if len(listed.nodeNames) > 0 && !slices.ContainsFunc(statuses, func(status NodeStatus) bool { return slices.Contains(listed.nodeNames, status.Name) }) {
+				d.addProblem(directory.FormatOperator(operator), "has no %s that answers", listed.roleName)
+			}
 		}
 	}
 }

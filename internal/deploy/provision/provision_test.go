@@ -163,15 +163,16 @@ func TestSaveTopologiesRestoresOnlyOwnEditableTopology(t *testing.T) {
 
 // TestTopologyFileCoversEveryField fails when hushpb.Topology gains a field that topology.toml would drop.
 func TestTopologyFileCoversEveryField(t *testing.T) {
-	_, store := createNetwork(t, Shape{RoundCapacity: 5, ActiveMemberCount: 7})
-	merged := proto.CloneOf(store.Topology(directory.Mailbox).Topology)
-	merged.AcceptedLossRound, merged.DiskReserveMib = 9, 9
-	encoded, err := encodeTopology(merged)
-	testutil.RequireNoError(t, err)
-	merged, err = parseTopology(encoded)
-	testutil.RequireNoError(t, err)
-	proto.Merge(merged, store.Topology(directory.Entry).Topology)
-	proto.Merge(merged, store.Topology(directory.Moderation).Topology)
+	_, store := createNetwork(t, Shape{RoundCapacity: 5, ActiveMemberCount: 7, ShareWorkerCount: 1, FrontCount: 1})
+	merged := new(hushpb.Topology)
+	for _, operator := range directory.Operators {
+		topology := proto.CloneOf(store.Topology(operator).Topology)
+		if operator == directory.Mailbox {
+			topology.AcceptedLossRound, topology.DiskReserveMib = 9, 9
+		}
+		proto.Merge(merged, testutil.RequireValue(parseTopology(testutil.RequireValue(encodeTopology(topology)))))
+	}
+	merged.Version = 1 // Signing assigns it.
 	fields := merged.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		if !merged.ProtoReflect().Has(fields.Get(index)) {

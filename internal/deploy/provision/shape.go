@@ -17,7 +17,7 @@ const ShardReplicaCount = 3
 // Shape describes generated topologies. The zero value has three nodes for each operator.
 //
 // An operator's nodes are named OPERATOR-1, OPERATOR-2 and so on: first the control replicas,
-// then the shards' replicas, then the extra workers.
+// then the shards' replicas, then the extra workers, then the fronts or share workers.
 type Shape struct {
 	// ControlCount is the number of control replicas of each operator. It defaults to 3.
 	ControlCount int
@@ -26,6 +26,10 @@ type Shape struct {
 	DedicatedControl bool
 	// ExtraWorkerCount is the number of nodes of each hop that only mix.
 	ExtraWorkerCount int
+	// ShareWorkerCount is the number of nodes of each of hops 2 to 4 that only compute shares. With 0, the mix workers compute them.
+	ShareWorkerCount int
+	// FrontCount is the number of nodes of hop 1 that only serve live connections. With 0, the shards' replicas serve them.
+	FrontCount int
 	// EntryShardCount, MailboxShardCount and PartitionCount default to 1.
 	EntryShardCount   int
 	MailboxShardCount int
@@ -54,6 +58,8 @@ func (s Shape) Validate() error {
 	}{
 		{"control replica count", s.ControlCount, ShardReplicaCount, 9},
 		{"extra worker count", s.ExtraWorkerCount, minWorkerCount, directory.MaxPartitionCount},
+		{"share worker count", s.ShareWorkerCount, 0, directory.MaxPartitionCount},
+		{"front count", s.FrontCount, 0, 1024},
 		{"entry shard count", s.EntryShardCount, 1, 1024},
 		{"mailbox shard count", s.MailboxShardCount, 1, 1024},
 		{"partition count", int(s.PartitionCount), 1, directory.MaxPartitionCount},
@@ -90,6 +96,11 @@ func (s Shape) BuildTopology(operator directory.Operator) *hushpb.Topology {
 			topology.Workers = slices.Clone(topology.Control)
 		}
 		topology.Workers = append(topology.Workers, AddNodes(topology, s.ExtraWorkerCount)...)
+	}
+	if operator == directory.Entry {
+		topology.Fronts = AddNodes(topology, s.FrontCount)
+	} else if directory.HasShareWorkers(operator) {
+		topology.ShareWorkers = AddNodes(topology, s.ShareWorkerCount)
 	}
 	return topology
 }

@@ -17,6 +17,8 @@ type topologyFile struct {
 	Operator          string       `toml:"operator"`
 	Control           []string     `toml:"control" comment:"Replicas of the control group: 5 in production."`
 	Workers           []string     `toml:"workers,omitempty" comment:"Nodes that mix onions."`
+	ShareWorkers      []string     `toml:"share_workers,omitempty" comment:"Nodes that compute the shares of live reads, instead of the workers."`
+	Fronts            []string     `toml:"fronts,omitempty" comment:"Nodes that serve live connections, instead of the shards' replicas."`
 	PartitionCount    uint32       `toml:"partition_count,omitempty" comment:"Mix partitions of each round, at every hop."`
 	RoundCapacity     uint32       `toml:"round_capacity,omitempty" comment:"Most onions admitted to one round."`
 	ActiveMemberCount uint64       `toml:"active_member_count,omitempty" comment:"Daily active members. The lowest of the five hops' values sets the number of buckets."`
@@ -41,7 +43,7 @@ type nodeEntry struct {
 
 func encodeTopology(t *hushpb.Topology) ([]byte, error) {
 	file := topologyFile{
-		Format: fileFormat, Operator: directory.FormatOperator(t.Operator), Control: t.Control, Workers: t.Workers,
+		Format: fileFormat, Operator: directory.FormatOperator(t.Operator), Control: t.Control, Workers: t.Workers, ShareWorkers: t.ShareWorkers, Fronts: t.Fronts,
 		PartitionCount: t.PartitionCount, RoundCapacity: t.RoundCapacity,
 		ActiveMemberCount: t.ActiveMemberCount, AcceptedLossRound: t.AcceptedLossRound, DiskReserveMiB: t.DiskReserveMib,
 	}
@@ -61,7 +63,7 @@ func parseTopology(data []byte) (*hushpb.Topology, error) {
 	}
 	operator, err := directory.ParseOperator(file.Operator)
 	t := &hushpb.Topology{
-		Operator: operator, Control: file.Control, Workers: file.Workers,
+		Operator: operator, Control: file.Control, Workers: file.Workers, ShareWorkers: file.ShareWorkers, Fronts: file.Fronts,
 		PartitionCount: file.PartitionCount, RoundCapacity: file.RoundCapacity,
 		ActiveMemberCount: file.ActiveMemberCount, AcceptedLossRound: file.AcceptedLossRound, DiskReserveMib: file.DiskReserveMiB,
 	}
@@ -84,6 +86,8 @@ func validateApplicableKeys(t *hushpb.Topology) error {
 		isSet, isApplicable bool
 	}{
 		{"workers", len(t.Workers) > 0, t.Operator <= directory.Exit},
+		{"share_workers", len(t.ShareWorkers) > 0, directory.HasShareWorkers(t.Operator)},
+		{"fronts", len(t.Fronts) > 0, t.Operator == directory.Entry},
 		{"shard", len(t.Shards) > 0, t.Operator == directory.Entry || t.Operator == directory.Mailbox},
 		{"partition_count", t.PartitionCount > 0, t.Operator == directory.Entry},
 		{"round_capacity", t.RoundCapacity > 0, t.Operator == directory.Entry},
@@ -120,7 +124,7 @@ func validateNodeAddresses(t *hushpb.Topology) error {
 
 // needsPublicAddress reports whether members or moderators connect to the named node.
 func needsPublicAddress(t *hushpb.Topology, nodeName string) bool {
-	return t.Operator == directory.Moderation || t.Operator == directory.Entry && hostsShard(t, nodeName)
+	return t.Operator == directory.Moderation || t.Operator == directory.Entry && (hostsShard(t, nodeName) || slices.Contains(t.Fronts, nodeName))
 }
 
 func hostsShard(t *hushpb.Topology, nodeName string) bool {

@@ -75,6 +75,12 @@ func (t *Topology) validate() error {
 	if t.Operator <= Exit {
 		problems = append(problems, t.validateGroup("workers", t.Workers))
 	}
+	if len(t.ShareWorkers) > 0 {
+		problems = append(problems, t.validateGroup("share_workers", t.ShareWorkers))
+	}
+	if len(t.Fronts) > 0 {
+		problems = append(problems, t.validateGroup("fronts", t.Fronts))
+	}
 	var shardNodes []string
 	for _, shard := range t.Shards {
 		if slices.ContainsFunc(shard.Replicas, func(name string) bool { return slices.Contains(shardNodes, name) }) {

@@ -344,8 +344,12 @@ type Topology struct {
 	AcceptedLossRound uint64 `protobuf:"varint,10,opt,name=accepted_loss_round,json=acceptedLossRound,proto3" json:"accepted_loss_round,omitempty"`
 	// Mailbox only: a shard refuses messages while a replica has less free disk space. 0 means 5% of the disk, up to 8 GiB.
 	DiskReserveMib uint32 `protobuf:"varint,20,opt,name=disk_reserve_mib,json=diskReserveMib,proto3" json:"disk_reserve_mib,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Hops 2 to 4: the nodes that compute the shares of live reads. If empty, the mix workers do.
+	ShareWorkers []string `protobuf:"bytes,21,rep,name=share_workers,json=shareWorkers,proto3" json:"share_workers,omitempty"`
+	// Hop 1 only: the nodes that serve live connections. If empty, the replicas of the active shards do.
+	Fronts        []string `protobuf:"bytes,22,rep,name=fronts,proto3" json:"fronts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -455,13 +459,27 @@ func (x *Topology) GetDiskReserveMib() uint32 {
 	return 0
 }
 
+func (x *Topology) GetShareWorkers() []string {
+	if x != nil {
+		return x.ShareWorkers
+	}
+	return nil
+}
+
+func (x *Topology) GetFronts() []string {
+	if x != nil {
+		return x.Fronts
+	}
+	return nil
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Starts with the operator's name and a hyphen, such as "hop2-a".
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// host:port for other nodes.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// host:port for members (entry shard replicas) or moderators (moderation).
+	// host:port for members (entry shard replicas and fronts) or moderators (moderation).
 	PublicAddress string `protobuf:"bytes,3,opt,name=public_address,json=publicAddress,proto3" json:"public_address,omitempty"`
 	// Optional. Nodes with one site are close to each other and may fail together. Operators that
 	// use the same name mean the same location.
@@ -927,7 +945,7 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x10commitment_batch\x18\x06 \x01(\rR\x0fcommitmentBatch\x12!\n" +
 	"\fepoch_rounds\x18\a \x01(\x04R\vepochRounds\x12(\n" +
 	"\x10onion_key_rounds\x18\b \x01(\x04R\x0eonionKeyRounds\x12)\n" +
-	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\xae\x03\n" +
+	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\xeb\x03\n" +
 	"\bTopology\x12-\n" +
 	"\boperator\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\boperator\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -940,7 +958,9 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x13active_member_count\x18\t \x01(\x04R\x11activeMemberCount\x12.\n" +
 	"\x13accepted_loss_round\x18\n" +
 	" \x01(\x04R\x11acceptedLossRound\x12(\n" +
-	"\x10disk_reserve_mib\x18\x14 \x01(\rR\x0ediskReserveMib\"o\n" +
+	"\x10disk_reserve_mib\x18\x14 \x01(\rR\x0ediskReserveMib\x12#\n" +
+	"\rshare_workers\x18\x15 \x03(\tR\fshareWorkers\x12\x16\n" +
+	"\x06fronts\x18\x16 \x03(\tR\x06fronts\"o\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +

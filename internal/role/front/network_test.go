@@ -43,27 +43,33 @@ type testNetwork struct {
 
 // startNetwork changes the onion keys every 12 rounds, so that every test crosses periods.
 func startNetwork(t *testing.T, shardCount int) *testNetwork {
-	return startNetworkWithDialer(t, shardCount, func(_ string, dial transport.Dialer) transport.Dialer { return dial })
+	return startNetworkWithOptions(t, nodetest.Options{ShardCount: shardCount}, nil)
 }
 
 func startNetworkWithDialer(t *testing.T, shardCount int, wrapDialer func(nodeName string, dial transport.Dialer) transport.Dialer) *testNetwork {
+	return startNetworkWithOptions(t, nodetest.Options{ShardCount: shardCount}, wrapDialer)
+}
+
+// startNetworkWithOptions takes the numbers of nodes from options. wrapDialer may be nil.
+func startNetworkWithOptions(t *testing.T, options nodetest.Options, wrapDialer func(nodeName string, dial transport.Dialer) transport.Dialer) *testNetwork {
 	n, parameters := &testNetwork{ctx: t.Context()}, directory.NewDefaultParameters()
 	parameters.RoundIntervalMs, parameters.OnionKeyRounds, parameters.EpochRounds = 250, 12, 12*128
-	n.Cluster = nodetest.Start(t, nodetest.Options{
-		Parameters: parameters, ShardCount: shardCount, ActiveMemberCount: 1000 << bucketBits,
-		NewDialer: func(nodeName string) transport.Dialer { return wrapDialer(nodeName, n.pauser.NewDialer(nodeName)) },
-		BuildRoles: func(env *role.Environment) ([]role.Role, error) {
-			if env.Operator == directory.Moderation && n.moderation.list.Load() != nil {
-				hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), &n.moderation)
-				return nil, nil
-			}
-			if env.Operator != directory.Operator(n.oldHop.Load()) {
-				return server.BuildRoles(env)
-			}
-			control, err := mix.NewControl(env)
-			return []role.Role{mix.NewWorker(env), control}, err
-		},
-	})
+	options.Parameters, options.ActiveMemberCount, options.NewDialer = parameters, 1000<<bucketBits, n.pauser.NewDialer
+	if wrapDialer != nil {
+		options.NewDialer = func(nodeName string) transport.Dialer { return wrapDialer(nodeName, n.pauser.NewDialer(nodeName)) }
+	}
+	options.BuildRoles = func(env *role.Environment) ([]role.Role, error) {
+		if env.Operator == directory.Moderation && n.moderation.list.Load() != nil {
+			hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), &n.moderation)
+			return nil, nil
+		}
+		if env.Operator != directory.Operator(n.oldHop.Load()) {
+			return server.BuildRoles(env)
+		}
+		control, err := mix.NewControl(env)
+		return []role.Role{mix.NewWorker(env), control}, err
+	}
+	n.Cluster = nodetest.Start(t, options)
 	t.Cleanup(func() {
 		n.pauser.SetPausedNode(nil)
 		n.workers.Wait()

@@ -156,7 +156,7 @@ func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chu
 // listCandidates returns a few workers of the next hop, because the pool keeps a connection to each. Fronts are in
 // every site, so each site's workers get a part of the requests. The last candidates are in other sites, if there are any.
 func (c *Client) listCandidates(position uint32) []string {
-	workers := c.env.Store.Topology(c.env.Operator + 1).GetWorkers()
+	workers := c.env.Store.Topology(c.env.Operator + 1).ListLiveNodes()
 	workers = c.env.Pool.PreferOwnSite(transport.RotateNodes(workers, int(uint64(position)*uint64(len(workers))>>32)))
 	if len(workers) > maxCandidateCount {
 		workers = slices.Delete(workers, maxCandidateCount/2, len(workers)-maxCandidateCount/2)

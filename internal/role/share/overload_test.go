@@ -12,8 +12,7 @@ func TestOverloadedWorkerDropsTheRequestAtEveryHop(t *testing.T) {
 	c := startChain(t)
 	for _, nodeName := range c.ListNodes(live.LastShareHop) {
 		service, _ := c.services.Load(nodeName)
-		for cores := service.(*Service).cores; len(cores) < cap(cores); {
-			cores <- struct{}{}
+		for service.(*Service).cores.TryAcquire(1) {
 		}
 	}
 	if _, err := c.fetchShares(c.buildBatch(10, 8, 8)); !errors.Is(err, errOverloaded) {

@@ -35,8 +35,7 @@ type Service struct {
 	next         *Client
 	rowSize      int
 	requestSlots *semaphore.Weighted
-	// cores leaves half of the cores to mixing.
-	cores chan struct{}
+	cores        *semaphore.Weighted
 
 	seeds         cache[seedKey, live.Seed]
 	segments      cache[live.Digest, *Segment]
@@ -58,7 +57,7 @@ func NewService(env *role.Environment, keys KeySource) *Service {
 		keys:         keys,
 		rowSize:      live.GetRowSize(env.Network.OnionLayout),
 		requestSlots: semaphore.NewWeighted(maxRequestCount),
-		cores:        make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2),
+		cores:        semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) + 1)),
 		seeds:        cache[seedKey, live.Seed]{maxWeight: maxCachedSeedCount, getWeight: func(live.Seed) int { return 1 }},
 		segments: cache[live.Digest, *Segment]{maxWeight: maxCachedRowCount, getWeight: func(segment *Segment) int {
 			return live.CountTableRows(segment.RowCount)
@@ -228,16 +227,18 @@ func (s *Service) streamShares(ctx context.Context, batch *Batch, write func([]b
 
 // runOnCore drops a request that has waited for a quarter of requestTimeout. The next round replaces it.
 func (s *Service) runOnCore(ctx context.Context, compute func()) error {
-	select {
-	case s.cores <- struct{}{}:
-		defer func() { <-s.cores }()
-		compute()
-		return nil
-	case <-time.After(requestTimeout / 4):
-		return errOverloaded
-	case <-ctx.Done():
-		return ctx.Err()
+	weight := int64(1)
+	if s.env.Topology().CarriesRounds(s.env.NodeName) {
+		weight = 2 // Half of the cores are left to rounds.
 	}
+	waitContext, cancel := context.WithTimeoutCause(ctx, requestTimeout/4, errOverloaded)
+	defer cancel()
+	if s.cores.Acquire(waitContext, weight) != nil {
+		return context.Cause(waitContext)
+	}
+	defer s.cores.Release(weight)
+	compute()
+	return nil
 }
 
 // openSeeds returns this hop's seed of each session.

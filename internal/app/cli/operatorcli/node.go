@@ -98,6 +98,12 @@ func formatRoles(topology *directory.Topology, nodeName string, status *daemon.S
 	if slices.Contains(topology.Workers, nodeName) {
 		names = append(names, "worker")
 	}
+	if slices.Contains(topology.ShareWorkers, nodeName) {
+		names = append(names, "share-worker")
+	}
+	if slices.Contains(topology.Fronts, nodeName) {
+		names = append(names, "front")
+	}
 	return cmp.Or(strings.Join(names, " "), "none")
 }
 
