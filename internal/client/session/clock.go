@@ -1,6 +1,9 @@
 package session
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 // maxClockDrift bounds the relative rate of the local clock and the entry's.
 const maxClockDrift = 200e-6
@@ -45,4 +48,20 @@ func (c *entryClock) estimateTime(at instant) time.Time {
 // estimateInstant is the inverse of estimateTime.
 func (c *entryClock) estimateInstant(entryTime time.Time) instant {
 	return time.Duration(entryTime.UnixNano()) - c.estimateOffset()
+}
+
+// clockReader reads an entryClock for a caller that does not hold the mutex that guards it.
+type clockReader struct {
+	mutex *sync.Mutex
+	clock *entryClock
+}
+
+// readTime returns the entry's time, and false before the first sample.
+func (r clockReader) readTime() (time.Time, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.clock.isKnown {
+		return time.Time{}, false
+	}
+	return r.clock.estimateTime(readMonotonic()), true
 }

@@ -77,7 +77,7 @@ func TestWriteAndReadOnCluster(t *testing.T) {
 	nodetest.WaitUntil(t, "the session is connected", func() bool {
 		session.mutex.Lock()
 		defer session.mutex.Unlock()
-		connected = session.connection
+		connected = session.uplink.connection
 		return connected != nil
 	})
 	for _, node := range cluster.Store.Topology(directory.Entry).Nodes {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -22,73 +23,129 @@ func (e refusalError) Error() string {
 	return fmt.Sprintf("the entry refused the connection (%s): %q", reason, e.Detail)
 }
 
+// backgroundFailbackDivisor makes a background member try its home replica about every 5 minutes.
+const backgroundFailbackDivisor = 10
+
+// connector dials and authenticates connections, and reads their frames. It has two goroutines. One is responsible
+// for the primary connection and the other for the standby, and they exchange those roles whenever the standby is promoted.
+type connector struct {
+	mutex      *sync.Mutex
+	member     *member
+	dispatcher *dispatcher
+	status     *statusTracker
+	clock      *entryClock
+	uplink     *uplink
+	standby    *standbyKeeper
+	receiver   *receiver
+
+	// attached is broadcast when a dial has given the uplink a connection.
+	attached notify.Signal
+}
+
 // maintainConnections keeps a connection to some replica of the member's shard, and a standby, until ctx ends.
-func (s *Session) maintainConnections(ctx context.Context) {
-	firstDelay := s.drawStandbyDelay()
-	if s.config.Shared.skipsCatchUp.Load() {
+func (c *connector) maintainConnections(ctx context.Context) {
+	firstDelay := c.member.shared.drawStandbyDelay()
+	if c.member.shared.skipsCatchUp.Load() {
 		firstDelay = 0
-	}
-	newDialer := func() *dialer {
-		return &dialer{shared: s.config.Shared, entryKey: s.network.IdentityKey(directory.Entry), traffic: &s.traffic}
 	}
 	alternateRoles := func(dialer *dialer, cause error) {
 		for ctx.Err() == nil {
-			s.replaceConnection(ctx, dialer, cause)
-			cause = s.maintainStandby(ctx, dialer, s.drawStandbyDelay())
+			c.replaceConnection(ctx, dialer, cause)
+			cause = c.maintainStandby(ctx, dialer, c.member.shared.drawStandbyDelay())
 		}
 	}
 	var second sync.WaitGroup
 	defer second.Wait()
-	attached := s.attached.Changed()
+	attached := c.attached.Changed()
 	second.Go(func() {
 		select {
 		case <-attached:
-			dialer := newDialer()
-			alternateRoles(dialer, s.maintainStandby(ctx, dialer, firstDelay))
+			dialer := c.member.newDialer()
+			alternateRoles(dialer, c.maintainStandby(ctx, dialer, firstDelay))
 		case <-ctx.Done():
 		}
 	})
-	dialer := newDialer()
-	alternateRoles(dialer, s.dialAndServe(ctx, dialer))
+	dialer := c.member.newDialer()
+	alternateRoles(dialer, c.dialAndServe(ctx, dialer))
 }
 
 // replaceConnection reconnects after the failure cause and each later one, until the standby takes over or ctx ends.
-func (s *Session) replaceConnection(ctx context.Context, dialer *dialer, cause error) {
+func (c *connector) replaceConnection(ctx context.Context, dialer *dialer, cause error) {
 	var retries backoff
 	for startedAt, lostAt := readMonotonic(), instant(0); ctx.Err() == nil; {
-		wasAttached, isReplaced := s.detachConnection(cause)
+		wasAttached, isReplaced := c.detachConnection(cause)
 		if isReplaced {
 			return
 		}
 		if wasAttached {
-			if lostAt = readMonotonic(); lostAt-startedAt > s.network.RoundInterval {
+			if lostAt = readMonotonic(); lostAt-startedAt > c.member.network.RoundInterval {
 				retries = backoff{}
 			}
 		}
-		if refusal, ok := errors.AsType[refusalError](cause); ok && refusal.Reason == hushpb.Refusal_REASON_SUSPENDED {
-			s.setSuspension(refusal.Suspension)
-			s.setState(StateSuspended, "")
-		} else if isOnline := s.Status().State == StateOnline; (isOnline && readMonotonic()-lostAt > failoverTimeout) || (!isOnline && retries.limit > minBackoff) {
-			s.setState(StateOffline, cause.Error())
-		}
+		c.reportFailure(cause, readMonotonic()-lostAt > failoverTimeout, retries.limit > minBackoff)
 		if retries.waitForRetry(ctx) == nil {
 			startedAt = readMonotonic()
-			cause = s.dialAndServe(ctx, dialer)
+			cause = c.dialAndServe(ctx, dialer)
 		}
 	}
 }
 
-func (s *Session) dialAndServe(ctx context.Context, dialer *dialer) error {
-	connection, err := s.dialShard(ctx, dialer, func(string) bool { return false })
+// reportFailure leaves StateOnline only if isFailoverOver, and StateConnecting only if hasRetried.
+func (c *connector) reportFailure(cause error, isFailoverOver, hasRetried bool) {
+	refusal, isRefusal := errors.AsType[refusalError](cause)
+	suspension := parseSanction(c.member.network, refusal.GetSuspension())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isRefusal && refusal.Reason == hushpb.Refusal_REASON_SUSPENDED {
+		c.status.updateStatus(func(status *Status) { status.Suspension = suspension })
+		c.status.setState(StateSuspended, "")
+	} else if isOnline := c.status.isOnline(); (isOnline && isFailoverOver) || (!isOnline && hasRetried) {
+		c.status.setState(StateOffline, cause.Error())
+	}
+}
+
+func (c *connector) isOffline() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.status.current.State == StateOffline
+}
+
+// maintainStandby returns once ctx ends, or a standby has been promoted and has then failed.
+func (c *connector) maintainStandby(ctx context.Context, dialer *dialer, delay time.Duration) error {
+	for dialer.lastAddress = ""; notify.Sleep(ctx, delay) == nil; delay = c.member.shared.drawStandbyDelay() {
+		c.mutex.Lock()
+		primary, isNeeded := c.uplink.connection, c.standby.needsStandby()
+		c.mutex.Unlock()
+		// A member that needs no standby opens one only to return to its home replica, and rarely, to save data.
+		if primary == nil || !isNeeded && (c.member.isHomeConnection(primary) || rand.N(backgroundFailbackDivisor) != 0) {
+			continue
+		}
+		connection, err := c.dialShard(ctx, dialer, func(address string) bool {
+			return address == primary.address || !isNeeded && address != dialer.homeAddress
+		})
+		if err != nil {
+			continue
+		}
+		connection.isStandby = true
+		err = c.serveConnection(ctx, connection)
+		if wasPromoted := c.standby.detachStandby(connection); wasPromoted {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (c *connector) dialAndServe(ctx context.Context, dialer *dialer) error {
+	connection, err := c.dialShard(ctx, dialer, func(string) bool { return false })
 	if err != nil {
 		return err
 	}
-	return s.serveConnection(ctx, connection)
+	return c.serveConnection(ctx, connection)
 }
 
 // dialShard connects to a replica of the member's shard whose address is not excluded.
-func (s *Session) dialShard(ctx context.Context, dialer *dialer, isExcluded func(address string) bool) (*connection, error) {
-	shardNumber, addresses := s.selectShard(dialer)
+func (c *connector) dialShard(ctx context.Context, dialer *dialer, isExcluded func(address string) bool) (*connection, error) {
+	shardNumber, addresses := c.selectShard(dialer)
 	connection, err := dialer.dialAny(ctx, slices.DeleteFunc(addresses, isExcluded))
 	if err == nil {
 		connection.shardNumber = shardNumber
@@ -98,44 +155,34 @@ func (s *Session) dialShard(ctx context.Context, dialer *dialer, isExcluded func
 
 // selectShard returns the member's shard, and sets dialer's home replica. While offline, it sometimes
 // returns another shard, which can send a newer topology if the member's shard has been removed.
-func (s *Session) selectShard(dialer *dialer) (shardNumber uint32, addresses []string) {
-	topology := s.store.Topology(directory.Entry)
-	shard := topology.AssignShard(s.memberKey[:])
-	if shard != nil && s.Status().State == StateOffline && rand.N(4) == 0 {
+func (c *connector) selectShard(dialer *dialer) (shardNumber uint32, addresses []string) {
+	topology := c.member.store.Topology(directory.Entry)
+	shard := topology.AssignShard(c.member.publicKey[:])
+	if shard != nil && c.isOffline() && rand.N(4) == 0 {
 		shard = topology.Shards[rand.N(len(topology.Shards))]
 	}
 	for _, name := range shard.GetReplicas() {
 		addresses = append(addresses, topology.FindNode(name).PublicAddress)
 	}
-	dialer.homeAddress = s.findHomeAddress(shard.GetNumber())
+	dialer.homeAddress = c.member.findHomeAddress(shard.GetNumber())
 	return shard.GetNumber(), addresses
 }
 
-// findHomeAddress returns the address of the shard's replica that the session prefers, or "" if the shard does not exist.
-func (s *Session) findHomeAddress(shardNumber uint32) string {
-	topology := s.store.Topology(directory.Entry)
-	replicas := topology.FindShard(shardNumber).GetReplicas()
-	if len(replicas) == 0 {
-		return ""
-	}
-	return topology.FindNode(replicas[s.homeIndex%len(replicas)]).PublicAddress
-}
-
 // serveConnection authenticates the member, and handles frames until the connection fails.
-func (s *Session) serveConnection(ctx context.Context, connection *connection) error {
+func (c *connector) serveConnection(ctx context.Context, connection *connection) error {
 	defer connection.closeWithContext(ctx)()
-	s.mutex.Lock()
-	connection.expectAnswer(receiptProbeDelay, s.computeSuspicionTimeout())
-	s.mutex.Unlock()
+	c.mutex.Lock()
+	connection.expectAnswer(receiptProbeDelay, c.uplink.computeSuspicionTimeout())
+	c.mutex.Unlock()
 	helloSentAt := readMonotonic()
-	if err := s.sendHello(connection); err != nil {
+	if err := c.sendHello(connection); err != nil {
 		return err
 	}
 
 	isAttached := false
-	return connection.serveFrames(ctx, &s.config.Shared.poller, &s.dispatcher, func(frame *hushpb.ServerFrame) error {
+	return connection.serveFrames(ctx, &c.member.shared.poller, c.dispatcher, func(frame *hushpb.ServerFrame) error {
 		if frame.PublicState != nil {
-			if err := s.config.Shared.mergeDocuments(frame.PublicState); err != nil {
+			if err := c.member.shared.mergeDocuments(frame.PublicState); err != nil {
 				return err
 			}
 		}
@@ -147,77 +194,42 @@ func (s *Session) serveConnection(ctx context.Context, connection *connection) e
 		}
 		if !isAttached {
 			isAttached = true
-			s.attachConnection(connection, frame.Welcome, helloSentAt)
+			c.attachConnection(connection, frame.Welcome, helloSentAt)
 		}
-		return s.handleFrame(connection, frame)
+		return c.receiver.handleFrame(connection, frame)
 	})
 }
 
-func (s *Session) sendHello(connection *connection) error {
-	signature, err := connection.link.SignHello(s.network, s.config.MemberKey)
+func (c *connector) sendHello(connection *connection) error {
+	signature, err := connection.link.SignHello(c.member.network, c.member.privateKey)
 	if err != nil {
 		return err
 	}
 	connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: &hushpb.Hello{
-		Certificate:      s.certificate,
+		Certificate:      c.member.certificate,
 		Signature:        signature,
 		Standby:          connection.isStandby,
-		TopologyVersion:  s.store.Topology(directory.Entry).Version,
-		DirectorySerials: s.store.Summarize().DirectorySerials,
+		TopologyVersion:  c.member.store.Topology(directory.Entry).Version,
+		DirectorySerials: c.member.store.Summarize().DirectorySerials,
 	}}})
 	return nil
 }
 
-func (s *Session) attachConnection(connection *connection, welcome *hushpb.Welcome, helloSentAt instant) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (c *connector) attachConnection(connection *connection, welcome *hushpb.Welcome, helloSentAt instant) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if connection.isStandby {
-		s.attachStandby(connection)
+		c.standby.attachStandby(connection)
 		return
 	}
-	s.clock.addSample(welcome.UnixNs, helloSentAt, readMonotonic())
-	s.attachPrimary(connection)
-	s.attached.Broadcast()
-}
-
-// attachPrimary makes connection the session's, and resubmits the same bytes for every round that
-// has no outcome. The shard returns the same receipts, and the replies. The caller holds mutex.
-func (s *Session) attachPrimary(connection *connection) {
-	s.connection, connection.clockSamplesLeft = connection, initialClockSampleCount
-	s.expireSubmissions()
-	for _, pending := range slices.Clone(s.pending) {
-		if pending.isDelayedByFailover = true; pending.shardNumber != 0 && pending.shardNumber != connection.shardNumber {
-			s.finishSubmissions(OutcomeUnknown, func(round uint64) bool { return round == pending.round })
-		}
-	}
-	s.sendSubmissions(s.pending...)
+	c.clock.addSample(welcome.UnixNs, helloSentAt, readMonotonic())
+	c.uplink.attachPrimary(connection)
+	c.attached.Broadcast()
 }
 
 // detachConnection reports whether the session had a connection, and whether the standby has replaced it.
-func (s *Session) detachConnection(cause error) (wasAttached, isReplaced bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if errors.Is(cause, errUnresponsive) {
-		s.suspicionTimeout.Value = min(2*s.suspicionTimeout.Value, ioTimeout)
-	}
-	s.expireSubmissions()
-	wasAttached, s.connection = s.connection != nil, nil
-	return wasAttached, s.promoteStandby()
-}
-
-// updateFailureDetector tells connection which answers are outstanding. The caller holds mutex.
-func (s *Session) updateFailureDetector(connection *connection) {
-	var probeDelay time.Duration
-	if count := len(s.pending); count > 0 && s.pending[count-1].hasReceipt {
-		probeDelay = receiptProbeDelay + s.network.RoundInterval
-	} else if count > 0 {
-		// A ping costs the replica as much I/O as a submission, so pings back off while receipts are slow.
-		lateness := max(s.timing.answerDelay.Value, readMonotonic()-s.pending[count-1].sentAt)
-		probeDelay = min(max(lateness+min(lateness, receiptProbeDelay), receiptProbeDelay), maxReceiptProbeDelay) + 2*s.clock.estimateRoundTrip()
-	}
-	connection.expectAnswer(probeDelay, s.computeSuspicionTimeout())
-}
-
-func (s *Session) computeSuspicionTimeout() time.Duration {
-	return s.suspicionTimeout.Value + 2*s.clock.estimateRoundTrip()
+func (c *connector) detachConnection(cause error) (wasAttached, isReplaced bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.uplink.detachPrimary(cause), c.standby.promoteStandby()
 }

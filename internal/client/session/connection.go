@@ -67,7 +67,7 @@ type connection struct {
 	link        *memberlink.Conn
 	socket      socket
 
-	// These fields are guarded by Session.mutex.
+	// These fields are guarded by the session's mutex.
 	isStandby bool
 	// slotAllowance is the last that the replica sent, or 0.
 	slotAllowance uint32

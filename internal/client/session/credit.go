@@ -72,10 +72,3 @@ func (s *schedule) refundCredit(round uint64, slotCount int, isOverloaded bool) 
 		s.credit.peakRound = round + minPeakPauseRounds + rand.N[uint64](minPeakPauseRounds+1)
 	}
 }
-
-// GetCatchUpCredit returns the unspent credit, for Config.CatchUpCredit of the member's next session.
-func (s *Session) GetCatchUpCredit() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.schedule.credit.slotCount
-}

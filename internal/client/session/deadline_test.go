@@ -18,7 +18,7 @@ func TestUnansweredRoundsAreOverdueAndStallTheSession(t *testing.T) {
 		submitted.link.sendFrame(&hushpb.ServerFrame{Receipt: entry.signReceipt(submitted.link.memberKey, submitted.message)})
 		if submitted.message.Round >= receiptRound+DeadlineRounds {
 			session.mutex.Lock()
-			pending := session.findSubmission(receiptRound)
+			pending := session.submissions.findSubmission(receiptRound)
 			isLate := pending != nil && pending.hasReceipt && !pending.isOverdue && submitted.message.Round > receiptRound+DeadlineRounds
 			session.mutex.Unlock()
 			if isLate {

@@ -11,6 +11,7 @@ import (
 // dispatcher runs Handler calls in order, on a worker that it holds only while there are any. The queue
 // is bounded because the reader waits for capacity before each frame, and a fill needs capacity too.
 type dispatcher struct {
+	handler Handler
 	workers *parallel.Pool
 	// cancelRun is called after a call fails. It is set only while the dispatcher is idle.
 	cancelRun context.CancelFunc
@@ -30,6 +31,10 @@ type dispatcher struct {
 func (d *dispatcher) enqueueCall(call func() error) {
 	d.deferCall(call)
 	d.flushCalls()
+}
+
+func (d *dispatcher) enqueueOutcome(round uint64, kind OutcomeKind) {
+	d.enqueueCall(func() error { return d.handler.HandleOutcome(Outcome{Round: round, Kind: kind}) })
 }
 
 // enqueueBulkCall keeps the order among its own calls. One that isLong, and those behind it, yield to the

@@ -52,7 +52,7 @@ func TestSessionsOfOneProcessAreIndependent(t *testing.T) {
 			}
 			return fillRead(index)
 		})
-		expectedIndexes[session.memberKey] = index
+		expectedIndexes[session.member.publicKey] = index
 	}
 	deadline, seenIndexes := time.Now().Add(testTimeout), map[uint64]bool{0: true}
 	for len(seenIndexes) < len(expectedIndexes) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
@@ -13,19 +15,18 @@ import (
 // allowance, and so learn whether the Handler has been returning real slots.
 func TestSlotsAreCountedIndependentlyOfTheFill(t *testing.T) {
 	entry := startFakeEntry(t)
-	store := directory.NewStore(entry.network)
-	testutil.RequireNoError(t, store.Merge(entry.documents))
-	disabled := newBatcher(sendTick, func([]*draft) {})
-	shared := &Shared{preparations: disabled, fills: disabled, sends: disabled}
-	session := &Session{
-		config: Config{Shared: shared}, store: store, network: entry.network, status: Status{State: StateOnline},
-		schedule: newSchedule(directory.Schedule{ForegroundSlots: 2}, false), timing: newTiming(entry.network.RoundInterval, &shared.fillDuration),
-	}
+	shared, disabled := NewShared(), newBatcher(sendTick, func([]*draft) {})
+	shared.preparations, shared.fills, shared.sends = disabled, disabled, disabled
+	config := entry.configureMember(shared, 0)
+	config.Handler = newRecordingHandler(nil)
+	session := testutil.RequireValue(New(config))
+	testutil.RequireNoError(t, shared.mergeDocuments(proto.CloneOf(entry.documents)))
+	session.status.current.State, session.schedule = StateOnline, newSchedule(directory.Schedule{ForegroundSlots: 2}, false)
 	session.clock.addSample(time.Now().UnixNano(), readMonotonic(), readMonotonic())
 	scheduleAfter := func(round uint64, fillDuration time.Duration) *draft {
-		session.lastScheduledRound, session.timing.fillDuration = round, delayEstimate{Value: fillDuration}
-		session.scheduleRound(nil)
-		return session.draft
+		session.drafter.lastScheduledRound, session.timing.fillDuration = round, delayEstimate{Value: fillDuration}
+		session.drafter.scheduleRound(nil)
+		return session.drafter.draft
 	}
 
 	var idle, busy *draft

@@ -65,7 +65,7 @@ func (s *Session) RequestCredential(ctx context.Context) ([]byte, error) {
 			code.Addresses = append(code.Addresses, node.PublicAddress)
 		}
 	}
-	membership, err := joinWithCode(ctx, s.config.Shared, code, s.config.MemberKey)
+	membership, err := joinWithCode(ctx, s.member.shared, code, s.member.privateKey)
 	return membership.PriorityCredential, err
 }
 

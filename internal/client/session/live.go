@@ -19,7 +19,8 @@ var frontBackoff = backoff{maxLimit: maxFrontBackoff}
 //
 // It changes fronts only on a connection's failure and on timers, and never on the content of an answer.
 type Live struct {
-	session       *Session
+	member        *member
+	clock         clockReader
 	tracker       *liverows.Tracker
 	handleRecords func([]liverows.Record)
 	// position chooses among the fronts of the member's bucket.
@@ -33,7 +34,7 @@ type Live struct {
 // NewLive returns a disabled Live, which gives tracker's records to handleRecords. Those calls are serial, may
 // block, and may run concurrently with the Handler's, and shortly after live reads are disabled.
 func (s *Session) NewLive(tracker *liverows.Tracker, handleRecords func([]liverows.Record)) *Live {
-	return &Live{session: s, tracker: tracker, handleRecords: handleRecords, position: rand.Uint32()}
+	return &Live{member: &s.member, clock: clockReader{&s.mutex, &s.clock}, tracker: tracker, handleRecords: handleRecords, position: rand.Uint32()}
 }
 
 // SetEnabled opens or closes the connection. The entry sees it, so it must not depend on any conversation (I10).
@@ -59,11 +60,11 @@ type frontChoice struct {
 }
 
 func (l *Live) chooseFronts() (choice frontChoice) {
-	keys, topology := l.session.store.FindNewestDirectory(l.estimateRound()), l.session.store.Topology(directory.Entry)
+	keys, topology := l.member.store.FindNewestDirectory(l.estimateRound()), l.member.store.Topology(directory.Entry)
 	if keys == nil {
 		return choice
 	}
-	bucket := directory.BucketOf(l.session.config.BucketValue, keys.BucketBits)
+	bucket := directory.BucketOf(l.member.bucketValue, keys.BucketBits)
 	for _, name := range live.NewRing(topology).ListFronts(keys.BucketBits, bucket, l.position) {
 		choice.addresses = append(choice.addresses, topology.FindNode(name).PublicAddress)
 	}
@@ -73,8 +74,8 @@ func (l *Live) chooseFronts() (choice frontChoice) {
 
 // estimateRound returns the round that is open by the entry's clock.
 func (l *Live) estimateRound() uint64 {
-	now, _ := l.session.Now()
-	return l.session.network.RoundAt(now)
+	now, _ := l.clock.readTime()
+	return l.member.network.RoundAt(now)
 }
 
 // dialFront tries failedAddress last.
@@ -82,11 +83,8 @@ func (l *Live) dialFront(ctx context.Context, addresses []string, failedAddress 
 	if len(addresses) == 0 {
 		return nil, errors.New("no front is known")
 	}
-	s := l.session
-	d := dialer{
-		shared: s.config.Shared, entryKey: s.network.IdentityKey(directory.Entry), traffic: &s.traffic,
-		homeAddress: addresses[0], lastAddress: failedAddress, isLive: true,
-	}
+	d := l.member.newDialer()
+	d.homeAddress, d.lastAddress, d.isLive = addresses[0], failedAddress, true
 	return d.dialAny(ctx, addresses)
 }
 
@@ -106,7 +104,7 @@ func (l *Live) serveFront(ctx context.Context, opened *connection, bucketBits ui
 	front := &frontConnection{connection: opened, live: l, bucketBits: bucketBits}
 	front.tryFailback = func() { l.returnToPreferredFront(ctx, front) }
 	front.sendHello()
-	l.session.config.Shared.poller.StartServing(opened.socket.Socket, front.readFrames, func(error) {
+	l.member.shared.poller.StartServing(opened.socket.Socket, front.readFrames, func(error) {
 		closeLink()
 		if successor := front.takeSuccessor(); successor != nil {
 			l.serveFront(ctx, successor, l.chooseFronts().bucketBits, frontBackoff)

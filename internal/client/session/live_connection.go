@@ -77,19 +77,19 @@ type pendingQuery struct {
 }
 
 func (f *frontConnection) sendHello() {
-	s, round, now := f.live.session, f.live.estimateRound(), readMonotonic()
-	f.frameLimiter = rate.NewLimiter(rate.Every(s.network.RoundInterval/frontFramesPerRound), frontFrameBurst)
-	signature, err := f.link.SignHello(s.network, s.config.MemberKey)
+	m, round, now := f.live.member, f.live.estimateRound(), readMonotonic()
+	f.frameLimiter = rate.NewLimiter(rate.Every(m.network.RoundInterval/frontFramesPerRound), frontFrameBurst)
+	signature, err := f.link.SignHello(m.network, m.privateKey)
 	if err != nil {
 		f.close(err)
 		return
 	}
-	f.seedLeadRounds = minSeedLeadRounds + rand.N(min(s.network.Parameters.OnionKeyRounds/4, s.network.CountRounds(maxSeedLead))+1)
+	f.seedLeadRounds = minSeedLeadRounds + rand.N(min(m.network.Parameters.OnionKeyRounds/4, m.network.CountRounds(maxSeedLead))+1)
 	f.sendFrames(&hushpb.LiveClientFrame{
-		Hello: &hushpb.Hello{Certificate: s.certificate, Signature: signature}, Seeds: f.renewSeeds(round),
-		BucketPrefix: directory.BucketOf(s.config.BucketValue, f.bucketBits) << (32 - f.bucketBits),
+		Hello: &hushpb.Hello{Certificate: m.certificate, Signature: signature}, Seeds: f.renewSeeds(round),
+		BucketPrefix: directory.BucketOf(m.bucketValue, f.bucketBits) << (32 - f.bucketBits),
 	})
-	f.failbackAt = now + s.drawStandbyDelay()
+	f.failbackAt = now + m.shared.drawStandbyDelay()
 	f.scheduleCheck(round, now+f.computeSilenceTimeout())
 }
 
@@ -102,7 +102,7 @@ func (f *frontConnection) readFrames() (err error) {
 		}
 	}
 	if needsOpening {
-		f.live.session.config.Shared.handlerWorkers.StartJob(f.live.openRows)
+		f.live.member.shared.handlerWorkers.StartJob(f.live.openRows)
 	}
 	return err
 }
@@ -121,7 +121,7 @@ func (f *frontConnection) handleFrame(frame *hushpb.LiveServerFrame, receivedAt 
 		*needsOpening = true
 	}
 	if frame.Answer != nil {
-		if tap := f.live.session.config.Shared.frontTap; tap != nil {
+		if tap := f.live.member.shared.frontTap; tap != nil {
 			tap.ModifyAnswer(frame.Answer)
 		}
 		if answered := f.takeQuery(frame.Answer.Round); answered != nil && f.live.tracker.AddAnswer(&answered.selection, answered.query, frame.Answer, monotonicOrigin.Add(receivedAt)) {
@@ -141,7 +141,7 @@ func (f *frontConnection) handleFrame(frame *hushpb.LiveServerFrame, receivedAt 
 
 // scheduleQuery returns nil if the offer gets no query.
 func (f *frontConnection) scheduleQuery(offer *hushpb.LiveOffer, receivedAt instant) (*pendingQuery, error) {
-	s := f.live.session
+	m := f.live.member
 	if maxRound := f.maxRound.Load(); offer.Round > maxRound {
 		return nil, fmt.Errorf("an offer has round %d, expected at most %d", offer.Round, maxRound)
 	}
@@ -150,16 +150,16 @@ func (f *frontConnection) scheduleQuery(offer *hushpb.LiveOffer, receivedAt inst
 	}
 	f.stateMutex.Lock()
 	defer f.stateMutex.Unlock()
-	f.offered = seedPeriod{offer.DirectorySerial, offer.Round / s.network.Parameters.OnionKeyRounds}
+	f.offered = seedPeriod{offer.DirectorySerial, offer.Round / m.network.Parameters.OnionKeyRounds}
 	// Offers in quick succession would let the front time the processing of the earlier ones.
-	keys, sendAt := f.findSeeds(f.offered), max(receivedAt+queryDelay, f.lastQueryAt+s.network.RoundInterval/maxQueriesPerRound)
+	keys, sendAt := f.findSeeds(f.offered), max(receivedAt+queryDelay, f.lastQueryAt+m.network.RoundInterval/maxQueriesPerRound)
 	f.lastQueryAt = sendAt
-	if keys == nil || len(offer.TableDigest) != len(live.Digest{}) || offer.Round < f.minRound.Load() || sendAt > receivedAt+queryDelay+s.network.RoundInterval {
+	if keys == nil || len(offer.TableDigest) != len(live.Digest{}) || offer.Round < f.minRound.Load() || sendAt > receivedAt+queryDelay+m.network.RoundInterval {
 		return nil, nil
 	}
 	query := &pendingQuery{front: f, round: offer.Round, tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys, offeredAt: receivedAt}
 	f.queries = append(slices.Delete(f.queries, 0, max(len(f.queries)+1-maxPendingQueryCount, 0)), query)
-	s.config.Shared.queries.addItem(sendAt, query)
+	m.shared.queries.addItem(sendAt, query)
 	return query, nil
 }
 
@@ -184,8 +184,8 @@ func sendQueries(queries []*pendingQuery) {
 			continue // A later round's query has overtaken it.
 		}
 		q.front.sendFrames(frame)
-		if s := q.front.live.session; s.config.Shared.frontTap != nil {
-			s.config.Shared.frontTap.RecordQuery(TappedQuery{s.memberKey, frame, readMonotonic() - q.offeredAt, q.selection.ListPositions()})
+		if m := q.front.live.member; m.shared.frontTap != nil {
+			m.shared.frontTap.RecordQuery(TappedQuery{m.publicKey, frame, readMonotonic() - q.offeredAt, q.selection.ListPositions()})
 		}
 	}
 }
@@ -204,14 +204,14 @@ func (f *frontConnection) takeQuery(round uint64) *pendingQuery {
 }
 
 func (f *frontConnection) computeSilenceTimeout() time.Duration {
-	return f.live.session.network.RoundInterval + frontSilenceMargin
+	return f.live.member.network.RoundInterval + frontSilenceMargin
 }
 
 func (f *frontConnection) scheduleCheck(round uint64, dueAt instant) {
-	s := f.live.session
-	f.minRound.Store(round - min(round, liverows.MaxRowAge+s.network.CountRoundsCeil(s.network.RoundTimeout)))
-	f.maxRound.Store(round + s.network.CountRoundsCeil(f.computeSilenceTimeout()+maxOfferLead))
-	s.config.Shared.frontChecks.addItem(dueAt+frontCheckTick, f)
+	m := f.live.member
+	f.minRound.Store(round - min(round, liverows.MaxRowAge+m.network.CountRoundsCeil(m.network.RoundTimeout)))
+	f.maxRound.Store(round + m.network.CountRoundsCeil(f.computeSilenceTimeout()+maxOfferLead))
+	m.shared.frontChecks.addItem(dueAt+frontCheckTick, f)
 }
 
 func checkFronts(fronts []*frontConnection) {
@@ -235,7 +235,7 @@ func (f *frontConnection) checkFront() {
 		return
 	}
 	round := f.live.estimateRound()
-	if keys := f.live.session.store.FindNewestDirectory(round); keys != nil && keys.BucketBits != f.bucketBits {
+	if keys := f.live.member.store.FindNewestDirectory(round); keys != nil && keys.BucketBits != f.bucketBits {
 		f.close(errBucketChanged)
 		return
 	}
@@ -243,7 +243,7 @@ func (f *frontConnection) checkFront() {
 		f.sendFrames(&hushpb.LiveClientFrame{Seeds: seeds})
 	}
 	if now >= f.failbackAt {
-		f.failbackAt = now + f.live.session.drawStandbyDelay()
+		f.failbackAt = now + f.live.member.shared.drawStandbyDelay()
 		f.tryFailback()
 	}
 	f.scheduleCheck(round, deadline)

@@ -30,10 +30,10 @@ func (f *frontConnection) findSeeds(period seedPeriod) *live.SessionKeys {
 // renewSeeds returns the seeds that the caller must send: those that the front lacks for its newest offer,
 // or for round before the first offer, and for the rounds that are due soon.
 func (f *frontConnection) renewSeeds(round uint64) (renewed []*hushpb.LiveSeeds) {
-	s := f.live.session
-	periodRounds := s.network.Parameters.OnionKeyRounds
+	m := f.live.member
+	periodRounds := m.network.Parameters.OnionKeyRounds
 	findPeriod := func(round uint64) seedPeriod {
-		if keys := s.store.FindNewestDirectory(round); keys != nil {
+		if keys := m.store.FindNewestDirectory(round); keys != nil {
 			return seedPeriod{keys.Serial, round / periodRounds}
 		}
 		return seedPeriod{}
@@ -62,12 +62,12 @@ func (f *frontConnection) renewSeeds(round uint64) (renewed []*hushpb.LiveSeeds)
 
 // createSeeds returns nil if the member holds no valid onion keys for period.
 func (f *frontConnection) createSeeds(period seedPeriod) *hushpb.LiveSeeds {
-	s := f.live.session
-	keys, round := s.store.FindDirectory(period.directorySerial), period.number*s.network.Parameters.OnionKeyRounds
-	if keys == nil || keys.Epoch != s.network.EpochOf(round) {
+	m := f.live.member
+	keys, round := m.store.FindDirectory(period.directorySerial), period.number*m.network.Parameters.OnionKeyRounds
+	if keys == nil || keys.Epoch != m.network.EpochOf(round) {
 		return nil
 	}
-	created, err := live.NewSessionKeys(s.network, keys, round, hpkebatch.FindPublicKey)
+	created, err := live.NewSessionKeys(m.network, keys, round, hpkebatch.FindPublicKey)
 	if err != nil {
 		return nil
 	}

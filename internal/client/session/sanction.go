@@ -25,10 +25,3 @@ func parseSanction(network *directory.Network, sanction *hushpb.Sanction) (parse
 	}
 	return parsed
 }
-
-func (s *Session) setSuspension(sanction *hushpb.Sanction) {
-	parsed := parseSanction(s.network, sanction)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.updateStatus(func(status *Status) { status.Suspension = parsed })
-}

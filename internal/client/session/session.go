@@ -11,7 +11,7 @@
 //   - The local wall clock is never used.
 //
 // Run keeps a connection (connect.go) and a standby (standby.go). Frames are read (receive.go) and
-// slots are sent (draft.go) on goroutines that all sessions of a process share. The Handler runs on
+// slots are sent (drafter.go) on goroutines that all sessions of a process share. The Handler runs on
 // other goroutines, where it may block (dispatcher.go).
 package session
 
@@ -24,9 +24,7 @@ import (
 	"sync"
 	"time"
 
-	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // Config describes a session.
@@ -49,52 +47,26 @@ type Config struct {
 
 // Session is one member's connection. Its methods, except Run, do not block, and all are safe for
 // concurrent use.
+//
+// It only assembles its parts. Each part owns its state, and refers only to parts that are declared above it.
 type Session struct {
-	config      Config
-	store       *directory.Store
-	network     *directory.Network
-	memberKey   [32]byte
-	certificate *hushpb.Signed
-	traffic     trafficCounter
-	dispatcher  dispatcher
-	// homeIndex, modulo the number of the shard's replicas, selects the one that the session prefers.
-	homeIndex int
-	// attached is broadcast when a dial has set connection.
-	attached notify.Signal
+	member     member
+	dispatcher dispatcher
 
-	// mutex guards the fields below. It is never held during blocking I/O or a Handler call.
-	mutex     sync.Mutex
-	isRunning bool
-	status    Status
-	// connection is nil until a Welcome, and again after a failure.
-	connection *connection
-	// standby is nil while connection is. standbyTimer calls refreshStandby for it.
-	standby      *connection
-	standbyTimer *time.Timer
-	// modeChangedAt is when Run started, or SetBackground last had an effect.
-	modeChangedAt instant
-	clock         entryClock
-	schedule      schedule
-	timing        timing
-	// suspicionTimeout is at least minSuspicionTimeout.
-	suspicionTimeout delayEstimate
-	// draft is not nil while the session is online.
-	draft *draft
-	// pending holds the submissions without an outcome, ascending by round.
-	pending []*submission
-	// spareSubmission is nil or has had its outcome. The next draft reuses its memory.
-	spareSubmission    *submission
-	lastScheduledRound uint64
-	// lastFilledRound never decreases, even if the entry's clock does: a seed that was used twice in
-	// one round would repeat its tag, and so show the entry that the slot is real.
-	lastFilledRound  uint64
-	lastDecidedRound uint64
-	// firstUncommittedRound is 0, or the oldest round submitted since the last call of recordCommit.
-	firstUncommittedRound uint64
-	// nextIndexRound and nextBroadcastRound are the first rounds not yet given to the Handler.
-	nextIndexRound, nextBroadcastRound uint64
-	// publicState is the Membership.PublicState that the Handler holds.
-	publicState []byte
+	// mutex guards the state of the parts below. It is never held during blocking I/O or a Handler call. Under it, a
+	// goroutine may take the mutex of the dispatcher, a connection, a batcher or Shared, and never the reverse.
+	mutex       sync.Mutex
+	status      statusTracker
+	clock       entryClock
+	schedule    schedule
+	timing      timing
+	submissions submissionTable
+	feed        roundFeed
+	uplink      uplink
+	standby     standbyKeeper
+	drafter     drafter
+	receiver    receiver
+	connector   connector
 }
 
 // New validates config. It does no I/O.
@@ -106,23 +78,40 @@ func New(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	session := &Session{
-		config:           config,
-		store:            store,
-		network:          store.Network,
-		memberKey:        [32]byte(config.MemberKey.Public().(ed25519.PublicKey)),
-		certificate:      certificate,
-		dispatcher:       dispatcher{workers: config.Shared.handlerWorkers},
-		homeIndex:        rand.Int(),
-		schedule:         newSchedule(store.Network.Schedule, config.IsBackground),
-		timing:           newTiming(store.Network.RoundInterval, &config.Shared.fillDuration),
-		suspicionTimeout: delayEstimate{Value: minSuspicionTimeout},
-		lastFilledRound:  config.LastFilledRound,
-		nextIndexRound:   max(config.NextIndexRound, config.Membership.JoinRound, 1),
-		publicState:      config.Membership.PublicState,
+	s := &Session{
+		member: member{
+			shared: config.Shared, store: store, network: store.Network, certificate: certificate, bucketValue: config.BucketValue,
+			privateKey: config.MemberKey, publicKey: [32]byte(config.MemberKey.Public().(ed25519.PublicKey)), homeIndex: rand.Int(),
+		},
+		dispatcher: dispatcher{handler: config.Handler, workers: config.Shared.handlerWorkers},
+		schedule:   newSchedule(store.Network.Schedule, config.IsBackground),
+		timing:     newTiming(store.Network.RoundInterval, &config.Shared.fillDuration),
 	}
-	session.config.Membership.PublicState, session.schedule.credit.slotCount = nil, config.CatchUpCredit
-	return session, nil
+	s.schedule.credit.slotCount = config.CatchUpCredit
+	s.status = statusTracker{dispatcher: &s.dispatcher}
+	s.submissions = submissionTable{member: &s.member, dispatcher: &s.dispatcher, clock: &s.clock, schedule: &s.schedule, timing: &s.timing}
+	s.feed = roundFeed{
+		member: &s.member, dispatcher: &s.dispatcher, status: &s.status, schedule: &s.schedule,
+		nextIndexRound: max(config.NextIndexRound, config.Membership.JoinRound, 1),
+	}
+	s.uplink = uplink{
+		member: &s.member, status: &s.status, clock: &s.clock, schedule: &s.schedule, timing: &s.timing,
+		submissions: &s.submissions, feed: &s.feed, suspicionTimeout: delayEstimate{Value: minSuspicionTimeout},
+	}
+	s.standby = standbyKeeper{mutex: &s.mutex, member: &s.member, schedule: &s.schedule, uplink: &s.uplink}
+	s.drafter = drafter{
+		mutex: &s.mutex, member: &s.member, dispatcher: &s.dispatcher, status: &s.status, clock: &s.clock, schedule: &s.schedule,
+		timing: &s.timing, submissions: &s.submissions, feed: &s.feed, uplink: &s.uplink, lastFilledRound: config.LastFilledRound,
+	}
+	s.receiver = receiver{
+		mutex: &s.mutex, member: &s.member, dispatcher: &s.dispatcher, status: &s.status, clock: &s.clock, schedule: &s.schedule,
+		submissions: &s.submissions, feed: &s.feed, uplink: &s.uplink, drafter: &s.drafter, membership: config.Membership,
+	}
+	s.connector = connector{
+		mutex: &s.mutex, member: &s.member, dispatcher: &s.dispatcher, status: &s.status, clock: &s.clock,
+		uplink: &s.uplink, standby: &s.standby, receiver: &s.receiver,
+	}
+	return s, nil
 }
 
 // Run connects and reconnects until ctx ends or the Handler fails, and returns the cause. No Handler
@@ -131,49 +120,42 @@ func (s *Session) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.mutex.Lock()
-	s.isRunning, s.dispatcher.cancelRun, s.modeChangedAt = true, cancel, readMonotonic()
+	s.drafter.isRunning, s.dispatcher.cancelRun, s.standby.modeChangedAt = true, cancel, readMonotonic()
+	s.status.setState(StateConnecting, "")
 	s.mutex.Unlock()
-	s.setState(StateConnecting, "")
-	s.maintainConnections(ctx)
+	s.connector.maintainConnections(ctx)
 
 	s.mutex.Lock()
-	s.isRunning, s.connection = false, nil
-	s.discardDraft()
-	s.finishSubmissions(OutcomeUnknown, func(uint64) bool { return true })
+	s.drafter.isRunning, s.uplink.connection = false, nil
+	s.drafter.discardDraft()
+	s.submissions.finishSubmissions(OutcomeUnknown, func(uint64) bool { return true })
+	s.status.setState(StateOffline, "")
 	s.mutex.Unlock()
-	s.setState(StateOffline, "")
 	return cmp.Or(s.dispatcher.drainCalls(), ctx.Err())
 }
 
 // Store returns the network and its directories. It works offline too.
-func (s *Session) Store() *directory.Store { return s.store }
+func (s *Session) Store() *directory.Store { return s.member.store }
 
 // Status returns the current status.
 func (s *Session) Status() Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.status
+	return s.status.current
 }
 
 // Now returns the entry's time, and false if the session has never connected.
-func (s *Session) Now() (time.Time, bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.clock.isKnown {
-		return time.Time{}, false
-	}
-	return s.clock.estimateTime(readMonotonic()), true
-}
+func (s *Session) Now() (time.Time, bool) { return clockReader{&s.mutex, &s.clock}.readTime() }
 
 // SetBackground selects the background or the foreground schedule, from the next round on.
 func (s *Session) SetBackground(isBackground bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.schedule.isBackground != isBackground {
-		s.modeChangedAt = readMonotonic()
+		s.standby.modeChangedAt = readMonotonic()
 	}
-	if s.schedule.isBackground = isBackground; s.connection != nil {
-		s.connection.subscriptionEpoch = 0
+	if s.schedule.isBackground = isBackground; s.uplink.connection != nil {
+		s.uplink.connection.subscriptionEpoch = 0
 	}
 }
 
@@ -191,33 +173,28 @@ func (s *Session) Boost(duration time.Duration) time.Duration {
 	defer s.mutex.Unlock()
 	s.schedule.boostEnd = readMonotonic() + duration
 	extraCount := s.schedule.SlotLimit - s.schedule.ForegroundSlots
-	if extraCount == 0 || s.lastScheduledRound == 0 {
+	if extraCount == 0 || s.drafter.lastScheduledRound == 0 {
 		return duration
 	}
-	budgetCount := max(s.schedule.CountBudgetSlots(s.schedule.budget, s.lastScheduledRound)-s.schedule.SlotLimit, 0)
-	return min(duration, time.Duration(budgetCount/extraCount)*s.network.RoundInterval)
+	budgetCount := max(s.schedule.CountBudgetSlots(s.schedule.budget, s.drafter.lastScheduledRound)-s.schedule.SlotLimit, 0)
+	return min(duration, time.Duration(budgetCount/extraCount)*s.member.network.RoundInterval)
 }
 
 // Traffic returns the totals since New.
 func (s *Session) Traffic() Traffic {
-	return Traffic{SentBytes: s.traffic.sentBytes.Load(), ReceivedBytes: s.traffic.receivedBytes.Load()}
+	return Traffic{SentBytes: s.member.traffic.sentBytes.Load(), ReceivedBytes: s.member.traffic.receivedBytes.Load()}
 }
 
-// setState enters a state other than StateOnline.
-func (s *Session) setState(state State, cause string) {
+// GetNextIndexRound returns the first round that the session's next IndexRequest would ask for.
+func (s *Session) GetNextIndexRound() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.firstUncommittedRound = 0
-	s.updateStatus(func(status *Status) {
-		status.State, status.Cause, status.IsCatchingUp, status.IsStalled = state, cause, false, false
-	})
+	return s.feed.nextIndexRound
 }
 
-// updateStatus applies change and tells the Handler if it had an effect. The caller holds mutex.
-func (s *Session) updateStatus(change func(*Status)) {
-	previous := s.status
-	change(&s.status)
-	if status := s.status; status != previous {
-		s.dispatcher.enqueueCall(func() error { return s.config.Handler.HandleStatus(status) })
-	}
+// GetCatchUpCredit returns the unspent credit, for Config.CatchUpCredit of the member's next session.
+func (s *Session) GetCatchUpCredit() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.schedule.credit.slotCount
 }

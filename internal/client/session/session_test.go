@@ -237,7 +237,7 @@ func TestClockIsSampledWhileItsRoundHasNoDirectory(t *testing.T) {
 	lacksDirectory := func() bool {
 		session.mutex.Lock()
 		defer session.mutex.Unlock()
-		return session.draft != nil && session.draft.keys == nil && session.draft.round >= quietRound
+		return session.drafter.draft != nil && session.drafter.draft.keys == nil && session.drafter.draft.round >= quietRound
 	}
 	for deadline := time.Now().Add(testTimeout); !lacksDirectory(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {

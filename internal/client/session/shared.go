@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -130,4 +131,9 @@ func (s *Shared) extendEntryAddresses(addresses []string) []string {
 		}
 	}
 	return extended
+}
+
+// drawStandbyDelay spreads the handshakes that follow a replica's failure or its return.
+func (s *Shared) drawStandbyDelay() time.Duration {
+	return s.maxStandbyDelay - rand.N(s.maxStandbyDelay*9/10)
 }

@@ -18,8 +18,8 @@ func TestMemberReturnsToItsHomeReplica(t *testing.T) {
 	entry, shared := startFakeEntry(t), NewShared()
 	shared.maxStandbyDelay = time.Second
 	session, _ := runRecordedSession(t, entry.configureMember(shared, 0), fillRead)
-	replicas := session.store.Topology(directory.Entry).AssignShard(session.memberKey[:]).Replicas
-	homeName, deadline := replicas[session.homeIndex%len(replicas)], time.Now().Add(time.Minute)
+	replicas := session.member.store.Topology(directory.Entry).AssignShard(session.member.publicKey[:]).Replicas
+	homeName, deadline := replicas[session.member.homeIndex%len(replicas)], time.Now().Add(time.Minute)
 	waitForSubmission := func(isAtHome bool) *fakeLink {
 		for time.Now().Before(deadline) {
 			if link := testutil.ReceiveValue(t, entry.submissions).link; (link.replicaName == homeName) == isAtHome {
@@ -44,7 +44,7 @@ func TestMemberReturnsToItsHomeReplica(t *testing.T) {
 func hasStandby(session *Session) bool {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	return session.standby != nil
+	return session.standby.connection != nil
 }
 
 func TestFailoverToTheStandbyNeedsNoHandshake(t *testing.T) {
@@ -88,17 +88,17 @@ func TestBackgroundMemberReturnsToItsHomeReplica(t *testing.T) {
 		nodetest.WaitUntil(t, fmt.Sprintf("the only connection has isAtHome = %t", isAtHome), func() bool {
 			session.mutex.Lock()
 			defer session.mutex.Unlock()
-			if session.schedule.isBackground = true; session.needsStandby() {
-				session.modeChangedAt -= standbyRetention
+			if session.schedule.isBackground = true; session.standby.needsStandby() {
+				session.standby.modeChangedAt -= standbyRetention
 			}
-			return session.connection != nil && session.standby == nil && session.isHomeConnection(session.connection) == isAtHome
+			return session.uplink.connection != nil && session.standby.connection == nil && session.member.isHomeConnection(session.uplink.connection) == isAtHome
 		})
 	}
 	waitForConnection(true)
-	replicas := session.store.Topology(directory.Entry).AssignShard(session.memberKey[:]).Replicas
-	entry.unavailableName.Store(replicas[session.homeIndex%len(replicas)])
+	replicas := session.member.store.Topology(directory.Entry).AssignShard(session.member.publicKey[:]).Replicas
+	entry.unavailableName.Store(replicas[session.member.homeIndex%len(replicas)])
 	session.mutex.Lock()
-	session.connection.close(errUnresponsive)
+	session.uplink.connection.close(errUnresponsive)
 	session.mutex.Unlock()
 	waitForConnection(false)
 	entry.unavailableName.Store("")
@@ -113,8 +113,8 @@ func TestBackgroundMemberHoldsNoStandby(t *testing.T) {
 	nodetest.WaitUntil(t, "the session has a standby", func() bool { return hasStandby(session) })
 	session.SetBackground(true)
 	session.mutex.Lock()
-	session.modeChangedAt -= standbyRetention
-	session.standbyTimer.Reset(0)
+	session.standby.modeChangedAt -= standbyRetention
+	session.standby.timer.Reset(0)
 	session.mutex.Unlock()
 	nodetest.WaitUntil(t, "the standby is closed", func() bool { return !hasStandby(session) })
 	if time.Sleep(2 * shared.maxStandbyDelay); hasStandby(session) {
@@ -131,11 +131,11 @@ func moveHomeReplica(t *testing.T, entry *fakeEntry, shardNumber uint32) (sessio
 	shared.maxStandbyDelay = 100 * time.Millisecond
 	session, _ = runRecordedSession(t, entry.configureMember(shared, 0), fillRead)
 	topology := testutil.RequireValue(hushpb.Unmarshal[hushpb.Topology](entry.documents.Topologies[0].Payload))
-	shard, index := topology.Shards[0], session.homeIndex%len(topology.Nodes)
+	shard, index := topology.Shards[0], session.member.homeIndex%len(topology.Nodes)
 	nodetest.WaitUntil(t, "the session uses its home replica and has a standby", func() bool {
 		session.mutex.Lock()
 		defer session.mutex.Unlock()
-		return session.standby != nil && session.connection.address == topology.Nodes[index].PublicAddress
+		return session.standby.connection != nil && session.uplink.connection.address == topology.Nodes[index].PublicAddress
 	})
 	oldHomeName = shard.Replicas[index]
 	for testutil.ReceiveValue(t, entry.submissions).link.replicaName != oldHomeName {
@@ -150,7 +150,7 @@ func TestHomeReplicaFollowsTheTopology(t *testing.T) {
 	entry := startFakeEntry(t)
 	session, _, newHomeName := moveHomeReplica(t, entry, 1)
 	session.mutex.Lock()
-	session.standbyTimer.Reset(0)
+	session.standby.timer.Reset(0)
 	session.mutex.Unlock()
 	nodetest.WaitUntil(t, "the new home replica receives a submission", func() bool {
 		return testutil.ReceiveValue(t, entry.submissions).link.replicaName == newHomeName
@@ -163,8 +163,8 @@ func TestStandbyInANewShardLeavesTheConnectionOpen(t *testing.T) {
 	entry := startFakeEntry(t)
 	session, oldHomeName, _ := moveHomeReplica(t, entry, 2)
 	session.mutex.Lock()
-	if session.standby != nil {
-		session.retireStandby()
+	if session.standby.connection != nil {
+		session.standby.retireStandby()
 	}
 	session.mutex.Unlock()
 	for range 10 {

@@ -1,0 +1,112 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// minIndexRetention is the age below which a missing index is withheld, and not expired. It is less
+// than the retention period because the newest decision that the session holds may lag.
+const minIndexRetention = directory.MessageLifetime - time.Hour
+
+// An index of more than maxPromptIndexRounds rounds yields to other calls of the Handler.
+const maxPromptIndexRounds = 64
+
+// roundFeed verifies decisions and indexes, and gives each round's to the Handler once. Its callers hold the session's mutex.
+type roundFeed struct {
+	member     *member
+	dispatcher *dispatcher
+	status     *statusTracker
+	schedule   *schedule
+
+	lastDecidedRound uint64
+	// nextIndexRound and nextBroadcastRound are the first rounds not yet given to the Handler.
+	nextIndexRound, nextBroadcastRound uint64
+}
+
+func parseDecision(network *directory.Network, signed *hushpb.Signed) (*hushpb.Decision, error) {
+	decision := new(hushpb.Decision)
+	return decision, network.Verify(directory.Mailbox, signed, decision)
+}
+
+func (f *roundFeed) handleDecision(signed *hushpb.Signed) (*hushpb.Decision, error) {
+	decision, err := f.member.shared.decisions.verifyDocument(f.member.network, signed, parseDecision)
+	if err != nil {
+		return nil, err
+	}
+	if decision.Round > f.lastDecidedRound {
+		f.lastDecidedRound = decision.Round
+		f.dispatcher.deferCall(func() error { return f.dispatcher.handler.HandleDecision(decision) })
+	}
+	if decision.Committed {
+		f.status.recordCommit(decision.Round)
+	}
+	return decision, nil
+}
+
+// handleIndex gives the Handler the rounds of an index that it has not yet seen.
+func (f *roundFeed) handleIndex(signed *hushpb.Signed) error {
+	verified, err := f.member.shared.indexes.verifyDocument(f.member.network, signed, parseIndex)
+	if err != nil {
+		return err
+	}
+	index, nextRound := verified.Index, &f.nextBroadcastRound
+	if !index.IsBroadcast {
+		nextRound = &f.nextIndexRound
+		if verified.bucket != directory.BucketOf(f.member.bucketValue, verified.bucketBits) {
+			return fmt.Errorf("the entry sent another bucket's index for round %d", index.LastRound)
+		}
+		ageRounds := max(f.lastDecidedRound, index.LastRound) - index.FirstRound
+		if index.FirstRound > *nextRound && ageRounds < f.member.network.CountRounds(minIndexRetention) {
+			return fmt.Errorf("the entry withheld the index of rounds %d to %d", *nextRound, index.FirstRound-1)
+		}
+		// Every committed round has hints, if only dummies.
+		if len(index.Rounds) > 0 && !f.member.store.HasDirectory(verified.directoryDigest) {
+			return fmt.Errorf("the entry withheld the directory of rounds %d to %d", index.FirstRound, index.LastRound)
+		}
+	}
+	if index.LastRound < *nextRound {
+		return nil
+	}
+	index.FollowsGap = index.FirstRound > *nextRound || *nextRound == 0
+	index.DropRoundsBefore(*nextRound)
+	if len(index.Rounds) > 0 {
+		f.status.recordCommit(index.Rounds[len(index.Rounds)-1].Round)
+	}
+	*nextRound = index.LastRound + 1
+	call := func() error { return f.dispatcher.handler.HandleIndex(index) }
+	if index.IsBroadcast {
+		f.dispatcher.enqueueCall(call)
+		return nil
+	}
+	f.schedule.credit.indexRound = index.LastRound
+	f.dispatcher.enqueueBulkCall(call, len(index.Rounds) > maxPromptIndexRounds)
+	return nil
+}
+
+// updateSubscription returns the IndexRequest to send, or nil if connection's is current.
+func (f *roundFeed) updateSubscription(connection *connection) *hushpb.IndexRequest {
+	held, epoch, isForeground := connection.subscription, f.member.network.EpochOf(f.nextIndexRound), !f.schedule.isBackground
+	// A background member would otherwise spend its catch-up waiting for the end of an aligned range.
+	isForeground = isForeground || f.schedule.catchUpRoundsLeft > 0
+	if connection.subscriptionEpoch == epoch+1 && held.GetForeground() == isForeground {
+		return nil
+	}
+	connection.subscriptionEpoch = epoch + 1
+	// The prefix must select the bucket in every epoch whose index is still to come.
+	var bucketBits uint32
+	for _, serial := range f.member.store.Summarize().DirectorySerials {
+		if keys := f.member.store.FindDirectory(serial); keys != nil && keys.Epoch >= epoch {
+			bucketBits = max(bucketBits, keys.BucketBits)
+		}
+	}
+	prefix := directory.BucketOf(f.member.bucketValue, bucketBits) << (32 - bucketBits)
+	if held != nil && held.BucketPrefix == prefix && held.Foreground == isForeground {
+		return nil
+	}
+	connection.subscription = &hushpb.IndexRequest{BucketPrefix: prefix, FirstRound: f.nextIndexRound, Foreground: isForeground}
+	return connection.subscription
+}

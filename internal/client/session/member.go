@@ -1,0 +1,41 @@
+package session
+
+import (
+	"crypto/ed25519"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// member is whom a session and its Live connect as, and to which network. It needs no lock: traffic is
+// atomic, and the other fields never change.
+type member struct {
+	shared      *Shared
+	store       *directory.Store
+	network     *directory.Network
+	privateKey  ed25519.PrivateKey
+	publicKey   [32]byte
+	certificate *hushpb.Signed
+	bucketValue uint32
+	// homeIndex, modulo the number of the shard's replicas, selects the one that the member prefers.
+	homeIndex int
+	traffic   trafficCounter
+}
+
+func (m *member) newDialer() *dialer {
+	return &dialer{shared: m.shared, entryKey: m.network.IdentityKey(directory.Entry), traffic: &m.traffic}
+}
+
+// findHomeAddress returns the address of the shard's replica that the member prefers, or "" if the shard does not exist.
+func (m *member) findHomeAddress(shardNumber uint32) string {
+	topology := m.store.Topology(directory.Entry)
+	replicas := topology.FindShard(shardNumber).GetReplicas()
+	if len(replicas) == 0 {
+		return ""
+	}
+	return topology.FindNode(replicas[m.homeIndex%len(replicas)]).PublicAddress
+}
+
+func (m *member) isHomeConnection(connection *connection) bool {
+	return connection.address == m.findHomeAddress(connection.shardNumber)
+}
