@@ -70,6 +70,7 @@ func describeNetwork(load *workload.Workload) provision.TestNetwork {
 			PartitionCount:    load.Cluster.Partitions,
 			ExtraWorkerCount:  load.Cluster.ExtraWorkers,
 			ShareWorkerCount:  load.Cluster.ShareWorkers,
+			FrontCount:        load.Cluster.Fronts,
 			DedicatedControl:  load.Cluster.DedicatedControl,
 			RoundCapacity:     load.Cluster.RoundCapacity,
 			ActiveMemberCount: uint64(load.Members.Count),

@@ -202,5 +202,6 @@ func runRoles(ctx context.Context, env *role.Environment, initial *directory.Top
 
 func haveSameRoles(a, b *directory.Topology, nodeName string) bool {
 	return slices.Equal(role.ListGroups(a, nodeName), role.ListGroups(b, nodeName)) &&
-		a.FindNode(nodeName).GetAddress() == b.FindNode(nodeName).GetAddress()
+		a.FindNode(nodeName).GetAddress() == b.FindNode(nodeName).GetAddress() &&
+		(a.FindNode(nodeName).GetPublicAddress() == "") == (b.FindNode(nodeName).GetPublicAddress() == "")
 }

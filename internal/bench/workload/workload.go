@@ -70,6 +70,7 @@ type Cluster struct {
 	Partitions       uint32   `toml:"partitions"`
 	ExtraWorkers     int      `toml:"extra_workers"`
 	ShareWorkers     int      `toml:"share_workers"`
+	Fronts           int      `toml:"fronts"`
 	DedicatedControl bool     `toml:"dedicated_control"`
 	RoundCapacity    uint32   `toml:"round_capacity"`
 	RoundInterval    Duration `toml:"round_interval"`

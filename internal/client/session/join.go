@@ -60,9 +60,10 @@ func Join(ctx context.Context, shared *Shared, inviteCode string, memberKey ed25
 func (s *Session) RequestCredential(ctx context.Context) ([]byte, error) {
 	network := s.Store().Network
 	code := invite.Code{NetworkID: network.ID, EntryKey: network.IdentityKey(directory.Entry)}
-	for _, node := range s.Store().Topology(directory.Entry).Nodes {
-		if node.PublicAddress != "" {
-			code.Addresses = append(code.Addresses, node.PublicAddress)
+	topology := s.Store().Topology(directory.Entry)
+	for _, shard := range topology.Shards {
+		for _, nodeName := range shard.Replicas {
+			code.Addresses = append(code.Addresses, topology.FindNode(nodeName).PublicAddress)
 		}
 	}
 	membership, err := joinWithCode(ctx, s.member.shared, code, s.member.privateKey)

@@ -32,8 +32,8 @@ type Options struct {
 	PartitionCount uint32
 	// ActiveMemberCount sets the number of buckets.
 	ActiveMemberCount uint64
-	// ShareWorkerCount is that of provision.Shape.
-	ShareWorkerCount int
+	// ShareWorkerCount and FrontCount are those of provision.Shape.
+	ShareWorkerCount, FrontCount int
 	// Sites label the nodes in turn.
 	Sites []string
 	// NewDialer, if not nil, returns the named node's dialer.
@@ -89,7 +89,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	testutil.RequireNoError(c.t, err)
 	c.Store = directory.NewStore(c.Network)
 	shape := provision.Shape{EntryShardCount: options.ShardCount, MailboxShardCount: options.ShardCount, PartitionCount: options.PartitionCount}
-	shape.ActiveMemberCount, shape.ShareWorkerCount = options.ActiveMemberCount, options.ShareWorkerCount
+	shape.ActiveMemberCount, shape.ShareWorkerCount, shape.FrontCount = options.ActiveMemberCount, options.ShareWorkerCount, options.FrontCount
 	for _, operator := range directory.Operators {
 		c.PublishTopology(shape.BuildTopology(operator))
 	}

@@ -2,6 +2,8 @@
 package server
 
 import (
+	"slices"
+
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/live"
 	"hushmarket.example/hush/internal/role"
@@ -27,6 +29,11 @@ func BuildRoles(env *role.Environment) ([]role.Role, error) {
 			return nil, err
 		}
 		roles = append(roles, built)
+	}
+	// A node serves before it is listed in fronts, so that it can be added without an interruption.
+	if topology := env.Topology(); env.Operator == directory.Entry && topology.FindNode(env.NodeName).GetPublicAddress() != "" &&
+		!slices.ContainsFunc(role.ListGroups(topology, env.NodeName), func(group role.Group) bool { return group.Shard != 0 }) {
+		roles = append(roles, entry.NewDedicatedFront(env))
 	}
 	return roles, nil
 }

@@ -6,19 +6,12 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
-// A Ring lists the fronts: the replicas of the entry's active shards, in topology order. They divide the
+// A Ring lists the fronts, in topology order. They divide the
 // 32-bit positions evenly. A member's position is its bucket, followed by random bits.
 type Ring []string
 
 // NewRing returns the fronts of the entry's topology.
-func NewRing(topology *directory.Topology) (ring Ring) {
-	for _, shard := range topology.Shards {
-		if !shard.Draining {
-			ring = append(ring, shard.Replicas...)
-		}
-	}
-	return ring
-}
+func NewRing(topology *directory.Topology) Ring { return topology.ListLiveNodes() }
 
 // ListFronts returns the node names of a member's front, and then of its two neighbours, the nearer one first.
 // random must be uniform, and independent of the bits of the member's bucket value that bucketBits hides.

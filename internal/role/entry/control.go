@@ -65,7 +65,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 func (c *Control) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	workers.Go(func() { c.decisions.followDecisions(ctx, nil) })
+	workers.Go(func() { c.decisions.followDecisions(ctx, false, nil) })
 	workers.Go(func() {
 		_ = c.decisions.WaitUntil(ctx, func() bool {
 			if !c.group.Status().IsLeader {

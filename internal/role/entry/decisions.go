@@ -44,13 +44,13 @@ func newDecisionFeed(env *role.Environment) *decisionFeed {
 	return &decisionFeed{env: env, lookupSlots: semaphore.NewWeighted(maxConcurrentLookups)}
 }
 
-// followDecisions runs until ctx ends. publishIndexes, if not nil, receives each decided round's indexes.
-func (f *decisionFeed) followDecisions(ctx context.Context, publishIndexes func(context.Context, decision, *hushpb.WatchDecisionsResponse)) {
+// followDecisions runs until ctx ends. publish, if not nil, receives each new decision.
+func (f *decisionFeed) followDecisions(ctx context.Context, withIndexes bool, publish func(context.Context, decision, *hushpb.WatchDecisionsResponse)) {
 	f.env.FollowDecisions(ctx, role.DecisionSubscription{
 		IdleTimeout: f.env.Network.RoundInterval + streamIdleMargin,
 		RetryDelay:  resubscribeDelay,
 		BuildRequest: func() *hushpb.WatchDecisionsRequest {
-			return &hushpb.WatchDecisionsRequest{AfterRound: f.getNewest().GetRound(), WithIndexes: publishIndexes != nil}
+			return &hushpb.WatchDecisionsRequest{AfterRound: f.getNewest().GetRound(), WithIndexes: withIndexes}
 		},
 		Handle: func(verified *hushpb.Decision, response *hushpb.WatchDecisionsResponse) error {
 			next := decision{verified, response.Decision}
@@ -61,8 +61,8 @@ func (f *decisionFeed) followDecisions(ctx context.Context, publishIndexes func(
 			f.recent = append(f.recent[max(len(f.recent)+1-recentDecisionCount, 0):], next)
 			f.mutex.Unlock()
 			f.Broadcast()
-			if publishIndexes != nil {
-				publishIndexes(ctx, next, response)
+			if publish != nil {
+				publish(ctx, next, response)
 			}
 			return nil
 		},

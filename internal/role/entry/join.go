@@ -15,11 +15,11 @@ import (
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/invite"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
-	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
-var errJoinSize = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, "a join request has the wrong size")
+var errJoinSize = memberlink.NewRefusal(hushpb.Refusal_REASON_INVALID, "a join request has the wrong size")
 
 // answerJoin answers one JoinRequest, and returns the connection's remaining allowance or a *refusal.
 // A frame costs 1 for each sealed request, and at least 1. Each new member adds 2, so invites bound
@@ -36,7 +36,7 @@ func (s *Shard) answerJoin(ctx context.Context, conn *connection, source net.Add
 	answer := new(hushpb.ServerFrame)
 	for _, result := range results {
 		if result.Certificate == nil {
-			err = entrystate.NewRefusal(hushpb.Refusal_REASON_INVALID, result.Refusal)
+			err = memberlink.NewRefusal(hushpb.Refusal_REASON_INVALID, result.Refusal)
 			continue
 		}
 		answer.PriorityCredentials = append(answer.PriorityCredentials, result.PriorityCredential)

@@ -7,11 +7,8 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"hushmarket.example/hush/internal/base/notify"
-	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/net/netpoll"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
@@ -23,78 +20,8 @@ const (
 	maxJoinRequestSize     = 1 << 10
 )
 
-// getConnectionLimit returns the number of member connections at which none is accepted.
-func getConnectionLimit() int {
-	descriptorLimit := connlimit.GetDescriptorLimit()
-	return min(descriptorLimit-min(descriptorLimit/4, reservedDescriptorCount), maxConnectionCount)
-}
-
-// acceptConnections serves members until ctx ends, and then closes listener.
-func (s *Shard) acceptConnections(ctx context.Context, listener net.Listener) {
-	s.workers.Go(func() {
-		<-ctx.Done()
-		listener.Close()
-	})
-	s.workers.Go(func() { s.joins.serveQueue(ctx) })
-	anonymous := connlimit.NewTable(maxAnonymousCount) // The connections that are not in the memberTable.
-	connectionSlots := semaphore.NewWeighted(int64(getConnectionLimit()))
-	for ctx.Err() == nil {
-		raw, err := listener.Accept()
-		if err != nil {
-			if notify.Sleep(ctx, retryInterval) == nil {
-				s.env.Logger.Warn("cannot accept a member connection", "error", err)
-			}
-			continue
-		}
-		if connectionSlots.Acquire(ctx, 1) != nil {
-			raw.Close()
-			return
-		}
-		socket := newMemberSocket(raw)
-		if !anonymous.AddConnection(socket) {
-			socket.Close()
-			connectionSlots.Release(1)
-			continue
-		}
-		s.workers.Add(1)
-		stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
-		go s.startConnection(ctx, socket, func() { anonymous.RemoveConnection(socket) }, func() {
-			stopClosing()
-			anonymous.RemoveConnection(socket)
-			s.connections.RemoveConnection(socket)
-			connectionSlots.Release(1)
-			s.workers.Done()
-		})
-	}
-}
-
-func newMemberSocket(raw net.Conn) *netpoll.Socket {
-	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP {
-		// idleTimeout detects a dead peer. Keepalive probes would wake each background member every 15 s.
-		_ = tcpConn.SetKeepAlive(false)
-	}
-	return netpoll.NewSocket(raw, maxWriteBacklogSize, writeTimeout)
-}
-
-// startConnection returns after the handshake. It calls onClosed once socket is closed and no handler runs.
-func (s *Shard) startConnection(ctx context.Context, socket *netpoll.Socket, onRegistered, onClosed func()) {
-	_ = socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails only if the handshake does.
-	socket.SetReadLimit(connlimit.MaxHandshakeSize)
-	link, err := memberlink.NewServer(ctx, socket, s.env.Certificate)
-	if err != nil {
-		onClosed()
-		return
-	}
-	if link.IsLive() {
-		s.front.ServeConnection(socket, link, func(evict func()) bool {
-			isAdmitted := s.connections.AdmitConnection(socket, connlimit.Optional, evict)
-			if isAdmitted {
-				onRegistered()
-			}
-			return isAdmitted
-		}, onClosed)
-		return
-	}
+// serveMember implements memberPort.serveMember.
+func (s *Shard) serveMember(ctx context.Context, socket *netpoll.Socket, link *memberlink.Conn, onRegistered, onClosed func()) {
 	conn := &connection{socket: socket, link: link}
 	hello, err := s.authenticateMember(ctx, link, conn, socket.RemoteAddr())
 	if err == nil {

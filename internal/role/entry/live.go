@@ -7,18 +7,15 @@ import (
 )
 
 // checkLiveMember is checkMember for the front, which serves the members of every shard.
-func (s *Shard) checkLiveMember(member [32]byte) *hushpb.Refusal {
-	cause := errNotServing
-	if s.isServing.Load() {
-		if cause = s.state.GetSuspensions().FindRefusal(member); cause == nil {
-			return nil
-		}
+func (s *Shard) checkLiveMember(member [32]byte) *refusal {
+	if !s.isServing.Load() {
+		return errNotServing
 	}
-	return cause.BuildFrame(0).Refusal
+	return s.state.GetSuspensions().FindRefusal(member)
 }
 
 // publishDecision serves the front first, because its answers wait for the round key.
 func (s *Shard) publishDecision(ctx context.Context, next decision, response *hushpb.WatchDecisionsResponse) {
-	s.front.AddDecision(next.Decision, response.RoundKey)
+	s.port.front.AddDecision(next.Decision, response.RoundKey)
 	s.publishIndexes(ctx, next, response)
 }

@@ -81,9 +81,9 @@ func (s *Shard) registerMember(conn *connection, hello *hushpb.Hello) error {
 // admitConnection fails only for a standby. It may evict one, or else a live connection.
 func (s *Shard) admitConnection(conn *connection) bool {
 	if conn.isStandby {
-		return s.connections.AdmitConnection(conn.socket, connlimit.Spare, func() { conn.closeWithRefusal(errNoStandby) })
+		return s.port.connections.AdmitConnection(conn.socket, connlimit.Spare, func() { conn.closeWithRefusal(errNoStandby) })
 	}
-	return s.connections.AdmitConnection(conn.socket, connlimit.Required, nil)
+	return s.port.connections.AdmitConnection(conn.socket, connlimit.Required, nil)
 }
 
 func (s *Shard) unregisterMember(conn *connection) {

@@ -10,7 +10,6 @@ import (
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/net/netpoll"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -42,12 +41,10 @@ type Shard struct {
 	indexes   *indexCache
 	joins     *joinForwarder
 	queue     *admissionQueue
-	front     *front.Front
+	port      memberPort
 	members   memberTable
 	flushes   flushSchedule
 	poller    netpoll.Poller
-	// connections holds the authenticated connections, including the front's.
-	connections connlimit.Budget
 	// hasRecovered is true once the state includes everything committed before this replica started.
 	hasRecovered atomic.Bool
 	// isServing is true while this replica accepts members.
@@ -78,11 +75,9 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 		members:   memberTable{byKey: map[entrystate.MemberKey][]*connection{}},
 		queue:     newAdmissionQueue(maxBufferedSlots),
 		rounds:    map[uint64]*liveRound{},
-
-		connections: connlimit.Budget{Limit: getConnectionLimit() * evictionPercent / 100},
 	}
 	s.slotAllowance.Store(directory.MaxSlotAllowance)
-	s.front = front.New(env, s.checkLiveMember)
+	s.port = memberPort{env: env, front: front.New(env, s.checkLiveMember), serveMember: s.serveMember}
 	var err error
 	s.group, err = env.StartGroup(role.ShardGroup(number), shardVersion, func(string) (replica.StateMachine, error) {
 		s.state = entrystate.NewShard(s.slotSize, env.Network.Schedule)
@@ -91,7 +86,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation), suspensionService{Shard: s})
+	hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation, directory.Entry), suspensionService{Shard: s})
 	env.Dataflow.RegisterStage(dataflow.Sealed, s.computeSealed)
 	return s, nil
 }
@@ -103,9 +98,9 @@ func (s *Shard) Run(ctx context.Context) error {
 		return err
 	}
 	defer s.workers.Wait()
-	s.workers.Go(func() { s.acceptConnections(ctx, listener) })
-	s.workers.Go(func() { s.decisions.followDecisions(ctx, s.publishDecision) })
-	s.workers.Go(func() { s.front.Run(ctx) })
+	s.workers.Go(func() { s.port.serveConnections(ctx, listener) })
+	s.workers.Go(func() { s.decisions.followDecisions(ctx, true, s.publishDecision) })
+	s.workers.Go(func() { s.joins.serveQueue(ctx) })
 	// The node reports a failure of the group, and then ends ctx.
 	if s.group.WaitReady(ctx) != nil || s.env.Clock.WaitUntil(ctx, s.env.Network.OpenTime(0)) != nil {
 		return nil
@@ -132,27 +127,35 @@ func (s *Shard) proposeHeader(ctx context.Context, command *hushpb.EntryShardCom
 
 // followPlans copies this shard's plans into its log. Every replica does so, and any one suffices.
 func (s *Shard) followPlans(ctx context.Context) {
+	followPlans(ctx, s.env, func(response *hushpb.WatchPlansResponse) error {
+		plan := response.Plan
+		s.port.front.AddPlan(plan)
+		s.publishSlotAllowance(response.SlotAllowance)
+		if slices.Contains(plan.EntryShards, s.number) && s.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
+			return s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}})
+		}
+		return nil
+	})
+}
+
+// followPlans passes each response that has a plan to handle, until ctx ends. After an error, it passes that plan again.
+func followPlans(ctx context.Context, env *role.Environment, handle func(*hushpb.WatchPlansResponse) error) {
 	var afterRound uint64
-	role.FollowStream(ctx, s.env, "plans", resubscribeDelay, transport.Subscription[hushpb.WatchPlansResponse]{
-		ListNodes:   func() []string { return s.env.Topology().Control },
-		IdleTimeout: s.env.Network.RoundInterval + streamIdleMargin,
+	role.FollowStream(ctx, env, "plans", resubscribeDelay, transport.Subscription[hushpb.WatchPlansResponse]{
+		ListNodes:   func() []string { return env.Topology().Control },
+		IdleTimeout: env.Network.RoundInterval + streamIdleMargin,
 		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchPlansResponse], error) {
 			return hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound})
 		},
 		Handle: func(response *hushpb.WatchPlansResponse) error {
-			plan := response.Plan
-			if plan == nil {
+			if response.Plan == nil {
 				return nil
 			}
-			s.front.AddPlan(plan)
-			s.publishSlotAllowance(response.SlotAllowance)
-			if slices.Contains(plan.EntryShards, s.number) && s.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
-				if err := s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}}); err != nil {
-					return err
-				}
+			err := handle(response)
+			if err == nil {
+				afterRound = response.Plan.Round
 			}
-			afterRound = plan.Round
-			return nil
+			return err
 		},
 	})
 }

@@ -44,6 +44,8 @@ func newUnstartedShard(t *testing.T) *Shard {
 		queue: newAdmissionQueue(1),
 	}
 	s.joins = newJoinForwarder(env)
+	s.port = memberPort{env: env, serveMember: s.serveMember}
+	t.Cleanup(s.port.workers.Wait)
 	t.Cleanup(s.workers.Wait)
 	return s
 }
@@ -72,7 +74,8 @@ func (l pipeListener) Addr() net.Addr { return nil }
 
 func startPipeListener(t *testing.T, s *Shard) pipeListener {
 	listener := make(pipeListener, 2*maxAnonymousCount)
-	s.workers.Go(func() { s.acceptConnections(t.Context(), listener) })
+	s.workers.Go(func() { s.port.acceptConnections(t.Context(), listener) })
+	s.workers.Go(func() { s.joins.serveQueue(t.Context()) })
 	return listener
 }
 
@@ -198,7 +201,7 @@ func sendHello(t *testing.T, s *Shard, isStandby bool, onRegistered func()) (*me
 	client, server := net.Pipe()
 	t.Cleanup(func() { client.Close() })
 	s.workers.Add(1)
-	go s.startConnection(t.Context(), newMemberSocket(server), onRegistered, s.workers.Done)
+	go s.port.startConnection(t.Context(), newMemberSocket(server), onRegistered, s.workers.Done)
 	link, answer := testutil.RequireValue(memberlink.NewClient(t.Context(), client, publicKey)), new(hushpb.ServerFrame)
 	signature, err := link.SignHello(network, s.env.IdentityKey)
 	hello := &hushpb.Hello{Certificate: network.Sign(s.env.IdentityKey, &hushpb.MemberCertificate{MemberKey: publicKey}), Signature: signature, Standby: isStandby}
@@ -249,7 +252,7 @@ func TestClosingConnectionsCountAgainstTheirMember(t *testing.T) {
 func TestFullReplicaRefusesAndEvictsOnlyUnusedStandbys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newServingShard(t)
-		s.connections.Limit = 2
+		s.port.connections.Limit = 2
 		connect := func(isStandby, isAccepted bool) *memberlink.Conn {
 			link, answer := sendHello(t, s, isStandby, func() {})
 			if (answer.Welcome != nil) != isAccepted {

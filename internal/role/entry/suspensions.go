@@ -14,22 +14,28 @@ import (
 
 // followSuspensions copies moderation's suspension list into the log, where it outlives restarts.
 func (s *Shard) followSuspensions(ctx context.Context) {
-	role.FollowStream(ctx, s.env, "suspensions", resubscribeDelay, transport.Subscription[hushpb.WatchSuspensionsResponse]{
-		ListNodes:   func() []string { return s.env.Store.Topology(directory.Moderation).Control },
+	followSuspensions(ctx, s.env, s.state.GetSuspensions, func(signed *hushpb.Signed, _ *hushpb.SuspensionList) error {
+		return s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: signed}})
+	})
+}
+
+// followSuspensions passes each verified list that is newer than getHeld's to storeList, until ctx ends.
+func followSuspensions(ctx context.Context, env *role.Environment, getHeld func() *entrystate.SuspensionList, storeList func(*hushpb.Signed, *hushpb.SuspensionList) error) {
+	role.FollowStream(ctx, env, "suspensions", resubscribeDelay, transport.Subscription[hushpb.WatchSuspensionsResponse]{
+		ListNodes:   func() []string { return env.Store.Topology(directory.Moderation).Control },
 		IdleTimeout: suspensionIdleTimeout,
 		Open: func(ctx context.Context, connection grpc.ClientConnInterface) (grpc.ServerStreamingClient[hushpb.WatchSuspensionsResponse], error) {
-			request := &hushpb.WatchSuspensionsRequest{HeldList: s.state.GetSuspensions().Signed}
-			return hushpb.NewModerationMembersClient(connection).WatchSuspensions(ctx, request)
+			return hushpb.NewModerationMembersClient(connection).WatchSuspensions(ctx, &hushpb.WatchSuspensionsRequest{HeldList: getHeld().Signed})
 		},
 		Handle: func(response *hushpb.WatchSuspensionsResponse) error {
 			if response.List == nil {
 				return nil
 			}
-			var list hushpb.SuspensionList
-			if err := s.env.Network.Verify(directory.Moderation, response.List, &list); err != nil || list.Version <= s.state.GetSuspensions().Version {
+			list := new(hushpb.SuspensionList)
+			if err := env.Network.Verify(directory.Moderation, response.List, list); err != nil || list.Version <= getHeld().Version {
 				return err
 			}
-			return s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: response.List}})
+			return storeList(response.List, list)
 		},
 	})
 }

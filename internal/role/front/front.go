@@ -1,4 +1,4 @@
-// Package front implements the entry's side of live reads, on each shard replica.
+// Package front implements the entry's side of live reads, on each shard replica or on dedicated nodes.
 //
 // A front fetches each round's segments (fetch.go, relay.go), and orders them into windows (feed.go). For each
 // new view of the windows (view.go) it requests the later hops' shares and sends an offer (publisher.go) to every
@@ -17,6 +17,7 @@ import (
 	"hushmarket.example/hush/internal/net/netpoll"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/share"
 )
@@ -24,7 +25,7 @@ import (
 // Front serves one node's live connections.
 type Front struct {
 	env         *role.Environment
-	checkMember func(member [32]byte) *hushpb.Refusal
+	checkMember func(member [32]byte) *memberlink.Refusal
 	rowSize     int
 	metrics     *metrics
 	shares      *share.Client
@@ -42,7 +43,7 @@ type Front struct {
 
 // New registers the relay service. checkMember returns the reason to refuse a member's session now, or nil.
 // It is called for every session in every round, and must not block.
-func New(env *role.Environment, checkMember func(member [32]byte) *hushpb.Refusal) *Front {
+func New(env *role.Environment, checkMember func(member [32]byte) *memberlink.Refusal) *Front {
 	f := &Front{
 		env:         env,
 		checkMember: checkMember,

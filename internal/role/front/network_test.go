@@ -307,13 +307,19 @@ func (m *fakeModeration) WatchSuspensions(_ *hushpb.WatchSuspensionsRequest, str
 }
 
 func TestSessionGetsHeartbeatsWithoutRoundsUntilItIsSuspended(t *testing.T) {
-	n := startNetwork(t, 1)
+	t.Run("shard replica", func(t *testing.T) { checkSuspension(t, nodetest.Options{}) })
+	t.Run("dedicated front", func(t *testing.T) { checkSuspension(t, nodetest.Options{FrontCount: 1}) })
+}
+
+func checkSuspension(t *testing.T, options nodetest.Options) {
+	n := startNetworkWithOptions(t, options, nil)
+	frontName := n.Store.Topology(directory.Entry).ListLiveNodes()[0]
 	member := n.newMember()
 	connect := func() (link *memberlink.Conn, first *hushpb.LiveServerFrame) {
 		nodetest.WaitUntil(t, "the front serves", func() bool {
 			var hello *hushpb.Hello
 			var err error
-			link, hello, err = member.dialNode(t.Context(), "hop1-1", true)
+			link, hello, err = member.dialNode(t.Context(), frontName, true)
 			first = new(hushpb.LiveServerFrame)
 			return err == nil && link.WriteFrame(&hushpb.LiveClientFrame{Hello: hello}) == nil && link.ReadFrame(first) == nil &&
 				first.Refusal.GetReason() != hushpb.Refusal_REASON_UNAVAILABLE
@@ -339,5 +345,12 @@ func TestSessionGetsHeartbeatsWithoutRoundsUntilItIsSuspended(t *testing.T) {
 	}
 	if _, first := connect(); first.Refusal.GetReason() != hushpb.Refusal_REASON_SUSPENDED {
 		t.Errorf("a new session got %v, expected SUSPENDED", first)
+	}
+
+	n.StopNode(n.ListNodes(directory.Moderation)[0])
+	n.StopNode(frontName)
+	n.StartNode(frontName)
+	if _, first := connect(); first.Refusal.GetReason() != hushpb.Refusal_REASON_SUSPENDED {
+		t.Errorf("after a restart without moderation, a new session got %v, expected SUSPENDED", first)
 	}
 }

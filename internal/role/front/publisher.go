@@ -34,7 +34,7 @@ func (p *publisher) publishViews(ctx context.Context) {
 			return
 		}
 		if p.shares.IsIsolated() { // The members move to fronts that have shares.
-			p.sendToSessions(p.sessions.listSessions(), func(session *session) { session.closeWithRefusal(errIsolated.Refusal) })
+			p.sendToSessions(p.sessions.listSessions(), func(session *session) { session.closeWithRefusal(errIsolated) })
 		}
 		p.startFetches(ctx)
 		dueOutcomeCount := p.takeOutcomes()

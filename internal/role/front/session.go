@@ -18,25 +18,14 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// refusalError ends a connection with a refusal.
-type refusalError struct{ *hushpb.Refusal }
-
-func (e refusalError) Error() string { return e.Detail }
-
-func newRefusal(reason hushpb.Refusal_Reason, detail string) refusalError {
-	return refusalError{&hushpb.Refusal{Reason: reason, Detail: detail}}
-}
-
 var (
-	errInvalidFrame = newRefusal(hushpb.Refusal_REASON_INVALID, "the frame is too large, malformed or out of sequence")
-	errInvalidHello = newRefusal(hushpb.Refusal_REASON_INVALID, "the certificate or the signature in Hello is invalid")
-	errNoQueries    = newRefusal(hushpb.Refusal_REASON_INVALID, "the session has sent no query for too many offers")
-	errWrongFront   = newRefusal(hushpb.Refusal_REASON_WRONG_SHARD, "this front does not serve the bucket, or bucket_bits has changed")
-	errNoDirectory  = newRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this front has no directory for the current round")
-	errIsolated     = newRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this front reaches no worker of hop 2")
-	errFull         = newRefusal(hushpb.Refusal_REASON_OVERLOADED, "this front has no capacity for another session")
-	errReplaced     = newRefusal(hushpb.Refusal_REASON_OVERLOADED, "the member has a newer live connection")
-	errFrameRate    = newRefusal(hushpb.Refusal_REASON_OVERLOADED, "the connection exceeds its limit of frames")
+	errNoQueries   = memberlink.NewRefusal(hushpb.Refusal_REASON_INVALID, "the session has sent no query for too many offers")
+	errWrongFront  = memberlink.NewRefusal(hushpb.Refusal_REASON_WRONG_SHARD, "this front does not serve the bucket, or bucket_bits has changed")
+	errNoDirectory = memberlink.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this front has no directory for the current round")
+	errIsolated    = memberlink.NewRefusal(hushpb.Refusal_REASON_UNAVAILABLE, "this front reaches no worker of hop 2")
+	errFull        = memberlink.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "this front has no capacity for another session")
+	errReplaced    = memberlink.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the member has a newer live connection")
+	errFrameRate   = memberlink.NewRefusal(hushpb.Refusal_REASON_OVERLOADED, "the connection exceeds its limit of frames")
 )
 
 // frameWriter is the sending half of a memberlink.Conn. It must not block.
@@ -78,10 +67,10 @@ func (f *Front) ServeConnection(socket *netpoll.Socket, link *memberlink.Conn, a
 	served := &session{front: f, link: link}
 	finishConnection := func(err error) {
 		if errors.Is(err, memberlink.ErrMalformedFrame) {
-			err = errInvalidFrame
+			err = memberlink.ErrInvalidFrame
 		}
-		if refusal, isRefusal := errors.AsType[refusalError](err); isRefusal {
-			served.closeWithRefusal(refusal.Refusal)
+		if refusal, isRefusal := errors.AsType[*memberlink.Refusal](err); isRefusal {
+			served.closeWithRefusal(refusal)
 		} else {
 			socket.Close()
 		}
@@ -108,7 +97,7 @@ func (f *Front) ServeConnection(socket *netpoll.Socket, link *memberlink.Conn, a
 				return errFrameRate
 			}
 			if frame.Hello != nil {
-				return errInvalidFrame
+				return memberlink.ErrInvalidFrame
 			}
 			if err := served.handleFrame(frame, now); err != nil {
 				return err
@@ -124,7 +113,7 @@ func (f *Front) openSession(opened *session, link *memberlink.Conn, admit func(e
 		return err
 	}
 	if frame.Hello == nil || frame.Query != nil {
-		return errInvalidFrame
+		return memberlink.ErrInvalidFrame
 	}
 	keys := f.env.Store.FindNewestDirectory(f.env.CurrentRound())
 	if keys == nil {
@@ -135,10 +124,10 @@ func (f *Front) openSession(opened *session, link *memberlink.Conn, admit func(e
 		return errWrongFront
 	}
 	if opened.member, err = link.VerifyHello(f.env.Network, frame.Hello); err != nil {
-		return errInvalidHello
+		return memberlink.ErrInvalidHello
 	}
 	if refusal := f.checkMember(opened.member); refusal != nil {
-		return refusalError{refusal}
+		return refusal
 	}
 	if f.shares.IsIsolated() {
 		return errIsolated
@@ -146,12 +135,12 @@ func (f *Front) openSession(opened *session, link *memberlink.Conn, admit func(e
 	if err := opened.handleFrame(&frame, time.Now()); err != nil {
 		return err
 	}
-	if !admit(func() { opened.closeWithRefusal(errFull.Refusal) }) {
+	if !admit(func() { opened.closeWithRefusal(errFull) }) {
 		return errFull
 	}
 	replaced, err := opened.registerSession()
 	if replaced != nil {
-		replaced.closeWithRefusal(errReplaced.Refusal)
+		replaced.closeWithRefusal(errReplaced)
 	}
 	f.metrics.sessions.Set(float64(f.sessions.countSessions()))
 	f.changed.Broadcast()
@@ -180,7 +169,7 @@ func (s *session) handleFrame(frame *hushpb.LiveClientFrame, now time.Time) erro
 	case err != nil || frame.Query == nil:
 		return err
 	case found.exchange != nil && len(frame.Query.Vectors) != found.exchange.table.QuerySize():
-		return errInvalidFrame
+		return memberlink.ErrInvalidFrame
 	case found.exchange == nil || !found.exchange.addQuery(found.index, frame.Query.Vectors, now):
 		s.front.metrics.emptyAnswers.Inc()
 		s.sendFrame(&hushpb.LiveServerFrame{Answer: &hushpb.LiveAnswer{Round: frame.Query.Round}})
@@ -194,7 +183,7 @@ func (s *session) applyFrame(frame *hushpb.LiveClientFrame) (found ticket, err e
 	defer s.mutex.Unlock()
 	for _, seeds := range frame.Seeds {
 		if len(frame.Seeds) > len(s.seeds) || len(seeds.Encapsulations) != live.ShareHopCount*onion.EncSize {
-			return found, errInvalidFrame
+			return found, memberlink.ErrInvalidFrame
 		}
 		if newest := s.seeds[0]; newest.GetDirectorySerial() != seeds.DirectorySerial || newest.GetPeriod() != seeds.Period {
 			s.seeds[1] = newest
@@ -233,9 +222,9 @@ func (s *session) sendOffer(current *view) {
 	getBucket := current.buckets[s.bucket]
 	switch s.unansweredOfferCount++; {
 	case getBucket == nil:
-		s.closeLocked(errWrongFront.Refusal)
+		s.closeLocked(errWrongFront)
 	case s.unansweredOfferCount > maxUnansweredOfferCount:
-		s.closeLocked(errNoQueries.Refusal)
+		s.closeLocked(errNoQueries)
 	case len(s.tickets) > 0 && s.tickets[len(s.tickets)-1].exchange.round == current.round:
 		s.writeLocked(&hushpb.LiveServerFrame{Offer: getBucket().offer})
 	default:
@@ -273,16 +262,16 @@ func (s *session) writeLocked(frame *hushpb.LiveServerFrame) {
 	}
 }
 
-func (s *session) closeWithRefusal(refusal *hushpb.Refusal) {
+func (s *session) closeWithRefusal(refusal *memberlink.Refusal) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.closeLocked(refusal)
 }
 
-func (s *session) closeLocked(refusal *hushpb.Refusal) {
+func (s *session) closeLocked(refusal *memberlink.Refusal) {
 	if !s.isClosed {
 		s.front.metrics.refusals.WithLabelValues(refusal.Reason.String()).Inc()
-		s.writeLocked(&hushpb.LiveServerFrame{Refusal: refusal})
+		s.writeLocked(&hushpb.LiveServerFrame{Refusal: refusal.BuildMessage(0)})
 		s.isClosed = true
 		time.AfterFunc(closeDelay, func() { s.link.Close() })
 	}

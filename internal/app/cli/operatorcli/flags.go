@@ -13,6 +13,7 @@ func addShapeFlags(flags *pflag.FlagSet, shape *provision.Shape) {
 	flags.BoolVar(&shape.DedicatedControl, "dedicated-control", false, "keep shards and mixing off the control replicas; needs --extra-workers")
 	flags.IntVar(&shape.ExtraWorkerCount, "extra-workers", 0, "`count` of nodes of each hop that only mix")
 	flags.IntVar(&shape.ShareWorkerCount, "share-workers", 0, "`count` of nodes of each of hops 2 to 4 that only serve live reads (default: the mix workers serve them)")
+	flags.IntVar(&shape.FrontCount, "fronts", 0, "`count` of nodes of hop 1 that only serve live reads (default: the entry shards' replicas serve them)")
 	flags.IntVar(&shape.EntryShardCount, "entry-shards", 1, "`count` of entry shards, with 3 replicas each")
 	flags.IntVar(&shape.MailboxShardCount, "mailbox-shards", 1, "`count` of mailbox shards, with 3 replicas each")
 	flags.Uint32Var(&shape.PartitionCount, "partitions", 1, "`count` of mix partitions of each round")

@@ -118,6 +118,15 @@ type SuspensionList struct {
 	standings map[string]*hushpb.MemberStanding
 }
 
+// NewSuspensionList indexes list, which is the payload of signed.
+func NewSuspensionList(signed *hushpb.Signed, list *hushpb.SuspensionList) *SuspensionList {
+	indexed := &SuspensionList{signed, list.Version, list.Contact, make(map[string]*hushpb.MemberStanding, len(list.Standings))}
+	for _, standing := range list.Standings {
+		indexed.standings[string(standing.MemberKey)] = standing
+	}
+	return indexed
+}
+
 // FindStanding returns nil for a member without sanctions.
 func (l *SuspensionList) FindStanding(member MemberKey) *hushpb.MemberStanding {
 	return l.standings[string(member[:])]
@@ -228,7 +237,7 @@ func countPeakSlots(c *Submission, memberSlotCount int, schedule *directory.Sche
 
 // findOutcome holds the admission rules. It returns neither value if c can be admitted now. Each
 // refusal's condition stays true forever, so it is correct on a replica that lags.
-func (r *shardRound) findOutcome(c *Submission, schedule *directory.Schedule) (Admission, *Refusal) {
+func (r *shardRound) findOutcome(c *Submission, schedule *directory.Schedule) (Admission, *memberlink.Refusal) {
 	existing, memberSlotCount := r.admissions[c.Digest], r.slotCounts[c.Member]+c.SlotCount
 	switch {
 	case existing.Batch != nil:
@@ -255,10 +264,7 @@ func (s *Shard) updateSuspensions(signed *hushpb.Signed) error {
 	if err != nil || list.Version <= s.suspensions.Version {
 		return err
 	}
-	s.suspensions = &SuspensionList{signed, list.Version, list.Contact, make(map[string]*hushpb.MemberStanding, len(list.Standings))}
-	for _, standing := range list.Standings {
-		s.suspensions.standings[string(standing.MemberKey)] = standing
-	}
+	s.suspensions = NewSuspensionList(signed, list)
 	return nil
 }
 
@@ -296,7 +302,7 @@ func (s *Shard) Close() error { return nil }
 
 // FindOutcome returns the admission of c, its refusal, or neither if c can be admitted now. For a round
 // that is not held, it returns ErrOutcomeUnknown.
-func (s *Shard) FindOutcome(c *Submission) (Admission, *Refusal) {
+func (s *Shard) FindOutcome(c *Submission) (Admission, *memberlink.Refusal) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if round := s.rounds[c.Round]; round != nil {

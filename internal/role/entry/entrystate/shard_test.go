@@ -195,7 +195,7 @@ func TestAdmissionRules(t *testing.T) {
 	for index, step := range []struct {
 		member    byte
 		slotCount int
-		expected  *Refusal
+		expected  *memberlink.Refusal
 	}{{1, 10, nil}, {1, 7, ErrSlotLimit}, {1, 6, nil}, {2, 16, nil}, {3, 9, ErrQuotaReached}, {3, 8, nil}, {4, 1, ErrQuotaReached}} {
 		sub := newTestSubmission(byte(index), step.member, 1, step.slotCount)
 		applyCommand(t, state, index+1, EncodeAdmission([]*Submission{sub}, uint32(index%dataflow.LaneCount), testSlotSize))

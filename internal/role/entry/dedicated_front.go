@@ -1,0 +1,121 @@
+package entry
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/base/health"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/netpoll"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/entry/entrystate"
+	"hushmarket.example/hush/internal/role/front"
+)
+
+// DedicatedFront runs a front on a node without a shard replica. It follows the plans, decisions and
+// suspensions as a Shard does, and holds them in memory only.
+type DedicatedFront struct {
+	env  *role.Environment
+	port memberPort
+	// suspensions is set before isServing is.
+	suspensions atomic.Pointer[entrystate.SuspensionList]
+	isServing   atomic.Bool
+	planCount   atomic.Uint64
+}
+
+// NewDedicatedFront registers the front's services.
+func NewDedicatedFront(env *role.Environment) *DedicatedFront {
+	d := &DedicatedFront{env: env}
+	d.port = memberPort{env: env, front: front.New(env, d.checkMember), serveMember: refuseMember}
+	return d
+}
+
+// Run implements role.Role.
+func (d *DedicatedFront) Run(ctx context.Context) error {
+	listener, err := d.env.ListenPublic()
+	if err != nil {
+		return err
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { d.port.serveConnections(ctx, listener) })
+	workers.Go(func() {
+		newDecisionFeed(d.env).followDecisions(ctx, false, func(_ context.Context, next decision, response *hushpb.WatchDecisionsResponse) {
+			d.port.front.AddDecision(next.Decision, response.RoundKey)
+		})
+	})
+	workers.Go(func() {
+		followPlans(ctx, d.env, func(response *hushpb.WatchPlansResponse) error {
+			d.port.front.AddPlan(response.Plan)
+			d.planCount.Add(1)
+			return nil
+		})
+	})
+	// A shard's copy outlives an outage of moderation, during which a restart must not lift a suspension.
+	for d.loadSuspensions(ctx) != nil {
+		if notify.Sleep(ctx, resubscribeDelay) != nil {
+			return nil
+		}
+	}
+	workers.Go(func() { followSuspensions(ctx, d.env, d.suspensions.Load, d.storeSuspensions) })
+	d.monitorHealth(ctx)
+	return nil
+}
+
+func (d *DedicatedFront) loadSuspensions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	replicas := d.env.Topology().AssignShard([]byte(d.env.NodeName)).Replicas
+	response, err := transport.Call(ctx, d.env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
+		return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, new(hushpb.GetHeldSuspensionsRequest))
+	})
+	list := new(hushpb.SuspensionList)
+	if err == nil && response.List != nil {
+		err = d.env.Network.Verify(directory.Moderation, response.List, list)
+	}
+	if err != nil {
+		return err
+	}
+	return d.storeSuspensions(response.List, list)
+}
+
+func (d *DedicatedFront) storeSuspensions(signed *hushpb.Signed, list *hushpb.SuspensionList) error {
+	d.suspensions.Store(entrystate.NewSuspensionList(signed, list))
+	return nil
+}
+
+// monitorHealth sends members to other fronts while this one is cut off from the plans, or is much slower than its peers.
+func (d *DedicatedFront) monitorHealth(ctx context.Context) {
+	var planCount uint64
+	for lastPlanTime := time.Now(); ; {
+		if count := d.planCount.Load(); count != planCount {
+			planCount, lastPlanTime = count, time.Now()
+		}
+		isIsolated := time.Since(lastPlanTime) > d.env.Network.RoundInterval+retryInterval && d.env.Pool.IsIsolatedFrom(d.env.Topology().Control)
+		d.isServing.Store(!isIsolated && d.env.Outlier.GetLevel() != health.LevelEjected)
+		if notify.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+	}
+}
+
+func (d *DedicatedFront) checkMember(member [32]byte) *refusal {
+	if !d.isServing.Load() {
+		return errNotServing
+	}
+	return d.suspensions.Load().FindRefusal(member)
+}
+
+// refuseMember is the memberPort.serveMember of a node without a shard replica.
+func refuseMember(_ context.Context, socket *netpoll.Socket, link *memberlink.Conn, _, onClosed func()) {
+	closeConnection(&connection{socket: socket, link: link}, errWrongShard)
+	onClosed()
+}
