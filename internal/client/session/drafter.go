@@ -156,11 +156,23 @@ func (r *drafter) finishDraft(d *draft, sealed *submission) {
 	r.submissions.addSubmission(sealed)
 	r.status.recordSubmission(sealed.round)
 	if r.scheduleRound(d.slots); r.draft != nil {
-		untilNextSend := r.draft.sendAt - sealed.sentAt
-		if len(r.draft.slots) == 0 {
-			untilNextSend += time.Duration(r.schedule.countEmptyRounds(r.draft.round, sealed.sentAt)) * r.member.network.RoundInterval
-		}
-		sealed.message.IndexDelayMs = uint32(r.timing.computeIndexDelay(untilNextSend, r.clock.estimateRoundTrip()).Milliseconds())
+		indexDelay, replyDelay := r.computeFrameDelays(sealed)
+		sealed.message.IndexDelayMs, sealed.message.ReplyDelayMs = uint32(indexDelay.Milliseconds()), uint32(replyDelay.Milliseconds())
 	}
 	r.uplink.sendSubmissions(sealed)
+}
+
+// computeFrameDelays returns how long after reading sealed the entry may delay an index and replies. The entry sees
+// the results, so they depend only on the schedule and on whether a live connection is open (I10). The caller holds mutex.
+func (r *drafter) computeFrameDelays(sealed *submission) (indexDelay, replyDelay time.Duration) {
+	interval, untilNextSend := r.member.network.RoundInterval, r.draft.sendAt-sealed.sentAt
+	if len(r.draft.slots) == 0 {
+		untilNextSend += time.Duration(r.schedule.countEmptyRounds(r.draft.round, sealed.sentAt)) * interval
+	} else if r.member.frontCount.Load() > 0 && len(r.draft.slots) <= r.schedule.ForegroundSlots {
+		// Live reads need a round's index only with the next round's key, so both can share the next receipt's write.
+		// A member with extra slots is reading through the mix, or has asked for speed.
+		untilNextReceipt := interval + interval/2
+		return untilNextReceipt, untilNextReceipt
+	}
+	return r.timing.computeIndexDelay(untilNextSend, r.clock.estimateRoundTrip()), 0
 }

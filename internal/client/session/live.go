@@ -104,8 +104,10 @@ func (l *Live) serveFront(ctx context.Context, opened *connection, bucketBits ui
 	front := &frontConnection{connection: opened, live: l, bucketBits: bucketBits}
 	front.tryFailback = func() { l.returnToPreferredFront(ctx, front) }
 	front.sendHello()
+	l.member.frontCount.Add(1)
 	l.member.shared.poller.StartServing(opened.socket.Socket, front.readFrames, func(error) {
 		closeLink()
+		l.member.frontCount.Add(-1)
 		if successor := front.takeSuccessor(); successor != nil {
 			l.serveFront(ctx, successor, l.chooseFronts().bucketBits, frontBackoff)
 			return

@@ -2,12 +2,13 @@ package session
 
 import (
 	"crypto/ed25519"
+	"sync/atomic"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// member is whom a session and its Live connect as, and to which network. It needs no lock: traffic is
+// member is whom a session and its Live connect as, and to which network. It needs no lock: the counters are
 // atomic, and the other fields never change.
 type member struct {
 	shared      *Shared
@@ -20,6 +21,8 @@ type member struct {
 	// homeIndex, modulo the number of the shard's replicas, selects the one that the member prefers.
 	homeIndex int
 	traffic   trafficCounter
+	// frontCount is the number of open live connections.
+	frontCount atomic.Int32
 }
 
 func (m *member) newDialer() *dialer {

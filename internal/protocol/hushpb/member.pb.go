@@ -674,7 +674,9 @@ type Submission struct {
 	ScheduledSlotCount uint32 `protobuf:"varint,7,opt,name=scheduled_slot_count,json=scheduledSlotCount,proto3" json:"scheduled_slot_count,omitempty"`
 	// For this long after a first attempt's arrival, the member needs no index, so the entry may delay one
 	// until its next write. It must not depend on the member's conversations. At most 16 rounds apply.
-	IndexDelayMs  uint32 `protobuf:"varint,6,opt,name=index_delay_ms,json=indexDelayMs,proto3" json:"index_delay_ms,omitempty"`
+	IndexDelayMs uint32 `protobuf:"varint,6,opt,name=index_delay_ms,json=indexDelayMs,proto3" json:"index_delay_ms,omitempty"`
+	// The same for the replies to any submission. At most 2 rounds apply.
+	ReplyDelayMs  uint32 `protobuf:"varint,8,opt,name=reply_delay_ms,json=replyDelayMs,proto3" json:"reply_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +756,13 @@ func (x *Submission) GetScheduledSlotCount() uint32 {
 func (x *Submission) GetIndexDelayMs() uint32 {
 	if x != nil {
 		return x.IndexDelayMs
+	}
+	return 0
+}
+
+func (x *Submission) GetReplyDelayMs() uint32 {
+	if x != nil {
+		return x.ReplyDelayMs
 	}
 	return 0
 }
@@ -1170,7 +1179,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\x87\x02\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xad\x02\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
@@ -1179,7 +1188,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\rfirst_attempt\x18\x04 \x01(\bR\ffirstAttempt\x12%\n" +
 	"\x0eslot_allowance\x18\x05 \x01(\rR\rslotAllowance\x120\n" +
 	"\x14scheduled_slot_count\x18\a \x01(\rR\x12scheduledSlotCount\x12$\n" +
-	"\x0eindex_delay_ms\x18\x06 \x01(\rR\findexDelayMs\"w\n" +
+	"\x0eindex_delay_ms\x18\x06 \x01(\rR\findexDelayMs\x12$\n" +
+	"\x0ereply_delay_ms\x18\b \x01(\rR\freplyDelayMs\"w\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12#\n" +
 	"\x04root\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04root\x12\x1d\n" +

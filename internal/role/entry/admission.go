@@ -47,7 +47,10 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 		received:   time.Now(),
 	}
 	if request.FirstAttempt {
-		conn.setIndexDeadline(sub.received.Add(min(time.Duration(request.IndexDelayMs)*time.Millisecond, memberlink.MaxIndexDelayRounds*s.env.Network.RoundInterval)))
+		computeDeadline := func(delayMs uint32, maxRounds time.Duration) time.Time {
+			return sub.received.Add(min(time.Duration(delayMs)*time.Millisecond, maxRounds*s.env.Network.RoundInterval))
+		}
+		conn.setDeadlines(computeDeadline(request.IndexDelayMs, memberlink.MaxIndexDelayRounds), computeDeadline(request.ReplyDelayMs, maxReplyDelayRounds))
 	}
 	if cause := conn.startSubmission(); cause != nil {
 		s.dropSubmission(ctx, sub, cause)
@@ -102,8 +105,7 @@ func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
 
 func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
 	receipt, now := saved.SignReceipt(s.env.Network, s.env.IdentityKey), time.Now()
-	isReplyPassRunning := s.decisions.isSettled(saved.Batch.Plan.PreviousRound)
-	s.flushes.scheduleFlush(sub.conn, sub.conn.sendReceipt(receipt, sub.received, now.Add(s.env.Network.RoundInterval), isReplyPassRunning))
+	sub.conn.sendReceipt(receipt, now.Sub(sub.received), now.Add(s.env.Network.RoundInterval))
 	s.metrics.receiptedOnions.Add(float64(sub.SlotCount))
 	s.metrics.receiptLatency.Observe(now.Sub(sub.received).Seconds())
 }

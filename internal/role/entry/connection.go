@@ -37,14 +37,11 @@ type connection struct {
 	// unsent holds the frames of the next write. If there are any, it is due at flushDeadline.
 	unsent        []proto.Message
 	flushDeadline time.Time
-	// indexDeadline is the time until which an index may stay in unsent.
-	indexDeadline time.Time
+	// indexDeadline and replyDeadline are the times until which the member lets an index and replies stay in unsent.
+	indexDeadline, replyDeadline time.Time
 	// The member's next receipt is expected at nextReceiptTime, one round after that for receiptRound.
 	receiptRound    uint64
 	nextReceiptTime time.Time
-	// unsentReceipt is nil or in unsent. Its submission arrived at submissionTime.
-	unsentReceipt  *hushpb.ServerFrame
-	submissionTime time.Time
 	// unsentAllowance, unless it is nil, goes with the next write, whenever that is.
 	unsentAllowance *hushpb.ServerFrame
 	// isClosed means that no more frames are sent.
@@ -82,10 +79,10 @@ func (c *connection) sendFrames(frames ...*hushpb.ServerFrame) {
 	c.writeLocked(frames...)
 }
 
-func (c *connection) setIndexDeadline(deadline time.Time) {
+func (c *connection) setDeadlines(indexDeadline, replyDeadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.indexDeadline = deadline
+	c.indexDeadline, c.replyDeadline = indexDeadline, replyDeadline
 }
 
 // sendIndex leaves frame to the next write, if the member allows the delay and either an answer or the next
@@ -93,36 +90,31 @@ func (c *connection) setIndexDeadline(deadline time.Time) {
 func (c *connection) sendIndex(frame *hushpb.ServerFrame, roundInterval time.Duration) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if delay := time.Until(c.indexDeadline); delay < flushInterval || c.pendingCount == 0 && delay < roundInterval {
+	if delay := time.Until(c.indexDeadline); delay < flushInterval || c.pendingCount+len(c.unsent) == 0 && delay < roundInterval {
 		c.writeLocked(frame)
 		return time.Time{}
 	}
 	return c.delayLocked(frame, c.indexDeadline)
 }
 
-// sendReceipt leaves receipt to the replies to the member's previous submission, if those are outstanding
-// and isReplyPassRunning. The deadline is as for sendIndex.
-func (c *connection) sendReceipt(receipt *hushpb.Receipt, received, nextReceiptTime time.Time, isReplyPassRunning bool) (deadline time.Time) {
+// sendReceipt writes receipt at once, after any delayed frames. Its submission arrived submissionAge ago.
+func (c *connection) sendReceipt(receipt *hushpb.Receipt, submissionAge time.Duration, nextReceiptTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.unsentReceipt != nil {
-		c.writeLocked()
-	}
 	c.receiptRound, c.nextReceiptTime = receipt.Round, nextReceiptTime
-	c.unsentReceipt, c.submissionTime = &hushpb.ServerFrame{Receipt: receipt}, received
-	if c.pendingCount > 1 && isReplyPassRunning {
-		return c.delayLocked(c.unsentReceipt, time.Now().Add(maxReceiptDelay))
-	}
-	c.writeLocked(c.unsentReceipt)
-	return time.Time{}
+	c.writeLocked(&hushpb.ServerFrame{Receipt: receipt, SubmissionAgeMs: uint32(submissionAge.Milliseconds())})
 }
 
-// sendReplies is finishSubmission, but leaves frame to the next round's receipt if that is expected within
-// maxReplyDelay and no index shares the write. The deadline is as for sendIndex.
+// sendReplies is finishSubmission, but leaves frame to the next write if the member allows the delay, or if the next
+// round's receipt is expected within maxReplyDelay and no index shares the write. The deadline is as for sendIndex.
 func (c *connection) sendReplies(frame *hushpb.ServerFrame) (deadline time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.finishLocked()
+	// After two more receipts, the next would follow the member's deadline for the round, and so its retry.
+	if time.Until(c.replyDeadline) >= flushInterval && c.receiptRound < frame.Replies.Round+2 {
+		return c.delayLocked(frame, c.replyDeadline)
+	}
 	deadline = c.nextReceiptTime.Add(receiptJitter)
 	if delay := time.Until(deadline); len(c.unsent) > 0 || c.receiptRound != frame.Replies.Round || delay < flushInterval || delay > maxReplyDelay {
 		c.writeLocked(frame)
@@ -159,10 +151,6 @@ func (c *connection) flushDueFrames(limit time.Time) {
 }
 
 func (c *connection) writeLocked(frames ...*hushpb.ServerFrame) {
-	if c.unsentReceipt != nil {
-		c.unsentReceipt.SubmissionAgeMs = uint32(time.Since(c.submissionTime).Milliseconds())
-		c.unsentReceipt = nil
-	}
 	if c.unsentAllowance != nil {
 		c.unsent, c.unsentAllowance = append(c.unsent, c.unsentAllowance), nil
 	}

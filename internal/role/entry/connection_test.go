@@ -111,7 +111,7 @@ func TestIndexSharesAWriteOnlyBeforeItsDeadline(t *testing.T) {
 				_ = conn.startSubmission()
 			}
 			if conn != undelayed {
-				conn.setIndexDeadline(time.Now().Add(indexDelay))
+				conn.setDeadlines(time.Now().Add(indexDelay), time.Time{})
 			}
 			flushes.scheduleFlush(conn, conn.sendIndex(index, time.Second))
 		}
@@ -139,7 +139,7 @@ func TestIndexSharesAWriteOnlyBeforeItsDeadline(t *testing.T) {
 func TestIndexesOfSkippedRoundsShareOneWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		conn, flushes := newPipeConnection(t), new(flushSchedule)
-		conn.setIndexDeadline(time.Now().Add(2500 * time.Millisecond))
+		conn.setDeadlines(time.Now().Add(2500*time.Millisecond), time.Time{})
 		var expected []*hushpb.ServerFrame
 		for round := range byte(3) {
 			expected = append(expected, &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{Payload: []byte{round}}}})
@@ -169,15 +169,15 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			conn, expected := newPipeConnection(t), []*hushpb.ServerFrame{{Receipt: &hushpb.Receipt{Round: test.receiptRound}}}
 			_ = conn.startSubmission()
-			conn.sendReceipt(expected[0].Receipt, time.Now(), time.Now().Add(test.untilNextReceipt), false)
+			conn.sendReceipt(expected[0].Receipt, 0, time.Now().Add(test.untilNextReceipt))
 			if test.hasIndex {
 				expected = append(expected, &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{}}})
-				conn.setIndexDeadline(time.Now().Add(time.Second))
+				conn.setDeadlines(time.Now().Add(time.Second), time.Time{})
 				conn.sendIndex(expected[1], time.Second)
 			}
 			deadline := conn.sendReplies(replies)
 			next := &hushpb.ServerFrame{Receipt: &hushpb.Receipt{Round: test.receiptRound + 1}}
-			conn.sendReceipt(next.Receipt, time.Now(), time.Time{}, false)
+			conn.sendReceipt(next.Receipt, 0, time.Time{})
 			expectedWriteCount := 3
 			if test.isDelayed {
 				expectedWriteCount = 2
@@ -190,31 +190,39 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 	}
 }
 
-func TestReceiptWaitsOnlyForRepliesInTransit(t *testing.T) {
-	for name, test := range map[string]struct {
-		pendingCount              int
-		isReplyPassRunning        bool
-		untilReplies, expectedAge time.Duration
-		expectedWriteCount        int
-	}{
-		"replies in transit":  {2, true, maxReceiptDelay / 2, maxReceiptDelay / 2, 1},
-		"late replies":        {2, true, 2 * maxReceiptDelay, maxReceiptDelay, 2},
-		"undecided round":     {2, false, maxReceiptDelay / 2, 0, 2},
-		"no other submission": {1, true, maxReceiptDelay / 2, 0, 2},
-	} {
+func TestDelayedIndexAndRepliesShareTheNextReceiptsWrite(t *testing.T) {
+	const interval, allowedDelay = 500 * time.Millisecond, 750 * time.Millisecond
+	index, replies := &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{}}}, &hushpb.ServerFrame{Replies: &hushpb.Replies{Round: 7}}
+	for name, hasNextReceipt := range map[string]bool{"next receipt": true, "no next receipt": false} {
 		synctest.Test(t, func(t *testing.T) {
-			conn, receipt, replies := newPipeConnection(t), &hushpb.Receipt{Round: 8}, &hushpb.ServerFrame{Replies: &hushpb.Replies{Round: 7}}
-			for range test.pendingCount {
-				_ = conn.startSubmission()
+			conn, flushes, startTime := newPipeConnection(t), new(flushSchedule), time.Now()
+			_ = conn.startSubmission()
+			conn.setDeadlines(startTime.Add(allowedDelay), startTime.Add(allowedDelay))
+			flushes.scheduleFlush(conn, conn.sendReplies(replies))
+			flushes.scheduleFlush(conn, conn.sendIndex(index, time.Second))
+			time.Sleep(interval)
+			expected, expectedDelay := []*hushpb.ServerFrame{replies, index}, allowedDelay.Truncate(flushInterval)
+			if hasNextReceipt {
+				expected, expectedDelay = append(expected, &hushpb.ServerFrame{Receipt: &hushpb.Receipt{Round: 8}, SubmissionAgeMs: 15}), interval
+				conn.sendReceipt(expected[2].Receipt, 15*time.Millisecond, time.Time{})
 			}
-			new(flushSchedule).scheduleFlush(conn, conn.sendReceipt(receipt, time.Now(), time.Time{}, test.isReplyPassRunning))
-			time.Sleep(test.untilReplies)
-			conn.sendReplies(replies)
-			expectFrames(t, conn, &hushpb.ServerFrame{Receipt: receipt, SubmissionAgeMs: uint32(test.expectedAge.Milliseconds())}, replies)
-			if writeCount := conn.link.(*pipeLink).writeCount; writeCount != test.expectedWriteCount {
-				t.Errorf("%s: %d writes, expected %d", name, writeCount, test.expectedWriteCount)
+			expectFrames(t, conn, expected...)
+			if delay, writeCount := time.Since(startTime), conn.link.(*pipeLink).writeCount; delay != expectedDelay || writeCount != 1 {
+				t.Errorf("%s: %d writes after %v, expected 1 after %v", name, writeCount, delay, expectedDelay)
 			}
 		})
+	}
+}
+
+func TestRepliesAreNotDelayedPastTheMembersDeadline(t *testing.T) {
+	for receiptRound, isDelayExpected := range map[uint64]bool{7: true, 8: true, 9: false} {
+		conn := newPipeConnection(t)
+		_ = conn.startSubmission()
+		conn.setDeadlines(time.Time{}, time.Now().Add(time.Hour))
+		conn.sendReceipt(&hushpb.Receipt{Round: receiptRound}, 0, time.Time{})
+		if deadline := conn.sendReplies(&hushpb.ServerFrame{Replies: &hushpb.Replies{Round: 7}}); deadline.IsZero() == isDelayExpected {
+			t.Errorf("after the receipt of round %d, round 7's replies have deadline %v, expected a delay: %t", receiptRound, deadline, isDelayExpected)
+		}
 	}
 }
 
@@ -223,7 +231,7 @@ func TestOnlyAnUrgentAllowanceTakesAWrite(t *testing.T) {
 		conn, pong := newPipeConnection(t), &hushpb.ServerFrame{Pong: new(hushpb.Pong)}
 		allowances := []*hushpb.ServerFrame{{SlotAllowance: 1}, {SlotAllowance: 2}, {SlotAllowance: 3}}
 		conn.sendAllowance(allowances[0], true) // The connection may be a standby.
-		conn.setIndexDeadline(time.Now())
+		conn.setDeadlines(time.Now(), time.Time{})
 		conn.sendAllowance(allowances[1], false)
 		conn.sendFrames(pong)
 		conn.sendAllowance(allowances[2], true)

@@ -86,10 +86,10 @@ const (
 	recipientsPerTask = 128
 	// flushInterval is the resolution of the deadlines of delayed frames.
 	flushInterval = 20 * time.Millisecond
-	// maxReplyDelay is how long replies may wait to share a write with a receipt.
+	// maxReplyDelay is how long replies may wait to share a write with a receipt, unless the member allows more.
 	maxReplyDelay = 220 * time.Millisecond
-	// maxReceiptDelay is how long a receipt may wait to share a write with replies.
-	maxReceiptDelay = 200 * time.Millisecond
+	// maxReplyDelayRounds bounds Submission.reply_delay_ms.
+	maxReplyDelayRounds = 2
 	// receiptJitter is how much more than a round interval two receipts of a member are normally apart.
 	receiptJitter = 70 * time.Millisecond
 
