@@ -65,6 +65,11 @@ func (g *Generator) joinMember(ctx context.Context, index int) (err error) {
 	if m.client, err = client.Join(ctx, m.options, g.InviteCode, fmt.Sprintf("member %d", m.number)); err != nil {
 		return err
 	}
+	if g.Plan.Workload.Members.IsLowData {
+		if err := m.client.SetDataUsage(client.DataLow); err != nil {
+			return err
+		}
+	}
 	m.fingerprint = m.client.GetProfile().Member
 	m.recordEvent(history.Event{Type: history.TypeMember, Presence: m.presence, Fingerprint: m.fingerprint})
 	g.members[index] = m

@@ -89,6 +89,8 @@ type Members struct {
 	OnlineShare float64 `toml:"online_share"`
 	// BackgroundShare is the share of the online members who are idle on the background schedule.
 	BackgroundShare float64 `toml:"background_share"`
+	// IsLowData puts every member on client.DataLow, so that the servers' CPU time includes no live reads.
+	IsLowData bool `toml:"low_data"`
 	// Contacts is the number of members to whom an average sender writes. Busier senders have more.
 	Contacts              int     `toml:"contacts"`
 	SenderSkew            float64 `toml:"sender_skew"`
