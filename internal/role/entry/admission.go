@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,6 +14,7 @@ import (
 	"hushmarket.example/hush/internal/base/parallel"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
@@ -31,8 +34,24 @@ type submission struct {
 	received   time.Time
 }
 
-func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request *hushpb.Submission) {
-	slotCount := len(request.Slots) / s.slotSize
+// admitter answers each submission with a receipt or a refusal. runner finishes those with a receipt.
+type admitter struct {
+	env           *role.Environment
+	log           *shardLog
+	decisions     *decisionFeed
+	timer         *sealTimer
+	runner        *roundRunner
+	slotAllowance *atomic.Uint32
+	flushes       *flushSchedule
+	load          *loadMeter
+	metrics       *shardMetrics
+	workers       *sync.WaitGroup
+
+	queue *admissionQueue
+}
+
+func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, request *hushpb.Submission) {
+	slotCount := len(request.Slots) / a.log.slotSize
 	sub := &submission{
 		Submission: entrystate.Submission{
 			Member:          conn.member,
@@ -48,110 +67,110 @@ func (s *Shard) receiveSubmission(ctx context.Context, conn *connection, request
 	}
 	if request.FirstAttempt {
 		computeDeadline := func(delayMs uint32, maxRounds time.Duration) time.Time {
-			return sub.received.Add(min(time.Duration(delayMs)*time.Millisecond, maxRounds*s.env.Network.RoundInterval))
+			return sub.received.Add(min(time.Duration(delayMs)*time.Millisecond, maxRounds*a.env.Network.RoundInterval))
 		}
 		conn.setDeadlines(computeDeadline(request.IndexDelayMs, memberlink.MaxIndexDelayRounds), computeDeadline(request.ReplyDelayMs, maxReplyDelayRounds))
 	}
 	if cause := conn.startSubmission(); cause != nil {
-		s.dropSubmission(ctx, sub, cause)
+		a.dropSubmission(ctx, sub, cause)
 		return
 	}
-	if sub.Round == 0 || slotCount == 0 || slotCount > s.env.Network.Schedule.PeakSlots || len(sub.Slots)%s.slotSize != 0 {
-		s.refuseInvalid(sub, errInvalidSlots)
+	if sub.Round == 0 || slotCount == 0 || slotCount > a.env.Network.Schedule.PeakSlots || len(sub.Slots)%a.log.slotSize != 0 {
+		a.refuseInvalid(sub, errInvalidSlots)
 		return
 	}
-	network, now := s.env.Network, s.env.Clock.Now()
+	network, now := a.env.Network, a.env.Clock.Now()
 	currentRound, lastRound := network.RoundAt(now), network.RoundAt(now.Add(maxClockError))+1
 	// An overloaded replica reads submissions after their round has closed. They are demand too.
 	if currentRound <= sub.Round+1 && sub.Round <= lastRound && sub.Round > conn.lastDemandRound {
 		conn.lastDemandRound = sub.Round
-		s.load.addDemand(sub.Round, estimateDemand(request, slotCount, s.env.Network.Schedule.SlotLimit, s.slotAllowance.Load()))
+		a.load.addDemand(sub.Round, estimateDemand(request, slotCount, a.env.Network.Schedule.SlotLimit, a.slotAllowance.Load()))
 	}
-	isEarly := currentRound <= sub.Round && sub.Round <= lastRound && s.state.ViewRound(sub.Round).Phase == entrystate.PhaseUnknown
+	isEarly := currentRound <= sub.Round && sub.Round <= lastRound && a.log.state.ViewRound(sub.Round).Phase == entrystate.PhaseUnknown
 	switch {
-	case !isEarly && s.answerFromState(ctx, sub):
-	case !s.queue.slots.TryAcquire(int64(slotCount)):
-		s.dropSubmission(ctx, sub, errQueueFull)
+	case !isEarly && a.answerFromState(ctx, sub):
+	case !a.queue.slots.TryAcquire(int64(slotCount)):
+		a.dropSubmission(ctx, sub, errQueueFull)
 	case !isEarly:
-		s.queue.ready <- sub
-	case s.queue.holdEarly(sub):
-		s.workers.Go(func() { s.releaseEarlySubmissions(ctx, request.Round) })
+		a.queue.ready <- sub
+	case a.queue.holdEarly(sub):
+		a.workers.Go(func() { a.releaseEarlySubmissions(ctx, request.Round) })
 	}
 }
 
 // releaseEarlySubmissions returns once round has opened or its close time has passed.
-func (s *Shard) releaseEarlySubmissions(ctx context.Context, round uint64) {
-	for isDue := false; !isDue; s.queue.releaseEarly(round, isDue) {
-		remaining := s.env.Network.CloseTime(round).Sub(s.env.Clock.Now())
-		isDue = s.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) || remaining <= retryInterval || ctx.Err() != nil
+func (a *admitter) releaseEarlySubmissions(ctx context.Context, round uint64) {
+	for isDue := false; !isDue; a.queue.releaseEarly(round, isDue) {
+		remaining := a.env.Network.CloseTime(round).Sub(a.env.Clock.Now())
+		isDue = a.log.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) || remaining <= retryInterval || ctx.Err() != nil
 	}
 }
 
 // answerFromState answers sub and returns true, unless sub can be admitted now.
-func (s *Shard) answerFromState(ctx context.Context, sub *submission) bool {
-	switch saved, cause := s.state.FindOutcome(&sub.Submission); {
+func (a *admitter) answerFromState(ctx context.Context, sub *submission) bool {
+	switch saved, cause := a.log.state.FindOutcome(&sub.Submission); {
 	case saved.Batch != nil:
-		s.sendReceipt(sub, saved)
-		s.subscribeToReplies(ctx, sub, saved)
-	case cause == entrystate.ErrOutcomeUnknown, cause == nil && !s.uptime.coversRound(sub.Round):
-		s.dropSubmission(ctx, sub, errRoundNotOpen)
+		a.sendReceipt(sub, saved)
+		a.runner.subscribeToReplies(ctx, sub, saved)
+	case cause == entrystate.ErrOutcomeUnknown, cause == nil && !a.log.uptime.coversRound(sub.Round):
+		a.dropSubmission(ctx, sub, errRoundNotOpen)
 	case cause != nil:
-		s.refuseSubmission(sub, cause)
+		a.refuseSubmission(sub, cause)
 	default:
 		return false
 	}
 	return true
 }
 
-func (s *Shard) sendReceipt(sub *submission, saved entrystate.Admission) {
-	receipt, now := saved.SignReceipt(s.env.Network, s.env.IdentityKey), time.Now()
-	sub.conn.sendReceipt(receipt, now.Sub(sub.received), now.Add(s.env.Network.RoundInterval))
-	s.metrics.receiptedOnions.Add(float64(sub.SlotCount))
-	s.metrics.receiptLatency.Observe(now.Sub(sub.received).Seconds())
+func (a *admitter) sendReceipt(sub *submission, saved entrystate.Admission) {
+	receipt, now := saved.SignReceipt(a.env.Network, a.env.IdentityKey), time.Now()
+	sub.conn.sendReceipt(receipt, now.Sub(sub.received), now.Add(a.env.Network.RoundInterval))
+	a.metrics.receiptedOnions.Add(float64(sub.SlotCount))
+	a.metrics.receiptLatency.Observe(now.Sub(sub.received).Seconds())
 }
 
 // refuseSubmission requires a cause that holds on every replica.
-func (s *Shard) refuseSubmission(sub *submission, cause *refusal, decisions ...*hushpb.Signed) {
-	s.metrics.refusals[cause.Reason].Inc()
+func (a *admitter) refuseSubmission(sub *submission, cause *refusal, decisions ...*hushpb.Signed) {
+	a.metrics.refusals[cause.Reason].Inc()
 	frame := cause.BuildFrame(sub.Round)
-	frame.Decisions, frame.SlotBudget = decisions, uint64(s.state.GetBudget(sub.Member))
+	frame.Decisions, frame.SlotBudget = decisions, uint64(a.log.state.GetBudget(sub.Member))
 	sub.conn.finishSubmission(frame)
 }
 
 // refuseInvalid also ends the connection, so that each invalid signature costs its sender a handshake.
-func (s *Shard) refuseInvalid(sub *submission, cause *refusal) {
-	s.refuseSubmission(sub, cause)
+func (a *admitter) refuseInvalid(sub *submission, cause *refusal) {
+	a.refuseSubmission(sub, cause)
 	sub.conn.closeWithRefusal(cause)
 }
 
 // dropSubmission refuses sub for a cause that is local to this replica. If a copy may be in the
 // round nonetheless, it reports an unknown outcome instead, with the round's decision if there is one.
-func (s *Shard) dropSubmission(ctx context.Context, sub *submission, cause *refusal) {
+func (a *admitter) dropSubmission(ctx context.Context, sub *submission, cause *refusal) {
 	sub.Slots = nil
 	switch {
 	case sub.isOnlyCopy:
-		s.refuseSubmission(sub, cause)
-	case !s.decisions.isSettled(sub.Round):
-		s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
+		a.refuseSubmission(sub, cause)
+	case !a.decisions.isSettled(sub.Round):
+		a.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
 	default:
-		s.workers.Go(func() {
+		a.workers.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
-			if settled, err := s.decisions.findDecision(ctx, sub.Round); err == nil {
-				s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown, settled.signed)
+			if settled, err := a.decisions.findDecision(ctx, sub.Round); err == nil {
+				a.refuseSubmission(sub, entrystate.ErrOutcomeUnknown, settled.signed)
 			} else {
-				s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
+				a.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
 			}
 		})
 	}
 }
 
 // batchSubmissions groups the queue by round. While every core verifies, the queue grows, and so do batches.
-func (s *Shard) batchSubmissions(ctx context.Context) {
+func (a *admitter) batchSubmissions(ctx context.Context) {
 	cores := parallel.NewCoreLimiter() // With that of dataflow, receipts would wait for the previous round's chunks.
 	window := semaphore.NewWeighted(maxUncommittedSlotsPerCore)
 	for {
-		batches, slotCount := s.queue.takeBatches(ctx)
+		batches, slotCount := a.queue.takeBatches(ctx)
 		if slotCount == 0 {
 			return
 		}
@@ -164,45 +183,45 @@ func (s *Shard) batchSubmissions(ctx context.Context) {
 				return
 			}
 			releaseCore := cores.AcquireCore()
-			s.workers.Go(func() {
-				defer s.queue.slots.Release(batchSlotCount)
+			a.workers.Go(func() {
+				defer a.queue.slots.Release(batchSlotCount)
 				defer window.Release(slotsPerCore)
 				// The round may have filled or closed while the batch was queued.
 				batch = slices.DeleteFunc(batch, func(sub *submission) bool {
-					return s.answerFromState(ctx, sub) || s.refuseIfLate(sub) || s.dropIfOverBudget(ctx, sub)
+					return a.answerFromState(ctx, sub) || a.refuseIfLate(sub) || a.dropIfOverBudget(ctx, sub)
 				})
-				batch = s.verifyBatch(batch)
+				batch = a.verifyBatch(batch)
 				releaseCore()
-				s.commitBatch(ctx, batch)
+				a.commitBatch(ctx, batch)
 			})
 		}
 		if slotCount < maxBatchSlots {
-			time.Sleep(s.computeBatchDelay())
+			time.Sleep(a.computeBatchDelay())
 		}
 	}
 }
 
 // computeBatchDelay returns the time to the next batch. All replicas form theirs at the same times, so
 // that they share syncs and packets. A round's last follows its close by readDelay.
-func (s *Shard) computeBatchDelay() time.Duration {
-	network, now := s.env.Network, s.env.Clock.Now().Add(-readDelay)
+func (a *admitter) computeBatchDelay() time.Duration {
+	network, now := a.env.Network, a.env.Clock.Now().Add(-readDelay)
 	return network.CloseTime(network.RoundAt(now)).Sub(now) % batchInterval
 }
 
 // refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.
-func (s *Shard) refuseIfLate(sub *submission) bool {
-	isLate := sub.isOnlyCopy && s.measureAge(sub.Round) > s.computeAdmissionLimit()
+func (a *admitter) refuseIfLate(sub *submission) bool {
+	isLate := sub.isOnlyCopy && a.log.measureAge(sub.Round) > a.timer.computeAdmissionLimit()
 	if isLate {
-		s.refuseSubmission(sub, errRoundNotOpen)
+		a.refuseSubmission(sub, errRoundNotOpen)
 	}
 	return isLate
 }
 
 // dropIfOverBudget drops a submission that its member's slot budget does not cover, and reports whether it did.
-func (s *Shard) dropIfOverBudget(ctx context.Context, sub *submission) bool {
-	isOverBudget := s.state.ExceedsBudget(&sub.Submission)
+func (a *admitter) dropIfOverBudget(ctx context.Context, sub *submission) bool {
+	isOverBudget := a.log.state.ExceedsBudget(&sub.Submission)
 	if isOverBudget {
-		s.dropSubmission(ctx, sub, errSlotBudget)
+		a.dropSubmission(ctx, sub, errSlotBudget)
 	}
 	return isOverBudget
 }
@@ -215,10 +234,10 @@ func countSlots(batch []*submission) (slotCount int) {
 }
 
 // verifyBatch refuses the submissions that have an invalid tag signature, and returns the others.
-func (s *Shard) verifyBatch(batch []*submission) []*submission {
+func (a *admitter) verifyBatch(batch []*submission) []*submission {
 	tags := make([]franking.SignedTag, 0, countSlots(batch))
 	for _, sub := range batch {
-		for slot := range slices.Chunk(sub.Slots, s.slotSize) {
+		for slot := range slices.Chunk(sub.Slots, a.log.slotSize) {
 			tags = append(tags, franking.SignedTag{
 				MemberKey: sub.Member,
 				Round:     sub.Round,
@@ -228,11 +247,11 @@ func (s *Shard) verifyBatch(batch []*submission) []*submission {
 		}
 	}
 	valid := make([]bool, len(tags))
-	franking.VerifyTags(s.env.Network.ID, tags, valid)
+	franking.VerifyTags(a.env.Network.ID, tags, valid)
 	verified := batch[:0]
 	for _, sub := range batch {
 		if slices.Contains(valid[:sub.SlotCount], false) {
-			s.refuseInvalid(sub, errInvalidTag)
+			a.refuseInvalid(sub, errInvalidTag)
 		} else {
 			verified = append(verified, sub)
 		}
@@ -242,7 +261,7 @@ func (s *Shard) verifyBatch(batch []*submission) []*submission {
 }
 
 // commitBatch proposes verified submissions of one round, and answers each from the resulting state.
-func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
+func (a *admitter) commitBatch(ctx context.Context, batch []*submission) {
 	if len(batch) == 0 {
 		return
 	}
@@ -250,16 +269,16 @@ func (s *Shard) commitBatch(ctx context.Context, batch []*submission) {
 	for index, sub := range batch {
 		submissions[index] = &sub.Submission
 	}
-	command := entrystate.EncodeAdmission(submissions, s.getLane(), s.slotSize)
+	command := entrystate.EncodeAdmission(submissions, a.log.getLane(), a.log.slotSize)
 	for _, sub := range batch {
 		sub.Slots, sub.isOnlyCopy = nil, false
 	}
 	start := time.Now()
-	_ = proposeCommand(ctx, s.group, command) // After an error, the state has no answer.
-	s.commitDelay.Store(int64(time.Since(start)))
+	_ = proposeCommand(ctx, a.log.group, command) // After an error, the state has no answer.
+	a.timer.commitDelay.Store(int64(time.Since(start)))
 	sendToEach(batch, func(sub *submission) {
-		if !s.answerFromState(ctx, sub) {
-			s.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
+		if !a.answerFromState(ctx, sub) {
+			a.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)
 		}
 	})
 }

@@ -11,19 +11,19 @@ import (
 
 // monitorHealth sends members to other replicas while this one has no leader, lacks a decision on
 // which its peers have already acted, or is much slower than they are.
-func (s *Shard) monitorHealth(ctx context.Context) {
+func (m *memberRegistry) monitorHealth(ctx context.Context) {
 	var lastHealthy time.Time
 	for {
 		timeout := evictionTimeout
-		if s.group.Status().Ready && !s.env.Outlier.IsBehind() && s.decisions.isSettled(s.state.GetReleasedRound()) {
+		if m.log.group.Status().Ready && !m.env.Outlier.IsBehind() && m.decisions.isSettled(m.log.state.GetReleasedRound()) {
 			lastHealthy = time.Now()
-		} else if s.env.Pool.IsIsolatedFrom(s.env.Topology().FindShard(s.number).GetReplicas()) {
+		} else if m.env.Pool.IsIsolatedFrom(m.env.Topology().FindShard(m.log.number).GetReplicas()) {
 			timeout = isolatedEvictionTimeout
 		}
-		isServing := time.Since(lastHealthy) < timeout && s.env.Outlier.GetLevel() != health.LevelEjected
-		s.isServing.Store(isServing)
+		isServing := time.Since(lastHealthy) < timeout && m.env.Outlier.GetLevel() != health.LevelEjected
+		m.isServing.Store(isServing)
 		if !isServing {
-			for _, conn := range s.members.listConnections() {
+			for _, conn := range m.members.listConnections() {
 				conn.closeWithRefusal(errNotServing)
 			}
 		}
@@ -34,15 +34,15 @@ func (s *Shard) monitorHealth(ctx context.Context) {
 }
 
 // sendReports tells every control replica, periodically and after each seal, that this shard can seal.
-func (s *Shard) sendReports(ctx context.Context) {
+func (r *roundRunner) sendReports(ctx context.Context) {
 	for ctx.Err() == nil {
-		sealed, delay := s.sealSignal.Changed(), retryInterval
-		if round := s.env.CurrentRound(); s.uptime.coversRound(round) && s.group.Status().Ready {
-			report := s.state.BuildReport()
-			report.Shard = s.number
-			s.load.fillReport(report, round-1)
-			for _, nodeName := range s.env.Topology().Control {
-				s.workers.Go(func() { s.sendReport(ctx, nodeName, report) })
+		sealed, delay := r.sealSignal.Changed(), retryInterval
+		if round := r.env.CurrentRound(); r.log.uptime.coversRound(round) && r.log.group.Status().Ready {
+			report := r.log.state.BuildReport()
+			report.Shard = r.log.number
+			r.load.fillReport(report, round-1)
+			for _, nodeName := range r.env.Topology().Control {
+				r.workers.Go(func() { r.sendReport(ctx, nodeName, report) })
 			}
 			delay = reportInterval
 		}
@@ -54,10 +54,10 @@ func (s *Shard) sendReports(ctx context.Context) {
 	}
 }
 
-func (s *Shard) sendReport(ctx context.Context, nodeName string, report *hushpb.ShardReport) {
+func (r *roundRunner) sendReport(ctx context.Context, nodeName string, report *hushpb.ShardReport) {
 	ctx, cancel := context.WithTimeout(ctx, exclusionTimeout)
 	defer cancel()
-	if connection, err := s.env.Pool.Dial(nodeName); err == nil {
+	if connection, err := r.env.Pool.Dial(nodeName); err == nil {
 		_, _ = hushpb.NewEntryControlClient(connection).ReportShard(ctx, report) // The next report is the retry.
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
 )
 
 // indexSubscription is a connection's cursor in its bucket's index. A foreground cursor at the head
@@ -40,19 +41,30 @@ func (u *indexSubscription) advanceLocked(indexes *roundIndexes) *hushpb.ServerF
 	return indexes.bucketFrames[directory.BucketOf(u.request.BucketPrefix, bucketBits)]
 }
 
-func (s *Shard) subscribeToIndex(ctx context.Context, conn *connection, request *hushpb.IndexRequest) {
+// indexPublisher feeds the indexSubscription of every connection.
+type indexPublisher struct {
+	env       *role.Environment
+	decisions *decisionFeed
+	members   *memberTable
+	flushes   *flushSchedule
+	workers   *sync.WaitGroup
+
+	cache *indexCache
+}
+
+func (p *indexPublisher) subscribeToIndex(ctx context.Context, conn *connection, request *hushpb.IndexRequest) {
 	subscription := &conn.subscription
 	subscription.mutex.Lock()
 	defer subscription.mutex.Unlock()
 	subscription.request, subscription.nextRound = request, request.FirstRound
-	s.startCatchUpLocked(ctx, conn, s.decisions.getNewest().GetRound())
+	p.startCatchUpLocked(ctx, conn, p.decisions.getNewest().GetRound())
 }
 
 // publishIndexes sends the indexes of a round that has just been decided.
-func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *hushpb.WatchDecisionsResponse) {
+func (p *indexPublisher) publishIndexes(ctx context.Context, decided decision, response *hushpb.WatchDecisionsResponse) {
 	indexes := newRoundIndexes(decided, response)
-	s.indexes.addRound(indexes)
-	sendToEach(s.members.listConnections(), func(conn *connection) {
+	p.cache.addRound(indexes)
+	sendToEach(p.members.listConnections(), func(conn *connection) {
 		subscription := &conn.subscription
 		subscription.mutex.Lock()
 		defer subscription.mutex.Unlock()
@@ -61,42 +73,42 @@ func (s *Shard) publishIndexes(ctx context.Context, decided decision, response *
 				subscription.nextRound = decided.PreviousRound + 1
 			}
 			if frame := subscription.advanceLocked(indexes); frame != nil {
-				s.flushes.scheduleFlush(conn, conn.sendIndex(frame, s.env.Network.RoundInterval))
+				p.flushes.scheduleFlush(conn, conn.sendIndex(frame, p.env.Network.RoundInterval))
 			} else if request.Foreground {
 				conn.sendFrames(indexes.broadcastFrame)
 			}
-			s.startCatchUpLocked(ctx, conn, decided.Round)
+			p.startCatchUpLocked(ctx, conn, decided.Round)
 		}
 	})
 }
 
-func (s *Shard) startCatchUpLocked(ctx context.Context, conn *connection, decidedRound uint64) {
-	if _, found := conn.subscription.findMissingLocked(s.env.Network, decidedRound); found && !conn.subscription.isCatchingUp {
+func (p *indexPublisher) startCatchUpLocked(ctx context.Context, conn *connection, decidedRound uint64) {
+	if _, found := conn.subscription.findMissingLocked(p.env.Network, decidedRound); found && !conn.subscription.isCatchingUp {
 		conn.subscription.isCatchingUp = true
-		s.workers.Go(func() { s.catchUpIndex(ctx, conn) })
+		p.workers.Go(func() { p.catchUpIndex(ctx, conn) })
 	}
 }
 
 // catchUpIndex sends one response at a time, as fast as the member reads, until the cursor is at the head.
-func (s *Shard) catchUpIndex(ctx context.Context, conn *connection) {
+func (p *indexPublisher) catchUpIndex(ctx context.Context, conn *connection) {
 	subscription := &conn.subscription
 	for conn.waitUntilDrained() && ctx.Err() == nil {
 		subscription.mutex.Lock()
 		request := subscription.request
-		if frames := s.indexes.replayRounds(subscription); len(frames) > 0 {
+		if frames := p.cache.replayRounds(subscription); len(frames) > 0 {
 			conn.sendFrames(frames...)
 			subscription.mutex.Unlock()
 			continue
 		}
-		missing, found := subscription.findMissingLocked(s.env.Network, s.decisions.getNewest().GetRound())
+		missing, found := subscription.findMissingLocked(p.env.Network, p.decisions.getNewest().GetRound())
 		subscription.isCatchingUp = found
 		subscription.mutex.Unlock()
 		if !found {
 			return
 		}
-		response, err := s.indexes.getIndexes(ctx, missing.alignStart(s.env.Network.Parameters.EpochRounds))
+		response, err := p.cache.getIndexes(ctx, missing.alignStart(p.env.Network.Parameters.EpochRounds))
 		if err == nil && response.LastRound < missing.firstRound {
-			response, err = s.indexes.getIndexes(ctx, missing)
+			response, err = p.cache.getIndexes(ctx, missing)
 		}
 		if err != nil {
 			_ = notify.Sleep(ctx, retryInterval)

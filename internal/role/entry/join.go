@@ -24,12 +24,12 @@ var errJoinSize = memberlink.NewRefusal(hushpb.Refusal_REASON_INVALID, "a join r
 // answerJoin answers one JoinRequest, and returns the connection's remaining allowance or a *refusal.
 // A frame costs 1 for each sealed request, and at least 1. Each new member adds 2, so invites bound
 // the requests of a connection beyond its first maxAnonymousFrames, and replays earn nothing.
-func (s *Shard) answerJoin(ctx context.Context, conn *connection, source net.Addr, sealedRequests [][]byte, allowance int) (int, error) {
+func (s *memberServer) answerJoin(ctx context.Context, conn *connection, source net.Addr, sealedRequests [][]byte, allowance int) (int, error) {
 	if allowance -= max(len(sealedRequests), 1); allowance < 0 {
 		return 0, errFrameRate
 	}
 	if len(sealedRequests) == 0 {
-		s.sendWelcome(conn, s.env.Network.Genesis, summarizePastEpochs(s.env.Store, s.env.CurrentRound()))
+		s.registry.sendWelcome(conn, s.env.Network.Genesis, summarizePastEpochs(s.env.Store, s.env.CurrentRound()))
 		return allowance, nil
 	}
 	results, err := s.joins.forwardJoins(ctx, source, sealedRequests)

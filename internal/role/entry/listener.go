@@ -12,6 +12,7 @@ import (
 	"hushmarket.example/hush/internal/net/netpoll"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
+	"hushmarket.example/hush/internal/role"
 )
 
 // These bound a frame before Hello.
@@ -20,12 +21,23 @@ const (
 	maxJoinRequestSize     = 1 << 10
 )
 
+// memberServer reads members' frames, and gives each to the part that handles it.
+type memberServer struct {
+	env      *role.Environment
+	registry *memberRegistry
+	admitter *admitter
+	indexes  *indexPublisher
+
+	joins  *joinForwarder
+	poller netpoll.Poller
+}
+
 // serveMember implements memberPort.serveMember.
-func (s *Shard) serveMember(ctx context.Context, socket *netpoll.Socket, link *memberlink.Conn, onRegistered, onClosed func()) {
+func (s *memberServer) serveMember(ctx context.Context, socket *netpoll.Socket, link *memberlink.Conn, onRegistered, onClosed func()) {
 	conn := &connection{socket: socket, link: link}
 	hello, err := s.authenticateMember(ctx, link, conn, socket.RemoteAddr())
 	if err == nil {
-		err = s.registerMember(conn, hello)
+		err = s.registry.registerMember(conn, hello)
 	}
 	if err != nil {
 		closeConnection(conn, err)
@@ -37,7 +49,7 @@ func (s *Shard) serveMember(ctx context.Context, socket *netpoll.Socket, link *m
 	onRegistered()
 	s.startReader(ctx, link, conn, func(err error) {
 		closeConnection(conn, err)
-		s.unregisterMember(conn) // A closing connection still has a backlog, which only the memberTable bounds.
+		s.registry.unregisterMember(conn) // A closing connection still has a backlog, which only the memberTable bounds.
 		onClosed()
 	})
 }
@@ -56,7 +68,7 @@ func closeConnection(conn *connection, err error) {
 }
 
 // authenticateMember answers join requests until a valid Hello arrives, and then sets conn.member.
-func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, conn *connection, source net.Addr) (*hushpb.Hello, error) {
+func (s *memberServer) authenticateMember(ctx context.Context, link *memberlink.Conn, conn *connection, source net.Addr) (*hushpb.Hello, error) {
 	for allowance := maxAnonymousFrames; allowance > 0; {
 		// Only a caller with valid invites earns a large allowance. The socket's limit also bounds the buffers of TLS.
 		link.ReadLimit = min(baseAnonymousFrameSize+allowance*maxJoinRequestSize, memberlink.MaxClientFrameSize)
@@ -84,7 +96,7 @@ func (s *Shard) authenticateMember(ctx context.Context, link *memberlink.Conn, c
 
 // startReader handles an authenticated member's frames. No handler may block, because s.poller
 // runs those of many members in sequence.
-func (s *Shard) startReader(ctx context.Context, link *memberlink.Conn, conn *connection, handleResult func(error)) {
+func (s *memberServer) startReader(ctx context.Context, link *memberlink.Conn, conn *connection, handleResult func(error)) {
 	// One allocation holds the reader's state, because each separate one costs a cache miss per frame.
 	reader := struct {
 		limiter   rate.Limiter
@@ -116,16 +128,16 @@ func (s *Shard) startReader(ctx context.Context, link *memberlink.Conn, conn *co
 	})
 }
 
-func (s *Shard) handleRequest(ctx context.Context, conn *connection, frame *hushpb.ClientFrame) error {
+func (s *memberServer) handleRequest(ctx context.Context, conn *connection, frame *hushpb.ClientFrame) error {
 	if conn.isStandby && frame.GetPing() == nil {
 		conn.isStandby = false
-		s.admitConnection(conn)
+		s.registry.admitConnection(conn)
 	}
 	switch request := frame.Frame.(type) {
 	case *hushpb.ClientFrame_Submission:
-		s.receiveSubmission(ctx, conn, request.Submission)
+		s.admitter.receiveSubmission(ctx, conn, request.Submission)
 	case *hushpb.ClientFrame_IndexRequest:
-		s.subscribeToIndex(ctx, conn, request.IndexRequest)
+		s.indexes.subscribeToIndex(ctx, conn, request.IndexRequest)
 	case *hushpb.ClientFrame_Ping:
 		conn.sendFrames(&hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: s.env.Clock.Now().UnixNano()}})
 	default:

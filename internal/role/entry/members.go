@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
@@ -50,81 +52,103 @@ func (t *memberTable) listConnections() []*connection {
 	return all
 }
 
+// memberRegistry decides whom this replica serves, and sends them what concerns all members.
+type memberRegistry struct {
+	env       *role.Environment
+	log       *shardLog
+	decisions *decisionFeed
+	metrics   *shardMetrics
+	budget    *connlimit.Budget
+
+	members memberTable
+	// isServing is true while this replica accepts members.
+	isServing     atomic.Bool
+	slotAllowance atomic.Uint32
+}
+
 // registerMember welcomes an authenticated member, or returns a *refusal.
-func (s *Shard) registerMember(conn *connection, hello *hushpb.Hello) error {
+func (m *memberRegistry) registerMember(conn *connection, hello *hushpb.Hello) error {
 	held := &hushpb.SyncRequest{TopologyVersions: []uint64{hello.TopologyVersion}, DirectorySerials: hello.DirectorySerials}
-	if cause := s.checkMember(conn.member); cause != nil {
-		conn.sendFrames(s.buildPublicStateFrames(held)...)
+	if cause := m.checkMember(conn.member); cause != nil {
+		conn.sendFrames(m.buildPublicStateFrames(held)...)
 		return cause
 	}
-	if conn.isStandby = hello.Standby; !s.admitConnection(conn) {
+	if conn.isStandby = hello.Standby; !m.admitConnection(conn) {
 		return errNoStandby
 	}
-	sent := s.env.Store.Summarize()
-	sentAllowance := s.sendWelcome(conn, nil, held)
-	s.members.addConnection(conn)
-	s.metrics.connections.Inc()
+	sent := m.env.Store.Summarize()
+	sentAllowance := m.sendWelcome(conn, nil, held)
+	m.members.addConnection(conn)
+	m.metrics.connections.Inc()
 
 	// A change since the checks above may have been published before conn was in the table.
-	conn.sendFrames(s.buildPublicStateFrames(sent)...)
-	for allowance := s.slotAllowance.Load(); allowance != sentAllowance; allowance = s.slotAllowance.Load() {
+	conn.sendFrames(m.buildPublicStateFrames(sent)...)
+	for allowance := m.slotAllowance.Load(); allowance != sentAllowance; allowance = m.slotAllowance.Load() {
 		conn.sendFrames(&hushpb.ServerFrame{SlotAllowance: allowance})
 		sentAllowance = allowance
 	}
-	sendWarning(conn, new(entrystate.SuspensionList), s.state.GetSuspensions())
-	if cause := s.checkMember(conn.member); cause != nil {
+	sendWarning(conn, new(entrystate.SuspensionList), m.log.state.GetSuspensions())
+	if cause := m.checkMember(conn.member); cause != nil {
 		conn.closeWithRefusal(cause)
 	}
 	return nil
 }
 
 // admitConnection fails only for a standby. It may evict one, or else a live connection.
-func (s *Shard) admitConnection(conn *connection) bool {
+func (m *memberRegistry) admitConnection(conn *connection) bool {
 	if conn.isStandby {
-		return s.port.connections.AdmitConnection(conn.socket, connlimit.Spare, func() { conn.closeWithRefusal(errNoStandby) })
+		return m.budget.AdmitConnection(conn.socket, connlimit.Spare, func() { conn.closeWithRefusal(errNoStandby) })
 	}
-	return s.port.connections.AdmitConnection(conn.socket, connlimit.Required, nil)
+	return m.budget.AdmitConnection(conn.socket, connlimit.Required, nil)
 }
 
-func (s *Shard) unregisterMember(conn *connection) {
-	s.members.removeConnection(conn)
-	s.metrics.connections.Dec()
+func (m *memberRegistry) unregisterMember(conn *connection) {
+	m.members.removeConnection(conn)
+	m.metrics.connections.Dec()
 }
 
-func (s *Shard) checkMember(member entrystate.MemberKey) *refusal {
+func (m *memberRegistry) checkMember(member entrystate.MemberKey) *refusal {
 	switch {
-	case !s.ownsMember(s.env.Topology(), member):
+	case !m.ownsMember(m.env.Topology(), member):
 		return errWrongShard
-	case !s.isServing.Load():
+	case !m.isServing.Load():
 		return errNotServing
 	default:
-		return s.state.GetSuspensions().FindRefusal(member)
+		return m.log.state.GetSuspensions().FindRefusal(member)
 	}
 }
 
-func (s *Shard) ownsMember(topology *directory.Topology, member entrystate.MemberKey) bool {
-	return topology.AssignShard(member[:]).GetNumber() == s.number
+// checkLiveMember is checkMember for the front, which serves the members of every shard.
+func (m *memberRegistry) checkLiveMember(member [32]byte) *refusal {
+	if !m.isServing.Load() {
+		return errNotServing
+	}
+	return m.log.state.GetSuspensions().FindRefusal(member)
+}
+
+func (m *memberRegistry) ownsMember(topology *directory.Topology, member entrystate.MemberKey) bool {
+	return topology.AssignShard(member[:]).GetNumber() == m.log.number
 }
 
 // sendWelcome sends Welcome, the documents that are not in held, and the slot allowance, which it returns.
-func (s *Shard) sendWelcome(conn *connection, genesis []byte, held *hushpb.SyncRequest) uint32 {
-	frames := s.buildPublicStateFrames(held)
+func (m *memberRegistry) sendWelcome(conn *connection, genesis []byte, held *hushpb.SyncRequest) uint32 {
+	frames := m.buildPublicStateFrames(held)
 	if len(frames) == 0 {
 		frames = []*hushpb.ServerFrame{{}}
 	}
-	frames[0].Welcome = &hushpb.Welcome{UnixNs: s.env.Clock.Now().UnixNano(), Genesis: genesis, LastDecision: s.decisions.getNewest().signed}
-	frames[0].SlotAllowance, frames[0].SlotBudget = s.slotAllowance.Load(), uint64(s.state.GetBudget(conn.member))
+	frames[0].Welcome = &hushpb.Welcome{UnixNs: m.env.Clock.Now().UnixNano(), Genesis: genesis, LastDecision: m.decisions.getNewest().signed}
+	frames[0].SlotAllowance, frames[0].SlotBudget = m.slotAllowance.Load(), uint64(m.log.state.GetBudget(conn.member))
 	conn.sendFrames(frames...)
 	return frames[0].SlotAllowance
 }
 
 // buildPublicStateFrames returns the entry's topology and the directories, newest first, that are not in held.
-func (s *Shard) buildPublicStateFrames(held *hushpb.SyncRequest) (frames []*hushpb.ServerFrame) {
+func (m *memberRegistry) buildPublicStateFrames(held *hushpb.SyncRequest) (frames []*hushpb.ServerFrame) {
 	var topologies []*hushpb.Signed
-	if topology, versions := s.env.Topology(), held.GetTopologyVersions(); len(versions) == 0 || versions[0] < topology.Version {
+	if topology, versions := m.env.Topology(), held.GetTopologyVersions(); len(versions) == 0 || versions[0] < topology.Version {
 		topologies = append(topologies, topology.Signed)
 	}
-	directories := s.env.Store.Export(held).Directories
+	directories := m.env.Store.Export(held).Directories
 	slices.Reverse(directories)
 	for len(topologies)+len(directories) > 0 {
 		count := min(len(directories), directoriesPerFrame)
@@ -136,15 +160,15 @@ func (s *Shard) buildPublicStateFrames(held *hushpb.SyncRequest) (frames []*hush
 
 // publishPublicState sends new documents to every member, and moves those whom a new topology
 // assigns to another shard.
-func (s *Shard) publishPublicState(ctx context.Context) {
+func (m *memberRegistry) publishPublicState(ctx context.Context) {
 	var sent *hushpb.SyncRequest
-	_ = s.env.Store.WaitUntil(ctx, func() bool {
-		topology, current := s.env.Topology(), s.env.Store.Summarize()
-		frames := s.buildPublicStateFrames(sent)
+	_ = m.env.Store.WaitUntil(ctx, func() bool {
+		topology, current := m.env.Topology(), m.env.Store.Summarize()
+		frames := m.buildPublicStateFrames(sent)
 		sent = current
-		sendToEach(s.members.listConnections(), func(conn *connection) {
+		sendToEach(m.members.listConnections(), func(conn *connection) {
 			conn.sendFrames(frames...)
-			if !s.ownsMember(topology, conn.member) {
+			if !m.ownsMember(topology, conn.member) {
 				conn.closeWhenIdle(errWrongShard)
 			}
 		})
@@ -153,9 +177,9 @@ func (s *Shard) publishPublicState(ctx context.Context) {
 }
 
 // publishSlotAllowance spends a write only on a change by a factor of 2. A throttled network has a smaller one in most rounds.
-func (s *Shard) publishSlotAllowance(allowance uint32) {
-	if previous := s.slotAllowance.Swap(allowance); previous != allowance {
+func (m *memberRegistry) publishSlotAllowance(allowance uint32) {
+	if previous := m.slotAllowance.Swap(allowance); previous != allowance {
 		frame, isUrgent := &hushpb.ServerFrame{SlotAllowance: allowance}, max(previous, allowance) >= 2*min(previous, allowance)
-		sendToEach(s.members.listConnections(), func(conn *connection) { conn.sendAllowance(frame, isUrgent) })
+		sendToEach(m.members.listConnections(), func(conn *connection) { conn.sendAllowance(frame, isUrgent) })
 	}
 }

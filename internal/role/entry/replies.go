@@ -60,9 +60,9 @@ func (r *laneResult) buildFrame(recipient replyRecipient) *hushpb.ServerFrame {
 
 // subscribeToReplies finishes a saved submission with its round's decision and its replies. A
 // resubmission may be in another replica's lane, which this replica then fetches too.
-func (s *Shard) subscribeToReplies(ctx context.Context, sub *submission, saved entrystate.Admission) {
-	round := s.startRound(ctx, saved.Batch.Plan)
-	s.startReplyPass(ctx, round, saved.Batch.Lane)
+func (r *roundRunner) subscribeToReplies(ctx context.Context, sub *submission, saved entrystate.Admission) {
+	round := r.startRound(ctx, saved.Batch.Plan)
+	r.startReplyPass(ctx, round, saved.Batch.Lane)
 	recipient := replyRecipient{sub.conn, saved.FirstElement, sub.SlotCount}
 	round.mutex.Lock()
 	defer round.mutex.Unlock()
@@ -74,26 +74,21 @@ func (s *Shard) subscribeToReplies(ctx context.Context, sub *submission, saved e
 }
 
 // startReplyPass has an effect once for each lane.
-func (s *Shard) startReplyPass(ctx context.Context, round *liveRound, laneIndex uint32) {
+func (r *roundRunner) startReplyPass(ctx context.Context, round *liveRound, laneIndex uint32) {
 	round.lanes[laneIndex].startOnce.Do(func() {
-		s.workers.Go(func() {
-			result, err := s.waitForResult(ctx, round, laneIndex)
+		r.workers.Go(func() {
+			result, err := r.waitForResult(ctx, round, laneIndex)
 			if err != nil {
 				return
 			}
 			sendToEach(round.setResult(laneIndex, result), func(recipient replyRecipient) {
-				s.flushes.scheduleFlush(recipient.conn, recipient.conn.sendReplies(result.buildFrame(recipient)))
+				r.flushes.scheduleFlush(recipient.conn, recipient.conn.sendReplies(result.buildFrame(recipient)))
 			})
-			if laneIndex == s.getLane() {
-				s.load.finishRound(result.round, result.decisionDelay, s.measureAge(result.round))
+			if laneIndex == r.log.getLane() {
+				r.load.finishRound(result.round, result.decisionDelay, r.log.measureAge(result.round))
 			}
 		})
 	})
-}
-
-// measureAge returns the time since round's close.
-func (s *Shard) measureAge(round uint64) time.Duration {
-	return s.env.Clock.Now().Sub(s.env.Network.CloseTime(round))
 }
 
 // setResult returns the recipients that were waiting for result.
@@ -116,34 +111,34 @@ func (r *liveRound) hasReplyPassEnded() bool {
 
 // waitForResult fails only when ctx ends. It asks for the replies before the decision, so that the
 // request has already reached the mailbox tier when the round commits.
-func (s *Shard) waitForResult(ctx context.Context, round *liveRound, lane uint32) (*laneResult, error) {
+func (r *roundRunner) waitForResult(ctx context.Context, round *liveRound, lane uint32) (*laneResult, error) {
 	fetchContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var replies [][]byte
 	fetched := make(chan error, 1)
-	s.workers.Go(func() {
+	r.workers.Go(func() {
 		var err error
-		replies, err = s.fetchReplies(fetchContext, round, lane)
+		replies, err = r.fetchReplies(fetchContext, round, lane)
 		fetched <- err
 	})
-	settled, err := s.decisions.waitForDecision(ctx, round.plan.Round)
+	settled, err := r.decisions.waitForDecision(ctx, round.plan.Round)
 	if err != nil {
 		return nil, err
 	}
-	result := &laneResult{round: round.plan.Round, decisionDelay: s.measureAge(round.plan.Round), decisions: []*hushpb.Signed{settled.signed}}
+	result := &laneResult{round: round.plan.Round, decisionDelay: r.log.measureAge(round.plan.Round), decisions: []*hushpb.Signed{settled.signed}}
 	if settled.commitsRound(result.round) {
 		defer time.AfterFunc(replyTimeout, cancel).Stop()
 		if err := <-fetched; err != nil && ctx.Err() == nil {
-			s.metrics.lostLanes.Inc()
-			s.env.Logger.Warn("committed round has no replies", "round", result.round, "lane", lane, "error", err)
+			r.metrics.lostLanes.Inc()
+			r.env.Logger.Warn("committed round has no replies", "round", result.round, "lane", lane, "error", err)
 		}
 		result.replies = replies
 	}
 	return result, ctx.Err()
 }
 
-func (s *Shard) fetchReplies(ctx context.Context, round *liveRound, lane uint32) ([][]byte, error) {
-	view, err := s.waitForSeal(ctx, round.plan.Round)
+func (r *roundRunner) fetchReplies(ctx context.Context, round *liveRound, lane uint32) ([][]byte, error) {
+	view, err := r.log.waitForSeal(ctx, round.plan.Round)
 	if err != nil {
 		return nil, err
 	}
@@ -151,9 +146,9 @@ func (s *Shard) fetchReplies(ctx context.Context, round *liveRound, lane uint32)
 		return nil, errors.New("the resubmission arrived after the reply pass")
 	}
 	order := computeSealedOrder(view.Lanes[lane])
-	partition, _ := dataflow.FindEntryPartition(round.plan, s.number, lane)
+	partition, _ := dataflow.FindEntryPartition(round.plan, r.log.number, lane)
 	task := dataflow.Task{Operator: directory.Entry, Stage: dataflow.Wrap, Partition: partition}
-	part, err := s.env.Dataflow.Fetch(ctx, round.plan, task, &hushpb.Selector{})
+	part, err := r.env.Dataflow.Fetch(ctx, round.plan, task, &hushpb.Selector{})
 	if err != nil {
 		return nil, err
 	}

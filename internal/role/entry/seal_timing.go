@@ -3,11 +3,13 @@ package entry
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
@@ -65,33 +67,44 @@ func (t *deficitTolerance) observeWait(extension time.Duration, deficit, expecte
 	}
 }
 
-func (s *Shard) isThrottled() bool { return s.slotAllowance.Load() < directory.MaxSlotAllowance }
+// sealTimer decides how long after its close a round still admits submissions.
+type sealTimer struct {
+	env           *role.Environment
+	log           *shardLog
+	slotAllowance *atomic.Uint32
+
+	// commitDelay is the time.Duration that the last admission took to commit.
+	commitDelay atomic.Int64
+	tolerance   deficitTolerance
+}
+
+func (t *sealTimer) isThrottled() bool { return t.slotAllowance.Load() < directory.MaxSlotAllowance }
 
 // computeAdmissionLimit returns the time after a round's close until which this replica proposes first attempts.
 // A throttled network loses submissions to overload, which no wait remedies.
-func (s *Shard) computeAdmissionLimit() time.Duration {
-	if s.isThrottled() {
+func (t *sealTimer) computeAdmissionLimit() time.Duration {
+	if t.isThrottled() {
 		return sealDelay
 	}
-	return sealDelay + min(maxSealExtension, s.env.Network.RoundInterval/2)
+	return sealDelay + min(maxSealExtension, t.env.Network.RoundInterval/2)
 }
 
 // waitForLateAdmissions returns when the leader should seal round.
-func (s *Shard) waitForLateAdmissions(ctx context.Context, round uint64) {
-	if s.isThrottled() {
+func (t *sealTimer) waitForLateAdmissions(ctx context.Context, round uint64) {
+	if t.isThrottled() {
 		// The other replicas' last admissions reach the leader late. After the seal, they would be
 		// replicated only to be refused.
-		s.waitForPhase(ctx, round, entrystate.PhaseSealed, min(time.Duration(s.commitDelay.Load()), s.env.Network.RoundInterval/2))
+		t.log.waitForPhase(ctx, round, entrystate.PhaseSealed, min(time.Duration(t.commitDelay.Load()), t.env.Network.RoundInterval/2))
 		return
 	}
 	// The agreed clock may be set back during the wait.
-	start, timeout := time.Now(), s.computeAdmissionLimit()-max(s.measureAge(round), sealDelay)
+	start, timeout := time.Now(), t.computeAdmissionLimit()-max(t.log.measureAge(round), sealDelay)
 	if timeout <= 0 {
 		return // This replica is catching up.
 	}
-	deficit, expectedCount := s.state.CountDeficit(round)
-	for s.tolerance.isExceededBy(deficit) && time.Since(start) < timeout && notify.Sleep(ctx, sealPollInterval) == nil {
-		deficit, expectedCount = s.state.CountDeficit(round)
+	deficit, expectedCount := t.log.state.CountDeficit(round)
+	for t.tolerance.isExceededBy(deficit) && time.Since(start) < timeout && notify.Sleep(ctx, sealPollInterval) == nil {
+		deficit, expectedCount = t.log.state.CountDeficit(round)
 	}
-	s.tolerance.observeWait(time.Since(start), deficit, expectedCount)
+	t.tolerance.observeWait(time.Since(start), deficit, expectedCount)
 }

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
@@ -27,19 +26,19 @@ type roundLoad struct {
 func measureSealExtension(t *testing.T, s *Shard, load roundLoad) time.Duration {
 	round := s.env.CurrentRound() + 1
 	applyCommand := func(command []byte) {
-		if _, err := s.state.Apply(round, command); err != nil {
+		if _, err := s.log.state.Apply(round, command); err != nil {
 			t.Error(err)
 		}
 	}
 	admitSubmissions := func(count int, member entrystate.MemberKey) {
 		submissions := make([]*entrystate.Submission, count)
 		for index := range submissions {
-			submissions[index] = &entrystate.Submission{Round: round, SlotCount: 1, Slots: make([]byte, s.slotSize)}
+			submissions[index] = &entrystate.Submission{Round: round, SlotCount: 1, Slots: make([]byte, s.log.slotSize)}
 			rand.Read(submissions[index].Digest[:])
 			submissions[index].Member = cmp.Or(member, submissions[index].Digest)
 		}
 		if count > 0 {
-			applyCommand(entrystate.EncodeAdmission(submissions, 0, s.slotSize))
+			applyCommand(entrystate.EncodeAdmission(submissions, 0, s.log.slotSize))
 		}
 	}
 	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: &hushpb.RoundPlan{Round: round, ShardQuota: 1 << 20}}}))
@@ -48,10 +47,10 @@ func measureSealExtension(t *testing.T, s *Shard, load roundLoad) time.Duration 
 	for _, member := range load.splittingMembers {
 		admitSubmissions(s.env.Network.Schedule.SlotLimit, member)
 	}
-	time.Sleep(sealDelay - s.measureAge(round))
+	time.Sleep(sealDelay - s.log.measureAge(round))
 	defer time.AfterFunc(cmp.Or(load.lateness, lateAdmissionDelay), func() { admitSubmissions(load.lateCount, distinctMembers) }).Stop()
 	start := time.Now()
-	s.waitForLateAdmissions(t.Context(), round)
+	s.timer.waitForLateAdmissions(t.Context(), round)
 	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Seal{Seal: round}}))
 	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Release{Release: round}}))
 	return time.Since(start)
@@ -60,7 +59,6 @@ func measureSealExtension(t *testing.T, s *Shard, load roundLoad) time.Duration 
 func TestSealWaitsOnlyForManyLateSubmissions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
-		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		for _, step := range []struct {
 			name                   string
 			timelyCount, lateCount int
@@ -84,7 +82,6 @@ func TestSealWaitsOnlyForManyLateSubmissions(t *testing.T) {
 func TestSealStopsWaitingForRecurringDeficits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
-		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		extendedCount := 0
 		for index := range 300 {
 			if measureSealExtension(t, s, roundLoad{timelyCount: 200 - index%2*40}) > 0 {
@@ -100,7 +97,6 @@ func TestSealStopsWaitingForRecurringDeficits(t *testing.T) {
 func TestFewMembersCannotDelayTheSeal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
-		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		members := make([]entrystate.MemberKey, minToleratedDeficit)
 		for index := range members {
 			rand.Read(members[index][:])
@@ -119,7 +115,6 @@ func TestSealStopsWaitingForMembersWhoAreAlwaysLate(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newUnstartedShard(t)
-			s.slotAllowance.Store(directory.MaxSlotAllowance)
 			measureSealExtension(t, s, roundLoad{timelyCount: 100 + test.lateCount})
 			extendedCount := 0
 			for range 100 {
@@ -137,9 +132,8 @@ func TestSealStopsWaitingForMembersWhoAreAlwaysLate(t *testing.T) {
 func TestClockStepDoesNotLengthenTheSealExtension(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newUnstartedShard(t)
-		s.slotAllowance.Store(directory.MaxSlotAllowance)
 		measureSealExtension(t, s, roundLoad{timelyCount: 1000})
-		time.AfterFunc(sealDelay+maxSealExtension/2-s.measureAge(s.env.CurrentRound()+1), func() {
+		time.AfterFunc(sealDelay+maxSealExtension/2-s.log.measureAge(s.env.CurrentRound()+1), func() {
 			s.env.Clock.AddSample([]string{"hop1-1"}, "hop1-1", time.Now().Add(-time.Minute), time.Now())
 		})
 		if extension := measureSealExtension(t, s, roundLoad{timelyCount: 500}); extension != maxSealExtension {

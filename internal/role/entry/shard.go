@@ -4,13 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 
-	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/net/netpoll"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -24,71 +21,64 @@ import (
 // shardVersion is the replica.GroupConfig.Version of an entry shard. Version 1 admits no slots beyond Schedule.SlotLimit.
 const shardVersion = 2
 
-// Shard is one replica of an entry shard. A submission passes through listener.go, admission.go,
-// seal_timing.go, round.go and replies.go. Members also receive frames from index.go, members.go and suspensions.go.
+// Shard is one replica of an entry shard. It only assembles its parts, each of which owns its state and
+// refers only to parts that are declared above it. A submission passes through port, server, admitter and runner.
 type Shard struct {
-	env      *role.Environment
-	number   uint32
-	slotSize int
-	group    *replica.Group
-	state    *entrystate.Shard
-	uptime   *uptime
-	metrics  shardMetrics
+	env *role.Environment
 	// workers counts the goroutines that Run waits for.
 	workers sync.WaitGroup
 
+	log       *shardLog
 	decisions *decisionFeed
-	indexes   *indexCache
-	joins     *joinForwarder
-	queue     *admissionQueue
+	registry  *memberRegistry
+	timer     *sealTimer
+	runner    *roundRunner
+	admitter  *admitter
+	indexes   *indexPublisher
+	server    *memberServer
 	port      memberPort
-	members   memberTable
-	flushes   flushSchedule
-	poller    netpoll.Poller
-	// hasRecovered is true once the state includes everything committed before this replica started.
-	hasRecovered atomic.Bool
-	// isServing is true while this replica accepts members.
-	isServing     atomic.Bool
-	slotAllowance atomic.Uint32
-	// commitDelay is the time.Duration that the last admission took to commit.
-	commitDelay atomic.Int64
-	tolerance   deficitTolerance
-	load        loadMeter
-	// sealSignal is broadcast when a round has been sealed.
-	sealSignal notify.Signal
-
-	roundsMutex sync.Mutex
-	rounds      map[uint64]*liveRound
 }
 
 // NewShard starts this node's replica of the numbered shard and registers the Sealed stage.
 func NewShard(env *role.Environment, number uint32) (*Shard, error) {
-	s := &Shard{
-		env:       env,
-		number:    number,
-		slotSize:  memberlink.GetSlotSize(env.Network),
-		uptime:    newUptime(env),
-		metrics:   newShardMetrics(env.Metrics),
-		decisions: newDecisionFeed(env),
-		indexes:   newIndexCache(env),
-		joins:     newJoinForwarder(env),
-		members:   memberTable{byKey: map[entrystate.MemberKey][]*connection{}},
-		queue:     newAdmissionQueue(maxBufferedSlots),
-		rounds:    map[uint64]*liveRound{},
-	}
-	s.slotAllowance.Store(directory.MaxSlotAllowance)
-	s.port = memberPort{env: env, front: front.New(env, s.checkLiveMember), serveMember: s.serveMember}
+	log := &shardLog{env: env, number: number, slotSize: memberlink.GetSlotSize(env.Network), uptime: newUptime(env)}
 	var err error
-	s.group, err = env.StartGroup(role.ShardGroup(number), shardVersion, func(string) (replica.StateMachine, error) {
-		s.state = entrystate.NewShard(s.slotSize, env.Network.Schedule)
-		return s.state, nil
+	log.group, err = env.StartGroup(role.ShardGroup(number), shardVersion, func(string) (replica.StateMachine, error) {
+		log.state = entrystate.NewShard(log.slotSize, env.Network.Schedule)
+		return log.state, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation, directory.Entry), suspensionService{Shard: s})
-	env.Dataflow.RegisterStage(dataflow.Sealed, s.computeSealed)
+	s := assembleShard(env, log)
+	s.port.front = front.New(env, s.registry.checkLiveMember)
+	hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation, directory.Entry), suspensionService{log: log})
+	env.Dataflow.RegisterStage(dataflow.Sealed, log.computeSealed)
 	return s, nil
+}
+
+// assembleShard returns a Shard whose port has no front.
+func assembleShard(env *role.Environment, log *shardLog) *Shard {
+	s := &Shard{env: env, log: log, decisions: newDecisionFeed(env)}
+	metrics, flushes, load := new(newShardMetrics(env.Metrics)), new(flushSchedule), new(loadMeter)
+	s.registry = &memberRegistry{
+		env: env, log: log, decisions: s.decisions, metrics: metrics, budget: &s.port.connections,
+		members: memberTable{byKey: map[entrystate.MemberKey][]*connection{}},
+	}
+	s.registry.slotAllowance.Store(directory.MaxSlotAllowance)
+	s.timer = &sealTimer{env: env, log: log, slotAllowance: &s.registry.slotAllowance}
+	s.runner = &roundRunner{
+		env: env, log: log, decisions: s.decisions, timer: s.timer, flushes: flushes, load: load, metrics: metrics, workers: &s.workers,
+		rounds: map[uint64]*liveRound{},
+	}
+	s.admitter = &admitter{
+		env: env, log: log, decisions: s.decisions, timer: s.timer, runner: s.runner, slotAllowance: &s.registry.slotAllowance,
+		flushes: flushes, load: load, metrics: metrics, workers: &s.workers, queue: newAdmissionQueue(maxBufferedSlots),
+	}
+	s.indexes = &indexPublisher{env: env, decisions: s.decisions, members: &s.registry.members, flushes: flushes, workers: &s.workers, cache: newIndexCache(env)}
+	s.server = &memberServer{env: env, registry: s.registry, admitter: s.admitter, indexes: s.indexes, joins: newJoinForwarder(env)}
+	s.port = memberPort{env: env, serveMember: s.server.serveMember}
+	return s
 }
 
 // Run implements role.Role.
@@ -100,29 +90,25 @@ func (s *Shard) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	s.workers.Go(func() { s.port.serveConnections(ctx, listener) })
 	s.workers.Go(func() { s.decisions.followDecisions(ctx, true, s.publishDecision) })
-	s.workers.Go(func() { s.joins.serveQueue(ctx) })
+	s.workers.Go(func() { s.server.joins.serveQueue(ctx) })
 	// The node reports a failure of the group, and then ends ctx.
-	if s.group.WaitReady(ctx) != nil || s.env.Clock.WaitUntil(ctx, s.env.Network.OpenTime(0)) != nil {
+	if s.log.group.WaitReady(ctx) != nil || s.env.Clock.WaitUntil(ctx, s.env.Network.OpenTime(0)) != nil {
 		return nil
 	}
-	s.hasRecovered.Store(true)
+	s.log.hasRecovered.Store(true)
 	for _, run := range []func(context.Context){
-		s.followPlans, s.followSuspensions, s.batchSubmissions, s.startRounds,
-		s.sendReports, s.monitorHealth, s.publishPublicState, s.enforceSuspensions,
+		s.followPlans, s.log.followSuspensions, s.admitter.batchSubmissions, s.runner.startRounds,
+		s.runner.sendReports, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,
 	} {
 		s.workers.Go(func() { run(ctx) })
 	}
 	return nil
 }
 
-// getLane returns the lane to which this replica admits onions.
-func (s *Shard) getLane() uint32 {
-	index := slices.Index(s.env.Topology().FindShard(s.number).GetReplicas(), s.env.NodeName)
-	return uint32(max(index, 0)) % dataflow.LaneCount
-}
-
-func (s *Shard) proposeHeader(ctx context.Context, command *hushpb.EntryShardCommand) error {
-	return proposeCommand(ctx, s.group, entrystate.EncodeCommand(command))
+// publishDecision serves the front first, because its answers wait for the round key.
+func (s *Shard) publishDecision(ctx context.Context, next decision, response *hushpb.WatchDecisionsResponse) {
+	s.port.front.AddDecision(next.Decision, response.RoundKey)
+	s.indexes.publishIndexes(ctx, next, response)
 }
 
 // followPlans copies this shard's plans into its log. Every replica does so, and any one suffices.
@@ -130,9 +116,9 @@ func (s *Shard) followPlans(ctx context.Context) {
 	followPlans(ctx, s.env, func(response *hushpb.WatchPlansResponse) error {
 		plan := response.Plan
 		s.port.front.AddPlan(plan)
-		s.publishSlotAllowance(response.SlotAllowance)
-		if slices.Contains(plan.EntryShards, s.number) && s.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
-			return s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}})
+		s.registry.publishSlotAllowance(response.SlotAllowance)
+		if slices.Contains(plan.EntryShards, s.log.number) && s.log.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
+			return s.log.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}})
 		}
 		return nil
 	})

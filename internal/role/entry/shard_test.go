@@ -39,12 +39,8 @@ func newUnstartedShard(t *testing.T) *Shard {
 		IdentityKey: identityKey, Certificate: certificate, Clock: clock.New(),
 	}
 	slotSize := memberlink.GetSlotSize(network)
-	s := &Shard{
-		env: env, number: 1, slotSize: slotSize, state: entrystate.NewShard(slotSize, network.Schedule), decisions: newDecisionFeed(env),
-		queue: newAdmissionQueue(1),
-	}
-	s.joins = newJoinForwarder(env)
-	s.port = memberPort{env: env, serveMember: s.serveMember}
+	s := assembleShard(env, &shardLog{env: env, number: 1, slotSize: slotSize, state: entrystate.NewShard(slotSize, network.Schedule)})
+	s.admitter.queue = newAdmissionQueue(1)
 	t.Cleanup(s.port.workers.Wait)
 	t.Cleanup(s.workers.Wait)
 	return s
@@ -75,7 +71,7 @@ func (l pipeListener) Addr() net.Addr { return nil }
 func startPipeListener(t *testing.T, s *Shard) pipeListener {
 	listener := make(pipeListener, 2*maxAnonymousCount)
 	s.workers.Go(func() { s.port.acceptConnections(t.Context(), listener) })
-	s.workers.Go(func() { s.joins.serveQueue(t.Context()) })
+	s.workers.Go(func() { s.server.joins.serveQueue(t.Context()) })
 	return listener
 }
 
@@ -138,13 +134,13 @@ func TestJoinGetsNoPastDirectory(t *testing.T) {
 func TestClosedConnectionHoldsNoEarlySubmission(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, conn := newUnstartedShard(t), newPipeConnection(t)
-		s.receiveSubmission(t.Context(), conn, &hushpb.Submission{Round: 1, Slots: make([]byte, s.slotSize)})
-		if synctest.Wait(); len(s.queue.ready) != 0 {
+		s.admitter.receiveSubmission(t.Context(), conn, &hushpb.Submission{Round: 1, Slots: make([]byte, s.log.slotSize)})
+		if synctest.Wait(); len(s.admitter.queue.ready) != 0 {
 			t.Fatal("the submission did not wait for its round")
 		}
 		conn.closeImmediately()
 		time.Sleep(retryInterval)
-		if synctest.Wait(); len(s.queue.ready) != 1 {
+		if synctest.Wait(); len(s.admitter.queue.ready) != 1 {
 			t.Error("the submission of a closed connection still waits for its round")
 		}
 	})
@@ -158,20 +154,20 @@ func TestSlotsOfOneMemberShareATreeOnlyByChance(t *testing.T) {
 	submissions := make([]*entrystate.Submission, memberCount)
 	for index := range submissions {
 		member := entrystate.MemberKey{byte(index), byte(index >> 8)}
-		submissions[index] = &entrystate.Submission{Member: member, Digest: member, Round: plan.Round, SlotCount: 2, Slots: make([]byte, 2*s.slotSize)}
+		submissions[index] = &entrystate.Submission{Member: member, Digest: member, Round: plan.Round, SlotCount: 2, Slots: make([]byte, 2*s.log.slotSize)}
 		_, _ = random.Read(submissions[index].Slots)
 	}
 	for index, command := range [][]byte{
 		entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}}),
-		entrystate.EncodeAdmission(submissions, 0, s.slotSize),
+		entrystate.EncodeAdmission(submissions, 0, s.log.slotSize),
 		entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Seal{Seal: plan.Round}}),
 	} {
-		if _, err := s.state.Apply(uint64(index+1), command); err != nil {
+		if _, err := s.log.state.Apply(uint64(index+1), command); err != nil {
 			t.Fatal(err)
 		}
 	}
-	s.hasRecovered.Store(true)
-	output, err := s.computeSealed(t.Context(), plan, 0)
+	s.log.hasRecovered.Store(true)
+	output, err := s.log.computeSealed(t.Context(), plan, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -226,8 +222,7 @@ func newServingShard(t *testing.T) *Shard {
 		Nodes: []*hushpb.Node{{Name: "hop1-1", PublicAddress: "192.0.2.1:1"}}, Shards: []*hushpb.Shard{{Number: 1, Replicas: nodeNames}},
 	}
 	testutil.RequireNoError(t, s.env.Store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{s.env.Network.Sign(s.env.IdentityKey, topology)}}))
-	s.metrics, s.members.byKey = newShardMetrics(nil), map[entrystate.MemberKey][]*connection{}
-	s.isServing.Store(true)
+	s.registry.isServing.Store(true)
 	return s
 }
 

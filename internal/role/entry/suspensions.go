@@ -13,9 +13,9 @@ import (
 )
 
 // followSuspensions copies moderation's suspension list into the log, where it outlives restarts.
-func (s *Shard) followSuspensions(ctx context.Context) {
-	followSuspensions(ctx, s.env, s.state.GetSuspensions, func(signed *hushpb.Signed, _ *hushpb.SuspensionList) error {
-		return s.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: signed}})
+func (l *shardLog) followSuspensions(ctx context.Context) {
+	followSuspensions(ctx, l.env, l.state.GetSuspensions, func(signed *hushpb.Signed, _ *hushpb.SuspensionList) error {
+		return l.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: signed}})
 	})
 }
 
@@ -42,24 +42,24 @@ func followSuspensions(ctx context.Context, env *role.Environment, getHeld func(
 
 type suspensionService struct {
 	hushpb.UnimplementedEntrySuspensionsServer
-	*Shard
+	log *shardLog
 }
 
 // GetHeldSuspensions implements hushpb.EntrySuspensionsServer.
 func (s suspensionService) GetHeldSuspensions(ctx context.Context, _ *hushpb.GetHeldSuspensionsRequest) (*hushpb.GetHeldSuspensionsResponse, error) {
-	if err := s.group.ReadBarrier(ctx); err != nil {
+	if err := s.log.group.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	return &hushpb.GetHeldSuspensionsResponse{List: s.state.GetSuspensions().Signed}, nil
+	return &hushpb.GetHeldSuspensionsResponse{List: s.log.state.GetSuspensions().Signed}, nil
 }
 
 // enforceSuspensions passes on warnings, and ends the connections of suspended members.
-func (s *Shard) enforceSuspensions(ctx context.Context) {
+func (m *memberRegistry) enforceSuspensions(ctx context.Context) {
 	enforced := new(entrystate.SuspensionList)
-	for s.state.WaitUntil(ctx, func() bool { return s.state.GetSuspensions() != enforced }) == nil {
+	for m.log.state.WaitUntil(ctx, func() bool { return m.log.state.GetSuspensions() != enforced }) == nil {
 		previous := enforced
-		enforced = s.state.GetSuspensions()
-		for _, conn := range s.members.listConnections() {
+		enforced = m.log.state.GetSuspensions()
+		for _, conn := range m.members.listConnections() {
 			sendWarning(conn, previous, enforced)
 			if cause := enforced.FindRefusal(conn.member); cause != nil {
 				conn.closeWithRefusal(cause)
