@@ -51,8 +51,9 @@ type Engine struct {
 	mutex   sync.Mutex
 	// rounds is keyed by plan digest, so that a false plan cannot displace a true one's results.
 	// It is nil once Run has returned.
-	rounds   map[[32]byte]*roundState
-	released releasedRounds
+	rounds     map[[32]byte]*roundState
+	released   releasedRounds
+	inputTimes []InputTime
 	// usualElementCounts holds a moving average of the input size of each stage's completed tasks.
 	usualElementCounts map[hushpb.Stage]health.Estimator[float64]
 }
@@ -199,10 +200,10 @@ func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) 
 		return existing, nil
 	}
 	started := newExecution()
-	started.deadline, started.usualElementCount = round.deadline, e.usualElementCounts[task.Stage].Value
+	started.stage, started.deadline, started.usualElementCount = task.Stage, round.deadline, e.usualElementCounts[task.Stage].Value
 	round.executions[task] = started
 	round.runningCount++
-	if task.Stage == Peel || task.Stage == Shuffle {
+	if isForwardStage(task.Stage) {
 		e.workers.Go(func() { e.trackForwardTask(started) })
 	}
 	e.workers.Go(func() {

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // execution is one run of a task. It separates the time spent waiting for inputs from the time
@@ -14,6 +16,7 @@ type execution struct {
 	done   chan struct{}
 	output Output
 	err    error
+	stage  hushpb.Stage
 	// deadline is that of the round.
 	deadline time.Time
 	// isolated is closed by markIsolated, once this node can reach no source of some input.

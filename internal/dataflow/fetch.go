@@ -15,9 +15,7 @@ import (
 
 const (
 	maxAlwaysWatchedCount = 4
-	// stragglerDelay is the pause in the arrival of parts after which a wide exchange probes the remaining sources.
-	stragglerDelay   = 100 * time.Millisecond
-	slowHedgeBackoff = 30 * time.Second
+	slowHedgeBackoff      = 30 * time.Second
 )
 
 // source names one part to fetch.
@@ -55,18 +53,12 @@ func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []T
 
 // fetchParts fetches sources concurrently. Each may have maxElementCount elements.
 func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources []source, maxElementCount uint32, getSink func(index int) sink) error {
-	// Probing every source would cost P² calls for each probe interval of the wait. Only a straggler
-	// can be failing, so probes start once half of the parts are in and the others have stopped arriving.
-	gateContext, openGate := context.WithTimeout(ctx, 2*e.getOverdueTimeout())
-	defer openGate()
-	stragglerTimer := time.AfterFunc(stragglerDelay, openGate)
-	stragglerTimer.Stop()
-	defer stragglerTimer.Stop()
-	var completedCount atomic.Int32
+	gates, stopGates := newStragglerGates(ctx, len(sources), e.getOverdueTimeout(), e.store.Network.RoundTimeout)
+	defer stopGates()
 	return runConcurrently(ctx, len(sources), func(ctx context.Context, index int) error {
 		var gate <-chan struct{}
 		if sources[index].isGated && len(sources) > maxAlwaysWatchedCount {
-			gate = gateContext.Done()
+			gate = gates.probing.Done()
 		}
 		endInputWait := StartInputWait(ctx)
 		defer endInputWait()
@@ -74,16 +66,16 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 			addInputElements(ctx, elementCount)
 			endInputWait()
 		}}
-		err := e.fetchPart(ctx, plan, sources[index], countStripes(len(sources)), gate, target)
-		if 2*int(completedCount.Add(1)) >= len(sources) {
-			stragglerTimer.Reset(stragglerDelay)
+		err := e.fetchPart(ctx, plan, sources[index], countStripes(len(sources)), gate, gates.copying, target)
+		if gates.completePart() && err == nil {
+			e.recordInputTime(ctx, plan.Round)
 		}
 		return err
 	})
 }
 
-// fetchPart passes gate to transport.Hedge.
-func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source source, stripeCount int, gate <-chan struct{}, target *download) error {
+// fetchPart passes gate to transport.Hedge. It copies an overdue task only once copyGate has ended.
+func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source source, stripeCount int, gate <-chan struct{}, copyGate context.Context, target *download) error {
 	task := source.task
 	if !task.existsIn(plan) {
 		return newUnknownTaskError(task)
@@ -101,7 +93,7 @@ func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source s
 	}
 	// The bounds limit the effect of a wrong local clock.
 	roundAge := min(max(time.Since(e.store.Network.OpenTime(plan.Round)), 0), e.store.Network.RoundTimeout)
-	winner, err := transport.Hedge(transport.WithWorkAge(ctx, roundAge), e.pool, nodeNames, gate, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
+	winner, err := transport.Hedge(transport.WithWork(ctx, transport.Work{Age: roundAge, IsAssigned: task.runsOnWorker()}), e.pool, nodeNames, gate, func(ctx context.Context, attempt *transport.Attempt) (*transport.Attempt, error) {
 		if hasStarted.Swap(true) {
 			e.hedgeCount.Inc()
 		}
@@ -110,7 +102,7 @@ func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source s
 		}
 		reportOverdue := func() {
 			if plan.Round >= e.nextSlowHedgeRound.Load() && slowAttempt.CompareAndSwap(nil, attempt) {
-				attempt.MarkSlow()
+				context.AfterFunc(copyGate, attempt.MarkSlow)
 			}
 		}
 		if attempt.NodeName == e.nodeName {

@@ -30,7 +30,17 @@ func newPlacement(topology *directory.Topology, plan *hushpb.RoundPlan) placemen
 	if siteCount := uint64(len(p.sites)); plan.RotatesSites && siteCount > 1 {
 		p.sites, p.turn = transport.RotateNodes(p.sites, int(plan.Round%siteCount)), plan.Round/siteCount
 	}
+	if len(p.sites) > 1 && len(plan.UnavailableWorkers) > 0 {
+		degraded := slices.DeleteFunc(slices.Clone(p.sites), func(site string) bool { return !p.isDegraded(site) })
+		p.sites = append(removeNodes(p.sites, degraded), degraded...)
+	}
 	return p
+}
+
+// isDegraded reports whether at least half of a site's workers are unavailable. Rounds then prefer every other site.
+func (p placement) isDegraded(site string) bool {
+	workers := slices.DeleteFunc(slices.Clone(p.topology.GetWorkers()), func(name string) bool { return p.topology.FindNode(name).GetSite() != site })
+	return len(workers) > 0 && 2*len(removeNodes(workers, p.plan.UnavailableWorkers)) <= len(workers)
 }
 
 func (p placement) getRank(nodeName string) int {
@@ -59,19 +69,42 @@ func (p placement) splitWorkers() (active []string, standbySites [][]string) {
 	return active, slices.DeleteFunc(bySite[activeSiteCount:], func(workers []string) bool { return len(workers) == 0 })
 }
 
-// listWorkers returns the candidates for one partition of a mix stage. A worker's tasks fail over within
-// its site, and a site's tasks all fail over to the next site.
+// listWorkers returns the candidates for one partition of a mix stage. A worker's task fails over to a worker of
+// its site that is idle in this round, if there is one, and a site's tasks all fail over to the next site.
 func (p placement) listWorkers(partition uint32) []string {
 	active, standbySites := p.splitWorkers()
-	// Consecutive rounds take consecutive workers, which spreads the load when P is below the worker count.
-	start := int((p.turn*uint64(p.plan.PartitionCount) + uint64(partition)) % (1 << 30))
-	active = transport.RotateNodes(active, start)
-	candidates := slices.Clone(active[:min(len(active), sameSiteCandidateCount)])
+	assigned, spares := p.assignWorkers(active)
+	assigned = transport.RotateNodes(assigned, int(partition))
+	// The plans that follow a failure name it, so two tasks meet on one spare only in the rounds that were open.
+	local := slices.Concat(assigned[:1], transport.RotateNodes(spares, int(partition)), assigned[1:], removeNodes(active, slices.Concat(assigned, spares)))
+	candidates := slices.Clone(local[:min(len(local), sameSiteCandidateCount)])
 	for _, workers := range standbySites {
-		candidates = append(candidates, workers[start%len(workers)])
+		standbys, _ := p.assignWorkers(workers)
+		candidates = append(candidates, standbys[int(partition)%len(standbys)])
 	}
-	candidates = append(candidates, active[min(len(active), sameSiteCandidateCount):]...)
+	candidates = append(candidates, local[min(len(local), sameSiteCandidateCount):]...)
 	return candidates[:min(len(candidates), maxCandidateCount)]
+}
+
+// assignWorkers divides the available ones of workers into at most P that have a task in this round, and the spares.
+// The former keep the topology's order, so that they keep most of their peers when the roster changes.
+func (p placement) assignWorkers(workers []string) (assigned, spares []string) {
+	usable, partitionCount := removeNodes(workers, p.plan.UnavailableWorkers), int(p.plan.PartitionCount)
+	if len(usable) == 0 {
+		usable = slices.Clone(workers)
+	}
+	for _, name := range p.plan.SlowWorkers {
+		if index := slices.Index(usable, name); index >= 0 && len(usable) > partitionCount {
+			usable, spares = slices.Delete(usable, index, index+1), append(spares, name)
+		}
+	}
+	if len(usable) < partitionCount {
+		return transport.RotateNodes(usable, int(p.turn*uint64(partitionCount)%uint64(len(usable)))), nil
+	}
+	// Consecutive rounds take consecutive sets of P workers, which spreads the load if there are several such sets.
+	first := int(p.turn%uint64(len(usable)/partitionCount)) * partitionCount
+	usable = transport.RotateNodes(usable, first)
+	return usable[:partitionCount], append(usable[partitionCount:], spares...)
 }
 
 // listLaneReplicas returns the candidates for peeling a lane. Each replica holds every lane, so a round

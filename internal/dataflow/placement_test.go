@@ -65,7 +65,7 @@ func TestRoundUsesTheFewestSites(t *testing.T) {
 func TestRotationLeavesNoWorkerIdle(t *testing.T) {
 	topology, taskCounts := buildEntryTopology(t, "a", "b", "c"), map[string]int{}
 	for round := range uint64(12) {
-		plan := &hushpb.RoundPlan{Round: round, PartitionCount: 3, EntryShards: []uint32{1}, RotatesSites: true}
+		plan := &hushpb.RoundPlan{Round: round, PartitionCount: 2, EntryShards: []uint32{1}, RotatesSites: true}
 		sites, nodeNames := listFirstChoices(topology, plan, Shuffle, plan.PartitionCount, nil)
 		if laneSites, _ := listFirstChoices(topology, plan, Peel, LaneCount, nil); len(sites) != 1 || laneSites != sites {
 			t.Errorf("round %d shuffles in %q and peels in %q, expected one site", round, sites, laneSites)
@@ -75,15 +75,17 @@ func TestRotationLeavesNoWorkerIdle(t *testing.T) {
 		}
 	}
 	for _, name := range topology.Workers {
-		if taskCounts[name] != 3 {
-			t.Errorf("%s ran %d tasks, expected 3", name, taskCounts[name])
+		if taskCounts[name] != 2 {
+			t.Errorf("%s ran %d tasks, expected 2", name, taskCounts[name])
 		}
 	}
 }
 
-func TestWorkersWithoutSitesAreConsecutive(t *testing.T) {
+func TestLaterCandidatesAreIdleInTheRound(t *testing.T) {
 	topology, plan := buildEntryTopology(t, ""), &hushpb.RoundPlan{Round: 1, PartitionCount: 4, EntryShards: []uint32{1}}
-	if actual := (Task{directory.Entry, Shuffle, 1}).listNodes(topology, plan, ""); !slices.Equal(actual, topology.Workers[5:10]) {
-		t.Errorf("the candidates are %v, expected %v", actual, topology.Workers[5:10])
+	// Workers 4 to 7 have the round's tasks.
+	expected := slices.Concat(topology.Workers[5:6], topology.Workers[9:12], topology.Workers[:1])
+	if actual := (Task{directory.Entry, Shuffle, 1}).listNodes(topology, plan, ""); !slices.Equal(actual, expected) {
+		t.Errorf("the candidates are %v, expected %v", actual, expected)
 	}
 }

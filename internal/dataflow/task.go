@@ -151,6 +151,11 @@ func (t Task) existsIn(plan *hushpb.RoundPlan) bool {
 	}
 }
 
+// runsOnWorker is false for the tasks of entry and mailbox replicas.
+func (t Task) runsOnWorker() bool {
+	return t.Operator <= directory.Exit && (t.Operator != directory.Entry || t.Stage == Shuffle || t.Stage == Unshuffle)
+}
+
 // listNodes returns the nodes that can run a task, in order of preference. Every node computes the
 // same order, so that a reply task normally runs where its forward task left its state.
 func (t Task) listNodes(topology *directory.Topology, plan *hushpb.RoundPlan, callerName string) []string {
@@ -161,7 +166,7 @@ func (t Task) listNodes(topology *directory.Topology, plan *hushpb.RoundPlan, ca
 	if t.Stage == Results || t.Stage == Rows {
 		return placed.sortBySite(transport.RotateNodes(topology.FindShard(t.Partition).GetReplicas(), int(plan.Round%(1<<30))))
 	}
-	if t.Operator == directory.Entry && t.Stage != Shuffle && t.Stage != Unshuffle {
+	if t.Operator == directory.Entry && !t.runsOnWorker() {
 		replicas := placed.listLaneReplicas(SplitEntryPartition(plan, t.Partition))
 		if t.Stage == Sealed {
 			return transport.PreferNode(replicas, callerName)

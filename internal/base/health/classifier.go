@@ -43,8 +43,19 @@ func (w *window) addValue(value time.Duration) {
 	w[windowSize-1] = value
 }
 
+// selectValue returns the value at index, in ascending order.
+func (w *window) selectValue(index int) time.Duration {
+	sorted := *w
+	slices.Sort(sorted[:])
+	return sorted[index]
+}
+
 // Classifier derives a node's Level from its lag samples.
 type Classifier struct {
+	// IsBursty means that the node's own work fills its cores and links for part of each round. It is then an outlier only
+	// if every sample of the window is high. Otherwise its work would move to another node, and make that an outlier.
+	IsBursty bool
+
 	samples, peerLags window
 	holdEnd           time.Time
 	// score rises by 1 with each sample at which the node is an outlier, and falls by 1 with each without lag.
@@ -52,18 +63,18 @@ type Classifier struct {
 }
 
 // ComputeLag returns the median of the recent samples.
-func (c *Classifier) ComputeLag() time.Duration {
-	sorted := c.samples
-	slices.Sort(sorted[:])
-	return sorted[windowSize/2]
-}
+func (c *Classifier) ComputeLag() time.Duration { return c.samples.selectValue(windowSize / 2) }
 
 // AddSample returns the new level. peerLag is that of the slower peer, or MaxLag if one is unreachable.
 func (c *Classifier) AddSample(now time.Time, sample, peerLag time.Duration) Level {
 	c.samples.addValue(min(sample, MaxLag))
 	c.peerLags.addValue(peerLag)
+	lag := c.ComputeLag()
+	if c.IsBursty {
+		lag = c.samples.selectValue(0)
+	}
 	// The comparison covers the whole window, or the last node to recover from a common stall would be an outlier.
-	switch lag := c.ComputeLag(); {
+	switch {
 	case lag > max(MinOutlierLag, outlierRatio*slices.Max(c.peerLags[:])):
 		c.holdEnd = now.Add(min(max(c.holdEnd.Sub(now), 0)+holdPerSample, maxHold))
 		c.score = min(c.score+1, 2*ejectionScore)

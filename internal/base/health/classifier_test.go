@@ -58,6 +58,25 @@ func TestLevels(t *testing.T) {
 	}
 }
 
+func TestOwnBurstsMakeNoOutlier(t *testing.T) {
+	samples := Classifier{IsBursty: true}
+	for index := range 100 {
+		lag := time.Second
+		if index%windowSize == 0 {
+			lag = healthyLag
+		}
+		if level := samples.AddSample(time.Unix(int64(index), 0), lag, healthyLag); level != LevelNormal {
+			t.Fatalf("the level after sample %d is %d, expected LevelNormal", index, level)
+		}
+	}
+	for range windowSize - 1 {
+		samples.AddSample(time.Unix(100, 0), time.Second, healthyLag)
+	}
+	if level := samples.AddSample(time.Unix(100, 0), time.Second, healthyLag); level == LevelNormal {
+		t.Error("the level after a window of high samples is LevelNormal, expected an outlier")
+	}
+}
+
 func TestNoWorkMovesToALaggingPeer(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var samples Classifier

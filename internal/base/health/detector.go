@@ -147,12 +147,12 @@ func (d *Detector) IsAvoided() bool {
 	return d.isAvoided
 }
 
-// IsDeprioritized reports whether the node should be asked last for work that began at workStart. Work that
-// began while the node was unavailable has its state on another node.
-func (d *Detector) IsDeprioritized(workStart time.Time) bool {
+// WasUnavailable reports whether the node has been avoided, or warming up after an outage, since workStart. Work that
+// began then has its state on another node.
+func (d *Detector) WasUnavailable(workStart time.Time) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.isAvoided || workStart.Before(d.availableSince)
+	return workStart.Before(d.availableSince)
 }
 
 // WatchUntil asks for a background probe after each long silence, until end.

@@ -43,7 +43,7 @@ func TestOnlyRepeatedSilencesMaximizeTheSuspicionTimeout(t *testing.T) {
 		if deadline := now.Add(expectedMs * time.Millisecond); detector.IsSuspected(deadline.Add(-1)) || !detector.IsSuspected(deadline) {
 			t.Errorf("expected a suspicion timeout of %d ms", expectedMs)
 		}
-		if detector.IsDeprioritized(now) {
+		if detector.WasUnavailable(now) {
 			t.Errorf("a silence of %v deprioritized the node", silence)
 		}
 	}
@@ -57,11 +57,11 @@ func TestDistanceAndOverloadLengthenTheSuspicionTimeout(t *testing.T) {
 	}
 }
 
-func TestNodeIsDeprioritizedAfterAnOutage(t *testing.T) {
+func TestNodeWasUnavailableAfterAnOutage(t *testing.T) {
 	detector := &Detector{isProbing: true, probeStart: time.Now()}
 	resumed := detector.probeStart.Add(maxSuspicionTimeout)
 	detector.RecordRead(resumed)
-	if !detector.IsDeprioritized(resumed.Add(warmupDuration-1)) || detector.IsDeprioritized(resumed.Add(warmupDuration)) {
+	if !detector.WasUnavailable(resumed.Add(warmupDuration-1)) || detector.WasUnavailable(resumed.Add(warmupDuration)) {
 		t.Error("expected the node to be deprioritized for exactly warmupDuration")
 	}
 }

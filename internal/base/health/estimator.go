@@ -3,9 +3,10 @@
 //	Detector    a caller's view of one node: silent, suspected, or to be asked last
 //	Survey      a caller's view of all nodes: overloaded, or a whole site down
 //	Classifier  a node's view of itself: much slower than its peers
+//	Ranking     a control replica's view of the workers: persistently later than the median
 //	Recovery    a node's view of itself: catching up after an outage
 //
-// It has no clock and no socket: packages transport and outlier take the samples. Its results decide only which
+// It has no clock and no socket: its callers take the samples. Its results decide only which
 // node is asked, so no safety property depends on them.
 package health
 

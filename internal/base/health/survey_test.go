@@ -43,7 +43,7 @@ func TestReturningNodeGetsOnlyNewWork(t *testing.T) {
 	returned := time.Now()
 	detector.SetAvoided(returned.Add(-time.Minute), true)
 	detector.SetAvoided(returned, false)
-	if !detector.IsDeprioritized(returned.Add(-1)) || detector.IsDeprioritized(returned) {
+	if !detector.WasUnavailable(returned.Add(-1)) || detector.WasUnavailable(returned) {
 		t.Error("expected the node to be deprioritized for exactly the work that began before its return")
 	}
 }

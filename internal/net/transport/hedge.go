@@ -63,10 +63,10 @@ type candidate struct {
 // selectCandidate returns the index of the first of the healthiest candidates on which an attempt may start, or -1.
 // A retry also waits for the node to answer a probe, which all calls share, so that the load on an unreachable node
 // does not grow with the number of calls.
-func (p *Pool) selectCandidate(queue []candidate, workStart time.Time) int {
+func (p *Pool) selectCandidate(queue []candidate, work Work) int {
 	selected, bestRank := -1, rankSuspected+1
 	for index, next := range queue {
-		rank := p.rankNode(next.nodeName, workStart)
+		rank := p.rankNode(next.nodeName, work)
 		if isReady := next.retryTime.IsZero() || time.Now().After(next.retryTime) && rank != rankSuspected; isReady && rank < bestRank {
 			selected, bestRank = index, rank
 		}
@@ -74,12 +74,19 @@ func (p *Pool) selectCandidate(queue []candidate, workStart time.Time) int {
 	return selected
 }
 
-type workAgeKey struct{}
+// Work describes the piece of work of which a call is one step, so that all of its steps go to the same node.
+type Work struct {
+	// Age makes Hedge prefer the nodes that have been available for at least that long.
+	Age time.Duration
+	// IsAssigned means that the order of the nodes already allows for their requests to be avoided.
+	IsAssigned bool
+}
 
-// WithWorkAge returns a context under which Hedge prefers the nodes that have been available for at least age. The
-// steps of one piece of work then stay with the nodes that hold its state, when another node returns.
-func WithWorkAge(ctx context.Context, age time.Duration) context.Context {
-	return context.WithValue(ctx, workAgeKey{}, age)
+type workKey struct{}
+
+// WithWork returns a context under which Hedge's calls are steps of work.
+func WithWork(ctx context.Context, work Work) context.Context {
+	return context.WithValue(ctx, workKey{}, work)
 }
 
 // computeRetryTime backs off in proportion to a call's age, and so lengthens the call by at most that share.
@@ -116,14 +123,14 @@ func Hedge[T any](ctx context.Context, pool *Pool, nodeNames []string, gate <-ch
 	for _, name := range nodeNames {
 		queue = append(queue, candidate{nodeName: name})
 	}
-	workAge, _ := ctx.Value(workAgeKey{}).(time.Duration)
+	work, _ := ctx.Value(workKey{}).(Work)
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for startedCount := 0; ; {
 		index := -1
 		if isStalled := len(running) == 0 || gate == nil && !slices.ContainsFunc(running, pool.isHealthy); isStalled {
-			index = pool.selectCandidate(queue, time.Now().Add(-workAge))
+			index = pool.selectCandidate(queue, work)
 		}
 		if index >= 0 {
 			attempt := &Attempt{NodeName: queue[index].nodeName}

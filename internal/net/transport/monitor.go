@@ -23,6 +23,20 @@ func (p *Pool) WatchNodes(nodeNames ...string) {
 	}
 }
 
+// ProbeNode starts a probe if the named node has been silent for health.ProbeInterval.
+func (p *Pool) ProbeNode(nodeName string) {
+	if link, err := p.getLink(nodeName); err == nil {
+		link.probe()
+	}
+}
+
+// IsAvailable reports whether new work should go to the named node: it is neither unresponsive, avoided nor warming up.
+func (p *Pool) IsAvailable(nodeName string) bool {
+	link, err := p.getLink(nodeName)
+	now := time.Now()
+	return err == nil && !link.detector.IsUnresponsive(now) && !p.isSiteDown(link) && !link.detector.IsAvoided() && !link.detector.WasUnavailable(now)
+}
+
 func (p *Pool) watchLink(link *link) {
 	link.detector.WatchUntil(time.Now().Add(watchRoundCount * p.store.Network.RoundInterval))
 }

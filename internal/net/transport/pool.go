@@ -127,12 +127,12 @@ const (
 	rankSuspected
 )
 
-// rankNode probes the node again if it is suspected. workStart is as in health.Detector.IsDeprioritized.
-func (p *Pool) rankNode(nodeName string, workStart time.Time) healthRank {
+// rankNode probes the node again if it is suspected.
+func (p *Pool) rankNode(nodeName string, work Work) healthRank {
 	switch link, err := p.getLink(nodeName); {
 	case err != nil || link.detector.IsSuspected(time.Now()) && link.probe() || p.isSiteDown(link):
 		return rankSuspected
-	case link.detector.IsDeprioritized(workStart):
+	case link.detector.WasUnavailable(time.Now().Add(-work.Age)), link.detector.IsAvoided() && !work.IsAssigned:
 		return rankDeprioritized
 	default:
 		return rankHealthy
@@ -143,7 +143,7 @@ func (p *Pool) rankNode(nodeName string, workStart time.Time) healthRank {
 func (p *Pool) sortByHealth(nodeNames []string) []string {
 	var byRank [rankSuspected + 1][]string
 	for _, name := range nodeNames {
-		rank := p.rankNode(name, time.Now())
+		rank := p.rankNode(name, Work{})
 		byRank[rank] = append(byRank[rank], name)
 	}
 	return slices.Concat(byRank[:]...)

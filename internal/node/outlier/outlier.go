@@ -154,6 +154,9 @@ func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) 
 		s.response, s.apply = health.Classifier{}, health.Classifier{} // Their hold would outlast that of the site's other nodes.
 	}
 
+	// A node without a replica only moves bursts of data. Its speed at that is health.Ranking's to judge.
+	isBursty := len(d.config.Replicas.Statuses()) == 0
+	s.response.IsBursty, s.apply.IsBursty = isBursty, isBursty
 	peerResponseLag, peerApplyLag, peerLinkLag := d.findPeerLags()
 	level := s.link.AddSample(now, d.measureLinkLag(), peerLinkLag)
 	if d.config.Store.FindSite(d.config.Pool.NodeName) == "" {

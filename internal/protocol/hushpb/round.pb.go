@@ -111,9 +111,12 @@ type RoundPlan struct {
 	// The most onions that each of those shards admits.
 	ShardQuota uint32 `protobuf:"varint,6,opt,name=shard_quota,json=shardQuota,proto3" json:"shard_quota,omitempty"`
 	// Consecutive rounds prefer consecutive sites, instead of all preferring the first. It affects no output.
-	RotatesSites  bool `protobuf:"varint,7,opt,name=rotates_sites,json=rotatesSites,proto3" json:"rotates_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RotatesSites bool `protobuf:"varint,7,opt,name=rotates_sites,json=rotatesSites,proto3" json:"rotates_sites,omitempty"`
+	// The rosters of all hops. They choose the workers that run the tasks, and affect no output.
+	UnavailableWorkers []string `protobuf:"bytes,8,rep,name=unavailable_workers,json=unavailableWorkers,proto3" json:"unavailable_workers,omitempty"`
+	SlowWorkers        []string `protobuf:"bytes,9,rep,name=slow_workers,json=slowWorkers,proto3" json:"slow_workers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RoundPlan) Reset() {
@@ -193,6 +196,20 @@ func (x *RoundPlan) GetRotatesSites() bool {
 		return x.RotatesSites
 	}
 	return false
+}
+
+func (x *RoundPlan) GetUnavailableWorkers() []string {
+	if x != nil {
+		return x.UnavailableWorkers
+	}
+	return nil
+}
+
+func (x *RoundPlan) GetSlowWorkers() []string {
+	if x != nil {
+		return x.SlowWorkers
+	}
+	return nil
 }
 
 // Decision is the outcome of an opened round. The mailbox operator signs it.
@@ -578,7 +595,7 @@ var File_hush_v1_round_proto protoreflect.FileDescriptor
 
 const file_hush_v1_round_proto_rawDesc = "" +
 	"\n" +
-	"\x13hush/v1/round.proto\x12\ahush.v1\"\x85\x02\n" +
+	"\x13hush/v1/round.proto\x12\ahush.v1\"\xd9\x02\n" +
 	"\tRoundPlan\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12)\n" +
@@ -587,7 +604,9 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\fentry_shards\x18\x05 \x03(\rR\ventryShards\x12\x1f\n" +
 	"\vshard_quota\x18\x06 \x01(\rR\n" +
 	"shardQuota\x12#\n" +
-	"\rrotates_sites\x18\a \x01(\bR\frotatesSites\"\x8c\x01\n" +
+	"\rrotates_sites\x18\a \x01(\bR\frotatesSites\x12/\n" +
+	"\x13unavailable_workers\x18\b \x03(\tR\x12unavailableWorkers\x12!\n" +
+	"\fslow_workers\x18\t \x03(\tR\vslowWorkers\"\x8c\x01\n" +
 	"\bDecision\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12%\n" +
 	"\x0eprevious_round\x18\x02 \x01(\x04R\rpreviousRound\x12\x1c\n" +

@@ -83,7 +83,11 @@ func (c *Control) Run(ctx context.Context) error {
 		workers.Go(func() {
 			c.env.TransferLeadershipIfIsolated(ctx, c.group, directory.Mailbox, (*directory.Topology).GetControl)
 		})
-		(&opener{Control: c}).openRounds(ctx)
+		term := &opener{Control: c}
+		for _, hop := range directory.Hops {
+			workers.Go(func() { term.rosters.followRoster(ctx, c.env, hop) })
+		}
+		term.openRounds(ctx)
 	})
 	return nil
 }

@@ -13,18 +13,22 @@ var latencyBuckets = []float64{0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 0.75, 1,
 
 // controlMetrics are updated by the leader.
 type controlMetrics struct {
-	openedRounds, abortRequests  prometheus.Counter
-	roundCapacity, slotAllowance prometheus.Gauge
-	decisionLatency              prometheus.Histogram
+	openedRounds, abortRequests                     prometheus.Counter
+	roundCapacity, slotAllowance                    prometheus.Gauge
+	partitionCount, unavailableWorkers, slowWorkers prometheus.Gauge
+	decisionLatency                                 prometheus.Histogram
 }
 
 func newControlMetrics(registerer prometheus.Registerer) controlMetrics {
 	factory := promauto.With(registerer)
 	return controlMetrics{
-		openedRounds:  factory.NewCounter(prometheus.CounterOpts{Name: "hush_entry_rounds_opened_total", Help: "Rounds that this replica opened."}),
-		abortRequests: factory.NewCounter(prometheus.CounterOpts{Name: "hush_entry_abort_requests_total", Help: "Requests to abort a round whose shard is silent."}),
-		roundCapacity: factory.NewGauge(prometheus.GaugeOpts{Name: "hush_entry_round_capacity", Help: "Onion limit of the last round that this replica opened."}),
-		slotAllowance: factory.NewGauge(prometheus.GaugeOpts{Name: "hush_entry_slot_allowance", Help: "Slot allowance of the last round that this replica opened. 1024 limits nobody."}),
+		openedRounds:       factory.NewCounter(prometheus.CounterOpts{Name: "hush_entry_rounds_opened_total", Help: "Rounds that this replica opened."}),
+		abortRequests:      factory.NewCounter(prometheus.CounterOpts{Name: "hush_entry_abort_requests_total", Help: "Requests to abort a round whose shard is silent."}),
+		roundCapacity:      factory.NewGauge(prometheus.GaugeOpts{Name: "hush_entry_round_capacity", Help: "Onion limit of the last round that this replica opened."}),
+		slotAllowance:      factory.NewGauge(prometheus.GaugeOpts{Name: "hush_entry_slot_allowance", Help: "Slot allowance of the last round that this replica opened. 1024 limits nobody."}),
+		partitionCount:     factory.NewGauge(prometheus.GaugeOpts{Name: "hush_entry_partitions", Help: "Mix partitions of the last round that this replica opened."}),
+		unavailableWorkers: factory.NewGauge(prometheus.GaugeOpts{Name: "hush_entry_unavailable_workers", Help: "Workers of all hops that were unavailable for that round."}),
+		slowWorkers:        factory.NewGauge(prometheus.GaugeOpts{Name: "hush_entry_slow_workers", Help: "Workers of all hops that were ranked as slow for that round."}),
 		decisionLatency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "hush_entry_decision_seconds", Help: "Time from a round's close to its decision.", Buckets: latencyBuckets,
 		}),

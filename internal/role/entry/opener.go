@@ -22,6 +22,7 @@ type opener struct {
 	*Control
 	// inFlight holds the undecided rounds of this term, ascending.
 	inFlight []uint64
+	rosters  rosterTable
 }
 
 // openRounds tries to open the current round from its open time until its close time, after which
@@ -82,10 +83,22 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		ShardQuota:      capacity / uint32(len(shards)),
 		RotatesSites:    needsAllSites,
 	}}
+	var previous *hushpb.RoundPlan
+	if undecided := o.state.GetState().Undecided; len(undecided) > 0 {
+		previous = undecided[len(undecided)-1]
+	}
+	o.rosters.applyRosters(o.env.Store, command.Plan, previous)
 	if err := proposeCommand(ctx, o.group, entrystate.EncodeCommand(command)); err != nil || o.state.GetState().LastRound != round {
 		return err
 	}
 	o.inFlight = append(o.inFlight, round)
+	if plan := command.Plan; plan.PartitionCount != previous.GetPartitionCount() || !slices.Equal(plan.UnavailableWorkers, previous.GetUnavailableWorkers()) {
+		o.env.Logger.Info("round has other workers than the previous one", "round", round, "partition_count", plan.PartitionCount,
+			"unavailable_workers", plan.UnavailableWorkers, "slow_workers", plan.SlowWorkers)
+	}
+	o.metrics.partitionCount.Set(float64(command.Plan.PartitionCount))
+	o.metrics.unavailableWorkers.Set(float64(len(command.Plan.UnavailableWorkers)))
+	o.metrics.slowWorkers.Set(float64(len(command.Plan.SlowWorkers)))
 	o.metrics.openedRounds.Inc()
 	o.metrics.roundCapacity.Set(float64(capacity))
 	o.metrics.slotAllowance.Set(float64(slotAllowance))

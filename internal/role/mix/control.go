@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
@@ -45,6 +46,7 @@ func NewControl(env *role.Environment) (*Control, error) {
 		return nil, err
 	}
 	hushpb.RegisterHopControlServer(env.Server.AllowCallers(env.Operator), control)
+	hushpb.RegisterHopRosterServer(env.Server.AllowCallers(directory.Entry), rosterService{env: env})
 	return control, nil
 }
 

@@ -52,6 +52,7 @@ func NewWorker(env *role.Environment) *Worker {
 			Name: "hush_mix_dropped_onions_total", Help: "Onions that this node has dropped.",
 		}, []string{"reason"}),
 	}
+	hushpb.RegisterWorkerDelaysServer(env.Server.AllowCallers(env.Operator), delayService{env: env})
 	env.Dataflow.RegisterStage(dataflow.Peel, w.runPeel)
 	if env.Operator == directory.Exit {
 		env.Dataflow.RegisterStage(dataflow.Wrap, w.runExitWrap)

@@ -1,0 +1,56 @@
+package dataflow
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// ApplyRosters adds each hop's roster to plan, and lowers its partition count until every task has its own
+// available worker. A worker with two tasks would double its hop's time, and one partition fewer costs far less.
+// A roster can name only its own hop's workers. getTopology may return nil.
+func ApplyRosters(plan *hushpb.RoundPlan, getTopology func(directory.Operator) *directory.Topology, getRoster func(directory.Operator) *hushpb.Roster) {
+	var stragglers []string
+	var topologies []*directory.Topology
+	for _, hop := range directory.Hops {
+		topology, roster := getTopology(hop), getRoster(hop)
+		if topology == nil {
+			continue
+		}
+		slow := filterWorkers(topology, roster.GetSlowWorkers())
+		plan.UnavailableWorkers = append(plan.UnavailableWorkers, filterWorkers(topology, roster.GetUnavailableWorkers())...)
+		plan.SlowWorkers = append(plan.SlowWorkers, slow...)
+		stragglers = append(stragglers, slow[:min(int(roster.GetStragglerCount()), len(slow))]...)
+		// An operator who has fewer workers than partitions has chosen to give them several tasks.
+		if len(topology.Workers) >= int(plan.PartitionCount) {
+			topologies = append(topologies, topology)
+		}
+	}
+	// A lower count may need fewer sites, and so fewer workers.
+	for previousCount := uint32(0); plan.PartitionCount != previousCount; {
+		previousCount = plan.PartitionCount
+		for _, topology := range topologies {
+			active, _ := newPlacement(topology, plan).splitWorkers()
+			usable := removeNodes(removeNodes(active, plan.UnavailableWorkers), stragglers)
+			if len(usable) > 0 {
+				plan.PartitionCount = min(plan.PartitionCount, uint32(len(usable)))
+			}
+		}
+	}
+}
+
+// filterWorkers returns the distinct nodeNames that are workers of topology, in their order.
+func filterWorkers(topology *directory.Topology, nodeNames []string) (workers []string) {
+	for _, name := range nodeNames {
+		if slices.Contains(topology.Workers, name) && !slices.Contains(workers, name) {
+			workers = append(workers, name)
+		}
+	}
+	return workers
+}
+
+// removeNodes returns a copy of nodeNames without removedNames.
+func removeNodes(nodeNames, removedNames []string) []string {
+	return slices.DeleteFunc(slices.Clone(nodeNames), func(name string) bool { return slices.Contains(removedNames, name) })
+}
