@@ -50,6 +50,8 @@ type contactRecord struct {
 	AcceptedRound uint64 `cbor:",omitzero"`
 	// IsFormerContact is set once this member has deleted the contact. The channel is then read in every state.
 	IsFormerContact bool `cbor:",omitzero"`
+	// ReadsPairs is false while the contact may run release 1.
+	ReadsPairs bool `cbor:",omitzero"`
 	// OwesName is set once a ContactState has lacked the name because of a restore.
 	OwesName bool `cbor:",omitzero"`
 	timerHistory
@@ -135,6 +137,7 @@ func (c *Client) receiveFromContact(conversation *conversationRecord, envelope *
 		}
 	}
 	contact.Sessions, contact.AwaitsProof = decryption.Sessions, false
+	contact.ReadsPairs = contact.ReadsPairs || payload.IsPaired || payload.ReadsPairs
 	if payload.Sequence > contact.PeerSequence {
 		contact.OwesProof = !ratchet.IsAnswered(envelope.data)
 		contact.Sessions, contact.PeerSequence = contact.Sessions.Promote(decryption.SessionIndex), payload.Sequence
@@ -155,6 +158,9 @@ func (c *Client) applyContactPayload(conversation *conversationRecord, payload *
 	case message.Content.Kind == franking.KindText:
 		if hasTimer {
 			message.senderTimerSeconds = &timer.TimerSeconds
+		}
+		if payload.IsPaired {
+			message.Seed, message.IsPaired = payload.Seed, true
 		}
 		c.insertText(conversation, message)
 		if !conversation.isListed() {

@@ -34,7 +34,7 @@ func (c *Client) resolveContactLink(link string) (conversation *conversationReco
 	if conversation, err = c.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue); err != nil {
 		return nil, header, body, ErrMalformedLink
 	}
-	conversation.State, conversation.Contact.AwaitsProof = conversationDismissed, true
+	conversation.State, conversation.Contact.AwaitsProof, conversation.Contact.ReadsPairs = conversationDismissed, true, true
 	if conversation = cmp.Or(c.conversations[conversation.ID], conversation); conversation.Contact == nil {
 		return nil, header, body, ErrMalformedLink
 	}
@@ -130,6 +130,7 @@ func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvel
 	}
 	conversation.Contact.Sessions = conversation.Contact.Sessions.Prepend(decryption.Sessions[0])
 	conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = false, true
+	conversation.Contact.ReadsPairs = conversation.Contact.ReadsPairs || payload.ReadsPairs
 	c.applyContactRequest(conversation, message, request, envelope.completionRound)
 	if conversation.State == ConversationRequested && c.findOfferLink(message.Author) != nil {
 		c.acceptContact(conversation, c.takeContactRequest(conversation).FirstRound) // This member asked first.

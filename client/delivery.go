@@ -110,6 +110,9 @@ func (c *Client) finishEntry(entry *outboxEntry, state MessageState) {
 	}
 	c.setMessageState(entry, state)
 	if conversation := c.conversations[entry.ConversationID]; conversation.Group != nil {
+		if entry.IsAnnouncement && state == MessageDelivered {
+			c.recordAnnouncement(conversation)
+		}
 		c.recordDeparture(conversation, entry)
 		c.reconcileGroup(conversation)
 	}

@@ -136,7 +136,8 @@ func (c *Client) setGroupState(conversation *conversationRecord, state *group.St
 	g.state, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
 	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = identifier{}, nil, nil, nil
 	g.DepartureRound, g.IsChangeExpected = 0, false
-	c.removeEntries(c.listEntries(conversation, routeChange, routeNotice, routeAnnouncement, routeCheck, routeRequest, routeReminder)...)
+	c.removeEntries(c.listEntries(conversation, routeChange, routeNotice, routeCheck, routeRequest, routeReminder)...)
+	c.withdrawAnnouncements(conversation)
 	c.store.Put(tableGroupStates.buildKey(conversation.ID[:]), state.EncodeSnapshot())
 	c.saveConversation(conversation)
 	c.updateReaders(conversation)

@@ -10,6 +10,7 @@ import (
 
 // A roster is only the admins' claim. Each member announces its own name, with a proof that its author
 // key belongs to its member key. On every channel, that precedes the posts that a reader needs it for.
+// A text that is written while an announcement is due carries it, and so needs no second record.
 
 const (
 	// maxEagerGroupSize is the largest group whose members announce their names without having posted.
@@ -117,7 +118,7 @@ func (c *Client) recordWithheld(conversation *conversationRecord, member group.M
 // sendVersionPayload queues payload, with this member's proof, for the current version only. It returns the envelope's ID.
 func (c *Client) sendVersionPayload(conversation *conversationRecord, kind routeKind, payload *hushpb.Payload) identifier {
 	g := conversation.Group
-	payload.AuthorProof = g.state.ProveAuthor(conversation.ID[:], c.getMemberKeyPair(), g.getAuthorKeyPair().Public)
+	payload.AuthorProof = c.proveAuthor(conversation)
 	envelope := c.sealPayload(conversation, payload)
 	key := g.state.Key
 	if payload.GetGroupChange() != nil {
@@ -134,7 +135,7 @@ func (c *Client) sendVersionPayload(conversation *conversationRecord, kind route
 func (c *Client) invalidateAnnouncement(conversation *conversationRecord) {
 	g := conversation.Group
 	g.NextAnnouncementRound, g.AwaitsAnnouncement = 0, true
-	c.removeEntries(c.listEntries(conversation, routeAnnouncement)...)
+	c.withdrawAnnouncements(conversation)
 	c.saveRecord(conversation)
 	if g.state != nil && (c.isEagerAnnouncer(conversation) || c.hasEntry(conversation, routePost)) {
 		c.announceName(conversation)
@@ -165,9 +166,46 @@ func (c *Client) announceName(conversation *conversationRecord) {
 	if c.getCurrentRound() < g.NextAnnouncementRound || c.isNameHeld() && !g.AwaitsAnnouncement {
 		return
 	}
-	g.NextAnnouncementRound = c.getCurrentRound() + c.network.CountRounds(directory.MessageLifetime/2)
-	g.HasSentProof = true
+	c.scheduleAnnouncement(g)
 	g.AnnouncementID, g.OwesName = c.sendVersionPayload(conversation, routeAnnouncement, c.newAnnouncementPayload()), c.isNameHeld()
+}
+
+// scheduleAnnouncement follows an announcement.
+func (c *Client) scheduleAnnouncement(g *groupRecord) {
+	g.NextAnnouncementRound, g.HasSentProof = c.getCurrentRound()+c.network.CountRounds(directory.MessageLifetime/2), true
+}
+
+// attachAnnouncement adds this member's name and proof to the payload of a text if they are due, and reports whether it did.
+// Each text carries them until one is delivered, so none waits for another, and any can be cancelled.
+func (c *Client) attachAnnouncement(conversation *conversationRecord, payload *hushpb.Payload) bool {
+	g := conversation.Group
+	if !payload.IsPaired || c.getCurrentRound() < g.NextAnnouncementRound || c.isNameHeld() {
+		return false
+	}
+	payload.PairedName, payload.AuthorProof = c.newNamePayload().Content, c.proveAuthor(conversation)
+	return true
+}
+
+func (c *Client) proveAuthor(conversation *conversationRecord) []byte {
+	g := conversation.Group
+	return g.state.ProveAuthor(conversation.ID[:], c.getMemberKeyPair(), g.getAuthorKeyPair().Public)
+}
+
+// recordAnnouncement follows the delivery of a text that carries an announcement.
+func (c *Client) recordAnnouncement(conversation *conversationRecord) {
+	g := conversation.Group
+	g.AwaitsAnnouncement, g.OwesName = false, false
+	c.scheduleAnnouncement(g)
+	c.saveRecord(conversation)
+}
+
+// withdrawAnnouncements follows a change that outdates the unsent announcements. A text that carries one then needs another.
+func (c *Client) withdrawAnnouncements(conversation *conversationRecord) {
+	c.removeEntries(c.listEntries(conversation, routeAnnouncement)...)
+	for _, entry := range c.listEntries(conversation, routePost) {
+		entry.IsAnnouncement = false
+		c.saveRecord(entry)
+	}
 }
 
 // newAnnouncementPayload returns a payload with this member's name, or an empty one while that is held back.
@@ -187,7 +225,7 @@ func (c *Client) reconcileAnnouncement(conversation *conversationRecord) {
 	case g.NextAnnouncementRound != 0:
 		g.AwaitsAnnouncement = false
 		c.saveRecord(conversation)
-	case c.hasEntry(conversation, routePost):
+	case slices.ContainsFunc(c.listEntries(conversation, routePost), func(entry *outboxEntry) bool { return !entry.IsAnnouncement }):
 		c.announceName(conversation)
 	}
 }

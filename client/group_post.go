@@ -19,10 +19,10 @@ type postDeadline struct {
 	Round uint64
 }
 
-// canPost reports whether a post may be written in round. An admin's posts follow its own changes.
-func (c *Client) canPost(conversation *conversationRecord, round uint64) bool {
+// canPost reports whether the post in entry may be written in round. An admin's posts follow its own changes.
+func (c *Client) canPost(conversation *conversationRecord, entry *outboxEntry, round uint64) bool {
 	g := conversation.Group
-	return g.ProposalID.isZero() && !g.AwaitsAnnouncement && c.isVersionRecent(conversation, round)
+	return g.ProposalID.isZero() && (!g.AwaitsAnnouncement || entry.IsAnnouncement) && c.isVersionRecent(conversation, round)
 }
 
 func (e *outboxEntry) isGroupText() bool { return e.Route.Kind == routePost && !e.MessageID.isZero() }
@@ -138,6 +138,9 @@ func (c *Client) applyGroupContent(conversation *conversationRecord, post receiv
 		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:
 		return false // These fragments may be copies of ones that precede the change of role.
 	case message.Content.Kind == franking.KindText:
+		if name := message.pairedName; name != nil && name.Author != c.profile.MemberKey {
+			c.insertName(conversation, name, name.Content.Text)
+		}
 		c.insertText(conversation, message)
 	case message.Content.Kind == franking.KindDisplayName && message.Author != c.profile.MemberKey:
 		c.insertName(conversation, message, message.Content.Text)

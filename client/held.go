@@ -93,6 +93,7 @@ func (c *Client) holdOutbox(lastRound uint64) (firstRound uint64) {
 			continue
 		}
 		c.removeEntries(entry)
+		entry.IsAnnouncement = false
 		if message := c.findMessage(entry.MessageID); message != nil {
 			message.State = MessageHeld
 			c.putMessage(message)

@@ -30,8 +30,10 @@ type messageRecord struct {
 	TimeMs     int64
 	Round      uint64
 	Tag        []byte
-	// Seed is kept for this member's direct texts, so that they can be sent again with the same tag.
-	Seed []byte `cbor:",omitempty"`
+	// Seed is kept for this member's direct texts, so that they can be sent again with the same tag. It is
+	// kept for a contact's paired text too, whose evidence lacks the secret.
+	Seed     []byte `cbor:",omitempty"`
+	IsPaired bool   `cbor:",omitzero"`
 	// IsRecovered is set on a text that a contact sent again or returned, and on a post of another copy of the profile.
 	IsRecovered  bool   `cbor:",omitzero"`
 	IsUnread     bool   `cbor:",omitzero"`
@@ -42,6 +44,8 @@ type messageRecord struct {
 	// evidence and announcementRound are set on a new incoming message.
 	evidence          []byte
 	announcementRound uint64
+	// pairedName is the valid name that a new incoming text carries, or nil.
+	pairedName *messageRecord
 	// senderTimerSeconds is set on a new incoming text that carries a timer.
 	senderTimerSeconds *uint32
 }

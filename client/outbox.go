@@ -62,6 +62,8 @@ type outboxEntry struct {
 	AbandonedState MessageState `cbor:",omitzero"`
 	// IsResend marks an envelope that the servers had stored and then lost. It has no MessageID.
 	IsResend bool `cbor:",omitzero"`
+	// IsAnnouncement marks a text that carries this member's name and its proof for the group's current version.
+	IsAnnouncement bool `cbor:",omitzero"`
 	// SealingKey is that of a request's link.
 	SealingKey []byte `cbor:",omitempty"`
 
@@ -103,8 +105,7 @@ func (c *Client) checkOutboxSpace() error {
 // enqueueEnvelope queues envelope, which carries payload. payload is nil for a snapshot.
 func (c *Client) enqueueEnvelope(conversation *conversationRecord, destination route, envelope []byte, payload *hushpb.Payload) *outboxEntry {
 	entry := c.enqueueFragments(conversation, destination, channel.Split(envelope, c.network.OnionLayout.RecordBodySize, destination.Kind != routePost))
-	entry.Content = payload.GetContent()
-	copy(entry.Seed[:], payload.GetSeed())
+	entry.Seed, entry.Content = commitPayload(payload)
 	return entry
 }
 
@@ -172,7 +173,7 @@ func (c *Client) startNextFragment(plan *roundPlan, conversation *conversationRe
 			if fragment.IsStored || fragment.isInFlight || plan.round < fragment.retryRound || plan.round <= fragment.AttemptRound {
 				continue
 			}
-			mailbox, canWrite := c.findMailbox(conversation, entry.Route, plan.round)
+			mailbox, canWrite := c.findMailbox(conversation, entry, plan.round)
 			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && mailbox != fragment.Mailbox) {
 				return c.startOperation(plan, entry, fragment, onion.OperationQuery)
 			}
@@ -185,8 +186,9 @@ func (c *Client) startNextFragment(plan *roundPlan, conversation *conversationRe
 	return nil
 }
 
-// findMailbox returns the mailbox to which destination leads in round, and false if the write must wait.
-func (c *Client) findMailbox(conversation *conversationRecord, destination route, round uint64) (channel.Mailbox, bool) {
+// findMailbox returns the mailbox to which the route of entry leads in round, and false if the write must wait.
+func (c *Client) findMailbox(conversation *conversationRecord, entry *outboxEntry, round uint64) (channel.Mailbox, bool) {
+	destination := entry.Route
 	if c.isUnlogged(conversation) || destination.Kind == routeAnnouncement && !c.isVersionRecent(conversation, round) {
 		return channel.Mailbox{}, false
 	}
@@ -194,7 +196,7 @@ func (c *Client) findMailbox(conversation *conversationRecord, destination route
 		return channel.Mailbox{}, false
 	}
 	if destination.Kind == routePost {
-		if !c.canPost(conversation, round) {
+		if !c.canPost(conversation, entry, round) {
 			return channel.Mailbox{}, false
 		}
 		destination.Key = conversation.Group.state.Key

@@ -79,10 +79,11 @@ func TestRequestSurvivesCorruptTrailers(t *testing.T) {
 func TestLateMessageDoesNotBlockAndIsOrdered(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	alice.sendText(id, "late")
+	lateSeed := alice.outbox[0].Seed
 	alice.sendText(id, "second")
 	alice.sendText(id, "third")
 	s.alterSlot = func(_ *member, slot *session.Slot) {
-		if strings.HasSuffix(string(slot.Content), "late") {
+		if slot.Seed == lateSeed {
 			*slot = session.Slot{}
 		}
 	}

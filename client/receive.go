@@ -137,29 +137,41 @@ func (c *Client) markReceived(id identifier) {
 // verifyContent is the only source of incoming messages, and so enforces I1. It returns nil unless
 // the content of payload is reportable against author, now, and its sender has not delayed it (window.go).
 func (c *Client) verifyContent(envelope *receivedEnvelope, payload *hushpb.Payload, author [32]byte) *messageRecord {
-	content, err := franking.ParseContent(payload.Content)
 	round := envelope.head.Round
-	if err != nil || content.Kind == franking.KindControl || len(payload.Seed) != franking.SeedSize || c.isExpired(round) {
+	if len(payload.Seed) != franking.SeedSize || c.isExpired(round) || round < c.getFirstTimelyRound(envelope.announcementRound) {
 		return nil
 	}
-	if round < c.getFirstTimelyRound(envelope.announcementRound) || isEmptyContent(content) {
-		return nil
-	}
-	report, ok := c.verifyTrailer(round, franking.Seed(payload.Seed), payload.Content, envelope.head.Trailer, author)
+	seed, committed := commitPayload(payload)
+	report, ok := c.verifyTrailer(round, seed, committed, envelope.head.Trailer, author)
 	if !ok {
 		return nil
 	}
-	evidence, err := report.Encode()
-	if err != nil {
-		return nil
+	buildMessage := func(id identifier, pairIndex uint8) *messageRecord {
+		if payload.IsPaired {
+			report = buildPair(payload).Open(report, pairIndex)
+		}
+		content, parseErr := franking.ParseContent(report.Content)
+		evidence, err := report.Encode()
+		if parseErr != nil || err != nil || content.Kind == franking.KindControl || isEmptyContent(content) {
+			return nil
+		}
+		tag := report.ComputeTag()
+		return &messageRecord{
+			ID: id, Sequence: payload.Sequence, Author: author, Content: content, State: MessageDelivered,
+			TimeMs: c.network.CloseTime(round).UnixMilli(), Round: round, Tag: tag[:], evidence: evidence, announcementRound: envelope.announcementRound,
+		}
 	}
-	tag := report.Seed.ComputeTag(round, payload.Content)
-	message := &messageRecord{
-		ID: envelope.id, Sequence: payload.Sequence, Author: author, Content: content, State: MessageDelivered,
-		TimeMs: c.network.CloseTime(round).UnixMilli(), Round: round, Tag: tag[:], evidence: evidence, announcementRound: envelope.announcementRound,
+	message := buildMessage(envelope.id, pairIndexText)
+	if message == nil {
+		return nil
 	}
 	if len(payload.ReplyTo) == len(message.ReplyTo) {
 		message.ReplyTo = identifier(payload.ReplyTo)
+	}
+	if payload.IsPaired && len(payload.PairedName) > 0 {
+		if name := buildMessage(derivePairedNameID(envelope.id), pairIndexName); name != nil && name.Content.Kind == franking.KindDisplayName {
+			message.pairedName = name
+		}
 	}
 	return message
 }

@@ -89,7 +89,7 @@ type answerBuilder struct {
 
 func (b *answerBuilder) buildText(message *messageRecord, seed []byte) *hushpb.ResentText {
 	payload := newContentPayload(message.Content)
-	payload.Seed, payload.Sequence = seed, message.Sequence
+	payload.Seed, payload.Sequence, payload.IsPaired = seed, message.Sequence, message.IsPaired
 	payload.Control = &hushpb.Payload_TimerSeconds{TimerSeconds: message.TimerSeconds}
 	if !message.ReplyTo.isZero() {
 		payload.ReplyTo = message.ReplyTo[:]
@@ -100,7 +100,7 @@ func (b *answerBuilder) buildText(message *messageRecord, seed []byte) *hushpb.R
 
 func (c *Client) answerEnvelopeID(conversation *conversationRecord, builder *answerBuilder, id identifier) {
 	switch message, answer := c.findMessage(id), builder.answer; {
-	case message != nil && message.ConversationID == conversation.ID && message.Seed != nil:
+	case message != nil && message.ConversationID == conversation.ID && message.Author == c.profile.MemberKey && message.Seed != nil:
 		if message.State == MessageFailed || message.State == MessageCancelled {
 			answer.EmptyIds = append(answer.EmptyIds, id[:])
 		} else {
@@ -130,7 +130,11 @@ func (c *Client) answerHistory(conversation *conversationRecord, builder *answer
 			}
 			builder.size += resentTextOverhead
 		} else if report, err := franking.ParseReport(c.store.Get(tableEvidence.buildKey(message.ID[:]))); err == nil && message.TimerSeconds == 0 {
-			answer.ReturnedTexts = append(answer.ReturnedTexts, builder.buildText(message, report.Seed[:]))
+			seed := report.Seed[:]
+			if message.IsPaired {
+				seed = message.Seed
+			}
+			answer.ReturnedTexts = append(answer.ReturnedTexts, builder.buildText(message, seed))
 		}
 	}
 }

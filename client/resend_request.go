@@ -294,7 +294,9 @@ func (c *Client) applyReturnedTexts(conversation *conversationRecord, texts []*h
 	}
 	idsBySeed := map[string][]byte{}
 	for message := range scanValues[messageRecord](c, store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))) {
-		idsBySeed[string(message.Seed)] = message.ID[:]
+		if message.Author == c.profile.MemberKey {
+			idsBySeed[string(message.Seed)] = message.ID[:]
+		}
 	}
 	for _, text := range texts {
 		seed := string(text.GetPayload().GetSeed())
@@ -313,17 +315,18 @@ func (c *Client) applyReturnedText(conversation *conversationRecord, text *hushp
 		!c.isOwnSeed(conversation, payload) {
 		return
 	}
-	id, seed := identifier(text.Id), franking.Seed(payload.Seed)
+	id := identifier(text.Id)
 	if existing := c.findMessage(id); existing != nil {
 		if bytes.Equal(existing.Seed, payload.Seed) {
 			c.settleHeldMessage(existing, text.Round)
 		}
 		return
 	}
-	tag := seed.ComputeTag(text.Round, payload.Content)
+	seed, committed := commitPayload(payload)
+	tag := seed.ComputeTag(text.Round, committed)
 	message := &messageRecord{
 		ID: id, Sequence: payload.Sequence, Author: c.profile.MemberKey, Content: content, State: MessageDelivered,
-		TimeMs: c.network.CloseTime(text.Round).UnixMilli(), Round: text.Round, Tag: tag[:], Seed: payload.Seed, IsRecovered: true,
+		TimeMs: c.network.CloseTime(text.Round).UnixMilli(), Round: text.Round, Tag: tag[:], Seed: payload.Seed, IsPaired: payload.IsPaired, IsRecovered: true,
 	}
 	copy(message.ReplyTo[:], payload.ReplyTo)
 	message.senderTimerSeconds = new(uint32) // A disappearing text is never returned.

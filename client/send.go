@@ -74,6 +74,7 @@ func (c *Client) sendText(conversation *conversationRecord, text string, replyTo
 	}
 	content := franking.Content{Kind: franking.KindText, Text: text}
 	payload := newContentPayload(content)
+	payload.IsPaired = conversation.canReadPairs()
 	stampTimer(conversation, payload)
 	if !replyTo.isZero() {
 		payload.ReplyTo = replyTo[:]
@@ -83,17 +84,20 @@ func (c *Client) sendText(conversation *conversationRecord, text string, replyTo
 		seed, c.recovery.log.hasSentText = payload.Seed, true
 		copy(seed[seedNonceSize:], c.computeSeedMAC(conversation, payload))
 	}
+	isAnnouncement := conversation.Group != nil && c.attachAnnouncement(conversation, payload)
 	entry, id := c.sendPayload(conversation, payload)
 	message := &messageRecord{
 		ID: id, Sequence: payload.Sequence, Author: c.profile.MemberKey, Content: content,
-		State: MessageQueued, ReplyTo: replyTo, Seed: seed, TimeMs: c.getNetworkTime().UnixMilli(),
+		State: MessageQueued, ReplyTo: replyTo, Seed: seed, IsPaired: payload.IsPaired, TimeMs: c.getNetworkTime().UnixMilli(),
 	}
-	entry.MessageID, entry.message = id, message
+	entry.MessageID, entry.message, entry.IsAnnouncement = id, message, isAnnouncement
 	c.insertText(conversation, message)
 	if conversation.Group != nil {
 		c.markReceived(id)
 		conversation.Group.HasPosted = true
-		c.announceName(conversation)
+		if !isAnnouncement {
+			c.announceName(conversation)
+		}
 	}
 	return c.presentMessage(message), nil
 }
@@ -163,6 +167,6 @@ func (c *Client) sealPayload(conversation *conversationRecord, payload *hushpb.P
 // with the round number, so they still increase after a restore.
 func (c *Client) encodePayload(conversation *conversationRecord, payload *hushpb.Payload) []byte {
 	conversation.Sequence = max(conversation.Sequence+1, c.network.RoundAt(c.getNetworkTime())*directory.MaxSlotsPerRound)
-	payload.Sequence = conversation.Sequence
+	payload.Sequence, payload.ReadsPairs = conversation.Sequence, conversation.Contact != nil && !payload.IsPaired
 	return hushpb.Marshal(payload)
 }

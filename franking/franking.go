@@ -68,6 +68,9 @@ const (
 	labelCommitment    = "hush/v1/commitment\x00"
 	labelTreePadding   = "hush/v1/tree-padding\x00"
 	labelMessageID     = "hush/v1/message-id\x00"
+	labelPairSeed      = "hush/v1/pair-seed\x00"
+	labelPairSalt      = "hush/v1/pair-salt\x00"
+	labelPairContent   = "hush/v1/pair-content\x00"
 	labelFingerprint   = "hush/v1/fingerprint\x00"
 )
 

@@ -167,6 +167,7 @@ func FuzzParseReport(f *testing.F) {
 	genuine := encodeReport(f, frankingtest.AssembleReport(testRound, franking.Seed{}, content, trailer))
 	f.Add(genuine)
 	f.Add(trailer[1:])
+	f.Add(encodeReport(f, franking.Pair{Contents: [2][]byte{content}}.Open(frankingtest.AssembleReport(testRound, franking.Seed{}, content, trailer), 0)))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if _, err := verifier.VerifyMessage(testRound, franking.Seed{}, content, encoded, [32]byte{}); err == nil {

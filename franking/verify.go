@@ -98,7 +98,7 @@ func VerifyReports(network [32]byte, inputs []ReportInput) []Outcome {
 	for _, opened := range trailers {
 		i := opened.inputIndex
 		messageID := sha256.Sum256(slices.Concat(
-			[]byte(labelMessageID), network[:], encodeRound(opened.round), opened.tag[:], opened.envelope[:]))
+			[]byte(labelMessageID), network[:], encodeRound(opened.round), opened.tag[:], opened.envelope[:], inputs[i].Report.Opening.encodeOpening()))
 		outcomes[i] = Outcome{Verdict: VerdictEntryFault, MessageID: messageID, Content: contents[i], Commitments: opened.commitments}
 		if tag, ok := openEnvelope(network, inputs[i].EnvelopeKey, opened.round, opened.tag, opened.envelope); ok {
 			tags, tagOutcomes = append(tags, tag), append(tagOutcomes, &outcomes[i])
@@ -189,7 +189,7 @@ func (v Verifier) unmaskTrailer(report Report, maskedBinding []byte) (openedTrai
 		trailer = slices.Delete(trailer, start, end)
 	}
 
-	tag := report.Seed.ComputeTag(report.Round, report.Content)
+	tag := report.ComputeTag()
 	if !hmac.Equal(tag[:], trailer[:TagSize]) {
 		return openedTrailer{}, fmt.Errorf("%w: tag does not match the content", ErrInvalidChain)
 	}

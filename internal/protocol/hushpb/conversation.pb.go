@@ -88,6 +88,12 @@ type Payload struct {
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The ID of the quoted message.
 	ReplyTo []byte `protobuf:"bytes,4,opt,name=reply_to,json=replyTo,proto3" json:"reply_to,omitempty"`
+	// The tag is that of a franking.Pair of content and paired_name, whose secret is seed.
+	IsPaired bool `protobuf:"varint,12,opt,name=is_paired,json=isPaired,proto3" json:"is_paired,omitempty"`
+	// In a paired post: the encoded franking.Content of its author's display name, or empty.
+	PairedName []byte `protobuf:"bytes,16,opt,name=paired_name,json=pairedName,proto3" json:"paired_name,omitempty"`
+	// To a contact: the author verifies pairs. is_paired implies it.
+	ReadsPairs bool `protobuf:"varint,13,opt,name=reads_pairs,json=readsPairs,proto3" json:"reads_pairs,omitempty"`
 	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
 	AuthorProof []byte `protobuf:"bytes,14,opt,name=author_proof,json=authorProof,proto3" json:"author_proof,omitempty"`
 	// Each is last in the encoding when it is added, and authenticates the preceding bytes to one recipient.
@@ -167,6 +173,27 @@ func (x *Payload) GetReplyTo() []byte {
 		return x.ReplyTo
 	}
 	return nil
+}
+
+func (x *Payload) GetIsPaired() bool {
+	if x != nil {
+		return x.IsPaired
+	}
+	return false
+}
+
+func (x *Payload) GetPairedName() []byte {
+	if x != nil {
+		return x.PairedName
+	}
+	return nil
+}
+
+func (x *Payload) GetReadsPairs() bool {
+	if x != nil {
+		return x.ReadsPairs
+	}
+	return false
 }
 
 func (x *Payload) GetAuthorProof() []byte {
@@ -919,12 +946,17 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xa1\x06\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x80\a\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x19\n" +
-	"\breply_to\x18\x04 \x01(\fR\areplyTo\x12!\n" +
+	"\breply_to\x18\x04 \x01(\fR\areplyTo\x12\x1b\n" +
+	"\tis_paired\x18\f \x01(\bR\bisPaired\x12\x1f\n" +
+	"\vpaired_name\x18\x10 \x01(\fR\n" +
+	"pairedName\x12\x1f\n" +
+	"\vreads_pairs\x18\r \x01(\bR\n" +
+	"readsPairs\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
