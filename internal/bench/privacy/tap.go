@@ -70,7 +70,7 @@ func (t *frontTap) ModifyAnswer(answer *hushpb.LiveAnswer) {
 // RecordQuery implements session.FrontTap.
 func (t *frontTap) RecordQuery(query session.TappedQuery) {
 	log, vectors := t.logs[query.MemberKey], query.Frame.Query.Vectors
-	if log == nil || len(vectors) == 0 {
+	if log == nil || len(vectors) == 0 || query.Frame.Query.IsExtra { // The analysis takes one query of each round.
 		return
 	}
 	unmasked, vectorSize, realCount := make([]byte, len(vectors)), len(vectors)/live.SlotCount, 0

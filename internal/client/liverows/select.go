@@ -37,6 +37,13 @@ func (t *Tracker) MatchOffer(table *Table, hasQuery bool) Selection {
 	return t.selectRows(table, t.findNextRow)
 }
 
+// SelectExtraRows returns the rows of the extra query of the offer that MatchOffer has just had.
+func (t *Tracker) SelectExtraRows(table *Table) Selection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.selectRows(table, t.findNextRow)
+}
+
 // selectRows puts the rows in random slots, so that a hop that corrupts one slot learns nothing about the other channels.
 func (t *Tracker) selectRows(table *Table, findNextRow func(selectedCount int) (*queue, *row)) (selection Selection) {
 	slots := rand.Perm(live.SlotCount)

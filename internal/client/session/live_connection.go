@@ -65,10 +65,13 @@ type frontConnection struct {
 type pendingQuery struct {
 	front         *frontConnection
 	round         uint64
+	isExtra       bool
 	tableDigest   live.Digest
 	tableRowCount int
 	keys          *live.SessionKeys
 	offeredAt     instant
+	// extra is the second query of the same offer, or nil.
+	extra *pendingQuery
 
 	// These fields are guarded by stateMutex, and do not change after isSent.
 	isSent    bool
@@ -124,13 +127,15 @@ func (f *frontConnection) handleFrame(frame *hushpb.LiveServerFrame, receivedAt 
 		if tap := f.live.member.shared.frontTap; tap != nil {
 			tap.ModifyAnswer(frame.Answer)
 		}
-		if answered := f.takeQuery(frame.Answer.Round); answered != nil && f.live.tracker.AddAnswer(&answered.selection, answered.query, frame.Answer, monotonicOrigin.Add(receivedAt)) {
+		if answered := f.takeQuery(frame.Answer); answered != nil && f.live.tracker.AddAnswer(&answered.selection, answered.query, frame.Answer, monotonicOrigin.Add(receivedAt)) {
 			*needsOpening = true
 		}
 	}
 	if frame.Offer != nil && frame.Offer.Round >= f.minRound.Load() {
 		if selection := f.live.tracker.MatchOffer(&f.table, query != nil); query != nil {
-			query.setSelection(selection)
+			if query.setSelection(selection); query.extra != nil {
+				query.extra.setSelection(f.live.tracker.SelectExtraRows(&f.table))
+			}
 		}
 	}
 	if frame.Refusal != nil {
@@ -157,8 +162,17 @@ func (f *frontConnection) scheduleQuery(offer *hushpb.LiveOffer, receivedAt inst
 	if keys == nil || len(offer.TableDigest) != len(live.Digest{}) || offer.Round < f.minRound.Load() || sendAt > receivedAt+queryDelay+m.network.RoundInterval {
 		return nil, nil
 	}
-	query := &pendingQuery{front: f, round: offer.Round, tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys, offeredAt: receivedAt}
-	f.queries = append(slices.Delete(f.queries, 0, max(len(f.queries)+1-maxPendingQueryCount, 0)), query)
+	addQuery := func(isExtra bool) *pendingQuery {
+		added := &pendingQuery{
+			front: f, round: offer.Round, isExtra: isExtra, tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys, offeredAt: receivedAt,
+		}
+		f.queries = append(slices.Delete(f.queries, 0, max(len(f.queries)+1-maxPendingQueryCount, 0)), added)
+		return added
+	}
+	query := addQuery(false)
+	if offer.HasExtraQuery {
+		query.extra = addQuery(true)
+	}
 	m.shared.queries.addItem(sendAt, query)
 	return query, nil
 }
@@ -175,27 +189,34 @@ func (q *pendingQuery) setSelection(selection liverows.Selection) {
 func sendQueries(queries []*pendingQuery) {
 	frame := &hushpb.LiveClientFrame{Query: new(hushpb.LiveQuery)}
 	for _, q := range queries {
-		var err error
-		q.front.stateMutex.Lock()
-		q.query, frame.Query.Vectors, err = q.keys.BuildQuery(frame.Query.Vectors[:0], q.round, q.tableDigest, q.tableRowCount, q.selection.ListPositions())
-		q.isSent = true
-		q.front.stateMutex.Unlock()
-		if frame.Query.Round = q.round; err != nil {
-			continue // A later round's query has overtaken it.
-		}
-		q.front.sendFrames(frame)
-		if m := q.front.live.member; m.shared.frontTap != nil {
-			m.shared.frontTap.RecordQuery(TappedQuery{m.publicKey, frame, readMonotonic() - q.offeredAt, q.selection.ListPositions()})
+		if q.sendFrame(frame); q.extra != nil {
+			q.extra.sendFrame(frame)
 		}
 	}
 }
 
-// takeQuery returns nil unless the round's query was sent and is unanswered.
-func (f *frontConnection) takeQuery(round uint64) *pendingQuery {
+// sendFrame overwrites frame, whose memory it reuses.
+func (q *pendingQuery) sendFrame(frame *hushpb.LiveClientFrame) {
+	var err error
+	q.front.stateMutex.Lock()
+	q.query, frame.Query.Vectors, err = q.keys.BuildQuery(frame.Query.Vectors[:0], live.NumberQuery(q.round, q.isExtra), q.tableDigest, q.tableRowCount, q.selection.ListPositions())
+	q.isSent = true
+	q.front.stateMutex.Unlock()
+	if frame.Query.Round, frame.Query.IsExtra = q.round, q.isExtra; err != nil {
+		return // A later query has overtaken it.
+	}
+	q.front.sendFrames(frame)
+	if m := q.front.live.member; m.shared.frontTap != nil {
+		m.shared.frontTap.RecordQuery(TappedQuery{m.publicKey, frame, readMonotonic() - q.offeredAt, q.selection.ListPositions()})
+	}
+}
+
+// takeQuery returns nil unless the answer's query was sent and is unanswered.
+func (f *frontConnection) takeQuery(answer *hushpb.LiveAnswer) *pendingQuery {
 	f.stateMutex.Lock()
 	defer f.stateMutex.Unlock()
 	for index, query := range f.queries {
-		if query.round == round && query.isSent {
+		if query.round == answer.Round && query.isExtra == answer.IsExtra && query.isSent {
 			f.queries = slices.Delete(f.queries, index, index+1)
 			return query
 		}

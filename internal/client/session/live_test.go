@@ -110,7 +110,7 @@ func (f *fakeFront) runRound(round uint64, isReal, isCorrupted bool) {
 	rows, period := make([]byte, table.AnswerSize()), live.FindPeriod(f.entry.network, f.entry.directoryDigest, round)
 	for index := range live.ShareHopCount {
 		hop, encapsulation := live.FirstShareHop+directory.Operator(index), live.Encapsulation(f.hello.Seeds[0].Encapsulations[index*onion.EncSize:])
-		table.XORShares(rows, live.OpenSeeds(f.entry.network, period, hop, f.entry.onionKeys[hop-directory.Entry], []live.Encapsulation{encapsulation}), round)
+		table.XORShares(rows, live.OpenSeeds(f.entry.network, period, hop, f.entry.onionKeys[hop-directory.Entry], []live.Encapsulation{encapsulation}), live.NumberQuery(round, false))
 	}
 	if table.XORProducts(rows, query.Vectors); isCorrupted {
 		clear(rows)

@@ -161,7 +161,9 @@ type LiveQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// One for each slot, concatenated.
-	Vectors       []byte `protobuf:"bytes,2,opt,name=vectors,proto3" json:"vectors,omitempty"`
+	Vectors []byte `protobuf:"bytes,2,opt,name=vectors,proto3" json:"vectors,omitempty"`
+	// Set in the second query of an offer with has_extra_query.
+	IsExtra       bool `protobuf:"varint,3,opt,name=is_extra,json=isExtra,proto3" json:"is_extra,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *LiveQuery) GetVectors() []byte {
 		return x.Vectors
 	}
 	return nil
+}
+
+func (x *LiveQuery) GetIsExtra() bool {
+	if x != nil {
+		return x.IsExtra
+	}
+	return false
 }
 
 // LiveServerFrame is what a front sends to a member, who processes the fields in order. A frame with none is a heartbeat.
@@ -293,8 +302,10 @@ type LiveOffer struct {
 	// The segments that this connection has not been sent, ascending by round.
 	BucketSegments    []*LiveHints `protobuf:"bytes,4,rep,name=bucket_segments,json=bucketSegments,proto3" json:"bucket_segments,omitempty"`
 	BroadcastSegments []*LiveHints `protobuf:"bytes,5,rep,name=broadcast_segments,json=broadcastSegments,proto3" json:"broadcast_segments,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The member sends a second query, which makes up for a round in which it had none.
+	HasExtraQuery bool `protobuf:"varint,6,opt,name=has_extra_query,json=hasExtraQuery,proto3" json:"has_extra_query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LiveOffer) Reset() {
@@ -360,6 +371,13 @@ func (x *LiveOffer) GetBroadcastSegments() []*LiveHints {
 		return x.BroadcastSegments
 	}
 	return nil
+}
+
+func (x *LiveOffer) GetHasExtraQuery() bool {
+	if x != nil {
+		return x.HasExtraQuery
+	}
+	return false
 }
 
 // LiveHints describes one segment.
@@ -432,6 +450,7 @@ type LiveAnswer struct {
 	Round uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// One for each slot, concatenated. Empty if the shares did not arrive in time.
 	Rows          []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	IsExtra       bool   `protobuf:"varint,3,opt,name=is_extra,json=isExtra,proto3" json:"is_extra,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +497,13 @@ func (x *LiveAnswer) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *LiveAnswer) GetIsExtra() bool {
+	if x != nil {
+		return x.IsExtra
+	}
+	return false
 }
 
 type LiveOutcome struct {
@@ -546,29 +572,32 @@ const file_hush_v1_live_proto_rawDesc = "" +
 	"\tLiveSeeds\x12)\n" +
 	"\x10directory_serial\x18\x01 \x01(\x04R\x0fdirectorySerial\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12&\n" +
-	"\x0eencapsulations\x18\x03 \x01(\fR\x0eencapsulations\";\n" +
+	"\x0eencapsulations\x18\x03 \x01(\fR\x0eencapsulations\"V\n" +
 	"\tLiveQuery\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
-	"\avectors\x18\x02 \x01(\fR\avectors\"\xc6\x01\n" +
+	"\avectors\x18\x02 \x01(\fR\avectors\x12\x19\n" +
+	"\bis_extra\x18\x03 \x01(\bR\aisExtra\"\xc6\x01\n" +
 	"\x0fLiveServerFrame\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.hush.v1.LiveOutcomeR\boutcomes\x12+\n" +
 	"\x06answer\x18\x02 \x01(\v2\x13.hush.v1.LiveAnswerR\x06answer\x12(\n" +
 	"\x05offer\x18\x03 \x01(\v2\x12.hush.v1.LiveOfferR\x05offer\x12*\n" +
-	"\arefusal\x18\x04 \x01(\v2\x10.hush.v1.RefusalR\arefusal\"\xef\x01\n" +
+	"\arefusal\x18\x04 \x01(\v2\x10.hush.v1.RefusalR\arefusal\"\x97\x02\n" +
 	"\tLiveOffer\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
 	"\x10directory_serial\x18\x02 \x01(\x04R\x0fdirectorySerial\x12!\n" +
 	"\ftable_digest\x18\x03 \x01(\fR\vtableDigest\x12;\n" +
 	"\x0fbucket_segments\x18\x04 \x03(\v2\x12.hush.v1.LiveHintsR\x0ebucketSegments\x12A\n" +
-	"\x12broadcast_segments\x18\x05 \x03(\v2\x12.hush.v1.LiveHintsR\x11broadcastSegments\"^\n" +
+	"\x12broadcast_segments\x18\x05 \x03(\v2\x12.hush.v1.LiveHintsR\x11broadcastSegments\x12&\n" +
+	"\x0fhas_extra_query\x18\x06 \x01(\bR\rhasExtraQuery\"^\n" +
 	"\tLiveHints\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x04R\x03age\x12\x14\n" +
 	"\x05hints\x18\x02 \x01(\fR\x05hints\x12)\n" +
-	"\x10directory_serial\x18\x03 \x01(\x04R\x0fdirectorySerial\"6\n" +
+	"\x10directory_serial\x18\x03 \x01(\x04R\x0fdirectorySerial\"Q\n" +
 	"\n" +
 	"LiveAnswer\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\fR\x04rows\"@\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x19\n" +
+	"\bis_extra\x18\x03 \x01(\bR\aisExtra\"@\n" +
 	"\vLiveOutcome\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tround_key\x18\x02 \x01(\fR\broundKeyB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"

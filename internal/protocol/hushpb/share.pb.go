@@ -27,15 +27,17 @@ type ShareRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Round           uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	DirectorySerial uint64                 `protobuf:"varint,2,opt,name=directory_serial,json=directorySerial,proto3" json:"directory_serial,omitempty"`
-	// At every hop, the preferred worker has the index position * worker count / 2^32.
+	// At every hop, the preferred worker has the index position * worker count / 2^32, among those in the caller's site.
 	Position uint32 `protobuf:"fixed32,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The windows, oldest first.
 	BucketSegments    []*SegmentReference `protobuf:"bytes,4,rep,name=bucket_segments,json=bucketSegments,proto3" json:"bucket_segments,omitempty"`
 	BroadcastSegments []*SegmentReference `protobuf:"bytes,5,rep,name=broadcast_segments,json=broadcastSegments,proto3" json:"broadcast_segments,omitempty"`
 	// One element for the called hop and each later one, with the concatenated encapsulations of 1 to 256 sessions.
 	Encapsulations [][]byte `protobuf:"bytes,6,rep,name=encapsulations,proto3" json:"encapsulations,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in LiveQuery.
+	IsExtra       bool `protobuf:"varint,7,opt,name=is_extra,json=isExtra,proto3" json:"is_extra,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareRequest) Reset() {
@@ -110,6 +112,13 @@ func (x *ShareRequest) GetEncapsulations() [][]byte {
 	return nil
 }
 
+func (x *ShareRequest) GetIsExtra() bool {
+	if x != nil {
+		return x.IsExtra
+	}
+	return false
+}
+
 type SegmentReference struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -167,14 +176,15 @@ var File_hush_v1_share_proto protoreflect.FileDescriptor
 
 const file_hush_v1_share_proto_rawDesc = "" +
 	"\n" +
-	"\x13hush/v1/share.proto\x12\ahush.v1\"\xa1\x02\n" +
+	"\x13hush/v1/share.proto\x12\ahush.v1\"\xbc\x02\n" +
 	"\fShareRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
 	"\x10directory_serial\x18\x02 \x01(\x04R\x0fdirectorySerial\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\aR\bposition\x12B\n" +
 	"\x0fbucket_segments\x18\x04 \x03(\v2\x19.hush.v1.SegmentReferenceR\x0ebucketSegments\x12H\n" +
 	"\x12broadcast_segments\x18\x05 \x03(\v2\x19.hush.v1.SegmentReferenceR\x11broadcastSegments\x12&\n" +
-	"\x0eencapsulations\x18\x06 \x03(\fR\x0eencapsulations\">\n" +
+	"\x0eencapsulations\x18\x06 \x03(\fR\x0eencapsulations\x12\x19\n" +
+	"\bis_extra\x18\a \x01(\bR\aisExtra\">\n" +
 	"\x10SegmentReference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rowsB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"

@@ -13,17 +13,23 @@ type Ring []string
 // NewRing returns the fronts of the entry's topology.
 func NewRing(topology *directory.Topology) Ring { return topology.ListLiveNodes() }
 
-// ListFronts returns the node names of a member's front, and then of its two neighbours, the nearer one first.
+// frontOrders holds offsets from the front at a member's position. Each of the three is first equally often, and the
+// second offsets give a quarter of a lost front's members to each of the four nearest fronts.
+var frontOrders = [...][3]int{
+	{0, 1, -1}, {0, 1, -1}, {0, -1, 1}, {0, -1, 1},
+	{1, -1, 0}, {1, -1, 0}, {1, -1, 0}, {1, 0, -1},
+	{-1, 1, 0}, {-1, 1, 0}, {-1, 1, 0}, {-1, 0, 1},
+}
+
+// ListFronts returns, in a member's order of preference, the front at its position and that front's two neighbours.
 // random must be uniform, and independent of the bits of the member's bucket value that bucketBits hides.
 func (r Ring) ListFronts(bucketBits, bucket, random uint32) (nodeNames []string) {
 	position := bucket<<(32-bucketBits) | random>>bucketBits
-	scaled := uint64(position) * uint64(len(r))
-	index, step := int(scaled>>32), 1
-	if uint32(scaled) < 1<<31 {
-		step = -1
-	}
-	for _, offset := range []int{0, step, -step}[:min(len(r), 3)] {
-		nodeNames = append(nodeNames, r[(index+offset+len(r))%len(r)])
+	index := int(uint64(position) * uint64(len(r)) >> 32)
+	for _, offset := range frontOrders[random%uint32(len(frontOrders))] {
+		if name := r[(index+offset+len(r))%len(r)]; !slices.Contains(nodeNames, name) {
+			nodeNames = append(nodeNames, name)
+		}
 	}
 	return nodeNames
 }
@@ -45,10 +51,12 @@ func (r Ring) ListBuckets(nodeName string, bucketBits uint32) (buckets []uint32)
 }
 
 // ListNeighbours returns the fronts whose members fail over to nodeName.
-func (r Ring) ListNeighbours(nodeName string) []string {
+func (r Ring) ListNeighbours(nodeName string) (nodeNames []string) {
 	index := slices.Index(r, nodeName)
-	if index < 0 {
-		return nil
+	for offset := -2; offset <= 2 && index >= 0; offset++ {
+		if name := r[(index+offset+2*len(r))%len(r)]; name != nodeName && !slices.Contains(nodeNames, name) {
+			nodeNames = append(nodeNames, name)
+		}
 	}
-	return []string{r[(index+1)%len(r)], r[(index+len(r)-1)%len(r)]}[:min(len(r)-1, 2)]
+	return nodeNames
 }

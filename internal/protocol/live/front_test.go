@@ -38,3 +38,24 @@ func TestEveryListedFrontFollowsTheBucket(t *testing.T) {
 		}
 	}
 }
+
+func TestLostFrontsMembersSpreadOverItsFourNeighbours(t *testing.T) {
+	ring, random := Ring{"a", "b", "c", "d", "e", "f", "g"}, rand.New(rand.NewPCG(1, 2))
+	const bucketBits, movedCount = 5, 4000
+	counts := map[string]int{}
+	for count := 0; count < movedCount; {
+		if fronts := ring.ListFronts(bucketBits, random.Uint32N(1<<bucketBits), random.Uint32()); fronts[0] == "b" {
+			counts[fronts[1]]++
+			count++
+		}
+	}
+	for _, name := range ring {
+		expected := 0
+		if slices.Contains(ring.ListNeighbours(name), "b") {
+			expected = movedCount / 4
+		}
+		if counts[name] < expected*9/10 || counts[name] > expected*11/10 {
+			t.Errorf("front %s takes %d of %d members, expected about %d", name, counts[name], movedCount, expected)
+		}
+	}
+}

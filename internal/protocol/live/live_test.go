@@ -163,14 +163,17 @@ func TestQueryRetrievesItsRowsOnlyWithEveryShare(t *testing.T) {
 	}
 }
 
-func TestSessionNeverQueriesARoundTwice(t *testing.T) {
+func TestSessionNeverUsesAQueryNumberTwice(t *testing.T) {
 	session := newFixture().newSession()
 	for _, step := range []struct {
-		round     uint64
+		number    QueryNumber
 		isAllowed bool
-	}{{5, true}, {5, false}, {4, false}, {6, true}, {1<<64 - 1, false}, {6, false}} {
-		if _, _, err := session.BuildQuery(nil, step.round, Digest{}, 8, [SlotCount]int{}); (err == nil) != step.isAllowed {
-			t.Errorf("BuildQuery for round %d returned %v", step.round, err)
+	}{
+		{NumberQuery(5, false), true}, {NumberQuery(5, false), false}, {NumberQuery(5, true), true}, {NumberQuery(5, true), false},
+		{NumberQuery(4, true), false}, {NumberQuery(6, false), true}, {1<<64 - 1, false}, {NumberQuery(6, false), false},
+	} {
+		if _, _, err := session.BuildQuery(nil, step.number, Digest{}, 8, [SlotCount]int{}); (err == nil) != step.isAllowed {
+			t.Errorf("BuildQuery for number %d returned %v", step.number, err)
 		}
 	}
 }

@@ -15,8 +15,8 @@ type SessionKeys struct {
 	Encapsulations [ShareHopCount]Encapsulation
 
 	seeds [ShareHopCount]Seed
-	// nextRound is above the round of every query so far. Two queries for one round and table would reveal their rows.
-	nextRound uint64
+	// nextNumber is above that of every query so far. Two queries with one number and table would reveal their rows.
+	nextNumber QueryNumber
 }
 
 // NewSessionKeys returns new seeds for the period of round, which runs under keys. prepareKey returns
@@ -39,6 +39,24 @@ func NewSessionKeys(network *directory.Network, keys *directory.Directory, round
 	return session, nil
 }
 
+const (
+	// MaxOfferQueryCount covers an offer's query and its extra query.
+	MaxOfferQueryCount = 2
+	// MaxQueryPeriod is the most offers for each query of a session, while its front sheds load.
+	MaxQueryPeriod = 8
+)
+
+// A QueryNumber distinguishes a session's queries, and so their vectors and pads.
+type QueryNumber uint64
+
+// NumberQuery returns the number of the query, or the extra query, that the offer of round asks for.
+func NumberQuery(round uint64, isExtra bool) QueryNumber {
+	if isExtra {
+		return QueryNumber(round*MaxOfferQueryCount + 1)
+	}
+	return QueryNumber(round * MaxOfferQueryCount)
+}
+
 // NoRow makes a slot cover.
 const NoRow = -1
 
@@ -46,12 +64,12 @@ const NoRow = -1
 type Query struct{ keys [ShareHopCount]shareKey }
 
 // BuildQuery appends to vectors the entry's vectors, which select rows[slot] of a table of tableRowCount rows,
-// as CountTableRows counts them. Its work does not depend on rows. It fails unless round exceeds that of every earlier call.
-func (s *SessionKeys) BuildQuery(vectors []byte, round uint64, table Digest, tableRowCount int, rows [SlotCount]int) (Query, []byte, error) {
-	if round < s.nextRound || round+1 == 0 {
-		return Query{}, nil, fmt.Errorf("the query's round is %d, expected at least %d", round, s.nextRound)
+// as CountTableRows counts them. Its work does not depend on rows. It fails unless number exceeds that of every earlier call.
+func (s *SessionKeys) BuildQuery(vectors []byte, number QueryNumber, table Digest, tableRowCount int, rows [SlotCount]int) (Query, []byte, error) {
+	if number < s.nextNumber || number+1 == 0 {
+		return Query{}, nil, fmt.Errorf("the query's number is %d, expected at least %d", number, s.nextNumber)
 	}
-	s.nextRound = round + 1
+	s.nextNumber = number + 1
 	start, vectorSize := len(vectors), xorpir.CountGroups(tableRowCount)
 	vectors = append(vectors, make([]byte, SlotCount*vectorSize)...)
 	if vectorSize > 0 {
@@ -63,7 +81,7 @@ func (s *SessionKeys) BuildQuery(vectors []byte, round uint64, table Digest, tab
 	}
 	var query Query
 	for index := range s.seeds {
-		query.keys[index] = s.seeds[index].deriveShareKey(round, table)
+		query.keys[index] = s.seeds[index].deriveShareKey(number, table)
 		query.keys[index].xorVectors(vectors[start:])
 	}
 	return query, vectors, nil

@@ -47,12 +47,12 @@ func OpenSeeds(network *directory.Network, period Period, hop directory.Operator
 	return seeds
 }
 
-// A shareKey generates one hop's vectors and pads for one session, round and table. It depends on the table's
+// A shareKey generates one hop's vectors and pads for one session, query and table. It depends on the table's
 // digest because two shares of different tables under one pad would reveal the vector.
 type shareKey [16]byte
 
-func (s *Seed) deriveShareKey(round uint64, table Digest) shareKey {
-	mac := symmetric.ComputeMAC(s[:], []byte(labelShare), encodeUint64(round), table[:])
+func (s *Seed) deriveShareKey(number QueryNumber, table Digest) shareKey {
+	mac := symmetric.ComputeMAC(s[:], []byte(labelShare), encodeUint64(uint64(number)), table[:])
 	return shareKey(mac[:])
 }
 
@@ -68,14 +68,14 @@ func (k shareKey) xorPad(slot int, row []byte) {
 var queryBuffers bytepool.Pool
 
 // XORShares XORs one hop's share for each of seeds into the corresponding one of the concatenated answers.
-// A share is pseudorandom for any table and round, so a hop need not trust either.
-func (t *Table) XORShares(answers []byte, seeds []Seed, round uint64) {
+// A share is pseudorandom for any table and number, so a hop need not trust either.
+func (t *Table) XORShares(answers []byte, seeds []Seed, number QueryNumber) {
 	buffer := queryBuffers.AcquireBuffer(len(seeds) * t.QuerySize())
 	defer queryBuffers.ReleaseBuffer(buffer)
 	queries := (*buffer)[:len(seeds)*t.QuerySize()]
 	defer clear(queries)
 	for index := range seeds {
-		key := seeds[index].deriveShareKey(round, t.Digest)
+		key := seeds[index].deriveShareKey(number, t.Digest)
 		key.xorVectors(queries[index*t.QuerySize():][:t.QuerySize()])
 		for slot := range SlotCount {
 			key.xorPad(slot, answers[index*t.AnswerSize()+slot*t.rowSize:][:t.rowSize])

@@ -64,9 +64,8 @@ type governor struct {
 }
 
 func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.Duration) *governor {
-	// From half a round more, the limit on undecided rounds skips rounds.
 	roundInterval = max(roundInterval, directory.MinCongestionInterval)
-	delayBudget := roundInterval * (2*directory.MaxUndecidedRounds - 1) / 2
+	delayBudget := directory.ComputeDelayBudget(roundInterval)
 	return &governor{schedule: schedule, baseDelay: roundTimeout / 3, delayBudget: delayBudget, roundInterval: roundInterval, roundTimeout: roundTimeout}
 }
 

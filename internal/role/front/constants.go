@@ -24,16 +24,17 @@ const (
 	queryTimeout = 1500 * time.Millisecond
 	// gatherDelay is how long a query waits for others to share a pass over the table.
 	gatherDelay = 2 * time.Millisecond
-	// A view's share requests start evenly over pacingShare of a round interval, so that they build no queue on the links
-	// that rounds use. Below fullPacingSessionCount sessions, that time shrinks in proportion.
+	// On links that rounds use too, a view's share requests start evenly over pacingShare of a round interval, so that they
+	// build no queue. Below fullPacingSessionCount sessions, that time shrinks in proportion.
 	pacingShare            = 0.4
 	fullPacingSessionCount = 512
-	// pacedRequestCount is the number of requests that a view's sessions are divided into, within the limits of their size.
-	pacedRequestCount = 16
+	// requestsPerOffer is the number of requests that a view's sessions are divided into, within the limits of their size.
+	requestsPerOffer = 16
 	// sessionsPerTask is the number of writes that justifies another thread.
 	sessionsPerTask = 128
 
-	maxSessionsPerCore = 2048
+	// maxSessionsPerCore is half as much on a node that carries rounds.
+	maxSessionsPerCore = 4096
 	maxSessionCount    = 1 << 15
 	// maxUnansweredOfferCount ends a session that costs shares and sends no queries.
 	maxUnansweredOfferCount = 64

@@ -159,7 +159,7 @@ func TestOffersReproduceTheWindows(t *testing.T) {
 				if update, _ := f.takeUpdate(f.now, time.Time{}); update != nil {
 					current = current.applyUpdate(update, []uint32{0}, testRowSize)
 					for _, windows := range members {
-						applyOffer(windows, current.buckets[windowKey{}]().offer)
+						applyOffer(windows, current.buckets[windowKey{}]().offers[1])
 					}
 					members = append(members[max(len(members)-8, 0):], new([2][]*hushpb.LiveHints))
 					applyOffer(members[len(members)-1], current.buildOffer(current.windows, windowKey{}))

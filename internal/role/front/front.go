@@ -1,8 +1,8 @@
 // Package front implements the entry's side of live reads, on each shard replica or on dedicated nodes.
 //
 // A front fetches each round's segments (fetch.go, relay.go), and orders them into windows (feed.go). For each
-// new view of the windows (view.go) it requests the later hops' shares and sends an offer (publisher.go) to every
-// session (session.go). It answers the queries in batches (exchange.go).
+// new view of the windows (view.go) it requests the later hops' shares (requests.go, throttle.go), and sends an offer
+// (publisher.go) to every session (session.go). It answers the queries in batches (exchange.go).
 //
 // A front is a cache: it writes nothing to disk, and no round waits for it. docs/live-reads.md has the protocol.
 package front
@@ -34,7 +34,7 @@ type Front struct {
 	outcomes    outcomeLog
 	sessions    *sessionTable
 	poller      netpoll.Poller
-	// cores bounds the goroutines that multiply and write. It leaves one core in four to the other roles.
+	// cores bounds the goroutines that multiply and write. It leaves one core in four to other roles, if there are any.
 	cores chan struct{}
 	// changed is broadcast when Run may have work.
 	changed notify.Signal
@@ -44,6 +44,11 @@ type Front struct {
 // New registers the relay service. checkMember returns the reason to refuse a member's session now, or nil.
 // It is called for every session in every round, and must not block.
 func New(env *role.Environment, checkMember func(member [32]byte) *memberlink.Refusal) *Front {
+	coreCount := runtime.GOMAXPROCS(0)
+	sessionLimit := maxSessionsPerCore * coreCount
+	if env.Topology().CarriesRounds(env.NodeName) {
+		coreCount, sessionLimit = (3*coreCount+3)/4, sessionLimit/2
+	}
 	f := &Front{
 		env:         env,
 		checkMember: checkMember,
@@ -51,8 +56,8 @@ func New(env *role.Environment, checkMember func(member [32]byte) *memberlink.Re
 		metrics:     newMetrics(env.Metrics),
 		shares:      share.NewClient(env),
 		relay:       newRelay(env),
-		sessions:    newSessionTable(min(maxSessionsPerCore*runtime.GOMAXPROCS(0), maxSessionCount)),
-		cores:       make(chan struct{}, (3*runtime.GOMAXPROCS(0)+3)/4),
+		sessions:    newSessionTable(min(sessionLimit, maxSessionCount)),
+		cores:       make(chan struct{}, coreCount),
 	}
 	f.feed = &feed{outcomes: &f.outcomes}
 	return f

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/crypto/hpkebatch"
@@ -174,14 +176,14 @@ func (n *testNetwork) startReader(t testing.TB, bucket, random uint32, mailboxes
 			watchdog.Reset(silenceTimeout)
 			r.mutex.Lock()
 			r.frontName = nodeName
-			reply, violation := connection.handleFrame(frame)
+			replies, violation := connection.handleFrame(frame)
 			r.mutex.Unlock()
 			if violation != nil {
 				t.Errorf("%s: %v", nodeName, violation)
 				return
 			}
-			if reply != nil {
-				err = link.WriteFrame(reply)
+			if replies != nil {
+				err = link.WriteFrame(replies...)
 			}
 		}
 	})
@@ -243,7 +245,7 @@ type liveConnection struct {
 	keys      map[live.Period]*live.SessionKeys
 	windows   [2][]hintedSegment
 	lastRound uint64
-	queries   map[uint64]*sentQuery
+	queries   map[live.QueryNumber]*sentQuery
 	requested map[rowID]*requestedRow
 	roundKeys map[uint64][]byte
 }
@@ -251,7 +253,7 @@ type liveConnection struct {
 func newLiveConnection(r *reader, link *memberlink.Conn) *liveConnection {
 	return &liveConnection{
 		reader: r, link: link, keys: map[live.Period]*live.SessionKeys{},
-		queries: map[uint64]*sentQuery{}, requested: map[rowID]*requestedRow{}, roundKeys: map[uint64][]byte{},
+		queries: map[live.QueryNumber]*sentQuery{}, requested: map[rowID]*requestedRow{}, roundKeys: map[uint64][]byte{},
 	}
 }
 
@@ -272,7 +274,7 @@ func (c *liveConnection) takeSeeds() (unsent []*hushpb.LiveSeeds) {
 	return unsent
 }
 
-func (c *liveConnection) handleFrame(frame *hushpb.LiveServerFrame) (reply *hushpb.LiveClientFrame, err error) {
+func (c *liveConnection) handleFrame(frame *hushpb.LiveServerFrame) (replies []proto.Message, err error) {
 	for _, outcome := range frame.Outcomes {
 		if _, found := c.roundKeys[outcome.Round]; found {
 			return nil, fmt.Errorf("round %d has a second outcome", outcome.Round)
@@ -289,8 +291,8 @@ func (c *liveConnection) handleFrame(frame *hushpb.LiveServerFrame) (reply *hush
 }
 
 func (c *liveConnection) handleAnswer(answer *hushpb.LiveAnswer) error {
-	query, rowSize := c.queries[answer.Round], live.GetRowSize(c.Network.OnionLayout)
-	if delete(c.queries, answer.Round); query == nil {
+	query, rowSize := c.queries[live.NumberQuery(answer.Round, answer.IsExtra)], live.GetRowSize(c.Network.OnionLayout)
+	if delete(c.queries, live.NumberQuery(answer.Round, answer.IsExtra)); query == nil {
 		return fmt.Errorf("round %d has an answer without a query", answer.Round)
 	}
 	if len(answer.Rows) == 0 {
@@ -328,7 +330,7 @@ func (c *liveConnection) openRows() error {
 	return nil
 }
 
-func (c *liveConnection) handleOffer(offer *hushpb.LiveOffer) (*hushpb.LiveClientFrame, error) {
+func (c *liveConnection) handleOffer(offer *hushpb.LiveOffer) ([]proto.Message, error) {
 	if offer.Round <= c.lastRound {
 		return nil, fmt.Errorf("an offer of round %d follows one of round %d", offer.Round, c.lastRound)
 	}
@@ -348,8 +350,15 @@ func (c *liveConnection) handleOffer(offer *hushpb.LiveOffer) (*hushpb.LiveClien
 	}
 	reply := &hushpb.LiveClientFrame{Seeds: c.takeSeeds()}
 	if len(offer.TableDigest) == 0 {
-		return reply, nil
+		return []proto.Message{reply}, nil
 	}
+	if reply.Query = c.buildQuery(offer, false); offer.HasExtraQuery {
+		return []proto.Message{reply, &hushpb.LiveClientFrame{Query: c.buildQuery(offer, true)}}, nil
+	}
+	return []proto.Message{reply}, nil
+}
+
+func (c *liveConnection) buildQuery(offer *hushpb.LiveOffer, isExtra bool) *hushpb.LiveQuery {
 	query, rowCount := new(sentQuery), 0
 	selected := [live.SlotCount]int(slices.Repeat([]int{live.NoRow}, live.SlotCount))
 	for _, segment := range slices.Concat(c.windows[0], c.windows[1]) {
@@ -365,8 +374,10 @@ func (c *liveConnection) handleOffer(offer *hushpb.LiveOffer) (*hushpb.LiveClien
 		rowCount += live.CountTableRows(len(hints))
 	}
 	keys := c.keys[live.FindPeriod(c.Network, c.directories.FindDirectory(offer.DirectorySerial).Digest, offer.Round)]
-	reply.Query, c.queries[offer.Round] = &hushpb.LiveQuery{Round: offer.Round}, query
+	number, built := live.NumberQuery(offer.Round, isExtra), &hushpb.LiveQuery{Round: offer.Round, IsExtra: isExtra}
 	var err error
-	query.Query, reply.Query.Vectors, err = keys.BuildQuery(nil, offer.Round, live.Digest(offer.TableDigest), rowCount, selected)
-	return reply, err
+	query.Query, built.Vectors, err = keys.BuildQuery(nil, number, live.Digest(offer.TableDigest), rowCount, selected)
+	testutil.PanicOnError(err)
+	c.queries[number] = query
+	return built
 }

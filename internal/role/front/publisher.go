@@ -10,8 +10,8 @@ import (
 // A publisher sends everything but answers, for one period in which a front has sessions. One goroutine owns it.
 type publisher struct {
 	*Front
-	view    *view
-	shedder *shedder
+	view     *view
+	throttle *throttle
 	// held holds the view's exchanges while their answers wait for its round's outcome, so that the two share a write.
 	held []*exchange
 	// outcomeCount is the publisher's position in the outcomeLog.
@@ -24,8 +24,8 @@ func (p *publisher) publishViews(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer, interval := time.NewTimer(0), p.env.Network.RoundInterval
-	p.shedder = newShedder(interval)
-	defer p.metrics.queryPeriod.Set(1)
+	p.throttle = newThrottle(interval)
+	defer p.metrics.queryRate.Set(1)
 	for lastSession := time.Now(); ctx.Err() == nil; {
 		changed, now := p.changed.Changed(), time.Now()
 		if p.sessions.countSessions() > 0 {
@@ -86,16 +86,46 @@ func (p *publisher) releaseAnswers() {
 
 // offerUpdate requests the next view's shares, and then sends its offers.
 func (p *publisher) offerUpdate(ctx context.Context, update *update) {
+	roundCount := int(min(update.plan.Round-p.view.round, maxOwedCount))
 	p.view = p.view.applyUpdate(update, live.NewRing(p.env.Topology()).ListBuckets(p.env.NodeName, update.bucketBits), p.rowSize)
 	sessions := p.sessions.replaceView(p.view)
-	queried, pacingDuration := p.shedder.planOffer(sessions, p.measureViewAge(), p.env.Network.RoundInterval, p.view.createTime)
-	p.metrics.queryPeriod.Set(float64(p.shedder.getPeriod()))
-	if p.held = p.startExchanges(ctx, p.view, queried, pacingDuration, p.shedder.finishShares); p.outcomes.hasRound(p.view.round) {
+	if p.held = p.requestShares(ctx, sessions, roundCount); p.outcomes.hasRound(p.view.round) {
 		p.releaseAnswers()
 	}
 	p.sendToSessions(sessions, func(session *session) { session.sendOffer(p.view) })
 	p.metrics.offerDuration.Observe(time.Since(p.view.createTime).Seconds())
 	p.metrics.offerLatency.Observe(p.measureViewAge().Seconds())
+}
+
+// requestShares starts the exchanges of the view, whose round is roundCount after the previous view's.
+// Only where live reads compete with rounds does it pace its requests, and yield to late rounds.
+func (p *publisher) requestShares(ctx context.Context, sessions []*session, roundCount int) (exchanges []*exchange) {
+	var roundDelay, pacingDuration time.Duration
+	if p.competesWithRounds() {
+		roundDelay, pacingDuration = p.measureViewAge(), computePacingDuration(p.env.Network.RoundInterval, len(sessions))
+	}
+	encapsulations, period := make(map[*session][]byte, len(sessions)), p.view.round/p.env.Network.Parameters.OnionKeyRounds
+	for _, session := range sessions {
+		if found := session.findEncapsulations(p.view.directorySerial, period); found != nil && p.view.buckets[session.bucket] != nil {
+			encapsulations[session] = found
+		}
+	}
+	rate := p.throttle.updateRate(len(encapsulations), roundDelay)
+	p.metrics.queryRate.Set(min(rate, 1))
+
+	var queried [live.MaxOfferQueryCount][]*session
+	for _, session := range sessions {
+		if encapsulations[session] != nil {
+			for index := range session.takeQueries(roundCount, rate) {
+				queried[index] = append(queried[index], session)
+			}
+		}
+	}
+	p.metrics.extraQueries.Add(float64(len(queried[1])))
+	for index, group := range queried {
+		exchanges = append(exchanges, p.startExchanges(ctx, group, encapsulations, index > 0, pacingDuration)...)
+	}
+	return exchanges
 }
 
 // measureViewAge returns the time since the close of the view's round.

@@ -45,6 +45,7 @@ type session struct {
 	mutex sync.Mutex
 	// seeds holds the last two, newest first.
 	seeds [2]*hushpb.LiveSeeds
+	quota queryQuota
 	// tickets holds the offers that await a query.
 	tickets              []ticket
 	unansweredOfferCount int
@@ -54,7 +55,7 @@ type session struct {
 	isClosed     bool
 }
 
-// A ticket locates a session's shares of one round.
+// A ticket locates a session's shares for one query.
 type ticket struct {
 	exchange *exchange
 	index    int
@@ -64,7 +65,7 @@ type ticket struct {
 // must bound. It asks admit to accept an authenticated connection, which evict ends, and calls onClosed once socket is closed.
 // The caller closes socket on shutdown.
 func (f *Front) ServeConnection(socket *netpoll.Socket, link *memberlink.Conn, admit func(evict func()) bool, onClosed func()) {
-	served := &session{front: f, link: link}
+	served := &session{front: f, link: link, quota: newQueryQuota()}
 	finishConnection := func(err error) {
 		if errors.Is(err, memberlink.ErrMalformedFrame) {
 			err = memberlink.ErrInvalidFrame
@@ -172,7 +173,7 @@ func (s *session) handleFrame(frame *hushpb.LiveClientFrame, now time.Time) erro
 		return memberlink.ErrInvalidFrame
 	case found.exchange == nil || !found.exchange.addQuery(found.index, frame.Query.Vectors, now):
 		s.front.metrics.emptyAnswers.Inc()
-		s.sendFrame(&hushpb.LiveServerFrame{Answer: &hushpb.LiveAnswer{Round: frame.Query.Round}})
+		s.sendFrame(&hushpb.LiveServerFrame{Answer: &hushpb.LiveAnswer{Round: frame.Query.Round, IsExtra: frame.Query.IsExtra}})
 	}
 	return nil
 }
@@ -190,7 +191,9 @@ func (s *session) applyFrame(frame *hushpb.LiveClientFrame) (found ticket, err e
 		}
 		s.seeds[0] = seeds
 	}
-	if index := slices.IndexFunc(s.tickets, func(held ticket) bool { return held.exchange.round == frame.Query.GetRound() }); index >= 0 {
+	if index := slices.IndexFunc(s.tickets, func(held ticket) bool {
+		return held.exchange.round == frame.Query.GetRound() && held.exchange.isExtra == frame.Query.GetIsExtra()
+	}); index >= 0 {
 		found = s.tickets[index]
 		s.tickets, s.unansweredOfferCount = slices.Delete(s.tickets, index, index+1), 0
 	}
@@ -209,13 +212,28 @@ func (s *session) findEncapsulations(directorySerial, period uint64) []byte {
 	return nil
 }
 
+// takeQueries returns the number of queries in an offer that is roundCount rounds after the previous one.
+func (s *session) takeQueries(roundCount int, rate float64) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.quota.addQueries(roundCount)
+	return s.quota.takeQueries(rate)
+}
+
+// refundQuery makes up for a query whose shares have failed.
+func (s *session) refundQuery() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.quota.addQueries(1)
+}
+
 func (s *session) addTicket(added ticket) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.tickets = append(slices.DeleteFunc(s.tickets, func(held ticket) bool { return held.exchange.hasExpired.Load() }), added)
 }
 
-// sendOffer asks for a query if the session has a ticket for the view's round.
+// sendOffer asks for a query for each of the session's tickets of the view's round.
 func (s *session) sendOffer(current *view) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -225,10 +243,14 @@ func (s *session) sendOffer(current *view) {
 		s.closeLocked(errWrongFront)
 	case s.unansweredOfferCount > maxUnansweredOfferCount:
 		s.closeLocked(errNoQueries)
-	case len(s.tickets) > 0 && s.tickets[len(s.tickets)-1].exchange.round == current.round:
-		s.writeLocked(&hushpb.LiveServerFrame{Offer: getBucket().offer})
 	default:
-		s.writeLocked(&hushpb.LiveServerFrame{Offer: getBucket().offerWithoutQuery})
+		queryCount := 0
+		for _, held := range s.tickets {
+			if held.exchange.round == current.round {
+				queryCount++
+			}
+		}
+		s.writeLocked(&hushpb.LiveServerFrame{Offer: getBucket().offers[queryCount]})
 	}
 }
 

@@ -23,8 +23,8 @@ type view struct {
 type bucketView struct {
 	share.Windows
 	table *live.Table
-	// The offers hold the segments since the previous view. The first has the table's digest.
-	offer, offerWithoutQuery *hushpb.LiveOffer
+	// The offers hold the segments since the previous view. offers[i] asks for i queries.
+	offers [1 + live.MaxOfferQueryCount]*hushpb.LiveOffer
 }
 
 // applyUpdate returns the next view, which serves the given buckets.
@@ -43,8 +43,13 @@ func (v *view) applyUpdate(update *update, buckets []uint32, rowSize int) *view 
 		extendWindow(key, live.BucketLimits)
 		next.buckets[key] = sync.OnceValue(func() *bucketView {
 			windows := share.Windows{Bucket: unwrapSegments(next.windows[key]), Broadcast: unwrapSegments(next.windows[broadcastWindow])}
-			built := &bucketView{windows, windows.BuildTable(rowSize), next.buildOffer(added, key), next.buildOffer(added, key)}
-			built.offer.TableDigest = built.table.Digest[:]
+			built := &bucketView{Windows: windows, table: windows.BuildTable(rowSize)}
+			for queryCount := range built.offers {
+				offer := next.buildOffer(added, key)
+				if built.offers[queryCount] = offer; queryCount > 0 {
+					offer.TableDigest, offer.HasExtraQuery = built.table.Digest[:], queryCount > 1
+				}
+			}
 			return built
 		})
 	}

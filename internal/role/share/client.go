@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,6 +22,7 @@ import (
 // A Batch is the sessions of one request. They read the same table.
 type Batch struct {
 	Round, DirectorySerial uint64
+	IsExtra                bool
 	// Position selects the preferred worker of each hop. A steady value keeps their caches useful.
 	Position uint32
 	Windows
@@ -50,7 +50,7 @@ func (b *Batch) encodeRequest(nodeName string, hasAllRows bool) ([]byte, error) 
 		return references
 	}
 	return transport.ShareService.EncodeRequest(&hushpb.ShareRequest{
-		Round: b.Round, DirectorySerial: b.DirectorySerial, Position: b.Position, Encapsulations: b.Encapsulations,
+		Round: b.Round, DirectorySerial: b.DirectorySerial, IsExtra: b.IsExtra, Position: b.Position, Encapsulations: b.Encapsulations,
 		BucketSegments: encodeWindow(b.Bucket), BroadcastSegments: encodeWindow(b.Broadcast),
 	})
 }
@@ -119,7 +119,7 @@ func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chu
 	}
 
 	var attemptCount atomic.Int32
-	candidates := c.listCandidates(batch.Position)
+	candidates := listCandidates(c.env.Store.Topology(c.env.Operator+1), c.env.Store.FindSite(c.env.NodeName), batch.Position)
 	handleIsolation := func() {
 		c.unreachable.Store(&candidates)
 		cancel(errIsolated)
@@ -151,17 +151,6 @@ func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chu
 		return context.Cause(ctx)
 	}
 	return err
-}
-
-// listCandidates returns a few workers of the next hop, because the pool keeps a connection to each. Fronts are in
-// every site, so each site's workers get a part of the requests. The last candidates are in other sites, if there are any.
-func (c *Client) listCandidates(position uint32) []string {
-	workers := c.env.Store.Topology(c.env.Operator + 1).ListLiveNodes()
-	workers = c.env.Pool.PreferOwnSite(transport.RotateNodes(workers, int(uint64(position)*uint64(len(workers))>>32)))
-	if len(workers) > maxCandidateCount {
-		workers = slices.Delete(workers, maxCandidateCount/2, len(workers)-maxCandidateCount/2)
-	}
-	return workers
 }
 
 func (c *Client) callWorker(ctx context.Context, attempt *transport.Attempt, batch *Batch, hasAllRows bool, consume func(int, *Chunk) error) error {

@@ -104,7 +104,7 @@ func (s *Service) serveRequest(ctx context.Context, encoded []byte, response *tr
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	batch := &Batch{Round: request.Round, DirectorySerial: request.DirectorySerial, Position: request.Position, Encapsulations: request.Encapsulations}
+	batch := &Batch{Round: request.Round, DirectorySerial: request.DirectorySerial, IsExtra: request.IsExtra, Position: request.Position, Encapsulations: request.Encapsulations}
 	if batch.Windows, err = s.resolveWindows(ctx, request); err != nil {
 		return err
 	}
@@ -198,7 +198,7 @@ func (s *Service) streamShares(ctx context.Context, batch *Batch, write func([]b
 			return err
 		}
 		seeds = seeds[chunkIndex*ChunkSessionCount:][:batch.countChunkSessions(chunkIndex)]
-		if err := s.runOnCore(ctx, func() { table.XORShares(chunk.Bytes, seeds, batch.Round) }); err != nil {
+		if err := s.runOnCore(ctx, func() { table.XORShares(chunk.Bytes, seeds, live.NumberQuery(batch.Round, batch.IsExtra)) }); err != nil {
 			return err
 		}
 		s.shareCount.Add(float64(len(seeds)))

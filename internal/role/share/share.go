@@ -1,6 +1,6 @@
 // Package share implements the share service of live reads, on the workers of hops 2 to 4, and its client.
 //
-// A front asks a worker of hop 2 for the shares of a batch of sessions (client.go). Each worker forwards the
+// A front asks a worker of hop 2 for the shares of a batch of sessions (client.go, placement.go). Each worker forwards the
 // request at once, and XORs its own shares into each chunk of the response as it passes (service.go).
 // A worker holds only caches (cache.go), so any worker can serve any request. docs/live-reads.md has the protocol.
 package share
@@ -24,8 +24,10 @@ const (
 // Local tuning choices.
 const (
 	// maxAttemptCount bounds the workers that one request is sent to, and so its copies down the chain.
-	maxAttemptCount   = 3
-	maxCandidateCount = 6
+	maxAttemptCount = 3
+	// A request's candidates are few, because the pool keeps a connection to each.
+	maxNeighbourCount = 6
+	maxFarCount       = 2
 	// segmentWait is how long a worker waits for rows that a concurrent request carries.
 	segmentWait     = 100 * time.Millisecond
 	maxRequestCount = 512

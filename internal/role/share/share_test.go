@@ -109,7 +109,7 @@ func (c *chain) computeShares(batch *Batch) []byte {
 		}
 		hop := live.FirstShareHop + directory.Operator(index)
 		onionKey, digest, _ := fixedKeys(hop).GetOnionKey(c.t.Context(), 0, 0)
-		table.XORShares(shares, live.OpenSeeds(c.Network, live.FindPeriod(c.Network, digest, batch.Round), hop, onionKey, encapsulations), batch.Round)
+		table.XORShares(shares, live.OpenSeeds(c.Network, live.FindPeriod(c.Network, digest, batch.Round), hop, onionKey, encapsulations), live.NumberQuery(batch.Round, batch.IsExtra))
 	}
 	return shares
 }
@@ -140,6 +140,8 @@ func TestSharesAreTheXOROfAllHops(t *testing.T) {
 		batch := c.buildBatch(sessionCount, 13, 30)
 		c.requireShares(batch)
 		c.requireShares(batch) // From the caches.
+		batch.IsExtra = true
+		c.requireShares(batch)
 	}
 	empty := c.buildBatch(2, 0, 0)
 	empty.Windows = Windows{}
@@ -305,7 +307,7 @@ func FuzzParseRequest(f *testing.F) {
 		if sessionCount < 1 || sessionCount > MaxSessionCount {
 			t.Fatalf("accepted %d sessions", sessionCount)
 		}
-		table.XORShares(make([]byte, sessionCount*table.AnswerSize()), make([]live.Seed, sessionCount), request.Round)
+		table.XORShares(make([]byte, sessionCount*table.AnswerSize()), make([]live.Seed, sessionCount), live.NumberQuery(request.Round, request.IsExtra))
 	})
 }
 

@@ -1,0 +1,137 @@
+package front
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/live"
+	"hushmarket.example/hush/internal/role/share"
+	"hushmarket.example/hush/onion"
+)
+
+// A shareRequest covers the queries of its exchange from firstIndex on.
+type shareRequest struct {
+	exchange               *exchange
+	firstIndex, queryCount int
+	// start and end are the request's part of the front's queries, as fractions.
+	start, end float64
+}
+
+// groupQueries returns an exchange for each bucket of sessions, ascending, and gives each session its ticket.
+// Every session must have seeds for the view's round, and a bucket in it.
+func (f *Front) groupQueries(current *view, sessions []*session, isExtra bool) (exchanges []*exchange) {
+	byBucket := map[uint32]*exchange{}
+	for _, session := range sessions {
+		grouped := byBucket[session.bucket.bucket]
+		if grouped == nil {
+			bucket := current.buckets[session.bucket]()
+			grouped = &exchange{front: f, round: current.round, isExtra: isExtra, windows: bucket.Windows, table: bucket.table}
+			byBucket[session.bucket.bucket] = grouped
+		}
+		grouped.queries = append(grouped.queries, query{session: session})
+	}
+	for _, bucket := range slices.Sorted(maps.Keys(byBucket)) {
+		grouped := byBucket[bucket]
+		grouped.chunks = make([]shareChunk, (len(grouped.queries)+share.ChunkSessionCount-1)/share.ChunkSessionCount)
+		for index := range grouped.queries {
+			grouped.queries[index].session.addTicket(ticket{grouped, index})
+		}
+		exchanges = append(exchanges, grouped)
+	}
+	return exchanges
+}
+
+// splitRequests divides the exchanges into requests of whole chunks, which are small enough to spread evenly over workers.
+func splitRequests(exchanges []*exchange) (requests []shareRequest) {
+	totalCount, startCount := 0, 0
+	for _, split := range exchanges {
+		totalCount += len(split.queries)
+	}
+	maxCount := min((totalCount/(requestsPerOffer*share.ChunkSessionCount)+1)*share.ChunkSessionCount, share.MaxSessionCount)
+	for _, split := range exchanges {
+		for first := 0; first < len(split.queries); first += maxCount {
+			count := min(maxCount, len(split.queries)-first)
+			requests = append(requests, shareRequest{split, first, count, float64(startCount) / float64(totalCount), float64(startCount+count) / float64(totalCount)})
+			startCount += count
+		}
+	}
+	return requests
+}
+
+// startExchanges requests the shares of one query for each of sessions, evenly over pacingDuration.
+func (p *publisher) startExchanges(ctx context.Context, sessions []*session, encapsulations map[*session][]byte, isExtra bool, pacingDuration time.Duration) []*exchange {
+	current, exchanges := p.view, p.groupQueries(p.view, sessions, isExtra)
+	for _, request := range splitRequests(exchanges) {
+		requested := request.exchange
+		batch := &share.Batch{
+			Round: current.round, DirectorySerial: current.directorySerial, IsExtra: isExtra, Windows: requested.windows,
+			Position: share.FindPosition(p.env.Topology(), p.env.NodeName, (request.start+request.end)/2),
+		}
+		p.throttle.startQueries(request.queryCount)
+		requested.fetches.Go(func() {
+			_ = notify.Sleep(ctx, time.Until(current.createTime.Add(time.Duration(request.start*float64(pacingDuration))))) // fetchShares then fails at once.
+			var held [][]byte
+			for index := range request.queryCount {
+				held = append(held, encapsulations[requested.queries[request.firstIndex+index].session])
+			}
+			batch.Encapsulations = groupByHop(held)
+			p.fetchShares(ctx, request, batch)
+			p.metrics.shareDelay.Observe(time.Since(current.createTime).Seconds())
+		})
+	}
+	for _, started := range exchanges {
+		p.workers.Go(func() { started.expireAfter(ctx, p.env.Network.RoundInterval+queryTimeout) })
+	}
+	return exchanges
+}
+
+// fetchShares settles the chunks of request. A query whose shares fail is owed again.
+func (p *publisher) fetchShares(ctx context.Context, request shareRequest, batch *share.Batch) {
+	requested, index, end := request.exchange, request.firstIndex, request.firstIndex+request.queryCount
+	settleChunk := func(shares *share.Chunk) {
+		p.throttle.finishQueries(min(end-index, share.ChunkSessionCount), shares != nil)
+		requested.settleChunk(index/share.ChunkSessionCount, shares)
+		index = min(index+share.ChunkSessionCount, end)
+	}
+	_ = p.shares.FetchShares(ctx, batch, func(_ int, shares *share.Chunk) error { // After an error, index is below end.
+		settleChunk(shares)
+		return nil
+	})
+	for failed := index; failed < end; failed++ {
+		requested.queries[failed].session.refundQuery()
+	}
+	for index < end {
+		settleChunk(nil)
+	}
+}
+
+// groupByHop transposes the sessions' encapsulations.
+func groupByHop(sessions [][]byte) [][]byte {
+	hops := make([][]byte, live.ShareHopCount)
+	for hop := range hops {
+		hops[hop] = make([]byte, 0, len(sessions)*onion.EncSize)
+		for _, encapsulations := range sessions {
+			hops[hop] = append(hops[hop], encapsulations[hop*onion.EncSize:][:onion.EncSize]...)
+		}
+	}
+	return hops
+}
+
+// competesWithRounds reports whether this front, or any share worker, is a node that rounds wait for.
+func (f *Front) competesWithRounds() bool {
+	for hop := live.FirstShareHop; hop <= live.LastShareHop; hop++ {
+		if topology := f.env.Store.Topology(hop); slices.ContainsFunc(topology.ListLiveNodes(), topology.CarriesRounds) {
+			return true
+		}
+	}
+	return f.env.Store.Topology(directory.Entry).CarriesRounds(f.env.NodeName)
+}
+
+// computePacingDuration returns the time over which a front that competes with rounds starts an offer's requests.
+func computePacingDuration(roundInterval time.Duration, sessionCount int) time.Duration {
+	return time.Duration(pacingShare * float64(roundInterval) * min(float64(sessionCount)/fullPacingSessionCount, 1))
+}

@@ -1,0 +1,52 @@
+package share
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+)
+
+// A request has a 32-bit position. The fronts of a site divide the positions evenly, and so do that site's workers
+// at each hop. So loads are even for any numbers of them, and a node calls only those whose ranges are near its own.
+
+// FindPosition returns the position at fraction, which is below 1, of the named front's range.
+func FindPosition(entry *directory.Topology, frontName string, fraction float64) uint32 {
+	fronts, _ := splitBySite(entry, entry.FindNode(frontName).GetSite())
+	return uint32((float64(max(slices.Index(fronts, frontName), 0)) + fraction) / float64(max(len(fronts), 1)) * (1 << 32))
+}
+
+// splitBySite returns the live nodes of topology that are in site, and the others.
+func splitBySite(topology *directory.Topology, site string) (near, far []string) {
+	for _, name := range topology.ListLiveNodes() {
+		if topology.FindNode(name).Site == site {
+			near = append(near, name)
+		} else {
+			far = append(far, name)
+		}
+	}
+	return near, far
+}
+
+// listCandidates returns the worker whose range has position, its neighbours, and then workers of other sites.
+// Each part of the range starts with another neighbour, so that they share the load of a lost or slow worker.
+func listCandidates(topology *directory.Topology, callerSite string, position uint32) []string {
+	near, far := splitBySite(topology, callerSite)
+	if len(near) == 0 {
+		near, far = far, nil
+	}
+	index, offset := scalePosition(position, len(near))
+	neighbours := transport.RotateNodes(near, index)[1:]
+	if len(neighbours) > maxNeighbourCount {
+		neighbours = slices.Delete(neighbours, maxNeighbourCount/2, len(neighbours)-maxNeighbourCount/2)
+	}
+	firstNeighbour, _ := scalePosition(offset, len(neighbours))
+	firstFar, _ := scalePosition(position, len(far))
+	return slices.Concat(near[index:index+1], transport.RotateNodes(neighbours, firstNeighbour), transport.RotateNodes(far, firstFar)[:min(len(far), maxFarCount)])
+}
+
+// scalePosition returns which of count equal ranges has position, and the position within that range.
+func scalePosition(position uint32, count int) (index int, offset uint32) {
+	scaled := uint64(position) * uint64(count)
+	return int(scaled >> 32), uint32(scaled)
+}
