@@ -53,6 +53,14 @@ func writeDescriptor(descriptor int, data []byte) (int, error) {
 	return size, err
 }
 
+// flushAck leaves the socket in the mode that delays acknowledgements. Neither call blocks, and an error costs only a packet.
+func flushAck(descriptor int) {
+	for _, isQuick := range [...]int32{1, 0} {
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+			uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+	}
+}
+
 func closeDescriptor(descriptor int) { unix.Close(descriptor) }
 
 // openRuntimeFile returns a duplicate of a non-blocking descriptor, which waits in the runtime's

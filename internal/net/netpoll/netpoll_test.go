@@ -2,6 +2,7 @@ package netpoll
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +27,7 @@ func TestSocket(t *testing.T) {
 			t.Run("bytes keep their order through the backlog", mode.testByteOrder)
 			t.Run("a peer that does not read is disconnected", mode.testPeerThatDoesNotRead)
 			t.Run("closed sockets do not disturb others", mode.testDescriptorReuse)
+			t.Run("readAvailable returns after each arrival", mode.testReaderReturnsAfterEachArrival)
 			t.Run("a socket stays usable after Serve", mode.testUseAfterServe)
 		})
 	}
@@ -141,6 +143,26 @@ func (m transportMode) testDescriptorReuse(t *testing.T) {
 		socket.Close()
 		if err := testutil.ReceiveValue(t, result); !errors.Is(err, net.ErrClosed) {
 			t.Fatalf("Serve gives error %v, expected net.ErrClosed", err)
+		}
+	}
+}
+
+// A reader may take one timestamp for each call, and start work when the call ends.
+func (m transportMode) testReaderReturnsAfterEachArrival(t *testing.T) {
+	socket, peer := m.connectPair(t, 1<<20, time.Minute)
+	var poller Poller
+	sizes := make(chan int64, 2)
+	poller.StartServing(socket, func() error {
+		size, err := io.Copy(io.Discard, socket)
+		if size > 0 {
+			sizes <- size
+		}
+		return cmp.Or(err, io.EOF)
+	}, func(error) {})
+	for _, expected := range []int64{10, 20} {
+		testutil.RequireValue(peer.Write(make([]byte, expected)))
+		if actual := testutil.ReceiveValue(t, sizes); actual != expected {
+			t.Errorf("a call read %d bytes, expected %d", actual, expected)
 		}
 	}
 }

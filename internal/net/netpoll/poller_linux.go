@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// passInterval is the least time between the starts of two passes that are not full, and so about the longest delay of a read.
-	passInterval = 4 * time.Millisecond
 	// A pass reads at most maxPassSocketCount sockets, and about maxPassReadSize bytes from each.
 	maxPassSocketCount = 1024
 	maxPassReadSize    = 64 << 10

@@ -67,6 +67,32 @@ func TestOneEventSufficesForAllQueuedInput(t *testing.T) {
 	}
 }
 
+// Each round has a request that the socket answers, and then a message that it does not answer, as on a live connection.
+func TestFlushAckLetsTheNextAnswerCarryItsAcknowledgement(t *testing.T) {
+	const roundCount, idleTime = 8, 100 * time.Millisecond // Linux delays an acknowledgement by 40 ms.
+	socket, peer := transportMode{}.connectPair(t, 1<<20, time.Minute)
+	transferByte := func(writer, reader net.Conn) {
+		testutil.RequireNoError(t, writeZeros(writer, 1))
+		testutil.RequireValue(reader.Read(make([]byte, 1)))
+	}
+	countBareAcks := func() uint32 {
+		info := testutil.RequireValue(unix.GetsockoptTCPInfo(socket.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO))
+		return info.Segs_out - info.Data_segs_out
+	}
+	initialCount := countBareAcks()
+	for range roundCount {
+		transferByte(peer, socket)
+		transferByte(socket, peer)
+		transferByte(peer, socket)
+		socket.FlushAck()
+		time.Sleep(idleTime)
+	}
+	// Without FlushAck, each round has two.
+	if ackCount := countBareAcks() - initialCount; ackCount > roundCount*3/2 {
+		t.Errorf("%d rounds took %d bare acknowledgements, expected about one each", roundCount, ackCount)
+	}
+}
+
 func writeZeros(peer net.Conn, size int) error {
 	_, err := peer.Write(make([]byte, size))
 	return err

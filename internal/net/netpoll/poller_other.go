@@ -8,7 +8,7 @@ import (
 	"os"
 )
 
-// Poller has no state on this system, where each Socket blocks in Read.
+// Poller has no state on this system, where each Socket has its own goroutine.
 type Poller struct{}
 
 func (*Poller) startPolling(*Socket, func() error, func(error)) error { return errors.ErrUnsupported }
@@ -20,4 +20,5 @@ func findDescriptor(net.Conn) int { return noDescriptor }
 func readDescriptor(int, []byte) (int, error)  { return 0, errors.ErrUnsupported }
 func writeDescriptor(int, []byte) (int, error) { return 0, errors.ErrUnsupported }
 func openRuntimeFile(int) (*os.File, error)    { return nil, errors.ErrUnsupported }
+func flushAck(int)                             {}
 func closeDescriptor(int)                      {}

@@ -68,6 +68,8 @@ type Socket struct {
 
 	// remainingReadSize is the state of SetReadLimit. Only the reading goroutine uses it.
 	remainingReadSize int
+	// prefetch is nil unless runBlockingPasses has run. Only the reading goroutine uses it.
+	prefetch *prefetch
 
 	net.Conn
 	maxBacklogSize int
@@ -109,6 +111,9 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	s.mutex.Lock()
 	if !s.isPolled {
 		s.mutex.Unlock()
+		if s.prefetch != nil {
+			return s.prefetch.Read(buffer)
+		}
 		return s.readBlocking(buffer)
 	}
 	defer s.mutex.Unlock()
@@ -118,6 +123,16 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	size, err := readDescriptor(s.descriptor, buffer)
 	s.readBudget, s.isEmpty = s.readBudget-size, size < len(buffer)
 	return size, err
+}
+
+// FlushAck is for a reader that will not answer what it has read, but will answer the next data at once. It sends TCP's
+// pending acknowledgement now. If the kernel's timer sent it, Linux would acknowledge the next data in a packet of its own.
+func (s *Socket) FlushAck() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.descriptor != noDescriptor {
+		flushAck(s.descriptor)
+	}
 }
 
 // Write passes data to the kernel, and buffers what the kernel does not accept at once.
