@@ -99,9 +99,13 @@ func (f *frontConnection) sendHello() {
 // readFrames gives one timestamp to all frames that are available at once.
 func (f *frontConnection) readFrames() (err error) {
 	receivedAt, frame, needsOpening := readMonotonic(), new(hushpb.LiveServerFrame), false
+	// The front sees when the acknowledgement leaves, so only the first frame, which follows no processing, may flush it.
+	if err = f.link.ReadFrame(frame); err == nil && frame.Offer == nil {
+		f.socket.FlushAck()
+	}
 	for err == nil {
-		if err = f.link.ReadFrame(frame); err == nil {
-			err = f.handleFrame(frame, receivedAt, &needsOpening)
+		if err = f.handleFrame(frame, receivedAt, &needsOpening); err == nil {
+			err = f.link.ReadFrame(frame)
 		}
 	}
 	if needsOpening {
