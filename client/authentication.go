@@ -1,17 +1,33 @@
 package client
 
 import (
+	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // A hop can change a trailer's sender binding, and a link or a request can claim any member key. So
 // a peer proves its member key with a pairwise MAC before anything is shown as from that member.
+
+const (
+	labelOwnSeed  = "hush/v1/resend/own-seed\x00"
+	seedNonceSize = 16
+
+	// maxAnswerSize is the size at which an answer takes no further text. With the largest text it fits an envelope.
+	maxAnswerSize = 8 << 10
+	// resentTextOverhead bounds the bytes that a text adds to an answer beside its content.
+	resentTextOverhead = 96
+	// maxAnswerBacklog is the number of a conversation's unsent envelopes at which its requests go unanswered.
+	maxAnswerBacklog = 256
+)
 
 // The purposes of a pairwise MAC.
 const (
@@ -20,12 +36,8 @@ const (
 	labelWelcomeContext = "hush/v1/group/welcome-context\x00"
 )
 
-func (c *Client) getMemberKeyPair() deniable.KeyPair {
-	return deniable.KeyPair{Seed: c.profile.MemberSeed, Public: c.profile.MemberKey}
-}
-
-func (g *groupRecord) getAuthorKeyPair() deniable.KeyPair {
-	return deniable.KeyPair{Seed: g.AuthorSeed, Public: franking.DerivePublicKey(g.AuthorSeed)}
+func (p *profileRecord) getMemberKeyPair() deniable.KeyPair {
+	return deniable.KeyPair{Seed: p.MemberSeed, Public: p.MemberKey}
 }
 
 func deriveContext(label string, parts ...[]byte) [32]byte {
@@ -34,41 +46,62 @@ func deriveContext(label string, parts ...[]byte) [32]byte {
 
 // precedesProofs reports whether envelope was stored while this profile's program required no proofs.
 // The mailbox can misstate a round, so the result holds only for content whose trailer verifies.
-func (c *Client) precedesProofs(envelope *receivedEnvelope) bool {
-	return max(envelope.head.Round, envelope.completionRound) < c.profile.FirstProofRound
+func (p *profileRecord) precedesProofs(envelope *receivedEnvelope) bool {
+	return max(envelope.head.Round, envelope.completionRound) < p.FirstProofRound
 }
 
 // appendContactMAC binds this member's identity key, which authenticates the ratchet, to its member key.
-func (c *Client) appendContactMAC(contact *contactRecord, encoded []byte) []byte {
-	context := deriveContext(labelContactContext, c.profile.Identity.Public[:], contact.IdentityKey[:])
-	return deniable.AppendMAC(encoded, c.getMemberKeyPair(), contact.MemberKey, context)
+func (p *profileRecord) appendContactMAC(contact *contactRecord, encoded []byte) []byte {
+	context := deriveContext(labelContactContext, p.Identity.Public[:], contact.IdentityKey[:])
+	return deniable.AppendMAC(encoded, p.getMemberKeyPair(), contact.MemberKey, context)
 }
 
-func (c *Client) verifyContactMAC(plaintext []byte, memberKey, identityKey [32]byte) bool {
-	context := deriveContext(labelContactContext, identityKey[:], c.profile.Identity.Public[:])
-	_, ok := deniable.VerifyMAC(plaintext, memberKey, c.getMemberKeyPair(), context)
+func (p *profileRecord) verifyContactMAC(plaintext []byte, memberKey, identityKey [32]byte) bool {
+	context := deriveContext(labelContactContext, identityKey[:], p.Identity.Public[:])
+	_, ok := deniable.VerifyMAC(plaintext, memberKey, p.getMemberKeyPair(), context)
 	return ok
 }
 
 // appendRequestMACs proves both keys of a group request to the owner of the link with header.
-func (c *Client) appendRequestMACs(encoded []byte, authorKey deniable.KeyPair, header linkHeader, groupID identifier) []byte {
+func (p *profileRecord) appendRequestMACs(encoded []byte, authorKey deniable.KeyPair, header linkHeader, groupID identifier) []byte {
 	context := deriveContext(labelRequestContext, header.SealingKey[:], groupID[:])
-	return deniable.AppendMAC(deniable.AppendMAC(encoded, authorKey, header.MemberKey, context), c.getMemberKeyPair(), header.MemberKey, context)
+	return deniable.AppendMAC(deniable.AppendMAC(encoded, authorKey, header.MemberKey, context), p.getMemberKeyPair(), header.MemberKey, context)
 }
 
-func (c *Client) verifyRequestMACs(plaintext []byte, link *linkRecord, member group.Member) bool {
+func (p *profileRecord) verifyRequestMACs(plaintext []byte, link *linkRecord, member group.Member) bool {
 	context := deriveContext(labelRequestContext, link.SealingKey.Public[:], link.GroupID[:])
-	inner, hasMemberKey := deniable.VerifyMAC(plaintext, member.MemberKey, c.getMemberKeyPair(), context)
-	_, hasAuthorKey := deniable.VerifyMAC(inner, member.AuthorKey, c.getMemberKeyPair(), context)
+	inner, hasMemberKey := deniable.VerifyMAC(plaintext, member.MemberKey, p.getMemberKeyPair(), context)
+	_, hasAuthorKey := deniable.VerifyMAC(inner, member.AuthorKey, p.getMemberKeyPair(), context)
 	return hasMemberKey && hasAuthorKey
 }
 
-func (c *Client) appendWelcomeMAC(encoded []byte, memberKey [32]byte, welcomeKey channel.Key) []byte {
-	return deniable.AppendMAC(encoded, c.getMemberKeyPair(), memberKey, deriveContext(labelWelcomeContext, welcomeKey[:]))
+func (p *profileRecord) appendWelcomeMAC(encoded []byte, memberKey [32]byte, welcomeKey channel.Key) []byte {
+	return deniable.AppendMAC(encoded, p.getMemberKeyPair(), memberKey, deriveContext(labelWelcomeContext, welcomeKey[:]))
 }
 
 // verifyWelcomeMAC requires no MAC only if the request precedes proofs too, because a welcome may have no trailer.
-func (c *Client) verifyWelcomeMAC(envelope *receivedEnvelope, joining *joiningRecord) bool {
-	_, ok := deniable.VerifyMAC(envelope.data, joining.AdminKey, c.getMemberKeyPair(), deriveContext(labelWelcomeContext, joining.WelcomeKey[:]))
-	return ok || joining.RequestRound < c.profile.FirstProofRound && c.precedesProofs(envelope)
+func (p *profileRecord) verifyWelcomeMAC(envelope *receivedEnvelope, joining *joiningRecord) bool {
+	_, ok := deniable.VerifyMAC(envelope.data, joining.AdminKey, p.getMemberKeyPair(), deriveContext(labelWelcomeContext, joining.WelcomeKey[:]))
+	return ok || joining.RequestRound < p.FirstProofRound && p.precedesProofs(envelope)
+}
+
+func (p *profileRecord) proveAuthor(conversation *conversationRecord) []byte {
+	g := conversation.Group
+	return g.state.ProveAuthor(conversation.ID[:], p.getMemberKeyPair(), g.getAuthorKeyPair().Public)
+}
+
+func (p *profileRecord) getParties(contact *contactRecord) ratchet.Parties {
+	return ratchet.Parties{Own: p.Identity, Peer: contact.IdentityKey}
+}
+
+// computeSeedMAC returns the second half of the seed of a direct text. The first half is random. It lets
+// the author, and nobody else, recognize its own text when a contact returns it.
+func (p *profileRecord) computeSeedMAC(conversation *conversationRecord, payload *hushpb.Payload) []byte {
+	mac := symmetric.ComputeMAC(p.Identity.Private[:], []byte(labelOwnSeed), conversation.ID[:], payload.Seed[:seedNonceSize],
+		encodeUint64(uint64(len(payload.ReplyTo))), payload.ReplyTo, payload.Content)
+	return mac[:franking.SeedSize-seedNonceSize]
+}
+
+func (p *profileRecord) isOwnSeed(conversation *conversationRecord, payload *hushpb.Payload) bool {
+	return len(payload.Seed) == franking.SeedSize && hmac.Equal(payload.Seed[seedNonceSize:], p.computeSeedMAC(conversation, payload))
 }

@@ -39,10 +39,10 @@ func TestBackdatedControlMessageProvesNoKey(t *testing.T) {
 	id := testutil.RequireValue(reader.AddContact(impostor.createContactLink().Code, "", "")).ID
 	s.runUntilIdle()
 	s.backdateWrites(reader, func() {
-		testutil.PanicOnError(impostor.runTransaction(func() error {
-			conversation := impostor.conversations[parseIdentifier(id)]
-			impostor.activateContact(conversation, s.round)
-			impostor.sendTimer(conversation)
+		testutil.PanicOnError(impostor.db.Run(func() error {
+			conversation := impostor.conversations.byID[parseIdentifier(id)]
+			impostor.contacts.activateContact(conversation, s.round)
+			impostor.contacts.sendTimer(conversation)
 			return nil
 		}))
 	})
@@ -57,7 +57,7 @@ func TestBackdatedWelcomeProvesNoKey(t *testing.T) {
 	id := testutil.RequireValue(impostor.CreateGroup("Tenants")).ID
 	testutil.RequireValue(reader.JoinGroup(testutil.RequireValue(impostor.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
 	s.runUntilIdle()
-	conversation := impostor.conversations[parseIdentifier(id)]
+	conversation := impostor.conversations.byID[parseIdentifier(id)]
 	s.backdateWrites(reader, func() {
 		// Without a name, the welcome has no trailer that would cover its round.
 		conversation.DisplayName, impostor.profile.Restoration = "", new(restorationRecord)

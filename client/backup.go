@@ -9,6 +9,7 @@ import (
 	"filippo.io/age"
 	"github.com/fxamacker/cbor/v2"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/client/session"
 )
@@ -29,15 +30,15 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	if err := c.runTransaction(c.enableProfileLog); err != nil {
+	if err := c.db.Run(c.log.enableProfileLog); err != nil {
 		return err
 	}
 	// The copy keeps a slow output from holding the mutex.
-	items, err := evaluateTransaction(c, func() (items []backupItem, _ error) {
-		for key, value := range c.store.Scan(store.Span{Start: tableProfile.buildKey(), End: []byte{0xff}}) {
+	items, err := database.Evaluate(&c.db, func() (items []backupItem, _ error) {
+		for key, value := range c.db.Scan(store.Span{Start: tableProfile.buildKey(), End: []byte{0xff}}) {
 			items = append(items, backupItem{Key: key, Value: value})
 		}
-		return append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.getNetworkTime().UnixMilli())}), nil
+		return append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.clock.getNetworkTime().UnixMilli())}), nil
 	})
 	if err != nil {
 		return err
@@ -67,12 +68,12 @@ func Restore(options Options, backup io.Reader, backupPassphrase string) (*Clien
 	}
 	// One transaction imports the items and resets the sessions, so no crash leaves old sending keys in use.
 	return openClient(options, store.CreateOverDamaged, func(c *Client, shared *session.Shared) error {
-		return c.runTransaction(func() error {
-			if existing := (profileRecord{}); c.loadValue(c.profile.getKey(), &existing) && existing.Membership != nil {
+		return c.db.Run(func() error {
+			if existing := (profileRecord{}); c.db.LoadValue(c.profile.GetKey(), &existing) && existing.Membership != nil {
 				return errProfileExists
 			}
 			if err := c.importBackup(items, shared); err != nil {
-				c.stopClient(fmt.Errorf("read the backup: %w", err))
+				c.db.Stop(fmt.Errorf("read the backup: %w", err))
 			}
 			return nil
 		})
@@ -102,27 +103,24 @@ func readBackup(backup io.Reader, passphrase string) (items []backupItem, _ erro
 
 func (c *Client) importBackup(items []backupItem, shared *session.Shared) error {
 	for _, item := range items {
-		c.store.Put(item.Key, item.Value)
+		c.db.Put(item.Key, item.Value)
 	}
 	if err := c.loadProfile(shared); err != nil {
 		return err
 	}
-	restoration := &restorationRecord{BackupMs: c.network.CloseTime(c.progress.IndexRound).UnixMilli()}
-	c.loadValue(backupTimeKey, &restoration.BackupMs)
-	c.store.Delete(backupTimeKey)
+	restoration := &restorationRecord{BackupMs: c.network.CloseTime(c.clock.IndexRound).UnixMilli()}
+	c.db.LoadValue(backupTimeKey, &restoration.BackupMs)
+	c.db.Delete(backupTimeKey)
 
-	firstRound := c.holdOutbox(c.progress.IndexRound)
+	firstRound := c.recovery.holdOutbox(c.clock.IndexRound)
 	if unfinished := c.profile.Replay; unfinished != nil {
 		firstRound = min(firstRound, unfinished.FirstRound)
 	}
 	c.profile.Restoration, c.profile.Replay = restoration, &replayRecord{firstRound}
-	c.profile.RestoredRound = c.network.RoundAt(c.getLocalTime())
-	c.saveRecord(&c.profile)
-	c.markRestored(firstRound, c.profile.RestoredRound)
-	for _, link := range c.links {
-		link.IsPaused = true
-		c.saveRecord(link)
-	}
-	c.addNotice(NoticeRestored, identifier{}, c.getBackupTime())
-	return c.enableProfileLog()
+	c.profile.RestoredRound = c.network.RoundAt(c.clock.getLocalTime())
+	c.db.SaveRecord(&c.profile)
+	c.recovery.markRestored(firstRound, c.profile.RestoredRound)
+	c.links.setLinksPaused(true)
+	c.notices.addNotice(NoticeRestored, identifier{}, c.profile.getBackupTime())
+	return c.log.enableProfileLog()
 }

@@ -42,7 +42,7 @@ func BenchmarkIdleRound(b *testing.B) {
 			handler, rounds := sessionHandler{m.Client}, []session.RoundHints{{Hints: generateHints(125)}}
 			for b.Loop() {
 				// The round repeats, or false positives would accumulate with nobody to answer their reads.
-				m.progress.IndexRound, rounds[0].Round = s.round, s.round+1
+				m.clock.IndexRound, rounds[0].Round = s.round, s.round+1
 				testutil.RequireValue(handler.FillSlots(s.round+1, s.keys, 2))
 				testutil.PanicOnError(handler.HandleReceipt(session.Receipt{Round: s.round + 1}))
 				for _, isBroadcast := range []bool{false, true} {
@@ -105,7 +105,7 @@ func BenchmarkDayOfHints(b *testing.B) {
 		index.Rounds = append(index.Rounds, session.RoundHints{Round: round, Hints: generateHints(20)})
 	}
 	for b.Loop() {
-		m.progress.IndexRound = s.round
+		m.clock.IndexRound = s.round
 		testutil.PanicOnError(sessionHandler{m.Client}.HandleIndex(index))
 	}
 }
@@ -134,7 +134,7 @@ func BenchmarkLargeHistory(b *testing.B) {
 	id := s.connectContacts(m, contact)
 	testutil.PanicOnError(m.updateConversation(id, func(conversation *conversationRecord) error {
 		for i := range uint64(100_000) {
-			m.insertText(conversation, &messageRecord{
+			m.messages.insertText(conversation, &messageRecord{
 				ID: generateIdentifier(), Sequence: i, Author: contact.profile.MemberKey, State: MessageDelivered, Tag: make([]byte, 32),
 				Content: franking.Content{Kind: franking.KindText, Text: fmt.Sprint(strings.Repeat("word ", 20), i)}, evidence: make([]byte, 1200),
 			})

@@ -15,11 +15,11 @@ func (s *simulation) sendBacklog(sender *member, conversationID string, count in
 	sender.slotCount = s.network.Schedule.SlotLimit
 	for index := range count {
 		if texts = append(texts, fmt.Sprint("old ", index)); index%100 == 0 {
-			s.runUntil(func() bool { return len(sender.outbox) == 0 })
+			s.runUntil(func() bool { return len(sender.outbox.entries) == 0 })
 		}
 		sender.sendText(conversationID, texts[index])
 	}
-	s.runUntil(func() bool { return len(sender.outbox) == 0 })
+	s.runUntil(func() bool { return len(sender.outbox.entries) == 0 })
 	sender.slotCount = s.network.Schedule.ForegroundSlots
 	return texts
 }
@@ -116,6 +116,6 @@ func TestDataUsageIsKept(t *testing.T) {
 		m.SetBackground(false)
 		expectEqual(t, "DataUsage", m.GetStatus().DataUsage, usage)
 		expectEqual(t, "IsBackground", m.GetStatus().IsBackground, usage == DataSaver)
-		expectEqual(t, "needsLiveReads", m.needsLiveReads(), usage == DataNormal)
+		expectEqual(t, "needsLiveReads", m.connection.needsLiveReads(), usage == DataNormal)
 	}
 }

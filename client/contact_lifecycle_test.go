@@ -67,7 +67,7 @@ func TestShownRequestsStayReportable(t *testing.T) {
 		s.skipTime(4 * 24 * time.Hour)
 		s.runRounds(2)
 		s.expectDismissed(victim)
-		expectEqual(t, "conversation record exists", len(victim.conversations) == 1, isGroup)
+		expectEqual(t, "conversation record exists", len(victim.conversations.byID) == 1, isGroup)
 	}
 }
 
@@ -108,11 +108,11 @@ func TestFastClockDoesNotExtendBlock(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	alice.isOffline = true
 	alice.setMemberBlocked(bob, true)
-	getLocalTime := alice.getLocalTime
-	alice.getLocalTime = func() time.Time { return getLocalTime().Add(time.Hour) }
+	getLocalTime := alice.clock.getLocalTime
+	alice.clock.getLocalTime = func() time.Time { return getLocalTime().Add(time.Hour) }
 	alice.setMemberBlocked(bob, false)
 	s.runRounds(2)
-	alice.isOffline, alice.getLocalTime = false, getLocalTime
+	alice.isOffline, alice.clock.getLocalTime = false, getLocalTime
 	s.runUntilIdle()
 	bob.sendText(id, "after")
 	s.runUntilIdle()

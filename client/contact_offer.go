@@ -18,88 +18,64 @@ import (
 
 const labelOfferContext = "hush/v1/group/offer-context\x00"
 
-// RequestGroupContact asks a member of a group, given by fingerprint, for a direct conversation, with this member's
-// display name and an optional note. The conversation appears once that member accepts. Until then the request is
-// the returned link, which only that member can use and which [Client.RevokeLink] withdraws.
-func (c *Client) RequestGroupContact(groupID, member, note string) (Link, error) {
-	member = normalizeFingerprint(member)
-	return evaluateTransaction(c, func() (Link, error) {
-		conversation, err := c.getActiveGroup(groupID)
-		if err != nil {
+func (h *contactHandshake) requestGroupContact(groupID, member, note string) (Link, error) {
+	conversation, err := h.conversations.getActiveGroup(groupID)
+	if err != nil {
+		return Link{}, err
+	}
+	memberKey, memberErr := h.findOfferRecipient(conversation, member)
+	payload, payloadErr := h.composer.newRequestPayload(note)
+	sendErr := h.profile.checkCanSend(&conversationRecord{State: ConversationPending, Contact: &contactRecord{MemberKey: memberKey}})
+	if err := cmp.Or(memberErr, payloadErr, sendErr); err != nil {
+		return Link{}, err
+	}
+	key, ok := h.deriveOfferKey(conversation, h.profile.MemberKey, memberKey)
+	if !ok {
+		return Link{}, fmt.Errorf("%w: the member's key is invalid", ErrInvalidArgument)
+	}
+	link := h.links.findOfferLink(memberKey)
+	if link == nil {
+		if link, err = h.links.addLink(LinkOptions{IsSingleUse: true}); err != nil {
 			return Link{}, err
 		}
-		memberKey, memberErr := c.findOfferRecipient(conversation, member)
-		payload, payloadErr := c.newRequestPayload(note)
-		sendErr := c.checkCanSend(&conversationRecord{State: ConversationPending, Contact: &contactRecord{MemberKey: memberKey}})
-		if err := cmp.Or(memberErr, payloadErr, sendErr); err != nil {
-			return Link{}, err
-		}
-		key, ok := c.deriveOfferKey(conversation, c.profile.MemberKey, memberKey)
-		if !ok {
-			return Link{}, fmt.Errorf("%w: the member's key is invalid", ErrInvalidArgument)
-		}
-		link := c.findOfferLink(memberKey)
-		if link == nil {
-			if link, err = c.addLink(LinkOptions{IsSingleUse: true}); err != nil {
-				return Link{}, err
-			}
-		}
-		link.Offer = &offerRecord{MemberKey: memberKey, Name: c.loadAuthor(conversation.ID, memberKey).Name, Note: note, Round: c.getCurrentRound()}
-		c.saveRecord(link)
-		c.emitEvent(Event{Kind: EventLinks})
+	}
+	link.Offer = &offerRecord{MemberKey: memberKey, Name: h.authors.loadAuthor(conversation.ID, memberKey).Name, Note: note, Round: h.clock.getCurrentRound()}
+	h.links.saveLink(link)
 
-		payload.Control = &hushpb.Payload_OfferedLink{OfferedLink: c.encodeLink(link)}
-		sealed := append(make([]byte, symmetric.Overhead), hushpb.Marshal(payload)...)
-		symmetric.Seal(key, nil, sealed)
-		envelope := c.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ContactOffer{ContactOffer: sealed}})
-		c.enqueueEnvelope(conversation, route{Kind: routePost}, envelope, payload)
-		return c.presentLink(link), nil
-	})
+	payload.Control = &hushpb.Payload_OfferedLink{OfferedLink: h.links.encodeLink(link)}
+	sealed := append(make([]byte, symmetric.Overhead), hushpb.Marshal(payload)...)
+	symmetric.Seal(key, nil, sealed)
+	envelope := h.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ContactOffer{ContactOffer: sealed}})
+	h.outbox.enqueueEnvelope(conversation, route{Kind: routePost}, envelope, payload)
+	return h.links.presentLink(link), nil
 }
 
-// offerRecord is the part of a link that was offered to one member.
-type offerRecord struct {
-	MemberKey [32]byte
-	// Name is that member's display name in the group, and Note what this member wrote in Round.
-	Name, Note string
-	Round      uint64
-}
-
-func (c *Client) findOfferRecipient(conversation *conversationRecord, member string) ([32]byte, error) {
-	for _, other := range c.conversations {
+func (h *contactHandshake) findOfferRecipient(conversation *conversationRecord, member string) ([32]byte, error) {
+	for _, other := range h.conversations.byID {
 		if other.Contact != nil && other.State == ConversationActive && franking.FormatFingerprint(other.Contact.MemberKey) == member {
 			return [32]byte{}, fmt.Errorf("a conversation with this member %w (ID %s)", ErrExists, other.ID)
 		}
 	}
 	for _, entry := range conversation.Group.listMembers() {
-		if entry.MemberKey != c.profile.MemberKey && franking.FormatFingerprint(entry.MemberKey) == member {
+		if entry.MemberKey != h.profile.MemberKey && franking.FormatFingerprint(entry.MemberKey) == member {
 			return entry.MemberKey, nil
 		}
 	}
 	return [32]byte{}, fmt.Errorf("member %.40q %w among the group's other members", member, ErrNotFound)
 }
 
-func (c *Client) findOfferLink(memberKey [32]byte) *linkRecord {
-	for _, link := range c.links {
-		if link.Offer != nil && !link.IsRevoked && link.Offer.MemberKey == memberKey {
-			return link
-		}
-	}
-	return nil
-}
-
 // deriveOfferKey depends on both member keys, so an offer authenticates its sender whatever the roster claims.
-func (c *Client) deriveOfferKey(conversation *conversationRecord, sender, recipient [32]byte) ([32]byte, bool) {
+func (h *contactHandshake) deriveOfferKey(conversation *conversationRecord, sender, recipient [32]byte) ([32]byte, bool) {
 	peer := sender
-	if peer == c.profile.MemberKey {
+	if peer == h.profile.MemberKey {
 		peer = recipient
 	}
-	return deniable.DeriveKey(c.getMemberKeyPair(), peer, deriveContext(labelOfferContext, conversation.ID[:], sender[:], recipient[:]))
+	return deniable.DeriveKey(h.profile.getMemberKeyPair(), peer, deriveContext(labelOfferContext, conversation.ID[:], sender[:], recipient[:]))
 }
 
 // receiveOffer takes the sealed offer in a post of groupConversation. It returns false only if the sender must repeat it.
-func (c *Client) receiveOffer(groupConversation *conversationRecord, sender [32]byte, sealed []byte, envelope *receivedEnvelope) bool {
-	key, ok := c.deriveOfferKey(groupConversation, sender, c.profile.MemberKey)
+func (h *contactHandshake) receiveOffer(groupConversation *conversationRecord, sender [32]byte, sealed []byte, envelope *receivedEnvelope) bool {
+	key, ok := h.deriveOfferKey(groupConversation, sender, h.profile.MemberKey)
 	if !ok {
 		return true
 	}
@@ -109,36 +85,28 @@ func (c *Client) receiveOffer(groupConversation *conversationRecord, sender [32]
 	}
 	payload, _ := hushpb.Unmarshal[hushpb.Payload](plaintext)
 	link := textcode.Encode(textcode.ContactLink, linkVersion, payload.GetOfferedLink())
-	conversation, _, _, err := c.resolveContactLink(link)
+	conversation, _, _, err := h.resolveContactLink(link)
 	if err != nil || conversation.Contact.MemberKey != sender {
 		return true
 	}
-	message := c.verifyRequest(envelope, payload, sender[:])
+	message := h.verifier.verifyRequest(envelope, payload, sender[:])
 	if message == nil {
 		return false
 	}
 	wasListed := conversation.isListed()
 	if !wasListed {
-		if c.requestCount >= MaxRequestCount+MaxGroupSize {
+		if h.requests.count >= MaxRequestCount+MaxGroupSize {
 			return true
 		}
 		conversation.markOpened(envelope.completionRound)
 		conversation.State = ConversationRequested
-		c.addConversation(conversation)
+		h.readers.addConversation(conversation)
 	}
-	c.insertRequest(conversation, message)
+	h.messages.insertRequest(conversation, message)
 	if !wasListed {
-		c.putRequest(message, requestRecord{FirstRound: message.Round, OfferedLink: link})
-	} else if len(c.listEntries(conversation, routeRequest)) == 0 {
-		_, _ = c.requestContact(link, "", "") // We have already added this member. If we cannot send, the member can ask again.
+		h.requests.putRequest(message, requestRecord{FirstRound: message.Round, OfferedLink: link})
+	} else if len(h.outbox.listEntries(conversation, routeRequest)) == 0 {
+		_, _ = h.requestContact(link, "", "") // We have already added this member. If we cannot send, the member can ask again.
 	}
 	return true
-}
-
-// completeOffer ends this member's offer, if there is one, to a contact who has become active.
-func (c *Client) completeOffer(conversation *conversationRecord) {
-	if link := c.findOfferLink(conversation.Contact.MemberKey); link != nil {
-		c.insertNote(conversation, link.Offer.Round, c.profile.MemberKey, link.Offer.Note, identifier{})
-		c.revokeLink(link)
-	}
 }

@@ -30,7 +30,7 @@ func TestGroupMemberBecomesContact(t *testing.T) {
 	s.runUntilIdle()
 	s.alterSlot = nil
 	expectEqual(t, "the admin's request count", len(testutil.RequireValue(alice.ListRequests())), 0)
-	for key, value := range alice.store.Scan(store.Span{Start: []byte{0}, End: []byte{0xff}}) {
+	for key, value := range alice.db.Scan(store.Span{Start: []byte{0}, End: []byte{0xff}}) {
 		expectEqual(t, "the admin stores the note", bytes.Contains(append(key, value...), []byte("about the lease")), false)
 	}
 
@@ -78,6 +78,6 @@ func TestOfferedLinkAdmitsOnlyItsRecipient(t *testing.T) {
 	testutil.RequireValue(alice.AddContact(link.Code, "", ""))
 	s.runUntilIdle()
 	expectEqual(t, "the blocker's request count", len(testutil.RequireValue(carol.ListRequests())), 0)
-	expectEqual(t, "Bob's conversation count", len(bob.conversations), 1)
+	expectEqual(t, "Bob's conversation count", len(bob.conversations.byID), 1)
 	expectEqual(t, "Bob's link count", len(testutil.RequireValue(bob.ListLinks())), 1)
 }

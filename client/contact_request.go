@@ -11,44 +11,45 @@ import (
 
 // This file is the handshake between two contacts: sending a request, receiving one, and accepting it.
 
-// AddContact sends a request to the owner of a contact link, with this member's display name and an
-// optional note. localName is optional too. Messages can be sent at once: the contact sees them on accepting.
-//
-// If a conversation with that member exists, AddContact asks again in it, which repairs a request through
-// a used or revoked link, a declined request, and a contact who has lost the conversation.
-func (c *Client) AddContact(link, localName, note string) (Conversation, error) {
-	return evaluateTransaction(c, func() (Conversation, error) {
-		conversation, err := c.requestContact(link, localName, note)
-		if err != nil {
-			return Conversation{}, err
-		}
-		return c.presentConversation(conversation), nil
-	})
+// contactHandshake sends and receives contact requests, through a link or through a group.
+type contactHandshake struct {
+	*environment
+	conversations *conversationTable
+	authors       *authorTable
+	timeline      *timeline
+	messages      *messageTable
+	requests      *requestTable
+	verifier      *contentVerifier
+	readers       *readerTable
+	links         *linkTable
+	outbox        *outbox
+	composer      *composer
+	contacts      *contactSync
 }
 
 // resolveContactLink returns the conversation with the link's owner. A new one is dismissed, and not added.
-func (c *Client) resolveContactLink(link string) (conversation *conversationRecord, header linkHeader, body contactLinkBody, err error) {
-	if header, err = c.parseLink(textcode.ContactLink, link, &body); err != nil {
+func (h *contactHandshake) resolveContactLink(link string) (conversation *conversationRecord, header linkHeader, body contactLinkBody, err error) {
+	if header, err = h.links.parseLink(textcode.ContactLink, link, &body); err != nil {
 		return nil, header, body, err
 	}
-	if conversation, err = c.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue); err != nil {
+	if conversation, err = h.conversations.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue); err != nil {
 		return nil, header, body, ErrMalformedLink
 	}
 	conversation.State, conversation.Contact.AwaitsProof, conversation.Contact.ReadsPairs = conversationDismissed, true, true
-	if conversation = cmp.Or(c.conversations[conversation.ID], conversation); conversation.Contact == nil {
+	if conversation = cmp.Or(h.conversations.byID[conversation.ID], conversation); conversation.Contact == nil {
 		return nil, header, body, ErrMalformedLink
 	}
 	return conversation, header, body, nil
 }
 
-func (c *Client) requestContact(link, localName, note string) (*conversationRecord, error) {
-	conversation, header, body, err := c.resolveContactLink(link)
+func (h *contactHandshake) requestContact(link, localName, note string) (*conversationRecord, error) {
+	conversation, header, body, err := h.resolveContactLink(link)
 	if err != nil {
 		return nil, err
 	}
-	payload, payloadErr := c.newRequestPayload(note)
-	localName, nameErr := c.normalizeLocalName(localName, conversation.ID)
-	sendErr := c.checkCanSend(&conversationRecord{State: ConversationPending, Contact: conversation.Contact})
+	payload, payloadErr := h.composer.newRequestPayload(note)
+	localName, nameErr := h.conversations.normalizeLocalName(localName, conversation.ID)
+	sendErr := h.profile.checkCanSend(&conversationRecord{State: ConversationPending, Contact: conversation.Contact})
 	if err := cmp.Or(nameErr, payloadErr, sendErr); err != nil {
 		return nil, err
 	}
@@ -59,19 +60,19 @@ func (c *Client) requestContact(link, localName, note string) (*conversationReco
 		contact.BucketValue = header.BucketValue
 	}
 	if conversation.State != ConversationPending {
-		contact.FirstRound = c.getCurrentRound()
+		contact.FirstRound = h.clock.getCurrentRound()
 	}
 	payload.Control = &hushpb.Payload_ContactRequest{ContactRequest: &hushpb.ContactRequest{
-		MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue, FirstRound: contact.FirstRound, TimerSeconds: contact.OwnTimerSeconds,
+		MemberKey: h.profile.MemberKey[:], BucketValue: h.profile.BucketValue, FirstRound: contact.FirstRound, TimerSeconds: contact.OwnTimerSeconds,
 	}}
 	// The link may be revoked, so a session that has worked stays the one to send in.
 	keepsSession := contact.Sessions.CanSend() && !contact.Sessions[0].IsUnanswered
-	if contact.Sessions, err = contact.Sessions.Initiate(c.getParties(&contact), body.PreKey); err != nil {
+	if contact.Sessions, err = contact.Sessions.Initiate(h.profile.getParties(&contact), body.PreKey); err != nil {
 		return nil, err
 	}
 	contact.OwesProof = true
-	ciphertext := c.encryptForContact(&contact, c.encodePayload(conversation, payload))
-	envelope, err := header.sealRequest(slices.Concat(c.profile.Identity.Public[:], ciphertext))
+	ciphertext := h.composer.encryptForContact(&contact, h.composer.encodePayload(conversation, payload))
+	envelope, err := header.sealRequest(slices.Concat(h.profile.Identity.Public[:], ciphertext))
 	if err != nil {
 		return nil, err
 	}
@@ -80,85 +81,77 @@ func (c *Client) requestContact(link, localName, note string) (*conversationReco
 	}
 
 	*conversation.Contact, conversation.Name = contact, cmp.Or(localName, conversation.Name)
-	c.conversations[conversation.ID] = conversation
-	conversation.markOpened(c.getCurrentRound())
-	c.prepareContactChannel(conversation)
-	if request := c.takeContactRequest(conversation); request != nil && request.OfferedLink == "" {
-		c.acceptContact(conversation, request.FirstRound)
+	h.conversations.trackConversation(conversation)
+	conversation.markOpened(h.clock.getCurrentRound())
+	h.contacts.prepareContactChannel(conversation)
+	if request := h.requests.takeRequest(conversation.ID, conversation.Contact.MemberKey); request != nil && request.OfferedLink == "" {
+		h.contacts.acceptContact(conversation, request.FirstRound)
 	} else {
 		// Until an answer, this member writes to the daily mailboxes, which the contact probes on accepting.
 		wasActive := conversation.State == ConversationActive
 		if conversation.State = ConversationPending; wasActive || contact.IsFormerContact {
-			c.sendContactState(conversation, true) // A contact who still has the conversation answers without the link.
+			h.contacts.sendContactState(conversation, true) // A contact who still has the conversation answers without the link.
 		}
 	}
-	c.addConversation(conversation)
-	c.enqueueEnvelope(conversation, header.getRoute(), envelope, payload).SealingKey = header.SealingKey[:]
-	c.insertNote(conversation, c.network.RoundAt(c.getNetworkTime()), c.profile.MemberKey, note, identifier{})
+	h.readers.addConversation(conversation)
+	h.outbox.enqueueEnvelope(conversation, header.getRoute(), envelope, payload).SealingKey = header.SealingKey[:]
+	h.timeline.insertNote(conversation, h.network.RoundAt(h.clock.getNetworkTime()), h.profile.MemberKey, note, identifier{})
 	return conversation, nil
 }
 
 // receiveContactRequest takes plaintext, which is the requester's identity key and a ratchet ciphertext.
-func (c *Client) receiveContactRequest(link *linkRecord, envelope *receivedEnvelope, plaintext []byte) bool {
+func (h *contactHandshake) receiveContactRequest(link *linkRecord, envelope *receivedEnvelope, plaintext []byte) bool {
 	if len(plaintext) < 32 {
 		return false
 	}
-	parties := ratchet.Parties{Own: c.profile.Identity, Peer: [32]byte(plaintext)}
+	parties := ratchet.Parties{Own: h.profile.Identity, Peer: [32]byte(plaintext)}
 	decryption, err := ratchet.Sessions{}.Decrypt(parties, []ratchet.KeyPair{link.PreKey}, plaintext[32:])
 	if err != nil {
 		return false
 	}
 	payload, _ := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
 	request := payload.GetContactRequest()
-	message := c.verifyRequest(envelope, payload, request.GetMemberKey())
+	message := h.verifier.verifyRequest(envelope, payload, request.GetMemberKey())
 	if message == nil || link.Offer != nil && link.Offer.MemberKey != message.Author ||
-		!c.verifyContactMAC(decryption.Plaintext, message.Author, parties.Peer) && !c.precedesProofs(envelope) {
+		!h.profile.verifyContactMAC(decryption.Plaintext, message.Author, parties.Peer) && !h.profile.precedesProofs(envelope) {
 		return false
 	}
-	conversation, err := c.newContactConversation(message.Author, parties.Peer, request.BucketValue)
-	if err != nil || !c.takeRequestQuota(message) {
+	conversation, err := h.conversations.newContactConversation(message.Author, parties.Peer, request.BucketValue)
+	if err != nil || !h.requests.takeRequestQuota(message) {
 		return false
 	}
-	if existing := c.conversations[conversation.ID]; existing == nil {
+	if existing := h.conversations.byID[conversation.ID]; existing == nil {
 		conversation.State = conversationDismissed
-		c.addConversation(conversation)
+		h.readers.addConversation(conversation)
 	} else if conversation = existing; conversation.Contact == nil {
 		return false
 	}
-	if message.Round <= c.profile.RestoredRound {
+	if message.Round <= h.profile.RestoredRound {
 		decryption.Sessions = decryption.Sessions.MarkReceiveOnly() // The lost profile may have answered in it.
 	}
 	conversation.Contact.Sessions = conversation.Contact.Sessions.Prepend(decryption.Sessions[0])
 	conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = false, true
 	conversation.Contact.ReadsPairs = conversation.Contact.ReadsPairs || payload.ReadsPairs
-	c.applyContactRequest(conversation, message, request, envelope.completionRound)
-	if conversation.State == ConversationRequested && c.findOfferLink(message.Author) != nil {
-		c.acceptContact(conversation, c.takeContactRequest(conversation).FirstRound) // This member asked first.
+	h.applyContactRequest(conversation, message, request, envelope.completionRound)
+	if conversation.State == ConversationRequested && h.links.findOfferLink(message.Author) != nil {
+		h.contacts.acceptContact(conversation, h.requests.takeRequest(conversation.ID, conversation.Contact.MemberKey).FirstRound) // This member asked first.
 	}
 	return true
 }
 
-func (c *Client) applyContactRequest(conversation *conversationRecord, message *messageRecord, request *hushpb.ContactRequest, round uint64) {
-	contact, firstRound := conversation.Contact, max(request.FirstRound, c.getFirstTimelyRound(round))
+func (h *contactHandshake) applyContactRequest(conversation *conversationRecord, message *messageRecord, request *hushpb.ContactRequest, round uint64) {
+	contact, firstRound := conversation.Contact, max(request.FirstRound, h.clock.getFirstTimelyRound(round))
 	if contact.BucketValue = request.BucketValue; conversation.markOpened(round) {
 		contact.PeerFirstRound = request.FirstRound
 	}
-	c.insertRequest(conversation, message)
-	c.applyPeerTimer(conversation, request.TimerSeconds, message.Round, message.Sequence)
-	c.saveConversation(conversation)
+	h.messages.insertRequest(conversation, message)
+	h.contacts.applyPeerTimer(conversation, request.TimerSeconds, message.Round, message.Sequence)
+	h.conversations.saveConversation(conversation)
 	if conversation.isListed() { // We have already added or accepted this member.
-		c.activateContact(conversation, firstRound)
-		c.answerContact(conversation)
+		h.contacts.activateContact(conversation, firstRound)
+		h.contacts.answerContact(conversation)
 		return
 	}
 	conversation.State = ConversationRequested
-	c.putRequest(message, requestRecord{FirstRound: firstRound})
-}
-
-// acceptContact answers a request, and reads what the requester has sent since firstRound.
-func (c *Client) acceptContact(conversation *conversationRecord, firstRound uint64) {
-	conversation.Contact.AcceptedRound = c.getCurrentRound()
-	c.prepareContactChannel(conversation)
-	c.activateContact(conversation, firstRound)
-	c.sendStatePayload(conversation, c.newContactState(conversation, true, conversation.Contact.IsPeerTimerStale))
+	h.requests.putRequest(message, requestRecord{FirstRound: firstRound})
 }

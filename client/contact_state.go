@@ -1,23 +1,43 @@
 package client
 
 import (
+	"math"
 	"slices"
+	"time"
 
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // A contact's name, timer and acceptance each arrive once. A client that may have missed one, because
 // it blocked the contact or deleted the conversation, sends its own state and asks for the contact's.
 
-// sendContactState queues this member's state. It includes the name, which means acceptance, only if this member may send.
-func (c *Client) sendContactState(conversation *conversationRecord, isReplyRequested bool) {
-	c.sendStatePayload(conversation, c.newContactState(conversation, !c.isNameHeld(), isReplyRequested))
+// minResetInterval limits how often undecryptable messages start a new session.
+const minResetInterval = 10 * time.Minute
+
+// contactSync exchanges names, timers and acceptance with contacts, and moves a contact between its states.
+type contactSync struct {
+	*environment
+	conversations *conversationTable
+	timeline      *timeline
+	messages      *messageTable
+	requests      *requestTable
+	readers       *readerTable
+	links         *linkTable
+	outbox        *outbox
+	composer      *composer
+	eraser        *conversationEraser
 }
 
-func (c *Client) newContactState(conversation *conversationRecord, hasName, isReplyRequested bool) *hushpb.Payload {
+// sendContactState queues this member's state. It includes the name, which means acceptance, only if this member may send.
+func (s *contactSync) sendContactState(conversation *conversationRecord, isReplyRequested bool) {
+	s.sendStatePayload(conversation, s.newContactState(conversation, !s.profile.isNameHeld(), isReplyRequested))
+}
+
+func (s *contactSync) newContactState(conversation *conversationRecord, hasName, isReplyRequested bool) *hushpb.Payload {
 	contact, payload := conversation.Contact, &hushpb.Payload{}
 	if contact.OwesName = !hasName; hasName && conversation.isListed() {
-		payload = c.newNamePayload()
+		payload = s.profile.newNamePayload()
 	}
 	payload.Control = &hushpb.Payload_ContactState{ContactState: &hushpb.ContactState{
 		TimerSeconds: contact.OwnTimerSeconds, TimerRound: contact.OwnTimerRound,
@@ -26,82 +46,143 @@ func (c *Client) newContactState(conversation *conversationRecord, hasName, isRe
 	return payload
 }
 
-func (c *Client) sendStatePayload(conversation *conversationRecord, payload *hushpb.Payload) {
-	conversation.Contact.stateEntry, _ = c.sendPayload(conversation, payload)
+func (s *contactSync) sendStatePayload(conversation *conversationRecord, payload *hushpb.Payload) {
+	conversation.Contact.stateEntry, _ = s.composer.sendPayload(conversation, payload)
 }
 
 // resynchronizeContact follows a time in which the contact's channel was not read.
-func (c *Client) resynchronizeContact(conversation *conversationRecord) {
+func (s *contactSync) resynchronizeContact(conversation *conversationRecord) {
 	conversation.Contact.IsPeerTimerStale = true
-	c.saveConversation(conversation)
+	s.conversations.saveConversation(conversation)
 	if conversation.isListed() {
-		c.sendContactState(conversation, true)
+		s.sendContactState(conversation, true)
 	}
 }
 
-func (c *Client) applyContactState(conversation *conversationRecord, state *hushpb.ContactState, sequence, round uint64) {
-	c.applyPeerTimer(conversation, state.TimerSeconds, state.TimerRound, sequence)
-	c.failUnshownTexts(conversation, state.FirstShownRound)
+func (s *contactSync) applyContactState(conversation *conversationRecord, state *hushpb.ContactState, sequence, round uint64) {
+	s.applyPeerTimer(conversation, state.TimerSeconds, state.TimerRound, sequence)
+	s.failUnshownTexts(conversation, state.FirstShownRound)
 	if !conversation.isListed() {
 		return
 	}
 	contact, isReplyDue := conversation.Contact, state.IsReplyRequested
 	if state.FirstRound > contact.ProbedRound { // The contact wrote while pending, and its request may not have arrived.
-		c.probeContactChannel(conversation, max(state.FirstRound, c.getFirstTimelyRound(round)))
+		s.probeContactChannel(conversation, max(state.FirstRound, s.clock.getFirstTimelyRound(round)))
 		isReplyDue = isReplyDue || state.FirstRound < contact.FirstShownRound
 	}
 	if isReplyDue {
-		c.answerContact(conversation)
+		s.answerContact(conversation)
 	}
 }
 
 // failUnshownTexts fails the texts that this member wrote while pending, and that were too old to be shown on acceptance.
-func (c *Client) failUnshownTexts(conversation *conversationRecord, firstShownRound uint64) {
+func (s *contactSync) failUnshownTexts(conversation *conversationRecord, firstShownRound uint64) {
 	firstRound := conversation.Contact.FirstRound
 	if firstRound == 0 || firstShownRound <= firstRound {
 		return
 	}
-	for _, message := range listValues[messageRecord](c, tableHistory.buildKey(conversation.ID[:])) {
-		if message.Author == c.profile.MemberKey && message.State == MessageDelivered && firstRound <= message.Round && message.Round < firstShownRound {
+	for _, message := range slices.Collect(s.messages.scanTexts(conversation)) {
+		if message.Author == s.profile.MemberKey && message.State == MessageDelivered && firstRound <= message.Round && message.Round < firstShownRound {
 			message.State = MessageFailed
-			c.putMessage(message)
-			c.addFailure(message)
-			c.emitMessage(EventMessageState, message)
+			s.messages.putMessage(message)
+			s.messages.addFailure(message)
+			s.messages.emitMessage(EventMessageState, message)
 		}
 	}
 }
 
 // answerContact sends this member's state, unless an unsent copy is queued. So a contact cannot fill the outbox.
-func (c *Client) answerContact(conversation *conversationRecord) {
+func (s *contactSync) answerContact(conversation *conversationRecord) {
 	queued := conversation.Contact.stateEntry
-	if queued == nil || !slices.Contains(c.outbox, queued) || queued.Fragments[0].AttemptRound != 0 {
-		c.sendContactState(conversation, false)
+	if queued == nil || !slices.Contains(s.outbox.entries, queued) || queued.Fragments[0].AttemptRound != 0 {
+		s.sendContactState(conversation, false)
 	}
 }
 
 // prepareContactChannel precedes the change of state that makes this member read the contact's channel.
-func (c *Client) prepareContactChannel(conversation *conversationRecord) {
-	if contact := conversation.Contact; c.findReader(conversation.ID, contact.ReceivingKey) == nil {
-		contact.FirstShownRound = c.getFirstLiveRound(c.getCurrentRound())
+func (s *contactSync) prepareContactChannel(conversation *conversationRecord) {
+	if contact := conversation.Contact; s.readers.findReader(conversation.ID, contact.ReceivingKey) == nil {
+		contact.FirstShownRound = s.clock.getFirstLiveRound(s.clock.getCurrentRound())
 	}
 }
 
 // activateContact ends the handshake, and reads the daily mailboxes that the contact has written since firstRound.
-func (c *Client) activateContact(conversation *conversationRecord, firstRound uint64) {
+func (s *contactSync) activateContact(conversation *conversationRecord, firstRound uint64) {
 	conversation.State = ConversationActive
-	c.saveConversation(conversation)
-	c.updateReaders(conversation)
-	c.completeOffer(conversation)
-	if firstRound <= c.getCurrentRound() {
-		c.probeContactChannel(conversation, firstRound)
+	s.conversations.saveConversation(conversation)
+	s.readers.updateReaders(conversation)
+	s.completeOffer(conversation)
+	if firstRound <= s.clock.getCurrentRound() {
+		s.probeContactChannel(conversation, firstRound)
 	}
 }
 
-func (c *Client) probeContactChannel(conversation *conversationRecord, firstRound uint64) {
+func (s *contactSync) probeContactChannel(conversation *conversationRecord, firstRound uint64) {
 	contact := conversation.Contact
 	if contact.ProbedRound == 0 {
 		contact.FirstShownRound = max(contact.FirstShownRound, min(firstRound, conversation.OpenedRound))
 	}
 	contact.ProbedRound = max(contact.ProbedRound, firstRound, 1)
-	c.probeChannel(c.findReader(conversation.ID, conversation.Contact.ReceivingKey), firstRound, c.progress.IndexRound)
+	s.readers.probeChannel(s.readers.findReader(conversation.ID, conversation.Contact.ReceivingKey), firstRound, s.clock.IndexRound)
+}
+
+// applyContactPayload takes the verified content of payload in message, which is nil for a control message.
+func (s *contactSync) applyContactPayload(conversation *conversationRecord, payload *hushpb.Payload, message *messageRecord) {
+	timer, hasTimer := payload.Control.(*hushpb.Payload_TimerSeconds)
+	state := payload.GetContactState()
+	switch {
+	case message == nil && hasTimer:
+		s.applyPeerTimer(conversation, timer.TimerSeconds, getSequenceRound(payload.Sequence), payload.Sequence)
+	case message == nil:
+	case message.Content.Kind == franking.KindText:
+		if hasTimer {
+			message.senderTimerSeconds = &timer.TimerSeconds
+		}
+		if payload.IsPaired {
+			message.Seed, message.IsPaired = payload.Seed, true
+		}
+		s.messages.insertText(conversation, message)
+		if !conversation.isListed() {
+			s.requestByText(conversation, message)
+		}
+	case message.Content.Kind == franking.KindDisplayName && conversation.State != conversationDismissed:
+		s.messages.insertName(conversation, message, message.Content.Text)
+	}
+	if message != nil && conversation.State == ConversationPending {
+		s.activateContact(conversation, math.MaxUint64)
+	}
+	switch {
+	case state == nil:
+	case message == nil:
+		s.applyContactState(conversation, state, payload.Sequence, s.clock.getCurrentRound())
+	case message.Content.Kind == franking.KindDisplayName: // A text can be sent again, which would delay its state twice.
+		s.applyContactState(conversation, state, payload.Sequence, message.announcementRound)
+	}
+}
+
+// resetSessions stops sending in the existing sessions, and moves the contact to a new one.
+func (s *contactSync) resetSessions(conversation *conversationRecord) {
+	contact := conversation.Contact
+	contact.Sessions = contact.Sessions.MarkReceiveOnly()
+	contact.NextResetRound = s.clock.getCurrentRound() + s.network.CountRounds(minResetInterval)
+	s.db.SaveRecord(conversation)
+	if s.profile.checkCanSend(conversation) == nil {
+		s.sendTimer(conversation)
+	}
+}
+
+// acceptContact answers a request, and reads what the requester has sent since firstRound.
+func (s *contactSync) acceptContact(conversation *conversationRecord, firstRound uint64) {
+	conversation.Contact.AcceptedRound = s.clock.getCurrentRound()
+	s.prepareContactChannel(conversation)
+	s.activateContact(conversation, firstRound)
+	s.sendStatePayload(conversation, s.newContactState(conversation, true, conversation.Contact.IsPeerTimerStale))
+}
+
+// completeOffer ends this member's offer, if there is one, to a contact who has become active.
+func (s *contactSync) completeOffer(conversation *conversationRecord) {
+	if link := s.links.findOfferLink(conversation.Contact.MemberKey); link != nil {
+		s.timeline.insertNote(conversation, link.Offer.Round, s.profile.MemberKey, link.Offer.Note, identifier{})
+		s.links.revokeLink(link)
+	}
 }

@@ -76,7 +76,7 @@ func TestMutualAddConverges(t *testing.T) {
 		s.expectTexts(m, id, "0", "1", "2")
 		expectEqual(t, "request count", len(testutil.RequireValue(m.ListRequests())), 0)
 	}
-	getBaseKey := func(m *member) [32]byte { return m.conversations[parseIdentifier(id)].Contact.Sessions[0].BaseKey }
+	getBaseKey := func(m *member) [32]byte { return m.conversations.byID[parseIdentifier(id)].Contact.Sessions[0].BaseKey }
 	expectEqual(t, "sending session", getBaseKey(alice), getBaseKey(bob))
 }
 
@@ -112,7 +112,7 @@ func TestReadsEqualWrites(t *testing.T) {
 		expectEqual(t, "read count", bob.operationCount[onion.OperationRead], test.expectedRecordCount)
 	}
 	s.expectTexts(bob, id, texts...)
-	expectEqual(t, "stored fragment count", len(bob.listKeys(tableFragments.buildKey()))+len(bob.listKeys(tableHeads.buildKey())), 0)
+	expectEqual(t, "stored fragment count", len(bob.db.ListKeys(tableFragments.buildKey()))+len(bob.db.ListKeys(tableHeads.buildKey())), 0)
 	expectError(t, getError(alice.Send(id, strings.Repeat("x", MaxTextSize+1))), ErrLimitExceeded)
 	expectError(t, getError(alice.Send(id, "")), ErrInvalidArgument)
 }
@@ -173,7 +173,7 @@ func TestAbsencePastRetention(t *testing.T) {
 	s.runUntilIdle()
 	s.skipTime(29 * 24 * time.Hour)
 	s.runRound()
-	expectEqual(t, "Alice's deduplication entries", len(alice.listKeys(tableReceived.buildKey())), 0)
+	expectEqual(t, "Alice's deduplication entries", len(alice.db.ListKeys(tableReceived.buildKey())), 0)
 	bob.isOffline = false
 	s.runUntilIdle()
 	s.expectTexts(bob, id, "29 days old")

@@ -25,7 +25,7 @@ func TestFailedJoinLeavesNoProfile(t *testing.T) {
 	timeOutJoin := func(passphrase string) (memberKey [32]byte) {
 		options.Passphrase = passphrase
 		expectError(t, getError(openClient(options, store.Create, func(c *Client, _ *session.Shared) error {
-			testutil.PanicOnError(c.runTransaction(func() error { return c.createProfile("Name") }))
+			testutil.PanicOnError(c.db.Run(func() error { return c.createProfile("Name") }))
 			memberKey = c.profile.MemberKey
 			return context.DeadlineExceeded
 		})), context.DeadlineExceeded)

@@ -18,7 +18,7 @@ func TestEmptyNameCannotHideARename(t *testing.T) {
 	id := s.createGroup(admin, sender)
 	for _, name := range []string{"", "Alice"} {
 		testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
-			sender.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: name}))
+			sender.composer.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: name}))
 			return nil
 		}))
 		s.runUntilIdle()
@@ -44,7 +44,7 @@ func TestRepeatedRequestKeepsEachNoteReportable(t *testing.T) {
 
 func TestContactCannotDuplicateAReturnedText(t *testing.T) {
 	s, _, victim, id := newContactPair(t)
-	kept, lost := victim.findMessage(parseIdentifier(victim.sendText(id, "yes").ID)), victim.findMessage(parseIdentifier(victim.sendText(id, "no").ID))
+	kept, lost := victim.messages.findMessage(parseIdentifier(victim.sendText(id, "yes").ID)), victim.messages.findMessage(parseIdentifier(victim.sendText(id, "no").ID))
 	s.runUntilIdle()
 	testutil.PanicOnError(victim.DeleteMessage(lost.ID.String()))
 	for range 2 {
@@ -54,7 +54,7 @@ func TestContactCannotDuplicateAReturnedText(t *testing.T) {
 			answer.ReturnedTexts = append(answer.ReturnedTexts, new(answerBuilder).buildText(&replayed, replayed.Seed))
 		}
 		testutil.PanicOnError(victim.updateContact(id, func(conversation *conversationRecord) error {
-			victim.applyHistoryAnswer(conversation, new(resendRecord), answer)
+			victim.resender.applyHistoryAnswer(conversation, new(resendRecord), answer)
 			return nil
 		}))
 	}
@@ -65,7 +65,7 @@ func TestResendBackoffCannotShortenTheWindow(t *testing.T) {
 	s, victim, sender, id := newContactPair(t)
 	sendUnreadable := func(body string) {
 		testutil.PanicOnError(sender.updateContact(id, func(conversation *conversationRecord) error {
-			sender.enqueueResendEnvelope(conversation, 1, []byte(body), nil)
+			sender.resender.enqueueResendEnvelope(conversation, 1, []byte(body), nil)
 			return nil
 		}))
 		sender.isOffline, victim.isOffline = false, true
@@ -74,7 +74,7 @@ func TestResendBackoffCannotShortenTheWindow(t *testing.T) {
 		s.runRounds(10)
 	}
 	sendUnreadable("never answered")
-	resend := victim.recovery.resends[parseIdentifier(id)]
+	resend := victim.resends.byConversation[parseIdentifier(id)]
 	for range 12 {
 		s.round = resend.DueRound
 		s.runRounds(5)
@@ -82,7 +82,7 @@ func TestResendBackoffCannotShortenTheWindow(t *testing.T) {
 	sendUnreadable("threat")
 	s.skipTime(firstResendTimeout)
 	s.runRounds(2)
-	unreadable := victim.listUnreadable(parseIdentifier(id))
+	unreadable := victim.resends.listUnreadable(parseIdentifier(id))
 	expectEqual(t, "unreadable count", len(unreadable), 2)
 	expectEqual(t, "the sender's time to answer has started", unreadable[1].RequestRound != 0, true)
 }
@@ -90,7 +90,7 @@ func TestResendBackoffCannotShortenTheWindow(t *testing.T) {
 func TestWithheldStateCannotRevealOlderTexts(t *testing.T) {
 	for delay, expected := range map[time.Duration][]string{0: {"threat"}, 23 * time.Hour: nil} {
 		s, victim, sender, id := newContactPair(t)
-		conversation := sender.conversations[parseIdentifier(id)]
+		conversation := sender.conversations.byID[parseIdentifier(id)]
 		conversation.State = ConversationPending // It writes to the daily mailbox, which a probe reads.
 		s.alterSlot = func(_ *member, slot *session.Slot) { slot.Operation.Hint = [onion.HintSize]byte{} }
 		sender.sendText(id, "threat")
@@ -98,10 +98,10 @@ func TestWithheldStateCannotRevealOlderTexts(t *testing.T) {
 		s.alterSlot, conversation.State = nil, ConversationActive
 		s.skipTime(47 * time.Hour)
 		var entry *outboxEntry
-		testutil.PanicOnError(sender.runTransaction(func() error {
+		testutil.PanicOnError(sender.db.Run(func() error {
 			payload := newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: strings.Repeat("name", 125)})
 			payload.Control = &hushpb.Payload_ContactState{ContactState: &hushpb.ContactState{FirstRound: s.network.CountRounds(time.Hour)}}
-			entry, _ = sender.sendPayload(conversation, payload)
+			entry, _ = sender.composer.sendPayload(conversation, payload)
 			entry.Fragments[1].retryRound = math.MaxUint64
 			return nil
 		}))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
@@ -59,7 +60,7 @@ func TestUnreportableContentIsNeverShown(t *testing.T) {
 			s.runUntilIdle()
 			countShown := func() (count int) {
 				for _, list := range []table{tableHistory, tableNames} {
-					for _, message := range listValues[messageRecord](victim.Client, list.buildKey()) {
+					for _, message := range database.ListValues[messageRecord](&victim.db, list.buildKey()) {
 						count += strings.Count(message.Content.Text, "abuse")
 					}
 				}
@@ -79,7 +80,7 @@ func TestUnreportableContentIsNeverShown(t *testing.T) {
 func TestWithheldFragmentShowsNothing(t *testing.T) {
 	s, victim, sender, id := newContactPair(t)
 	sender.sendText(id, strings.Repeat("abuse ", 200))
-	sender.outbox[0].Fragments[2].IsStored = true
+	sender.outbox.entries[0].Fragments[2].IsStored = true
 	sender.sendText(id, "later")
 	s.runUntilIdle()
 	s.expectTexts(victim, id, "later")
@@ -108,14 +109,14 @@ func TestGarbageAndDuplicateRecordsAreSkipped(t *testing.T) {
 // enqueuePost queues envelope on the channel with key, bypassing every check of the API.
 func (m *member) enqueuePost(groupID string, key channel.Key, envelope []byte, payload *hushpb.Payload) (entry *outboxEntry) {
 	testutil.PanicOnError(m.updateConversation(groupID, func(conversation *conversationRecord) error {
-		entry = m.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, envelope, payload)
+		entry = m.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, envelope, payload)
 		return nil
 	}))
 	return entry
 }
 
 func (m *member) getGroup(groupID string) *groupRecord {
-	return m.conversations[parseIdentifier(groupID)].Group
+	return m.conversations.byID[parseIdentifier(groupID)].Group
 }
 
 func (m *member) signPost(groupID string, claimed *member, payload []byte) []byte {
@@ -129,7 +130,7 @@ func TestGroupMembersCannotBeShownDifferentContent(t *testing.T) {
 	groupID := s.createGroup(sender, first, second)
 	second.isOffline = true
 	sender.sendText(groupID, "polite")
-	seed := sender.outbox[0].Seed
+	seed := sender.outbox.entries[0].Seed
 	s.runUntilIdle()
 
 	// The mailbox colludes, and serves the second member another body with the same seed and trailer.
@@ -151,7 +152,7 @@ func TestAdminCannotPostAsAnotherMember(t *testing.T) {
 	groupID := s.createGroup(admin, reader)
 	testutil.PanicOnError(admin.updateConversation(groupID, func(conversation *conversationRecord) error {
 		authorKey := franking.DerivePublicKey(conversation.Group.AuthorSeed)
-		return admin.approveGroupRequest(conversation, framed.profile.MemberKey, requestRecord{AuthorKey: authorKey})
+		return admin.admissions.approveGroupRequest(conversation, framed.profile.MemberKey, requestRecord{AuthorKey: authorKey})
 	}))
 	s.runUntilIdle()
 	expectEqual(t, "member count", reader.findConversation(groupID).MemberCount, 3)
@@ -196,7 +197,7 @@ func TestCopiedFragmentCannotHideAChange(t *testing.T) {
 	testutil.PanicOnError(admin.SetAnnouncementOnly(groupID, true))
 	s.runUntilIdle()
 	testutil.PanicOnError(admin.RemoveGroupMember(groupID, removed.GetProfile().Member))
-	fragments := admin.outbox[1].Fragments // The notice is first.
+	fragments := admin.outbox.entries[1].Fragments // The notice is first.
 	admin.sendText(groupID, "after the removal")
 	s.runUntilIdle()
 	copies := admin.enqueuePost(groupID, previousKey, []byte("filler"), nil)

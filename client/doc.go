@@ -16,4 +16,15 @@
 // Text from other members is byte-exact and untrusted. It may hold control characters or invalid
 // UTF-8, which the code that displays it must escape. All methods are safe for concurrent use.
 // docs/conversations.md specifies the formats.
+//
+// # Implementation
+//
+// A Client is a facade. Its methods (api_*.go) and the session's calls (handler.go) each start a
+// transaction, in which they call the components that wiring.go lists in layers. No component refers to the Client.
+//
+// One record can change a cursor, a ratchet, a history and the outbox, which must reach the disk together. So the
+// profile lock, which the database holds for each transaction, guards the state of all components. A component's
+// methods require it unless they say otherwise, and between transactions its records equal the store. State that
+// no commit depends on has its own lock: the status, the subscribers, and the matching of live rows. Those locks, and the
+// session's, are taken after the profile lock, and are never held while waiting for it.
 package client

@@ -73,7 +73,7 @@ func (s *simulation) buildMailbox(r *reader) channel.Mailbox {
 }
 
 func (m *member) findPostReader(groupID string) *reader {
-	return m.findReader(parseIdentifier(groupID), m.getGroup(groupID).state.Key)
+	return m.readers.findReader(parseIdentifier(groupID), m.getGroup(groupID).state.Key)
 }
 
 func (s *simulation) runFor(duration time.Duration) {
@@ -124,7 +124,7 @@ func TestRemovalEndsAFlood(t *testing.T) {
 				m.isOffline = true
 			}
 			f.reader.slotCount = f.network.Schedule.PeakSlots
-			f.runUntil(func() bool { return f.reader.hasReadThrough(f.round) })
+			f.runUntil(func() bool { return f.reader.readPolicy.hasReadThrough(f.round) })
 			texts := f.reader.listTexts(f.groupID)
 			if index := slices.Index(texts, buried.Text); index < 0 || index > slices.Index(texts, "after 0") {
 				t.Fatalf("the overtaken post has index %d, expected one before its author's later posts", index)
@@ -145,11 +145,11 @@ func TestLeavingAndDeletingAFloodedGroup(t *testing.T) {
 		testutil.PanicOnError(m.DeleteConversation(f.groupID))
 		expectError(t, getError(m.FindConversation(f.groupID)), ErrNotFound)
 		f.restartMember(m)
-		measureDuration(t, f.simulation, m.profile.Name+"'s departure", 4*time.Second, func() bool { return m.isFlushed() && len(m.readers.broadcast.list) == 0 })
+		measureDuration(t, f.simulation, m.profile.Name+"'s departure", 4*time.Second, func() bool { return m.status.isFlushed() && len(m.readers.broadcast.list) == 0 })
 		expectError(t, getError(m.FindConversation(f.groupID)), ErrNotFound)
 		id := parseIdentifier(f.groupID)
 		for _, list := range []table{tableHistory, tableNames, tableAuthors, tableHistoryEvents, tableGroupStates} {
-			expectEqual(t, fmt.Sprint("key count of table ", list), len(m.listKeys(list.buildKey(id[:]))), 0)
+			expectEqual(t, fmt.Sprint("key count of table ", list), len(m.db.ListKeys(list.buildKey(id[:]))), 0)
 		}
 	}
 	for _, m := range f.flooders {
@@ -197,7 +197,7 @@ func TestOnlyAnAdminCanWriteChanges(t *testing.T) {
 	testutil.PanicOnError(f.admin.SetGroupAdmin(f.groupID, f.author.GetProfile().Member, false))
 	f.runUntilIdle()
 
-	posts, changes := f.buildMailbox(f.author.findPostReader(f.groupID)), f.buildMailbox(f.author.findChangeReader(f.author.conversations[parseIdentifier(f.groupID)]))
+	posts, changes := f.buildMailbox(f.author.findPostReader(f.groupID)), f.buildMailbox(f.author.readers.findChangeReader(f.author.conversations.byID[parseIdentifier(f.groupID)]))
 	for _, write := range []onion.Operation{
 		{Address: changes.DeriveAddress(), Bucket: onion.BucketBroadcast},
 		{Address: changes.DeriveAddress(), Bucket: onion.BucketGuarded},
@@ -239,7 +239,7 @@ func TestLinkFloodDelaysNoRequestByMinutes(t *testing.T) {
 			flooders := []*member{s.addMember("Flooder 1"), s.addMember("Flooder 2"), s.addMember("Flooder 3")}
 			s.useDefaultSchedule()
 			link := testutil.RequireValue(owner.CreateLink(LinkOptions{}))
-			requests := owner.findLinkReader(owner.links[parseIdentifier(link.ID)])
+			requests := owner.readers.findLinkReader(owner.links.byID[parseIdentifier(link.ID)])
 			if strings.HasPrefix(name, "garbage") {
 				// The flooders fill the link's mailbox, and then spend all writes on diluting the reminders.
 				flooders = nil
@@ -253,7 +253,7 @@ func TestLinkFloodDelaysNoRequestByMinutes(t *testing.T) {
 			}
 			for _, m := range flooders {
 				testutil.PanicOnError(owner.SetBlocked(m.GetProfile().Member, name == "blocked requests"))
-				for m.slotCount = s.network.Schedule.SlotLimit; len(m.outbox) < 70; {
+				for m.slotCount = s.network.Schedule.SlotLimit; len(m.outbox.entries) < 70; {
 					testutil.RequireValue(m.AddContact(link.Code, "", strings.Repeat("x", MaxTextSize)))
 				}
 			}
@@ -264,7 +264,7 @@ func TestLinkFloodDelaysNoRequestByMinutes(t *testing.T) {
 			}
 			testutil.RequireValue(requester.AddContact(link.Code, "", strings.Repeat("real ", 100)))
 			if owner.isOffline {
-				s.runUntil(requester.isFlushed)
+				s.runUntil(requester.status.isFlushed)
 				s.reconnectMember(owner)
 				s.runRounds(10) // This spends the catch-up credit.
 				owner.slotCount = s.network.Schedule.ForegroundSlots
@@ -286,7 +286,7 @@ func TestOneMemberStoresFewRequests(t *testing.T) {
 	}
 	s.runUntilIdle()
 	for _, list := range []table{tableNames, tableHistoryEvents} {
-		expectEqual(t, fmt.Sprint("key count of table ", list), len(owner.listKeys(list.buildKey())), maxRequestsPerMember)
+		expectEqual(t, fmt.Sprint("key count of table ", list), len(owner.db.ListKeys(list.buildKey())), maxRequestsPerMember)
 	}
 }
 

@@ -27,7 +27,7 @@ func FuzzLink(f *testing.F) {
 			} else {
 				expectError(t, err, ErrInvalidArgument)
 			}
-			expectEqual(t, "remaining state", len(m.outbox)+len(m.readers.listAll())+len(m.listKeys(tableConversations.buildKey())), 0)
+			expectEqual(t, "remaining state", len(m.outbox.entries)+len(m.readers.listAll())+len(m.db.ListKeys(tableConversations.buildKey())), 0)
 		}
 		m.events = nil
 	})
@@ -58,28 +58,28 @@ func FuzzPayload(f *testing.F) {
 		pendingID := testutil.RequireValue(sender.CreateGroup("Pending")).ID
 		testutil.RequireValue(victim.JoinGroup(testutil.RequireValue(sender.CreateLink(LinkOptions{GroupID: pendingID})).Code, "", ""))
 		var body contactLinkBody
-		contactLink := testutil.RequireValue(sender.parseLink(textcode.ContactLink, testutil.RequireValue(victim.CreateLink(LinkOptions{})).Code, &body))
+		contactLink := testutil.RequireValue(sender.links.parseLink(textcode.ContactLink, testutil.RequireValue(victim.CreateLink(LinkOptions{})).Code, &body))
 		ownLink := testutil.RequireValue(victim.CreateLink(LinkOptions{GroupID: testutil.RequireValue(victim.CreateGroup("Own")).ID}))
-		groupLink := testutil.RequireValue(sender.parseLink(textcode.GroupLink, ownLink.Code, new(identifier)))
+		groupLink := testutil.RequireValue(sender.links.parseLink(textcode.GroupLink, ownLink.Code, new(identifier)))
 
 		payload, _ := hushpb.Unmarshal[hushpb.Payload](encoded)
 		testutil.PanicOnError(sender.updateContact(id, func(conversation *conversationRecord) error {
 			contact := conversation.Contact
-			_, initial, err := testutil.RequireValue(contact.Sessions.Initiate(sender.getParties(contact), body.PreKey)).Encrypt(encoded)
+			_, initial, err := testutil.RequireValue(contact.Sessions.Initiate(sender.profile.getParties(contact), body.PreKey)).Encrypt(encoded)
 			for destination, envelope := range map[route][]byte{
-				{Kind: routeContact, Key: contact.SendingKey}:                            sender.encryptForContact(contact, encoded),
+				{Kind: routeContact, Key: contact.SendingKey}:                            sender.composer.encryptForContact(contact, encoded),
 				{Kind: routeSnapshot, Key: sender.getGroup(groupID).state.Key}:           sender.signPost(groupID, sender, encoded),
 				{Kind: routeWelcome, Key: victim.getGroup(pendingID).Joining.WelcomeKey}: encoded,
 				groupLink.getRoute():   testutil.RequireValue(groupLink.sealRequest(encoded)),
 				contactLink.getRoute(): testutil.RequireValue(contactLink.sealRequest(slices.Concat(sender.profile.Identity.Public[:], initial))),
 			} {
-				sender.enqueueEnvelope(conversation, destination, envelope, payload)
+				sender.outbox.enqueueEnvelope(conversation, destination, envelope, payload)
 			}
 			return err
 		}))
 		s.runUntilIdle()
 		s.restartMember(victim)
-		for conversationID := range victim.conversations {
+		for conversationID := range victim.conversations.byID {
 			s.expectReportable(victim, conversationID.String())
 		}
 	})

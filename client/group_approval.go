@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"crypto/subtle"
 	"slices"
 
@@ -24,9 +23,8 @@ const (
 	minApprovalCount = 8
 )
 
-func (h linkHeader) deriveApprovalKey() channel.Key {
-	key := h.deriveChannelKey()
-	return symmetric.ComputeMAC(key[:], []byte(labelApprovalChannel))
+func deriveApprovalKey(linkKey channel.Key) channel.Key {
+	return symmetric.ComputeMAC(linkKey[:], []byte(labelApprovalChannel))
 }
 
 // deriveApprovalPad takes the round of a version, which has one snapshot key, so a pad masks one value.
@@ -40,10 +38,10 @@ func encodeWelcome(welcome *hushpb.GroupWelcome) []byte {
 }
 
 // sendApprovals takes the intents whose members get welcome.
-func (c *Client) sendApprovals(conversation *conversationRecord, intents []intent, welcome *hushpb.GroupWelcome) {
+func (w *groupWelcomer) sendApprovals(conversation *conversationRecord, intents []intent, welcome *hushpb.GroupWelcome) {
 	entries := map[channel.Key][]byte{}
 	for _, added := range intents {
-		authenticated := c.appendWelcomeMAC(encodeWelcome(welcome), added.Member.MemberKey, added.WelcomeRoute.Key)
+		authenticated := w.profile.appendWelcomeMAC(encodeWelcome(welcome), added.Member.MemberKey, added.WelcomeRoute.Key)
 		tag, masked := deriveApprovalPad(added.WelcomeRoute.Key, welcome.Round)
 		subtle.XORBytes(masked[:], masked[:], welcome.SnapshotKey)
 		entries[added.ApprovalKey] = slices.Concat(entries[added.ApprovalKey], tag, masked[:], authenticated[len(authenticated)-approvalMACSize:])
@@ -51,36 +49,13 @@ func (c *Client) sendApprovals(conversation *conversationRecord, intents []inten
 	isSent := false
 	for key, encoded := range entries {
 		if key != (channel.Key{}) && len(encoded) >= minApprovalCount*approvalSize {
-			c.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, hushpb.Marshal(&hushpb.GroupApprovals{Round: welcome.Round, Entries: encoded}), nil)
+			w.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, hushpb.Marshal(&hushpb.GroupApprovals{Round: welcome.Round, Entries: encoded}), nil)
 			isSent = true
 		}
 	}
 	if isSent {
-		c.repeatGroupName(conversation)
+		w.announcer.repeatGroupName(conversation)
 	}
-}
-
-// receiveApprovals takes an envelope from the channel with key, and reports whether it welcomes this member.
-func (c *Client) receiveApprovals(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
-	approvals, _ := hushpb.Unmarshal[hushpb.GroupApprovals](envelope.data)
-	for _, joining := range conversation.Group.listJoinings() {
-		tag, pad := deriveApprovalPad(joining.WelcomeKey, approvals.GetRound())
-		for entry := range slices.Chunk(approvals.GetEntries(), approvalSize) {
-			if !joining.awaitsApproval() || joining.ApprovalKey != key || len(entry) < approvalSize || !bytes.HasPrefix(entry, tag) {
-				continue
-			}
-			welcome, snapshotKey := *envelope, make([]byte, len(pad))
-			subtle.XORBytes(snapshotKey, pad[:], entry[approvalTagSize:])
-			welcome.data = slices.Concat(
-				encodeWelcome(&hushpb.GroupWelcome{SnapshotKey: snapshotKey, Round: approvals.Round}),
-				hushpb.Marshal(&hushpb.Payload{PairwiseMacs: [][]byte{entry[approvalSize-approvalMACSize:]}}),
-			)
-			if c.receiveWelcome(conversation, joining.WelcomeKey, &welcome) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (j *joiningRecord) awaitsApproval() bool {

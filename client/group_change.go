@@ -5,19 +5,35 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/group"
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
+// groupChanges applies the changes and departures that are read from a group's channels.
+type groupChanges struct {
+	*environment
+	notices    *noticeTable
+	authors    *authorTable
+	timeline   *timeline
+	requests   *requestTable
+	readers    *readerTable
+	groupOrder *groupOrder
+	outbox     *outbox
+	announcer  *groupAnnouncer
+	welcomer   *groupWelcomer
+	outcomes   *groupOutcomes
+	versions   *groupVersions
+	intents    *groupIntents
+}
+
 // applyChange takes a change from the channel of the current version.
-func (c *Client) applyChange(conversation *conversationRecord, post receivedPost) bool {
+func (c *groupChanges) applyChange(conversation *conversationRecord, post receivedPost) bool {
 	g, round := conversation.Group, post.completionRound
 	previous, deadline := g.state, postDeadline{g.state.Key, round}
 	next, err := previous.ApplyChange(post.author, post.payload.GetGroupChange(), post.data, c.profile.MemberKey, g.AuthorSeed)
 	if errors.Is(err, group.ErrRemoved) {
 		g.Removal = &removalRecord{post.author, deadline}
-		c.saveRecord(conversation)
-		c.setPostDeadline(conversation, deadline)
+		c.db.SaveRecord(conversation)
+		c.outcomes.setPostDeadline(conversation, deadline)
 		c.finishRemoval(conversation)
 		return true
 	} else if err != nil {
@@ -26,23 +42,23 @@ func (c *Client) applyChange(conversation *conversationRecord, post receivedPost
 	isOwn := post.id == g.ProposalID
 	// The answer to a version check would now be discarded, and this change may have started a split.
 	g.IsCheckDue = g.IsCheckDue || isOwn && g.Joining != nil && g.GapRound > g.VersionRound
-	c.retireVersion(conversation, next, round)
-	c.setGroupState(conversation, next, round)
-	hasAddition := c.insertRosterEvents(conversation, c.describeEntry(conversation, post.author), round, previous)
+	c.versions.retireVersion(conversation, next, round)
+	c.versions.setGroupState(conversation, next, round)
+	hasAddition := c.insertRosterEvents(conversation, c.authors.describeEntry(conversation, post.author), round, previous)
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		return slices.ContainsFunc(post.payload.GetGroupChange().RemovedMemberKeys, func(removed []byte) bool { return string(removed) == string(memberKey[:]) })
 	})
 	if isOwn {
-		c.sendWelcomes(conversation, func(i intent) bool { return i.Kind == intentAdd && i.IsProposed })
-		c.finishIntents(conversation, "", func(i intent) bool { return i.IsProposed && i.Kind != intentLeave })
+		c.welcomer.sendWelcomes(conversation, func(i intent) bool { return i.Kind == intentAdd && i.IsProposed })
+		c.outcomes.finishIntents(conversation, "", func(i intent) bool { return i.IsProposed && i.Kind != intentLeave })
 	}
 	if hasAddition && post.author.MemberKey != c.profile.MemberKey {
-		c.repeatGroupName(conversation)
+		c.announcer.repeatGroupName(conversation)
 	}
 	// An announcement that followed the change could be read after this member's posts on the new channel.
 	if hasAddition || !g.AnnouncementID.isZero() {
 		g.AnnouncementID = identifier{}
-		c.invalidateAnnouncement(conversation)
+		c.announcer.invalidateAnnouncement(conversation)
 	} else { // So could any, by a member for whom the change overtakes it.
 		g.NextAnnouncementRound, g.AwaitsAnnouncement = 0, true
 	}
@@ -51,18 +67,18 @@ func (c *Client) applyChange(conversation *conversationRecord, post receivedPost
 }
 
 // enforceRole follows a new version, whose change is deadline.
-func (c *Client) enforceRole(conversation *conversationRecord, deadline postDeadline) {
+func (c *groupChanges) enforceRole(conversation *conversationRecord, deadline postDeadline) {
 	g := conversation.Group
 	self, _ := g.state.FindMember(c.profile.MemberKey)
 	if self.IsAdmin && conversation.State == ConversationLeft { // The promotion preceded the departure.
 		conversation.State = ConversationActive
-		c.updateReaders(conversation)
-		c.addIntent(conversation, intent{Kind: intentLeave})
+		c.readers.updateReaders(conversation)
+		c.intents.addIntent(conversation, intent{Kind: intentLeave})
 	}
 	if g.state != nil && g.state.FindRole(self) < group.RolePoster {
-		c.abandonTexts(c.setPostDeadline(conversation, deadline), MessageFailed)
+		c.outbox.abandonTexts(c.outcomes.setPostDeadline(conversation, deadline), MessageFailed)
 	}
-	c.reconcileGroup(conversation)
+	c.intents.reconcileGroup(conversation)
 }
 
 type removalRecord struct {
@@ -71,57 +87,57 @@ type removalRecord struct {
 }
 
 // finishRemoval waits for the posts that were delivered while this member was in the group.
-func (c *Client) finishRemoval(conversation *conversationRecord) {
+func (c *groupChanges) finishRemoval(conversation *conversationRecord) {
 	g := conversation.Group
-	if g.state.IsGuarded() && conversation.State != ConversationLeft && !c.hasReadChannel(conversation, g.state.Key, g.Removal.Deadline.Round) {
+	if g.state.IsGuarded() && conversation.State != ConversationLeft && !c.groupOrder.hasReadChannel(conversation, g.state.Key, g.Removal.Deadline.Round) {
 		return
 	}
 	if conversation.State == ConversationLeft || !slices.ContainsFunc(g.Retired, func(retired retiredChannel) bool {
-		return !c.hasReadChannel(conversation, retired.Key, min(retired.LastRound, g.Removal.Deadline.Round-1))
+		return !c.groupOrder.hasReadChannel(conversation, retired.Key, min(retired.LastRound, g.Removal.Deadline.Round-1))
 	}) {
 		c.applyRemoval(conversation, g.Removal.Admin, g.Removal.Deadline)
 	}
 }
 
 // applyRemoval closes the group, from which admin has removed this member at deadline.
-func (c *Client) applyRemoval(conversation *conversationRecord, admin group.Member, deadline postDeadline) {
-	c.setPostDeadline(conversation, deadline)
+func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin group.Member, deadline postDeadline) {
+	c.outcomes.setPostDeadline(conversation, deadline)
 	conversation.Group.VersionRound = deadline.Round
 	if conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
-		c.closeGroup(conversation, ConversationLeft)
+		c.versions.closeGroup(conversation, ConversationLeft)
 		return
 	}
-	c.insertEvent(conversation, deadline.Round, historyEventRecord{
-		Kind: HistoryRemoved, Actor: c.describeEntry(conversation, admin), Subject: c.describeMember(conversation, c.profile.MemberKey),
+	c.timeline.insertEvent(conversation, deadline.Round, historyEventRecord{
+		Kind: HistoryRemoved, Actor: c.authors.describeEntry(conversation, admin), Subject: c.authors.describeMember(conversation, c.profile.MemberKey),
 	})
-	c.addNotice(NoticeRemoved, conversation.ID, c.network.CloseTime(deadline.Round))
-	c.closeGroup(conversation, ConversationRemoved)
+	c.notices.addNotice(NoticeRemoved, conversation.ID, c.network.CloseTime(deadline.Round))
+	c.versions.closeGroup(conversation, ConversationRemoved)
 }
 
 // applyDeparture takes a request to leave. Only a non-admin's counts, and only before its channel's change.
 // An admin who gives up its role has read every departure that counts, so no change leaves only departed admins.
-func (c *Client) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
+func (c *groupChanges) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
 	g, author := conversation.Group, post.author
-	isValid := (post.precedesChange && !author.IsAdmin || c.precedesProofs(post.receivedEnvelope)) && g.state.FindRole(author) != group.RoleNone
+	isValid := (post.precedesChange && !author.IsAdmin || c.profile.precedesProofs(post.receivedEnvelope)) && g.state.FindRole(author) != group.RoleNone
 	if !isValid || slices.Contains(g.Departed, author.MemberKey) {
 		return isValid
 	}
-	c.insertEvent(conversation, post.completionRound, historyEventRecord{Kind: HistoryLeft, Actor: c.describeEntry(conversation, author)})
+	c.timeline.insertEvent(conversation, post.completionRound, historyEventRecord{Kind: HistoryLeft, Actor: c.authors.describeEntry(conversation, author)})
 	if author.MemberKey == c.profile.MemberKey {
-		c.setPostDeadline(conversation, postDeadline{g.state.Key, post.completionRound}) // A restored profile may have posted since.
-		c.closeGroup(conversation, ConversationLeft)
+		c.outcomes.setPostDeadline(conversation, postDeadline{g.state.Key, post.completionRound}) // A restored profile may have posted since.
+		c.versions.closeGroup(conversation, ConversationLeft)
 	} else {
 		g.Departed = append(g.Departed, author.MemberKey)
-		c.reconcileGroup(conversation)
+		c.intents.reconcileGroup(conversation)
 	}
 	return true
 }
 
 // insertRosterEvents inserts an event for each difference between previous and the current version. actor is zero if unknown.
-func (c *Client) insertRosterEvents(conversation *conversationRecord, actor participantRecord, round uint64, previous *group.State) (hasAddition bool) {
+func (c *groupChanges) insertRosterEvents(conversation *conversationRecord, actor participantRecord, round uint64, previous *group.State) (hasAddition bool) {
 	g := conversation.Group
 	insert := func(kind HistoryEventKind, subject participantRecord) {
-		c.insertEvent(conversation, round, historyEventRecord{Kind: kind, Actor: actor, Subject: subject})
+		c.timeline.insertEvent(conversation, round, historyEventRecord{Kind: kind, Actor: actor, Subject: subject})
 	}
 	previousMembers, nextMembers := mapRoster(previous), mapRoster(g.state)
 	for _, member := range previous.Roster {
@@ -129,18 +145,18 @@ func (c *Client) insertRosterEvents(conversation *conversationRecord, actor part
 			c.retireAuthorKey(conversation, member)
 		}
 		if _, isInRoster := nextMembers[member.MemberKey]; !isInRoster && !slices.Contains(g.Departed, member.MemberKey) {
-			insert(HistoryRemoved, c.describeEntry(conversation, member))
-			c.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.WasRemoved = true })
+			insert(HistoryRemoved, c.authors.describeEntry(conversation, member))
+			c.authors.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.WasRemoved = true })
 		}
 	}
 	for _, member := range g.state.Roster {
 		replaced, isInRoster := previousMembers[member.MemberKey]
 		if replaced.AuthorKey != member.AuthorKey {
 			hasAddition = true
-			insert(selectKind(isInRoster, HistoryKeyReplaced, HistoryAdded), c.describeEntry(conversation, member))
+			insert(selectKind(isInRoster, HistoryKeyReplaced, HistoryAdded), c.authors.describeEntry(conversation, member))
 		}
 		if replaced.IsAdmin != member.IsAdmin {
-			insert(selectKind(member.IsAdmin, HistoryPromoted, HistoryDemoted), c.describeEntry(conversation, member))
+			insert(selectKind(member.IsAdmin, HistoryPromoted, HistoryDemoted), c.authors.describeEntry(conversation, member))
 		}
 	}
 	if g.state.IsAnnouncementOnly != previous.IsAnnouncementOnly {
@@ -156,19 +172,15 @@ func selectKind(condition bool, ifTrue, ifFalse HistoryEventKind) HistoryEventKi
 	return ifFalse
 }
 
-// repeatGroupName posts the group's name for the members that another admin has added, if this admin chose it.
-func (c *Client) repeatGroupName(conversation *conversationRecord) {
-	if payload := newOwnGroupNamePayload(conversation); payload != nil && c.isAdmin(conversation) {
-		payload.Control = &hushpb.Payload_IsRepeatedName{IsRepeatedName: true}
-		c.sendPayload(conversation, payload)
+// retireAuthorKey ends the requests and additions of member, whose entry has left the roster. Its client erases that author key,
+// and so could not use another welcome. The refusal makes a requester who never had the first welcome draw a new key.
+func (c *groupChanges) retireAuthorKey(conversation *conversationRecord, member group.Member) {
+	c.authors.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.RemovedKey = member.AuthorKey })
+	if request := c.requests.findRequest(conversation.ID, member.MemberKey); request != nil && request.AuthorKey == member.AuthorKey {
+		c.welcomer.sendRefusal(conversation, member.MemberKey, request.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+		c.requests.takeRequest(conversation.ID, member.MemberKey)
 	}
-}
-
-// newOwnGroupNamePayload returns a payload that franks the group's name, or nil unless this member
-// chose it. Franking another admin's text would make it reportable against this member (I2).
-func newOwnGroupNamePayload(conversation *conversationRecord) *hushpb.Payload {
-	if conversation.DisplayName == "" || !conversation.DisplayNameID.isZero() {
-		return nil
-	}
-	return newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: conversation.DisplayName})
+	c.outcomes.finishIntents(conversation, CauseNotMember, func(i intent) bool {
+		return i.Kind == intentAdd && i.Member.MemberKey == member.MemberKey && i.Member.AuthorKey == member.AuthorKey
+	})
 }

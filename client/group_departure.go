@@ -1,6 +1,8 @@
 package client
 
-import "hushmarket.example/hush/internal/protocol/hushpb"
+import (
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
 
 // A departure is a post, but its author need not read it: it counts if no change has an earlier round.
 
@@ -12,54 +14,31 @@ type departureRecord struct {
 }
 
 // reconcileDeparture sends this member's departure once it is no admin, and its posts and requests are answered.
-func (c *Client) reconcileDeparture(conversation *conversationRecord) {
+func (gi *groupIntents) reconcileDeparture(conversation *conversationRecord) {
 	g := conversation.Group
-	switch isAdmin := c.isAdmin(conversation); {
+	switch isAdmin := gi.profile.isAdmin(conversation); {
 	case g.state == nil || !g.hasIntent(intentLeave) && conversation.State != ConversationLeft:
-	case isAdmin && (len(g.listMembers()) > 1 || c.hasEntry(conversation, routePost)):
+	case isAdmin && (len(g.listMembers()) > 1 || gi.outbox.hasEntry(conversation, routePost)):
 	case isAdmin || len(g.listMembers()) == 1:
-		c.closeGroup(conversation, ConversationLeft)
-	case g.DepartureRound != 0 && c.hasReadChanges(conversation, g.DepartureRound-1):
-		c.insertEvent(conversation, g.DepartureRound, historyEventRecord{Kind: HistoryLeft, Actor: c.describeMember(conversation, c.profile.MemberKey)})
-		c.closeGroup(conversation, ConversationLeft)
+		gi.versions.closeGroup(conversation, ConversationLeft)
+	case g.DepartureRound != 0 && gi.groupOrder.hasReadChanges(conversation, g.DepartureRound-1):
+		gi.timeline.insertEvent(conversation, g.DepartureRound, historyEventRecord{Kind: HistoryLeft, Actor: gi.authors.describeMember(conversation, gi.profile.MemberKey)})
+		gi.versions.closeGroup(conversation, ConversationLeft)
 	case conversation.State != ConversationLeft:
 		conversation.State = ConversationLeft
-		c.saveConversation(conversation)
+		gi.conversations.saveConversation(conversation)
 		fallthrough
 	default:
-		if g.ProposalID.isZero() && !c.hasEntry(conversation, routePost) && !c.hasGroupLink(conversation) {
-			g.ProposalID = c.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}})
+		if g.ProposalID.isZero() && !gi.outbox.hasEntry(conversation, routePost) && !gi.links.hasGroupLink(conversation) {
+			g.ProposalID = gi.composer.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}})
 		}
 	}
 }
 
 // recordDeparture takes a finished entry of the group.
-func (c *Client) recordDeparture(conversation *conversationRecord, entry *outboxEntry) {
+func (gi *groupIntents) recordDeparture(conversation *conversationRecord, entry *outboxEntry) {
 	if g := conversation.Group; entry.Route.Kind == routeChange && entry.isStored() && g.state != nil && g.state.IsGuarded() && entry.Route.Key == g.state.Key {
 		g.DepartureRound = entry.getCompletionRound()
-		c.saveRecord(conversation)
+		gi.db.SaveRecord(conversation)
 	}
-}
-
-func (r *conversationRecord) isDeletedGroup() bool { return r.Group != nil && r.Group.IsDeleted }
-
-// hideGroup erases the content of a group that this member is leaving. It keeps what the departure needs, and
-// which authors are authenticated, because an admin's departure can fail. sweepDismissed deletes the remainder.
-func (c *Client) hideGroup(conversation *conversationRecord) {
-	g, authors := conversation.Group, map[[32]byte]authorRecord{}
-	for memberKey := range mapRoster(g.state) {
-		authors[memberKey] = c.loadAuthor(conversation.ID, memberKey)
-	}
-	c.returnRequests(conversation)
-	c.deleteContent(conversation)
-	for memberKey, author := range authors {
-		c.putAuthor(conversation.ID, memberKey, authorRecord{NeedsProof: author.NeedsProof, ProvenKeys: author.ProvenKeys})
-	}
-	c.removeEntries(c.listEntries(conversation, routePost)...)
-	*conversation = conversationRecord{
-		ID: conversation.ID, State: conversation.State, Group: g,
-		Sequence: conversation.Sequence, LastPosition: conversation.LastPosition, OpenedRound: conversation.OpenedRound,
-	}
-	g.IsDeleted = true
-	c.saveConversation(conversation)
 }

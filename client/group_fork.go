@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
-	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
@@ -86,65 +86,75 @@ func (s *succession) buildKey(conversation *conversationRecord) []byte {
 	return tableGroupSuccessions.buildKey(conversation.ID[:], encodeUint64(s.Round), s.SuccessorID[:])
 }
 
-func (c *Client) listSuccessions(conversation *conversationRecord) []*succession {
-	return listValues[succession](c, tableGroupSuccessions.buildKey(conversation.ID[:]))
+// groupForks detects that members have applied different changes to one version of a group.
+type groupForks struct {
+	*environment
+	notices       *noticeTable
+	conversations *conversationTable
+	timeline      *timeline
+	readers       *readerTable
+	outbox        *outbox
+}
+
+func (f *groupForks) listSuccessions(conversation *conversationRecord) []*succession {
+	return database.ListValues[succession](&f.db, tableGroupSuccessions.buildKey(conversation.ID[:]))
 }
 
 // recordSuccession precedes the move to the version with successorKey, which a change in round created.
-func (c *Client) recordSuccession(conversation *conversationRecord, successorKey channel.Key, round uint64) {
+func (f *groupForks) recordSuccession(conversation *conversationRecord, successorKey channel.Key, round uint64) {
 	g := conversation.Group
-	for _, earlier := range c.listSuccessions(conversation) {
-		if c.isExpired(earlier.Round) {
-			c.store.Delete(earlier.buildKey(conversation))
+	for _, earlier := range f.listSuccessions(conversation) {
+		if f.clock.isExpired(earlier.Round) {
+			f.db.Delete(earlier.buildKey(conversation))
 		}
 	}
 	applied := succession{deriveForkKey(g.state.Key), deriveIdentifier(successorKey[:]), round}
-	c.store.Put(applied.buildKey(conversation), store.Encode(applied))
+	f.db.PutValue(applied.buildKey(conversation), applied)
 	if w := g.findForkWatch(applied.ForkKey); w != nil {
 		w.SuccessorID, w.IsLost = applied.SuccessorID, g.Interruption.containsRound(round)
 	}
 }
 
 // clearSuccessions follows a snapshot, which need not descend from the member's versions, and the end of a membership.
-func (c *Client) clearSuccessions(conversation *conversationRecord) {
+func (f *groupForks) clearSuccessions(conversation *conversationRecord) {
 	conversation.Group.ForkWatches = nil
-	c.deletePrefix(tableGroupSuccessions.buildKey(conversation.ID[:]))
+	f.db.DeletePrefix(tableGroupSuccessions.buildKey(conversation.ID[:]))
 }
 
 // watchAllForks takes a range of rounds whose records may be lost.
-func (c *Client) watchAllForks(interruption roundRange) {
-	for _, conversation := range c.conversations {
+func (f *groupForks) watchAllForks(interruption roundRange) {
+	for _, conversation := range f.conversations.byID {
 		if g := conversation.Group; g != nil && (g.state != nil || g.Joining != nil) {
-			c.watchForks(conversation, interruption)
+			f.watchForks(conversation, interruption)
 		}
 	}
 }
 
-func (c *Client) watchForks(conversation *conversationRecord, interruption roundRange) {
+func (f *groupForks) watchForks(conversation *conversationRecord, interruption roundRange) {
 	g := conversation.Group
 	g.Interruption = interruption
 	for _, w := range g.ForkWatches {
 		w.IsWritten = false // The claim may be lost too.
 	}
 	isFirstLater := true
-	for _, applied := range c.listSuccessions(conversation) {
+	for _, applied := range f.listSuccessions(conversation) {
 		if isLost := interruption.containsRound(applied.Round); isLost || applied.Round > interruption.LastRound && isFirstLater {
-			w := c.addForkWatch(conversation, applied.ForkKey)
+			w := f.addForkWatch(conversation, applied.ForkKey)
 			w.SuccessorID, w.IsLost, isFirstLater = applied.SuccessorID, w.IsLost || isLost, isLost
 		}
 	}
-	c.watchCurrentFork(conversation)
-	c.saveRecord(conversation)
+	f.watchCurrentFork(conversation)
+	f.db.SaveRecord(conversation)
 }
 
 // watchCurrentFork reads the fork channel of a version that precedes the end of the newest interruption, or that is adopted.
-func (c *Client) watchCurrentFork(conversation *conversationRecord) {
-	if g := conversation.Group; g.state != nil && g.Interruption.LastRound != 0 && (g.IsAdopted || g.Interruption.LastRound >= g.VersionRound) && !c.isExpired(g.Interruption.LastRound) {
-		c.addForkWatch(conversation, deriveForkKey(g.state.Key))
+func (f *groupForks) watchCurrentFork(conversation *conversationRecord) {
+	if g := conversation.Group; g.state != nil && g.Interruption.LastRound != 0 && (g.IsAdopted || g.Interruption.LastRound >= g.VersionRound) && !f.clock.isExpired(g.Interruption.LastRound) {
+		f.addForkWatch(conversation, deriveForkKey(g.state.Key))
 	}
 }
 
-func (c *Client) addForkWatch(conversation *conversationRecord, key channel.Key) *forkWatch {
+func (f *groupForks) addForkWatch(conversation *conversationRecord, key channel.Key) *forkWatch {
 	g := conversation.Group
 	w := g.findForkWatch(key)
 	if w == nil {
@@ -153,46 +163,46 @@ func (c *Client) addForkWatch(conversation *conversationRecord, key channel.Key)
 			g.ForkWatches = slices.Delete(g.ForkWatches, 1, 2)
 		}
 		g.ForkWatches = append(g.ForkWatches, w)
-		c.updateReaders(conversation)
-		c.probeChannel(c.findReader(conversation.ID, key), g.Interruption.LastRound+1, c.progress.BroadcastRound)
+		f.readers.updateReaders(conversation)
+		f.readers.probeChannel(f.readers.findReader(conversation.ID, key), g.Interruption.LastRound+1, f.clock.BroadcastRound)
 	}
 	w.InterruptionRound = max(w.InterruptionRound, g.Interruption.LastRound)
 	return w
 }
 
-func (c *Client) sendForkClaim(conversation *conversationRecord, claimType byte, key channel.Key, successorID identifier) {
+func (f *groupForks) sendForkClaim(conversation *conversationRecord, claimType byte, key channel.Key, successorID identifier) {
 	keyID := deriveIdentifier(key[:])
-	c.enqueueEnvelope(conversation, route{Kind: routeFork, Key: key}, slices.Concat([]byte{claimType}, keyID[:], successorID[:]), nil)
+	f.outbox.enqueueEnvelope(conversation, route{Kind: routeFork, Key: key}, slices.Concat([]byte{claimType}, keyID[:], successorID[:]), nil)
 }
 
 // reconcileAdoption follows the replacement of previous with a snapshot. Members whom this admin has welcomed to
 // previous would otherwise stay there unwarned, as this member would if the snapshot's admin abandoned its version.
-func (c *Client) reconcileAdoption(conversation *conversationRecord, previous *group.State) {
-	if self, _ := previous.FindMember(c.profile.MemberKey); self.IsAdmin {
-		c.sendForkClaim(conversation, forkClaimAbandoned, deriveForkKey(previous.Key), identifier{})
+func (f *groupForks) reconcileAdoption(conversation *conversationRecord, previous *group.State) {
+	if self, _ := previous.FindMember(f.profile.MemberKey); self.IsAdmin {
+		f.sendForkClaim(conversation, forkClaimAbandoned, deriveForkKey(previous.Key), identifier{})
 	}
 	conversation.Group.IsAdopted = true
-	c.watchCurrentFork(conversation)
+	f.watchCurrentFork(conversation)
 }
 
 // sendFinalForkClaims precedes the end of a membership. Members who applied a lost change have not read this member's later posts.
-func (c *Client) sendFinalForkClaims(conversation *conversationRecord) {
+func (f *groupForks) sendFinalForkClaims(conversation *conversationRecord) {
 	g := conversation.Group
-	isRecent := func(sent *transientValue[sentEnvelope]) bool {
+	isRecent := func(sent *database.Transient[sentEnvelope]) bool {
 		return sent.Value.Route.Kind == routePost && sent.Round > g.Interruption.LastRound
 	}
-	if len(g.ForkWatches) == 0 || !slices.ContainsFunc(listValues[transientValue[sentEnvelope]](c, tableSentEnvelopes.buildKey(conversation.ID[:])), isRecent) {
+	if len(g.ForkWatches) == 0 || !slices.ContainsFunc(f.outbox.listSentEnvelopes(conversation), isRecent) {
 		return
 	}
 	for _, w := range g.ForkWatches {
 		if !w.IsLost {
-			c.sendForkClaim(conversation, forkClaimPosted, w.Key, identifier{})
+			f.sendForkClaim(conversation, forkClaimPosted, w.Key, identifier{})
 		}
 	}
 }
 
 // receiveForkClaim takes an envelope from the fork channel with key.
-func (c *Client) receiveForkClaim(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
+func (f *groupForks) receiveForkClaim(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
 	if len(envelope.data) != 1+2*len(identifier{}) {
 		return false
 	}
@@ -200,35 +210,35 @@ func (c *Client) receiveForkClaim(conversation *conversationRecord, key channel.
 	switch g, claimType := conversation.Group, envelope.data[0]; {
 	case claimType == forkClaimAbandoned && w.SuccessorID.isZero() && !w.IsAbandoned:
 		w.IsAbandoned, g.IsCheckDue = true, true
-		c.saveRecord(conversation)
+		f.db.SaveRecord(conversation)
 	case claimType == forkClaimPosted && w.IsLost:
-		c.addGap(conversation, gapRecord{GapRestored, min(w.InterruptionRound, envelope.completionRound), envelope.completionRound})
+		f.timeline.addGap(conversation, gapRecord{GapRestored, min(w.InterruptionRound, envelope.completionRound), envelope.completionRound})
 	case claimType == forkClaimSuccessor && len(w.ClaimedIDs) < 2 && !slices.Contains(w.ClaimedIDs, claimedID):
 		w.ClaimedIDs = append(w.ClaimedIDs, claimedID)
-		c.saveConversation(conversation)
-		c.reconcileForks(conversation)
+		f.conversations.saveConversation(conversation)
+		f.reconcileForks(conversation)
 	}
 	return false // A member who adopts that version again must read the claim again.
 }
 
 // reconcileForks writes the claims and adds the notices that are due, and ends the expired watches.
-func (c *Client) reconcileForks(conversation *conversationRecord) {
+func (f *groupForks) reconcileForks(conversation *conversationRecord) {
 	g := conversation.Group
 	for _, w := range g.ForkWatches {
 		if w.isContradicted() && !w.IsNotified {
 			w.IsNotified, g.IsCheckDue = true, true
-			c.addNotice(NoticeGroupDiverged, conversation.ID, c.network.CloseTime(c.getCurrentRound()))
-			c.saveRecord(conversation)
+			f.notices.addNotice(NoticeGroupDiverged, conversation.ID, f.network.CloseTime(f.clock.getCurrentRound()))
+			f.db.SaveRecord(conversation)
 		}
 		if !w.IsWritten && !w.SuccessorID.isZero() && (w.IsLost || w.isContradicted()) {
 			w.IsWritten = true
-			c.sendForkClaim(conversation, forkClaimSuccessor, w.Key, w.SuccessorID)
-			c.saveRecord(conversation)
+			f.sendForkClaim(conversation, forkClaimSuccessor, w.Key, w.SuccessorID)
+			f.db.SaveRecord(conversation)
 		}
 	}
-	if isExpired := func(w *forkWatch) bool { return c.isExpired(w.InterruptionRound) }; slices.ContainsFunc(g.ForkWatches, isExpired) {
+	if isExpired := func(w *forkWatch) bool { return f.clock.isExpired(w.InterruptionRound) }; slices.ContainsFunc(g.ForkWatches, isExpired) {
 		g.ForkWatches = slices.DeleteFunc(g.ForkWatches, isExpired)
-		c.saveConversation(conversation)
-		c.updateReaders(conversation)
+		f.conversations.saveConversation(conversation)
+		f.readers.updateReaders(conversation)
 	}
 }

@@ -11,10 +11,10 @@ import (
 // proof, which only later releases do.
 
 // canGuard reports whether the next version, which lacks removedKeys, may have a guard.
-func (c *Client) canGuard(conversation *conversationRecord, removedKeys [][32]byte) bool {
+func (t *authorTable) canGuard(conversation *conversationRecord, removedKeys [][32]byte) bool {
 	state := conversation.Group.state
 	return state.IsGuarded() || !slices.ContainsFunc(state.Roster, func(member group.Member) bool {
-		return member.MemberKey != c.profile.MemberKey && !slices.Contains(removedKeys, member.MemberKey) &&
-			!slices.Contains(c.loadAuthor(conversation.ID, member.MemberKey).ProvenKeys, member.AuthorKey)
+		return member.MemberKey != t.profile.MemberKey && !slices.Contains(removedKeys, member.MemberKey) &&
+			!slices.Contains(t.loadAuthor(conversation.ID, member.MemberKey).ProvenKeys, member.AuthorKey)
 	})
 }

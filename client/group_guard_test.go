@@ -14,10 +14,10 @@ func (m *member) storeAsRelease1(id string) {
 		g := conversation.Group
 		snapshot := testutil.RequireValue(hushpb.Unmarshal[hushpb.GroupSnapshot](g.state.EncodeSnapshot()))
 		snapshot.Guard, snapshot.Key[0] = nil, ^snapshot.Key[0]
-		m.setGroupState(conversation, testutil.RequireValue(group.ParseSnapshot(hushpb.Marshal(snapshot))), m.getCurrentRound())
+		m.versions.setGroupState(conversation, testutil.RequireValue(group.ParseSnapshot(hushpb.Marshal(snapshot))), m.clock.getCurrentRound())
 		g.HasSentProof = false
 		for _, entry := range g.state.Roster {
-			m.updateAuthor(conversation, entry.MemberKey, func(author *authorRecord) { author.NeedsProof, author.ProvenKeys = false, nil })
+			m.authors.updateAuthor(conversation, entry.MemberKey, func(author *authorRecord) { author.NeedsProof, author.ProvenKeys = false, nil })
 		}
 		return nil
 	}))
@@ -36,7 +36,7 @@ func TestGroupOfRelease1IsGuardedOnlyAfterEveryMemberHasUpgraded(t *testing.T) {
 	expectEqual(t, "version while a member has sent no proof", admin.getGroup(id).state.Version, version)
 
 	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
-		admin.addIntent(conversation, intent{Kind: intentSetAnnouncementOnly, IsAnnouncementOnly: true})
+		admin.intents.addIntent(conversation, intent{Kind: intentSetAnnouncementOnly, IsAnnouncementOnly: true})
 		return nil
 	}))
 	s.runRounds(40)

@@ -46,74 +46,74 @@ func (g *groupRecord) hasIntent(kind intentKind) bool {
 	return slices.ContainsFunc(g.Intents, func(i intent) bool { return i.Kind == kind })
 }
 
-// addIntent replaces any intent or outcome of the same kind and member.
-func (c *Client) addIntent(conversation *conversationRecord, added intent) {
-	g := conversation.Group
-	g.Intents = append(slices.DeleteFunc(g.Intents, func(i intent) bool { return i.Kind == added.Kind && i.Member.MemberKey == added.Member.MemberKey }), added)
-	c.store.Delete(added.buildOutcomeKey(conversation))
-	c.saveConversation(conversation)
-	// A proposal that has not been written gives way to one that covers this intent too.
-	if entries := c.listEntries(conversation, routeChange); c.isAdmin(conversation) && len(entries) == 1 && !entries[0].isAttempted() {
-		c.removeEntries(entries...)
-		g.ProposalID = identifier{}
-	}
-	c.reconcileGroup(conversation)
+// groupIntents proposes this member's changes to groups, and its departures.
+type groupIntents struct {
+	*environment
+	conversations *conversationTable
+	authors       *authorTable
+	timeline      *timeline
+	links         *linkTable
+	groupOrder    *groupOrder
+	outbox        *outbox
+	composer      *composer
+	announcer     *groupAnnouncer
+	welcomer      *groupWelcomer
+	outcomes      *groupOutcomes
+	versions      *groupVersions
 }
 
-// isAttempted reports whether a fragment may be stored.
-func (e *outboxEntry) isAttempted() bool {
-	return slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return fragment.IsStored || fragment.AttemptRound != 0 })
+// addIntent replaces any intent or outcome of the same kind and member.
+func (gi *groupIntents) addIntent(conversation *conversationRecord, added intent) {
+	g := conversation.Group
+	g.Intents = append(slices.DeleteFunc(g.Intents, func(i intent) bool { return i.Kind == added.Kind && i.Member.MemberKey == added.Member.MemberKey }), added)
+	gi.db.Delete(added.buildOutcomeKey(conversation))
+	gi.conversations.saveConversation(conversation)
+	// A proposal that has not been written gives way to one that covers this intent too.
+	if entries := gi.outbox.listEntries(conversation, routeChange); gi.profile.isAdmin(conversation) && len(entries) == 1 && !entries[0].isAttempted() {
+		gi.outbox.removeEntries(entries...)
+		g.ProposalID = identifier{}
+	}
+	gi.reconcileGroup(conversation)
 }
 
 // reconcileGroup takes the next steps that the group's state calls for. It is safe to call at any time.
-func (c *Client) reconcileGroup(conversation *conversationRecord) {
+func (gi *groupIntents) reconcileGroup(conversation *conversationRecord) {
 	g := conversation.Group
 	if g.state == nil {
 		return
 	}
-	if !c.isAdmin(conversation) {
-		c.dropAdminState(conversation)
+	if !gi.profile.isAdmin(conversation) {
+		gi.versions.dropAdminState(conversation)
 	} else if g.ProposalID.isZero() {
-		c.sendGroupName(conversation)
-		c.sendRepeatedWelcomes(conversation)
-		c.proposeChange(conversation)
+		gi.sendGroupName(conversation)
+		gi.sendRepeatedWelcomes(conversation)
+		gi.proposeChange(conversation)
 	}
-	c.reconcileAnnouncement(conversation)
-	c.reconcileDeparture(conversation)
+	gi.announcer.reconcileAnnouncement(conversation)
+	gi.reconcileDeparture(conversation)
 }
 
-// dropAdminState ends what only an admin can act on, and tells those who wait for it.
-func (c *Client) dropAdminState(conversation *conversationRecord) {
-	hadRemoval := conversation.Group.hasIntent(intentRemove)
-	c.finishIntents(conversation, CauseNotAdmin, func(i intent) bool { return i.Kind != intentLeave })
-	c.returnRequests(conversation)
-	c.releaseGroupLinks()
-	if hadRemoval { // These texts were not meant for the member who stays.
-		c.abandonTexts(c.listEntries(conversation, routePost), MessageFailed)
-	}
-}
-
-func (c *Client) sendGroupName(conversation *conversationRecord) {
+func (gi *groupIntents) sendGroupName(conversation *conversationRecord) {
 	for index, i := range conversation.Group.Intents {
 		if i.Kind == intentRename && i.PostID.isZero() {
-			_, conversation.Group.Intents[index].PostID = c.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: i.Name}))
+			_, conversation.Group.Intents[index].PostID = gi.composer.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: i.Name}))
 		}
 	}
 }
 
 // retryLostIntents makes reconcileGroup send again what the mailbox acknowledged and the current channel lacks.
-func (c *Client) retryLostIntents(conversation *conversationRecord) {
+func (gi *groupIntents) retryLostIntents(conversation *conversationRecord) {
 	g := conversation.Group
-	if len(g.Intents) == 0 && g.ProposalID.isZero() || g.DepartureRound != 0 || !c.hasReadChanges(conversation, c.getCurrentRound()) {
+	if len(g.Intents) == 0 && g.ProposalID.isZero() || g.DepartureRound != 0 || !gi.groupOrder.hasReadChanges(conversation, gi.clock.getCurrentRound()) {
 		return
 	}
-	if !g.ProposalID.isZero() && !c.hasEntry(conversation, routeChange) {
+	if !g.ProposalID.isZero() && !gi.outbox.hasEntry(conversation, routeChange) {
 		g.ProposalID = identifier{}
-		c.saveRecord(conversation)
-		c.reconcileGroup(conversation)
+		gi.db.SaveRecord(conversation)
+		gi.reconcileGroup(conversation)
 	}
 	for index := range g.Intents {
-		if g.Intents[index].Kind == intentRename && !c.hasEntry(conversation, routePost) && c.hasReadChannel(conversation, g.state.Key, c.getCurrentRound()) {
+		if g.Intents[index].Kind == intentRename && !gi.outbox.hasEntry(conversation, routePost) && gi.groupOrder.hasReadChannel(conversation, g.state.Key, gi.clock.getCurrentRound()) {
 			g.Intents[index].PostID = identifier{}
 		}
 	}
@@ -121,18 +121,18 @@ func (c *Client) retryLostIntents(conversation *conversationRecord) {
 
 // proposeChange sends one change for the departures, and for as many intents as can go together. A version without
 // a guard gets a change in any case, once canGuard holds.
-func (c *Client) proposeChange(conversation *conversationRecord) {
+func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
 	g := conversation.Group
-	if len(g.Intents)+len(g.Departed) == 0 && (g.state.IsGuarded() || !c.canGuard(conversation, nil)) {
+	if len(g.Intents)+len(g.Departed) == 0 && (g.state.IsGuarded() || !gi.authors.canGuard(conversation, nil)) {
 		return
 	}
-	if _, ok := g.state.UnwrapSecret(c.profile.MemberKey, g.AuthorSeed); !ok && g.state.IsGuarded() { // The previous change was a demotion in effect.
-		c.finishIntents(conversation, CauseNotAdmin, func(i intent) bool { return i.Kind != intentRename && i.Kind != intentWelcome })
+	if _, ok := g.state.UnwrapSecret(gi.profile.MemberKey, g.AuthorSeed); !ok && g.state.IsGuarded() { // The previous change was a demotion in effect.
+		gi.outcomes.finishIntents(conversation, CauseNotAdmin, func(i intent) bool { return i.Kind != intentRename && i.Kind != intentWelcome })
 		return
 	}
-	c.failImpossibleIntents(conversation)
+	gi.failImpossibleIntents(conversation)
 	// Additions wait for the previous snapshot, so that those approved meanwhile share the next one.
-	isSendingSnapshot := c.hasEntry(conversation, routeSnapshot)
+	isSendingSnapshot := gi.outbox.hasEntry(conversation, routeSnapshot)
 	isAnnouncementOnly, removedKeys := g.state.IsAnnouncementOnly, slices.Clone(g.Departed)
 	memberCount, isTargeted := len(g.state.Roster)-len(removedKeys), map[[32]byte]bool{}
 	for _, memberKey := range removedKeys {
@@ -143,7 +143,7 @@ func (c *Client) proposeChange(conversation *conversationRecord) {
 		i := &g.Intents[index]
 		current, isInRoster := g.state.FindMember(i.Member.MemberKey)
 		// An admin's own demotion goes alone, so it rests on other admins that the group has accepted.
-		i.IsProposed = !isTargeted[i.Member.MemberKey] && (!c.isOwnDemotion(*i) || len(g.Intents) == 1 && c.hasRemainingAdmin(conversation))
+		i.IsProposed = !isTargeted[i.Member.MemberKey] && (!gi.profile.isOwnDemotion(*i) || len(g.Intents) == 1 && gi.groupOrder.hasRemainingAdmin(conversation))
 		switch {
 		case !i.IsProposed:
 		case i.Kind == intentSetAnnouncementOnly:
@@ -151,8 +151,8 @@ func (c *Client) proposeChange(conversation *conversationRecord) {
 		case i.Kind == intentSetAdmin:
 			current.IsAdmin = i.Member.IsAdmin
 			updated = append(updated, current)
-		case i.Kind == intentLeave && c.hasOtherAdmin(conversation) && !c.hasEntry(conversation, routePost):
-			self, _ := g.state.FindMember(c.profile.MemberKey)
+		case i.Kind == intentLeave && gi.profile.hasOtherAdmin(conversation) && !gi.outbox.hasEntry(conversation, routePost):
+			self, _ := g.state.FindMember(gi.profile.MemberKey)
 			updated = append(updated, group.Member{MemberKey: self.MemberKey, AuthorKey: self.AuthorKey})
 		case i.Kind == intentRemove && isInRoster:
 			removedKeys, memberCount = append(removedKeys, current.MemberKey), memberCount-1
@@ -168,38 +168,56 @@ func (c *Client) proposeChange(conversation *conversationRecord) {
 			isTargeted[i.Member.MemberKey] = true
 		}
 	}
-	canGuard := c.canGuard(conversation, removedKeys)
+	canGuard := gi.authors.canGuard(conversation, removedKeys)
 	if len(isTargeted) == 0 && (g.state.IsGuarded() || !canGuard) {
 		return
 	}
 	change, err := g.state.BuildChange(updated, removedKeys, isAnnouncementOnly)
 	if err != nil { // The other rules of a change have been checked.
-		c.finishIntents(conversation, CauseOnlyAdmin, func(i intent) bool { return i.IsProposed })
+		gi.outcomes.finishIntents(conversation, CauseOnlyAdmin, func(i intent) bool { return i.IsProposed })
 		return
 	}
 	if !canGuard {
 		change.Guard = nil
 	}
-	c.sendChangeNotice(conversation)
-	g.ProposalID = c.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
-}
-
-func (c *Client) isOwnDemotion(i intent) bool {
-	return i.Kind == intentLeave || i.Kind == intentSetAdmin && i.Member.MemberKey == c.profile.MemberKey && !i.Member.IsAdmin
+	gi.composer.sendChangeNotice(conversation)
+	g.ProposalID = gi.composer.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
 }
 
 // failImpossibleIntents ends the intents that the current version rules out.
-func (c *Client) failImpossibleIntents(conversation *conversationRecord) {
+func (gi *groupIntents) failImpossibleIntents(conversation *conversationRecord) {
 	g := conversation.Group
 	members := g.listMembers()
 	isMember := func(i intent) bool {
 		return g.hasMember(i.Member.MemberKey) && !slices.Contains(g.Departed, i.Member.MemberKey)
 	}
-	c.finishIntents(conversation, CauseNotMember, func(i intent) bool { return i.Kind == intentSetAdmin && !isMember(i) })
-	c.finishIntents(conversation, CauseGroupFull, func(i intent) bool {
+	gi.outcomes.finishIntents(conversation, CauseNotMember, func(i intent) bool { return i.Kind == intentSetAdmin && !isMember(i) })
+	gi.outcomes.finishIntents(conversation, CauseGroupFull, func(i intent) bool {
 		return i.Kind == intentAdd && len(members) >= MaxGroupSize && !isMember(i) && !g.hasIntent(intentRemove)
 	})
-	c.finishIntents(conversation, CauseOnlyAdmin, func(i intent) bool {
-		return c.isOwnDemotion(i) && len(g.Intents) == 1 && !c.hasOtherAdmin(conversation) && (i.Kind != intentLeave || len(members) > 1)
+	gi.outcomes.finishIntents(conversation, CauseOnlyAdmin, func(i intent) bool {
+		return gi.profile.isOwnDemotion(i) && len(g.Intents) == 1 && !gi.profile.hasOtherAdmin(conversation) && (i.Kind != intentLeave || len(members) > 1)
 	})
+}
+
+// handleFinishedEntry takes the steps that waited for entry, if that is a group's.
+func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageState) {
+	if conversation := gi.conversations.byID[entry.ConversationID]; conversation.Group != nil {
+		if entry.IsAnnouncement && state == MessageDelivered {
+			gi.announcer.recordAnnouncement(conversation)
+		}
+		gi.recordDeparture(conversation, entry)
+		gi.reconcileGroup(conversation)
+	}
+}
+
+// sendRepeatedWelcomes waits until this admin knows the current roster, and has sent its previous snapshot and answers.
+func (gi *groupIntents) sendRepeatedWelcomes(conversation *conversationRecord) {
+	g := conversation.Group
+	if !g.hasIntent(intentWelcome) || g.hasIntent(intentRemove) || !gi.groupOrder.isVersionRecent(conversation, max(gi.clock.getCurrentRound(), gi.clock.FilledRound)) ||
+		gi.outbox.hasEntry(conversation, routeSnapshot) || gi.outbox.hasEntry(conversation, routeWelcome) {
+		return
+	}
+	gi.welcomer.sendWelcomes(conversation, func(i intent) bool { return i.Kind == intentWelcome && g.state.FindRole(i.Member) != group.RoleNone })
+	gi.outcomes.finishIntents(conversation, "", func(i intent) bool { return i.Kind == intentWelcome })
 }

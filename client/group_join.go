@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/subtle"
 	"fmt"
 	"slices"
 
@@ -64,84 +66,99 @@ func (g *groupRecord) findJoining(key channel.Key) *joiningRecord {
 	return joinings[slices.IndexFunc(joinings, func(joining *joiningRecord) bool { return joining.getWatch().key == key })]
 }
 
-// JoinGroup sends a request to the admin who made a group link, with this member's display name and
-// an optional note. localName is optional too. The conversation is pending until that admin accepts.
-// Earlier requests stay valid. A member who may have missed a change stays active, and gets the current key.
-func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
-	return evaluateTransaction(c, func() (Conversation, error) {
-		var groupID identifier
-		header, linkErr := c.parseLink(textcode.GroupLink, link, &groupID)
-		localName, nameErr := c.normalizeLocalName(localName, groupID)
-		payload, payloadErr := c.newRequestPayload(note)
-		if err := cmp.Or(linkErr, nameErr, payloadErr); err != nil {
-			return Conversation{}, err
-		}
-		conversation := cmp.Or(c.conversations[groupID], &conversationRecord{ID: groupID})
-		if groupID.isZero() || c.links[groupID] != nil || conversation.Contact != nil {
-			return Conversation{}, ErrMalformedLink
-		}
-		g := conversation.Group
-		switch {
-		case conversation.State == ConversationLeft && g.state != nil:
-			return Conversation{}, fmt.Errorf("%w: you are still leaving this group; stay online until that is sent", ErrNotAllowed)
-		case conversation.State == ConversationActive && !g.isPossiblyStale() && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
-			return Conversation{}, fmt.Errorf("your membership of this group %w", ErrExists)
-		case conversation.State != ConversationActive && conversation.State != ConversationPending:
-			g = new(groupRecord)
-			g.AuthorSeed, _ = franking.GenerateKey()
-		}
-		if err := c.sendGroupRequest(conversation, g, header, header.getRoute(), payload); err != nil {
-			return Conversation{}, err
-		}
-		if conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name); g.state == nil {
-			conversation.State = ConversationPending
-		}
-		c.addConversation(conversation)
-		return c.presentConversation(conversation), nil
-	})
+// groupJoins is the requester's side of joining a group, or of adopting its current version.
+type groupJoins struct {
+	*environment
+	notices       *noticeTable
+	conversations *conversationTable
+	authors       *authorTable
+	timeline      *timeline
+	messages      *messageTable
+	verifier      *contentVerifier
+	readers       *readerTable
+	links         *linkTable
+	groupOrder    *groupOrder
+	outbox        *outbox
+	composer      *composer
+	announcer     *groupAnnouncer
+	forks         *groupForks
+	versions      *groupVersions
+	changes       *groupChanges
+}
+
+func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecord, error) {
+	var groupID identifier
+	header, linkErr := j.links.parseLink(textcode.GroupLink, link, &groupID)
+	localName, nameErr := j.conversations.normalizeLocalName(localName, groupID)
+	payload, payloadErr := j.composer.newRequestPayload(note)
+	if err := cmp.Or(linkErr, nameErr, payloadErr); err != nil {
+		return nil, err
+	}
+	conversation := cmp.Or(j.conversations.byID[groupID], &conversationRecord{ID: groupID})
+	if groupID.isZero() || j.links.byID[groupID] != nil || conversation.Contact != nil {
+		return nil, ErrMalformedLink
+	}
+	g := conversation.Group
+	switch {
+	case conversation.State == ConversationLeft && g.state != nil:
+		return nil, fmt.Errorf("%w: you are still leaving this group; stay online until that is sent", ErrNotAllowed)
+	case conversation.State == ConversationActive && !g.isPossiblyStale() && (g.GapRound == 0 || !g.hasMember(header.MemberKey)):
+		return nil, fmt.Errorf("your membership of this group %w", ErrExists)
+	case conversation.State != ConversationActive && conversation.State != ConversationPending:
+		g = new(groupRecord)
+		g.AuthorSeed, _ = franking.GenerateKey()
+	}
+	if err := j.sendGroupRequest(conversation, g, header, header.getRoute(), payload); err != nil {
+		return nil, err
+	}
+	if conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name); g.state == nil {
+		conversation.State = ConversationPending
+	}
+	j.readers.addConversation(conversation)
+	return conversation, nil
 }
 
 // sendGroupRequest queues payload as a request to the owner of header, and adds it to g. It changes nothing if it fails.
-func (c *Client) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
+func (j *groupJoins) sendGroupRequest(conversation *conversationRecord, g *groupRecord, header linkHeader, destination route, payload *hushpb.Payload) error {
 	// Only the owner of this link learns this key, so another link's owner cannot read the welcome.
 	joining := &joiningRecord{AdminKey: header.MemberKey, WelcomeKey: symmetric.ComputeMAC(g.AuthorSeed[:], []byte(labelWelcomeKey), header.SealingKey[:])}
-	joining.RequestRound = c.network.RoundAt(c.getLocalTime())
+	joining.RequestRound = j.network.RoundAt(j.clock.getLocalTime())
 	if destination.Kind == routeRequest {
-		joining.ApprovalKey = header.deriveApprovalKey()
+		joining.ApprovalKey = deriveApprovalKey(header.deriveChannelKey())
 	}
 	authorKey := g.getAuthorKeyPair()
 	request := &hushpb.GroupRequest{
-		MemberKey: c.profile.MemberKey[:], BucketValue: c.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],
+		MemberKey: j.profile.MemberKey[:], BucketValue: j.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],
 	}
 	if g.state != nil {
 		keyID := deriveIdentifier(g.state.Key[:])
-		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(c.findUnreadChangeRound(conversation), 1)-1
+		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(j.groupOrder.findUnreadChangeRound(conversation), 1)-1
 		if g.Removal != nil { // It ends this request, as an unread change would.
 			request.ReadRound = min(request.ReadRound, g.Removal.Deadline.Round-1)
 		}
 	}
 	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: request}
-	envelope, err := header.sealRequest(c.appendRequestMACs(c.encodePayload(conversation, payload), authorKey, header, conversation.ID))
+	envelope, err := header.sealRequest(j.profile.appendRequestMACs(j.composer.encodePayload(conversation, payload), authorKey, header, conversation.ID))
 	if err != nil {
 		return err
 	}
 	g.setJoinings(append(slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other.getWatch() == joining.getWatch() }), joining))
-	c.enqueueEnvelope(conversation, destination, envelope, payload).SealingKey = header.SealingKey[:]
+	j.outbox.enqueueEnvelope(conversation, destination, envelope, payload).SealingKey = header.SealingKey[:]
 	return nil
 }
 
 // receiveWelcome takes the admin's answer on the channel with key.
-func (c *Client) receiveWelcome(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
+func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
 	payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope.data)
 	joining, welcome := conversation.Group.findJoining(key), payload.GetGroupWelcome()
-	if !c.verifyWelcomeMAC(envelope, joining) {
+	if !j.profile.verifyWelcomeMAC(envelope, joining) {
 		return false
 	}
 	if refusal := payload.GetGroupRefusal(); refusal != hushpb.GroupRefusal_GROUP_REFUSAL_UNSPECIFIED {
-		c.applyRefusal(conversation, joining, refusal, envelope.completionRound)
+		j.applyRefusal(conversation, joining, refusal, envelope.completionRound)
 		return true
 	}
-	name := c.verifyContent(envelope, payload, joining.AdminKey)
+	name := j.verifier.verifyContent(envelope, payload, joining.AdminKey)
 	if len(welcome.GetSnapshotKey()) != len(joining.SnapshotKey) || name == nil && len(payload.Content) > 0 {
 		return false
 	}
@@ -152,39 +169,39 @@ func (c *Client) receiveWelcome(conversation *conversationRecord, key channel.Ke
 	switch {
 	case name == nil:
 	case name.Content.Kind == franking.KindGroupName:
-		c.insertGroupName(conversation, name)
+		j.messages.insertGroupName(conversation, name)
 	case name.Content.Kind == franking.KindDisplayName:
-		c.insertName(conversation, name, name.Content.Text)
+		j.messages.insertName(conversation, name, name.Content.Text)
 	}
-	c.saveConversation(conversation)
-	c.updateReaders(conversation)
-	c.probeChannel(c.findReader(conversation.ID, joining.SnapshotKey), joining.Round, c.progress.BroadcastRound)
+	j.conversations.saveConversation(conversation)
+	j.readers.updateReaders(conversation)
+	j.readers.probeChannel(j.readers.findReader(conversation.ID, joining.SnapshotKey), joining.Round, j.clock.BroadcastRound)
 	return true
 }
 
-func (c *Client) applyRefusal(conversation *conversationRecord, joining *joiningRecord, refusal hushpb.GroupRefusal, round uint64) {
+func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joiningRecord, refusal hushpb.GroupRefusal, round uint64) {
 	g := conversation.Group
 	g.setJoinings(slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other == joining }))
-	c.saveConversation(conversation)
-	c.updateReaders(conversation)
+	j.conversations.saveConversation(conversation)
+	j.readers.updateReaders(conversation)
 	if g.state != nil {
-		c.applyCheckRefusal(conversation, joining.AdminKey, refusal, round)
+		j.applyCheckRefusal(conversation, joining.AdminKey, refusal, round)
 		return
 	}
-	c.addNotice(NoticeRequestReturned, conversation.ID, c.network.CloseTime(round))
+	j.notices.addNotice(NoticeRequestReturned, conversation.ID, j.network.CloseTime(round))
 	if g.Joining == nil {
-		c.closeGroup(conversation, ConversationReturned)
+		j.versions.closeGroup(conversation, ConversationReturned)
 	}
 }
 
 // receiveSnapshot takes the snapshot on the channel with key.
-func (c *Client) receiveSnapshot(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
+func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
 	g, joining := conversation.Group, conversation.Group.findJoining(key)
 	if group.DeriveSnapshotKey(envelope.data) != key {
 		return false
 	}
 	state, err := group.ParseSnapshot(envelope.data)
-	if err != nil || state.FindRole(group.Member{MemberKey: c.profile.MemberKey, AuthorKey: g.getAuthorKeyPair().Public}) == group.RoleNone {
+	if err != nil || state.FindRole(group.Member{MemberKey: j.profile.MemberKey, AuthorKey: g.getAuthorKeyPair().Public}) == group.RoleNone {
 		return false
 	}
 	previous := g.state
@@ -195,18 +212,64 @@ func (c *Client) receiveSnapshot(conversation *conversationRecord, key channel.K
 		conversation.State = ConversationActive
 	}
 	g.Departed, g.MayBeStale, g.Divergence = nil, false, nil
-	c.clearSuccessions(conversation)
-	c.setGroupState(conversation, state, joining.Round)
+	j.forks.clearSuccessions(conversation)
+	j.versions.setGroupState(conversation, state, joining.Round)
 	if admin, isInRoster := state.FindMember(joining.AdminKey); isInRoster { // The welcome's MAC covers the snapshot.
-		c.markAuthenticated(conversation, admin)
+		j.authors.markAuthenticated(conversation, admin)
 	}
-	c.invalidateAnnouncement(conversation)
+	j.announcer.invalidateAnnouncement(conversation)
 	if previous != nil {
-		c.finishResynchronization(conversation, previous, envelope.completionRound)
+		j.finishResynchronization(conversation, previous, envelope.completionRound)
 		return true
 	}
-	c.insertEvent(conversation, joining.Round, historyEventRecord{
-		Kind: HistoryAdded, Actor: c.describeMember(conversation, joining.AdminKey), Subject: c.describeMember(conversation, c.profile.MemberKey),
+	j.timeline.insertEvent(conversation, joining.Round, historyEventRecord{
+		Kind: HistoryAdded, Actor: j.authors.describeMember(conversation, joining.AdminKey), Subject: j.authors.describeMember(conversation, j.profile.MemberKey),
 	})
 	return true
+}
+
+// receiveApprovals takes an envelope from the channel with key, and reports whether it welcomes this member.
+func (j *groupJoins) receiveApprovals(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
+	approvals, _ := hushpb.Unmarshal[hushpb.GroupApprovals](envelope.data)
+	for _, joining := range conversation.Group.listJoinings() {
+		tag, pad := deriveApprovalPad(joining.WelcomeKey, approvals.GetRound())
+		for entry := range slices.Chunk(approvals.GetEntries(), approvalSize) {
+			if !joining.awaitsApproval() || joining.ApprovalKey != key || len(entry) < approvalSize || !bytes.HasPrefix(entry, tag) {
+				continue
+			}
+			welcome, snapshotKey := *envelope, make([]byte, len(pad))
+			subtle.XORBytes(snapshotKey, pad[:], entry[approvalTagSize:])
+			welcome.data = slices.Concat(
+				encodeWelcome(&hushpb.GroupWelcome{SnapshotKey: snapshotKey, Round: approvals.Round}),
+				hushpb.Marshal(&hushpb.Payload{PairwiseMacs: [][]byte{entry[approvalSize-approvalMACSize:]}}),
+			)
+			if j.receiveWelcome(conversation, joining.WelcomeKey, &welcome) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// applyCheckRefusal takes the answer of round, by the member with adminKey, to a request of a member of the group.
+func (j *groupJoins) applyCheckRefusal(conversation *conversationRecord, adminKey [32]byte, refusal hushpb.GroupRefusal, round uint64) {
+	g := conversation.Group
+	switch admin, _ := g.state.FindMember(adminKey); {
+	case !admin.IsAdmin:
+	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED:
+		j.notices.addNotice(NoticeResynchronized, conversation.ID, j.network.CloseTime(round)) // Its posts since the removal reached nobody.
+		j.changes.applyRemoval(conversation, admin, postDeadline{Key: g.state.Key, Round: round})
+	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED:
+		g.MayBeStale, g.Divergence = true, &divergence{adminKey, round}
+		j.notices.addNotice(NoticeGroupDiverged, conversation.ID, j.network.CloseTime(round))
+	}
+}
+
+// finishResynchronization tells the member that it had stayed on previous until round.
+func (j *groupJoins) finishResynchronization(conversation *conversationRecord, previous *group.State, round uint64) {
+	j.timeline.insertEvent(conversation, round, historyEventRecord{Kind: HistoryResynchronized})
+	j.notices.addNotice(NoticeResynchronized, conversation.ID, j.network.CloseTime(round))
+	j.changes.insertRosterEvents(conversation, participantRecord{}, round, previous)
+	j.forks.reconcileAdoption(conversation, previous)
+	j.changes.enforceRole(conversation, postDeadline{Key: previous.Key})
 }

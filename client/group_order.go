@@ -6,7 +6,6 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // A guarded version has one channel for posts and one for changes. Rounds order the two: a change follows the
@@ -23,110 +22,103 @@ const (
 	recentChangeDuration = 2 * time.Minute
 )
 
-// findGuard returns the address form of the group's channel with key.
-func (g *groupRecord) findGuard(key channel.Key) channel.Guard {
-	if retired := g.findRetired(key); retired != nil && retired.state != nil {
-		return retired.state.FindGuard(key)
-	}
-	if g.isCurrentChannel(key) {
-		return g.state.FindGuard(key)
-	}
-	return channel.Guard{}
-}
-
-func (g *groupRecord) isCurrentChannel(key channel.Key) bool {
-	return g.state != nil && (key == g.state.Key || key == g.state.GetChangeKey())
-}
-
-func (c *Client) getChangeRound(retired *retiredChannel) uint64 {
-	return retired.LastRound - c.network.CountRoundsCeil(maxGroupLag)
-}
-
-func (c *Client) findChangeReader(conversation *conversationRecord) *reader {
-	return c.findReader(conversation.ID, conversation.Group.state.GetChangeKey())
+// groupOrder knows how far each channel of a group has been read, and which records wait for another channel.
+type groupOrder struct {
+	*environment
+	conversations *conversationTable
+	readers       *readerTable
+	links         *linkTable
 }
 
 // findUnreadChangeRound returns the first round that may have an unprocessed change of the current version.
-func (c *Client) findUnreadChangeRound(conversation *conversationRecord) uint64 {
+func (o *groupOrder) findUnreadChangeRound(conversation *conversationRecord) uint64 {
 	g := conversation.Group
-	round := c.findUnreadRound(conversation, g.state.GetChangeKey())
+	round := o.findUnreadRound(conversation, g.state.GetChangeKey())
 	if !g.IsChangeExpected {
-		round = max(round, c.findUnreadRound(conversation, g.state.Key))
+		round = max(round, o.findUnreadRound(conversation, g.state.Key))
 	}
 	return round
 }
 
-func (c *Client) hasReadChanges(conversation *conversationRecord, round uint64) bool {
-	return round < c.findUnreadChangeRound(conversation)
-}
-
-// sendChangeNotice precedes each proposal. findMailbox holds that back until the notice is stored.
-func (c *Client) sendChangeNotice(conversation *conversationRecord) {
-	if g := conversation.Group; g.state.IsGuarded() && !c.hasEntry(conversation, routeNotice) {
-		g.IsChangeExpected = true
-		payload := &hushpb.Payload{Control: &hushpb.Payload_ChangeNotice{ChangeNotice: true}}
-		c.enqueueEnvelope(conversation, route{Kind: routeNotice, Key: g.state.Key}, c.sealPayload(conversation, payload), nil)
-	}
+func (o *groupOrder) hasReadChanges(conversation *conversationRecord, round uint64) bool {
+	return round < o.findUnreadChangeRound(conversation)
 }
 
 // isChangeExpected reports whether r reads the changes of a version that has had a notice.
-func (c *Client) isChangeExpected(r *reader) bool {
-	return r.kind == channelChange && c.conversations[r.ownerID].Group.IsChangeExpected
+func (o *groupOrder) isChangeExpected(r *reader) bool {
+	return r.kind == channelChange && o.conversations.byID[r.ownerID].Group.IsChangeExpected
 }
 
 // awaitsChanges reports whether a record of round on r, a channel of posts, may follow an unread change.
-func (c *Client) awaitsChanges(r *reader, round uint64) bool {
-	conversation := c.conversations[r.ownerID]
+func (o *groupOrder) awaitsChanges(r *reader, round uint64) bool {
+	conversation := o.conversations.byID[r.ownerID]
 	g := conversation.Group
-	return g.IsChangeExpected && g.state.IsGuarded() && r.key == g.state.Key && g.Removal == nil && !c.hasReadChanges(conversation, round-1)
+	return g.IsChangeExpected && g.state.IsGuarded() && r.key == g.state.Key && g.Removal == nil && !o.hasReadChanges(conversation, round-1)
 }
 
 // awaitsPosts reports whether a record of round on r, a channel of changes, waits for earlier posts.
-func (c *Client) awaitsPosts(r *reader, round uint64) bool {
-	g := c.conversations[r.ownerID].Group
-	posts, limit := c.findReader(r.ownerID, g.state.Key), uint64(maxBacklogCount)
-	if len(g.Intents) == 0 && round+c.network.CountRounds(recentChangeDuration) < c.getCurrentRound() {
+func (o *groupOrder) awaitsPosts(r *reader, round uint64) bool {
+	g := o.conversations.byID[r.ownerID].Group
+	posts, limit := o.readers.findReader(r.ownerID, g.state.Key), uint64(maxBacklogCount)
+	if len(g.Intents) == 0 && round+o.network.CountRounds(recentChangeDuration) < o.clock.getCurrentRound() {
 		limit = maxCatchUpBacklogCount
 	}
 	return posts.hasPendingRecord(round) && posts.countPending() <= limit
 }
 
-// isCongested reports whether several members can write r's channel, and its backlog would delay other channels.
-func (c *Client) isCongested(r *reader, isCatchingUp bool) bool {
-	switch r.kind {
-	case channelGroup, channelLink, channelCheck, channelFork, channelApproval:
-		count := r.countPending()
-		return count > maxCatchUpBacklogCount || count > maxBacklogCount && !isCatchingUp
-	}
-	return false
-}
-
-// consumeChannel is consumeRecords for r, and for the readers of its group that waited for r.
-func (c *Client) consumeChannel(r *reader) {
-	if r.kind != channelGroup && r.kind != channelChange {
-		c.consumeRecords(r)
-		return
-	}
-	for hasProgress := true; hasProgress; {
-		previousCount := c.readCount
-		for _, other := range slices.Clone(c.readers.pending) { // A record can change the table.
-			if other.ownerID == r.ownerID {
-				c.consumeRecords(other)
-			}
-		}
-		hasProgress = c.readCount != previousCount
-	}
-	if conversation := c.conversations[r.ownerID]; conversation != nil {
-		c.settlePosts(conversation)
-	}
-}
-
 // hasRemainingAdmin reports whether another admin remains whatever departures the overtaken posts hold.
-func (c *Client) hasRemainingAdmin(conversation *conversationRecord) bool {
+func (o *groupOrder) hasRemainingAdmin(conversation *conversationRecord) bool {
 	return slices.ContainsFunc(conversation.Group.listMembers(), func(member group.Member) bool {
-		return member.IsAdmin && member.MemberKey != c.profile.MemberKey && !slices.ContainsFunc(conversation.Group.Retired, func(retired retiredChannel) bool {
+		return member.IsAdmin && member.MemberKey != o.profile.MemberKey && !slices.ContainsFunc(conversation.Group.Retired, func(retired retiredChannel) bool {
 			return retired.state != nil && retired.state.IsGuarded() && retired.state.FindRole(member) != group.RoleAdmin &&
-				!c.hasReadChannel(conversation, retired.Key, c.getChangeRound(&retired))
+				!o.hasReadChannel(conversation, retired.Key, o.clock.getChangeRound(&retired))
 		})
 	})
+}
+
+// findUnreadRound returns the first round that may have an unprocessed record on the group's channel with key.
+func (o *groupOrder) findUnreadRound(conversation *conversationRecord, key channel.Key) (round uint64) {
+	for _, r := range o.readers.broadcast.list {
+		if r.ownerID == conversation.ID && r.key == key {
+			round = max(o.clock.BroadcastRound, r.countRound) + 1
+			for _, cursor := range r.cursors {
+				round = min(round, cursor.FindOldestRound())
+			}
+		}
+	}
+	return round
+}
+
+func (o *groupOrder) hasReadChannel(conversation *conversationRecord, key channel.Key, round uint64) bool {
+	return round < o.findUnreadRound(conversation, key)
+}
+
+// isVersionRecent reports whether the group's key is recent enough to write under in round.
+func (o *groupOrder) isVersionRecent(conversation *conversationRecord, round uint64) bool {
+	state := conversation.Group.state
+	return state != nil && conversation.Group.Removal == nil && o.hasReadChanges(conversation, round-min(round, o.network.CountRoundsCeil(maxGroupLag)))
+}
+
+// canPost reports whether the post in entry may be written in round. An admin's posts follow its own changes.
+func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntry, round uint64) bool {
+	g := conversation.Group
+	return g.ProposalID.isZero() && (!g.AwaitsAnnouncement || entry.IsAnnouncement) && o.isVersionRecent(conversation, round)
+}
+
+// awaitsGroupChannel reports whether a record of round on r waits for another channel of its group. A check, a claim
+// and a request to join wait for the earlier changes, or this member would compare an older version with the writer's.
+func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
+	switch r.kind {
+	case channelCheck, channelFork:
+		return !o.hasReadChanges(o.conversations.byID[r.ownerID], round-1)
+	case channelGroup:
+		return o.awaitsChanges(r, round)
+	case channelChange:
+		return o.awaitsPosts(r, round)
+	case channelLink: // It waits for no index, which an admin in the background does not stream.
+		conversation := o.conversations.byID[o.links.byID[r.ownerID].GroupID]
+		return conversation != nil && o.profile.isAdmin(conversation) && o.readers.findChangeReader(conversation).hasPendingRecord(round-1) && !o.hasReadChanges(conversation, round-1)
+	default:
+		return false
+	}
 }

@@ -104,7 +104,7 @@ func TestAdminProposesALostChangeAgain(t *testing.T) {
 	s.skipTime(24 * time.Hour)
 	s.runUntilIdle()
 	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
-	s.runUntil(func() bool { return len(admin.outbox) == 0 })
+	s.runUntil(func() bool { return len(admin.outbox.entries) == 0 })
 	clear(s.mailboxes)
 	s.runUntilIdle()
 	expectEqual(t, "outcome", admin.describeOutcome(id, ChangeSetAnnouncementOnly), "applied")

@@ -78,7 +78,7 @@ func TestGroupLifecycle(t *testing.T) {
 	s.expectTexts(bob, id, "before Carol", "hello", "goodbye", "after Alice")
 	s.expectTexts(alice, id, "before Carol", "hello", "goodbye")
 	expectEqual(t, "the departed key opens", [2]bool{s.canDecrypt(departedKey, "hello"), s.canDecrypt(departedKey, "after Alice")}, [2]bool{true, false})
-	expectEqual(t, "Alice's readers and links", len(alice.readers.listAll())+len(alice.links), 0)
+	expectEqual(t, "Alice's readers and links", len(alice.readers.listAll())+len(alice.links.byID), 0)
 	testutil.PanicOnError(alice.DeleteConversation(id))
 	s.runRounds(int(s.network.CountRoundsCeil(maxGroupLag)))
 	expectEqual(t, "Carol's reader count", len(carol.readers.listAll()), 2)

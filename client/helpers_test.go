@@ -28,7 +28,9 @@ func (s *simulation) runUntil(condition func() bool) (roundCount int) {
 }
 
 func (s *simulation) isIdle() bool {
-	return !slices.ContainsFunc(s.members, func(m *member) bool { return !m.isOffline && (!m.isFlushed() || !m.hasReadThrough(s.round)) })
+	return !slices.ContainsFunc(s.members, func(m *member) bool {
+		return !m.isOffline && (!m.status.isFlushed() || !m.readPolicy.hasReadThrough(s.round))
+	})
 }
 
 // runUntilIdle runs until the online members have nothing to write or read.

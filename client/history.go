@@ -5,93 +5,72 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/store"
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/textfold"
 )
 
-// ListMessages returns a page of a conversation's history, oldest first. Each author's messages are
-// in the order in which that author sent them, so a late message may be inserted before others.
-func (c *Client) ListMessages(conversationID string, page Page) ([]Message, error) {
-	return c.listPage(tableHistory, conversationID, page)
+// historyReader reads and searches histories, and marks them as read.
+type historyReader struct {
+	*environment
+	conversations *conversationTable
+	authors       *authorTable
+	messages      *messageTable
 }
 
-// ListNames returns the display names, group names and requests that a conversation has received,
-// oldest first. A name that its author has since changed is still here, and still reportable.
-func (c *Client) ListNames(conversationID string) ([]Message, error) {
-	return c.listPage(tableNames, conversationID, Page{})
-}
-
-func (c *Client) listPage(list table, conversationID string, page Page) ([]Message, error) {
-	return evaluateTransaction(c, func() ([]Message, error) {
-		conversation, err := c.getConversation(conversationID)
+func (h *historyReader) listPage(list table, conversationID string, page Page) ([]Message, error) {
+	conversation, err := h.conversations.getConversation(conversationID)
+	if err != nil {
+		return nil, err
+	}
+	span := store.SelectPrefix(list.buildKey(conversation.ID[:]))
+	if span.IsDescending = page.AfterID == ""; !span.IsDescending {
+		boundary, err := h.messages.getHistoryMessage(conversation.ID, page.AfterID)
 		if err != nil {
 			return nil, err
 		}
-		span := store.SelectPrefix(list.buildKey(conversation.ID[:]))
-		if span.IsDescending = page.AfterID == ""; !span.IsDescending {
-			boundary, err := c.getHistoryMessage(conversation.ID, page.AfterID)
-			if err != nil {
-				return nil, err
-			}
-			span.Start = append(boundary.buildKey(), 0)
-		}
-		if page.BeforeID != "" {
-			boundary, err := c.getHistoryMessage(conversation.ID, page.BeforeID)
-			if err != nil {
-				return nil, err
-			}
-			span.End = boundary.buildKey()
-		}
-		messages := []Message{}
-		for stored := range scanValues[messageRecord](c, span) {
-			if messages = append(messages, c.presentMessage(stored)); len(messages) == page.Limit {
-				break
-			}
-		}
-		if span.IsDescending {
-			slices.Reverse(messages)
-		}
-		return messages, nil
-	})
-}
-
-// GetMessage returns a text, a name or a request.
-func (c *Client) GetMessage(messageID string) (Message, error) {
-	return evaluateTransaction(c, func() (Message, error) {
-		stored, err := c.getMessage(messageID)
+		span.Start = append(boundary.buildKey(), 0)
+	}
+	if page.BeforeID != "" {
+		boundary, err := h.messages.getHistoryMessage(conversation.ID, page.BeforeID)
 		if err != nil {
-			return Message{}, err
+			return nil, err
 		}
-		return c.presentMessage(stored), nil
-	})
+		span.End = boundary.buildKey()
+	}
+	messages := []Message{}
+	for stored := range database.ScanValues[messageRecord](&h.db, span) {
+		if messages = append(messages, h.messages.presentMessage(stored)); len(messages) == page.Limit {
+			break
+		}
+	}
+	if span.IsDescending {
+		slices.Reverse(messages)
+	}
+	return messages, nil
 }
 
-// GetQuotedMessage returns the message that reply quotes, if that is in the same history. Text is empty
-// if an incoming reply quotes another member's text that is over a day older: show a link to it instead.
-func (c *Client) GetQuotedMessage(reply Message) (Message, error) {
-	return evaluateTransaction(c, func() (Message, error) {
-		stored, err := c.getHistoryMessage(parseIdentifier(reply.ConversationID), reply.ReplyTo)
-		if err != nil {
-			return Message{}, err
-		}
-		if !c.isQuoteTimely(reply, stored) {
-			stored.Content.Text = ""
-		}
-		return c.presentMessage(stored), nil
-	})
+func (h *historyReader) getQuotedMessage(reply Message) (Message, error) {
+	stored, err := h.messages.getHistoryMessage(parseIdentifier(reply.ConversationID), reply.ReplyTo)
+	if err != nil {
+		return Message{}, err
+	}
+	if !h.isQuoteTimely(reply, stored) {
+		stored.Content.Text = ""
+	}
+	return h.messages.presentMessage(stored), nil
 }
 
-// SearchMessages returns the texts that contain query, newest first, ignoring letter case and accents.
-// It searches every conversation if conversationID is empty. A positive limit bounds the result.
-func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Message, error) {
+// searchMessages is Client.SearchMessages. It takes the profile lock itself.
+func (h *historyReader) searchMessages(conversationID, query string, limit int) ([]Message, error) {
 	if query = textfold.Fold(strings.TrimSpace(query)); query == "" {
 		return nil, fmt.Errorf("%w: the search query is empty", ErrInvalidArgument)
 	}
 	prefix := tableHistory.buildKey()
 	if conversationID != "" {
-		conversation, err := evaluateTransaction(c, func() (*conversationRecord, error) { return c.getConversation(conversationID) })
+		conversation, err := database.Evaluate(&h.db, func() (*conversationRecord, error) { return h.conversations.getConversation(conversationID) })
 		if err != nil {
 			return nil, err
 		}
@@ -102,10 +81,10 @@ func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Mess
 	matches, span := []Message{}, store.SelectPrefix(prefix)
 	for scannedCount := batchSize; scannedCount == batchSize; {
 		scannedCount = 0
-		if err := c.runTransaction(func() error {
-			for stored := range scanValues[messageRecord](c, span) {
+		if err := h.db.Run(func() error {
+			for stored := range database.ScanValues[messageRecord](&h.db, span) {
 				if strings.Contains(textfold.Fold(stored.Content.Text), query) {
-					matches = append(matches, c.presentMessage(stored))
+					matches = append(matches, h.messages.presentMessage(stored))
 				}
 				if scannedCount++; scannedCount == batchSize {
 					span.Start = append(stored.buildKey(), 0)
@@ -122,26 +101,25 @@ func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Mess
 	return matches[:min(cmp.Or(max(limit, 0), len(matches)), len(matches))], nil
 }
 
-// FindFirstUnread returns the oldest unread message of a conversation.
-func (c *Client) FindFirstUnread(conversationID string) (Message, error) {
-	return evaluateTransaction(c, func() (Message, error) {
-		id := parseIdentifier(conversationID)
-		if unread := c.listReferencedMessages(store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(id[:]))), 1); len(unread) > 0 {
-			return c.presentMessage(unread[0]), nil
-		}
-		return Message{}, fmt.Errorf("unread message %w in conversation %.40q", ErrNotFound, conversationID)
-	})
+func (h *historyReader) findFirstUnread(conversationID string) (Message, error) {
+	if unread := h.messages.listReferencedMessages(selectUnread(parseIdentifier(conversationID)), 1); len(unread) > 0 {
+		return h.messages.presentMessage(unread[0]), nil
+	}
+	return Message{}, fmt.Errorf("unread message %w in conversation %.40q", ErrNotFound, conversationID)
 }
 
-// MarkRead marks a history as read up to and including lastMessageID, or wholly if that is empty.
-// It starts the timers of disappearing messages, so pass the last message that the member has seen.
-func (c *Client) MarkRead(conversationID, lastMessageID string) error {
+// markRead is Client.MarkRead. It takes the profile lock itself.
+func (h *historyReader) markRead(conversationID, lastMessageID string) error {
 	var span store.Span
-	err := c.updateConversation(conversationID, func(conversation *conversationRecord) error {
-		if span = store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(conversation.ID[:]))); lastMessageID == "" {
+	err := h.db.Run(func() error {
+		conversation, err := h.conversations.getConversation(conversationID)
+		if err != nil {
+			return err
+		}
+		if span = selectUnread(conversation.ID); lastMessageID == "" {
 			return nil
 		}
-		last, err := c.getHistoryMessage(conversation.ID, lastMessageID)
+		last, err := h.messages.getHistoryMessage(conversation.ID, lastMessageID)
 		if err == nil {
 			span.End = tableUnread.buildKey(last.buildKey(), []byte{0})
 		}
@@ -150,35 +128,60 @@ func (c *Client) MarkRead(conversationID, lastMessageID string) error {
 	// Each batch is a transaction of its own: a missed round would show the entry that much was unread.
 	const batchSize = 500
 	for markedCount := batchSize; err == nil && markedCount == batchSize; {
-		err = c.runTransaction(func() error {
-			messages := c.listReferencedMessages(span, batchSize)
-			for _, message := range messages {
-				c.markMessageRead(message)
-			}
-			markedCount = len(messages)
+		err = h.db.Run(func() error {
+			markedCount = h.messages.markSpanRead(span, batchSize)
 			return nil
 		})
 	}
 	return err
 }
 
-func (c *Client) markMessageRead(message *messageRecord) {
-	c.clearUnread(message)
-	c.startTimer(message)
-	c.putMessage(message)
+func (h *historyReader) listHistoryEvents(conversationID string, page Page) ([]HistoryEvent, error) {
+	conversation, err := h.conversations.getConversation(conversationID)
+	if err != nil {
+		return nil, err
+	}
+	span := store.SelectPrefix(tableHistoryEvents.buildKey(conversation.ID[:]))
+	span.IsDescending = true
+	for bound, messageID := range map[*[]byte]string{&span.Start: page.AfterID, &span.End: page.BeforeID} {
+		if messageID == "" {
+			continue
+		}
+		boundary, err := h.messages.getHistoryMessage(conversation.ID, messageID)
+		if err != nil {
+			return nil, err
+		}
+		*bound = tableHistoryEvents.buildKey(conversation.ID[:], encodeUint64(boundary.Position))
+	}
+	var records []*historyEventRecord
+	for stored := range database.ScanValues[historyEventRecord](&h.db, span) {
+		if records = append(records, stored); len(records) == page.Limit {
+			break
+		}
+	}
+	events := []HistoryEvent{}
+	for _, stored := range slices.Backward(records) {
+		events = append(events, HistoryEvent{
+			Kind: stored.Kind, BeforeID: h.findNextText(conversation, stored.Position).String(), Time: time.UnixMilli(stored.TimeMs),
+			Actor: h.authors.presentParticipant(conversation, stored.Actor), Subject: h.authors.presentParticipant(conversation, stored.Subject), Text: stored.Text, Change: stored.Change,
+			MessageID: stored.MessageID.String(), TimerSeconds: stored.TimerSeconds,
+		})
+	}
+	return events, nil
 }
 
-// DeleteMessage erases a text and its evidence from this profile only.
-func (c *Client) DeleteMessage(messageID string) error {
-	return c.runTransaction(func() error {
-		message, err := c.getMessage(messageID)
-		if err != nil {
-			return err
-		}
-		if !message.State.IsFinal() || message.Content.Kind != franking.KindText {
-			return fmt.Errorf("%w: only a delivered, failed or cancelled text can be deleted", ErrNotAllowed)
-		}
-		c.deleteMessage(message)
-		return nil
-	})
+// findNextText returns the ID of the first text after position, or the zero identifier.
+func (h *historyReader) findNextText(conversation *conversationRecord, position uint64) identifier {
+	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
+	span.Start = tableHistory.buildKey(conversation.ID[:], encodeUint64(position))
+	for message := range database.ScanValues[messageRecord](&h.db, span) {
+		return message.ID
+	}
+	return identifier{}
+}
+
+// isQuoteTimely reports whether reply may show the text of quoted. Otherwise a reply would present
+// another member's text anew, with little or none of its reporting window left.
+func (h *historyReader) isQuoteTimely(reply Message, quoted *messageRecord) bool {
+	return reply.Direction == Outgoing || quoted.Author == h.profile.MemberKey || quoted.Round >= h.clock.getFirstTimelyRound(reply.Round)
 }

@@ -74,7 +74,7 @@ func TestContactsStopSendingMACsOnceAuthenticated(t *testing.T) {
 	bob.sendText(id, "answer")
 	s.runUntilIdle()
 	for _, m := range []*member{alice, bob} {
-		contact := m.conversations[parseIdentifier(id)].Contact
+		contact := m.conversations.byID[parseIdentifier(id)].Contact
 		expectEqual(t, "AwaitsProof or OwesProof", contact.AwaitsProof || contact.OwesProof, false)
 	}
 }
@@ -82,14 +82,14 @@ func TestContactsStopSendingMACsOnceAuthenticated(t *testing.T) {
 func TestOpeningAnEarlierProfileRequiresProofsFromThenOn(t *testing.T) {
 	s := newSimulation(t)
 	m := s.addMember("Member")
-	testutil.PanicOnError(m.runTransaction(func() error { m.profile.FirstProofRound = 0; m.saveRecord(&m.profile); return nil }))
+	testutil.PanicOnError(m.db.Run(func() error { m.profile.FirstProofRound = 0; m.db.SaveRecord(&m.profile); return nil }))
 	s.restartMember(m)
 	upgradeRound := s.round
 	s.runRounds(10)
 	s.restartMember(m)
 	expectEqual(t, "FirstProofRound", m.profile.FirstProofRound, upgradeRound+1)
 	backdated := &receivedEnvelope{head: headRecord{Round: s.round}, completionRound: upgradeRound}
-	expectEqual(t, "an envelope with a backdated last fragment needs no proof", m.precedesProofs(backdated), false)
+	expectEqual(t, "an envelope with a backdated last fragment needs no proof", m.profile.precedesProofs(backdated), false)
 }
 
 func (m *member) findGroupMember(groupID string, other *member) GroupMember {
@@ -114,7 +114,7 @@ func TestHopAndAdminCannotPostAsAnotherMember(t *testing.T) {
 			testutil.RequireValue(impostor.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
 			s.runUntilIdle()
 			testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
-				admin.updateAuthor(conversation, victim.profile.MemberKey, func(author *authorRecord) { author.addProvenKey(impostor.getGroup(id).getAuthorKeyPair().Public) })
+				admin.authors.updateAuthor(conversation, victim.profile.MemberKey, func(author *authorRecord) { author.addProvenKey(impostor.getGroup(id).getAuthorKeyPair().Public) })
 				return nil
 			}))
 			s.acceptRequests(admin)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
@@ -16,94 +17,107 @@ const (
 	backgroundProbeInterval = 10 * time.Minute
 )
 
-// saveCatchUpCredit stores each change at once. The next session's slots would otherwise show when the last record was saved.
-func (c *Client) saveCatchUpCredit(slotCount int) {
-	if slotCount != c.progress.CatchUpCredit {
-		c.progress.CatchUpCredit = slotCount
-		c.saveRecord(&c.progress)
-	}
+// indexFollower applies the signed indexes: it gives the readers their hints, and advances the clock.
+type indexFollower struct {
+	*environment
+	notices       *noticeTable
+	conversations *conversationTable
+	connection    *connectionState
+	live          *liveReads
+	readers       *readerTable
+	readPolicy    *readPolicy
+	contacts      *contactSync
+	versions      *groupVersions
+	groupChecks   *groupChecks
+	consumer      *recordConsumer
+	rollback      *rollbackDetector
+
+	// receivedIndexRound ends the newest index of the member's bucket. After a crash, it may be below progressRecord.IndexRound.
+	receivedIndexRound uint64
 }
 
-func (c *Client) applyBucketIndex(index session.Index) {
-	previousRound := c.progress.IndexRound
-	if c.receivedIndexRound = index.LastRound; index.LastRound <= previousRound {
+func (f *indexFollower) applyBucketIndex(index session.Index) {
+	previousRound := f.clock.IndexRound
+	if f.receivedIndexRound = index.LastRound; index.LastRound <= previousRound {
 		return
 	}
 	index.DropRoundsBefore(previousRound + 1)
 	// A round is lost if its hints have expired, or if its messages are too old to be shown.
-	if firstRound := max(index.FirstRound, c.getFirstLiveRound(max(index.LastRound, c.sessionStatus.SyncRound))); firstRound > previousRound+1 {
-		c.addNotice(NoticeMissedMessages, identifier{}, c.network.OpenTime(firstRound))
+	if firstRound := max(index.FirstRound, f.clock.getFirstLiveRound(max(index.LastRound, f.connection.status.SyncRound))); firstRound > previousRound+1 {
+		f.notices.addNotice(NoticeMissedMessages, identifier{}, f.network.OpenTime(firstRound))
 	}
-	c.detectRollback(index)
-	c.applyAcceptedLosses(index, previousRound)
-	c.live.recordCommittedRounds(index, previousRound)
-	c.recordInterruptions(index)
-	c.matchHints(index, previousRound)
-	c.progress.IndexRound = max(previousRound, index.LastRound)
-	c.resumeReaders()
-	if interval := c.network.CountRoundsCeil(progressSaveInterval); previousRound/interval != c.progress.IndexRound/interval {
-		c.progress.ResumeRound = c.progress.IndexRound
-		c.saveRecord(&c.progress)
-		c.sweepTransients()
+	f.rollback.detectRollback(index)
+	f.rollback.applyAcceptedLosses(index, previousRound)
+	f.live.recordCommittedRounds(index, previousRound)
+	f.groupChecks.recordInterruptions(index)
+	f.matchHints(index, previousRound)
+	f.clock.IndexRound = max(previousRound, index.LastRound)
+	f.consumer.resumeReaders()
+	if interval := f.network.CountRoundsCeil(progressSaveInterval); previousRound/interval != f.clock.IndexRound/interval {
+		f.clock.advanceResumeRound(f.clock.IndexRound)
+		f.sweepTransients()
 	}
-	if c.isBackground && c.needsBackgroundProbe() {
-		c.probeBroadcastChannels(c.progress.IndexRound)
+	if f.connection.isBackground && f.needsBackgroundProbe() {
+		f.probeBroadcastChannels(f.clock.IndexRound)
 	}
-	if c.isBackground {
-		c.maintainGroups()
+	if f.connection.isBackground {
+		f.groupChecks.maintainGroups()
 	}
-	c.releaseGroupLinks()
+	f.versions.releaseGroupLinks()
 }
 
-func (c *Client) applyBroadcastIndex(index session.Index) {
-	if index.FirstRound > c.progress.BroadcastRound+1 {
-		c.probeBroadcastChannels(index.FirstRound - 1)
+func (f *indexFollower) applyBroadcastIndex(index session.Index) {
+	if index.FirstRound > f.clock.BroadcastRound+1 {
+		f.probeBroadcastChannels(index.FirstRound - 1)
 	}
-	c.matchHints(index, c.progress.BroadcastRound)
-	c.progress.BroadcastRound = max(c.progress.BroadcastRound, index.LastRound)
-	c.resumeReaders()
-	c.maintainGroups()
+	f.matchHints(index, f.clock.BroadcastRound)
+	f.clock.BroadcastRound = max(f.clock.BroadcastRound, index.LastRound)
+	f.consumer.resumeReaders()
+	f.groupChecks.maintainGroups()
 }
 
 // matchHints gives the readers their hints of the rounds after previousRound.
-func (c *Client) matchHints(index session.Index, previousRound uint64) {
-	readers := c.readers.selectIndex(index.IsBroadcast)
+func (f *indexFollower) matchHints(index session.Index, previousRound uint64) {
+	readers := f.readers.selectIndex(index.IsBroadcast)
 	readers.matcher.PrepareIndex(len(index.Rounds))
 	for _, hints := range index.Rounds {
 		if hints.Round <= previousRound {
 			continue
 		}
 		readers.matcher.Match(hints.Round, hints.Hints, func(keyIndex int, isDaily bool) {
-			if r := readers.list[keyIndex]; (isDaily || r.kind == channelContact) && c.findReaderBlockEnd(r, hints.Round) == 0 {
-				c.updateCursor(r, channel.FindPeriod(c.network, hints.Round, isDaily), func(cursor *channel.Cursor) { cursor.AddHint(hints.Round) })
+			if r := readers.list[keyIndex]; (isDaily || r.kind == channelContact) && f.readPolicy.findReaderBlockEnd(r, hints.Round) == 0 {
+				f.readers.updateCursor(r, channel.FindPeriod(f.network, hints.Round, isDaily), func(cursor *channel.Cursor) { cursor.AddHint(hints.Round) })
 			}
 		})
 	}
 }
 
 // probeBroadcastChannels replaces the broadcast hints up to lastRound, which the client did not stream, with probes.
-func (c *Client) probeBroadcastChannels(lastRound uint64) {
-	firstRound := c.progress.BroadcastRound + 1
-	for _, r := range c.readers.broadcast.list {
-		c.probeChannel(r, firstRound, lastRound)
+func (f *indexFollower) probeBroadcastChannels(lastRound uint64) {
+	firstRound := f.clock.BroadcastRound + 1
+	for _, r := range f.readers.broadcast.list {
+		f.readers.probeChannel(r, firstRound, lastRound)
 		if r.kind == channelGroup && firstRound <= lastRound {
-			c.recordGap(c.conversations[r.ownerID], firstRound, lastRound)
+			f.groupChecks.recordGap(f.conversations.byID[r.ownerID], firstRound, lastRound)
 		}
 	}
-	c.progress.BroadcastRound = max(c.progress.BroadcastRound, lastRound)
+	f.clock.BroadcastRound = max(f.clock.BroadcastRound, lastRound)
 }
 
-func (c *Client) needsBackgroundProbe() bool {
-	interval := c.network.CountRounds(backgroundProbeInterval + rand.N(backgroundProbeInterval))
-	return c.syncCount > 0 || c.progress.BroadcastRound < c.sessionStatus.SyncRound ||
-		c.progress.BroadcastRound+interval < c.progress.IndexRound || c.hasDayEnded()
+func (f *indexFollower) needsBackgroundProbe() bool {
+	interval := f.network.CountRounds(backgroundProbeInterval + rand.N(backgroundProbeInterval))
+	return f.connection.syncCount.Load() > 0 || f.clock.BroadcastRound < f.connection.status.SyncRound ||
+		f.clock.BroadcastRound+interval < f.clock.IndexRound || f.clock.hasDayEnded()
 }
 
-// getFirstLiveRound returns the oldest round whose messages may first be shown in currentRound.
-func (c *Client) getFirstLiveRound(currentRound uint64) uint64 {
-	return currentRound - min(currentRound, c.network.CountRounds(directory.MessageLifetime))
-}
-
-func (c *Client) isExpired(round uint64) bool {
-	return round < c.getFirstLiveRound(c.getCurrentRound())
+// sweepTransients deletes expired transient values, once a day.
+func (f *indexFollower) sweepTransients() {
+	round := f.clock.IndexRound
+	if round < f.clock.SweepRound+f.network.CountRounds(24*time.Hour) {
+		return
+	}
+	f.db.DeleteTransients(store.Span{Start: tableIdleCursors.buildKey(), End: tableEnd.buildKey()}, round-min(round, f.network.CountRounds(directory.ReportWindow)))
+	f.contacts.sweepDismissed()
+	f.clock.SweepRound = round
+	f.clock.saveProgress()
 }

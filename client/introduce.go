@@ -30,16 +30,16 @@ func introduce(first, second *Client) (conversationID string, err error) {
 	directions := [][2]*Client{{first, second}, {second, first}}
 	for _, direction := range directions {
 		c, peer := direction[0], &direction[1].profile // These fields of a profile never change.
-		if err := c.runTransaction(func() error {
-			conversation, err := c.newContactConversation(peer.MemberKey, peer.Identity.Public, peer.BucketValue)
+		if err := c.db.Run(func() error {
+			conversation, err := c.conversations.newContactConversation(peer.MemberKey, peer.Identity.Public, peer.BucketValue)
 			if err != nil {
 				return err
 			}
-			if conversationID = conversation.ID.String(); c.conversations[conversation.ID] != nil {
+			if conversationID = conversation.ID.String(); c.conversations.byID[conversation.ID] != nil {
 				return fmt.Errorf("a conversation with this member %w", ErrExists)
 			}
 			conversation.State = ConversationActive
-			c.addConversation(conversation)
+			c.readers.addConversation(conversation)
 			return nil
 		}); err != nil {
 			return "", err
@@ -48,13 +48,13 @@ func introduce(first, second *Client) (conversationID string, err error) {
 	for _, direction := range directions {
 		sender, recipient, envelope := direction[0], direction[1], new(receivedEnvelope)
 		if err := sender.updateContact(conversationID, func(conversation *conversationRecord) error {
-			envelope.data = sender.sealPayload(conversation, &hushpb.Payload{})
+			envelope.data = sender.composer.sealPayload(conversation, &hushpb.Payload{})
 			return nil
 		}); err != nil {
 			return "", err
 		}
 		if err := recipient.updateContact(conversationID, func(conversation *conversationRecord) error {
-			if !recipient.receiveFromContact(conversation, envelope) {
+			if !recipient.direct.receiveFromContact(conversation, envelope) {
 				return ratchet.ErrUndecryptable
 			}
 			return nil
@@ -82,7 +82,7 @@ func introduceGroup(name string, admin *Client, others []*Client) (conversationI
 	}
 	id, state := generateIdentifier(), group.NewState(roster...)
 	for _, c := range clients {
-		if err := c.runTransaction(func() error { c.addGroup(id, name, authorSeeds[c], state); return nil }); err != nil {
+		if err := c.db.Run(func() error { c.versions.addGroup(id, name, authorSeeds[c], state); return nil }); err != nil {
 			return "", err
 		}
 	}

@@ -2,74 +2,24 @@ package client
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
-const (
-	linkVersion      = 1
-	labelLinkChannel = "hush/v1/link/channel\x00"
-	labelLinkRequest = "hush/v1/link/request\x00"
-)
-
-// linkHeader starts the payload of every link. The fields are encoded in order, big-endian.
-type linkHeader struct {
-	NetworkPrefix [4]byte
-	MemberKey     [32]byte
-	BucketValue   uint32
-	// SealingKey is unique to the link. It hides each request from the link's other holders.
-	SealingKey [32]byte
-}
-
-// contactLinkBody follows the header of a contact link. The body of a group link is the group's identifier.
-type contactLinkBody struct{ IdentityKey, PreKey [32]byte }
-
-func (h linkHeader) deriveChannelKey() channel.Key {
-	return sha256.Sum256(append([]byte(labelLinkChannel), h.SealingKey[:]...))
-}
-
-func (h linkHeader) getRoute() route { return route{routeRequest, h.deriveChannelKey(), h.BucketValue} }
-
-func (h linkHeader) sealRequest(plaintext []byte) ([]byte, error) {
-	sealed, err := sealToKey(h.SealingKey[:], labelLinkRequest, plaintext)
-	if err != nil {
-		return nil, ErrMalformedLink
-	}
-	return sealed, nil
-}
-
-// The causes for which a link is refused. Each wraps [ErrInvalidArgument].
-var (
-	ErrMalformedLink = fmt.Errorf("%w: the link is malformed", ErrInvalidArgument)
-	ErrOtherNetwork  = fmt.Errorf("%w: the link belongs to another network", ErrInvalidArgument)
-	ErrOwnLink       = fmt.Errorf("%w: the link is your own", ErrInvalidArgument)
-)
-
-// parseLink decodes a pasted link, whose body must have the type that body points to.
-func (c *Client) parseLink(kind textcode.Kind, text string, body any) (header linkHeader, err error) {
-	payload, err := textcode.Decode(kind, linkVersion, text)
-	if err != nil {
-		return header, fmt.Errorf("%w: %w", ErrMalformedLink, err)
-	}
-	headerSize, headerErr := binary.Decode(payload, binary.BigEndian, &header)
-	bodySize, bodyErr := binary.Decode(payload[headerSize:], binary.BigEndian, body)
-	switch {
-	case headerErr != nil || bodyErr != nil || headerSize+bodySize != len(payload):
-		return header, ErrMalformedLink
-	case header.NetworkPrefix != [4]byte(c.network.ID[:]):
-		return header, ErrOtherNetwork
-	case header.MemberKey == c.profile.MemberKey:
-		return header, ErrOwnLink
-	}
-	return header, nil
+// offerRecord is the part of a link that was offered to one member.
+type offerRecord struct {
+	MemberKey [32]byte
+	// Name is that member's display name in the group, and Note what this member wrote in Round.
+	Name, Note string
+	Round      uint64
 }
 
 type linkRecord struct {
@@ -92,27 +42,26 @@ type linkRecord struct {
 	sampler *reminderSampler
 }
 
-func (r *linkRecord) getKey() []byte { return tableLinks.buildKey(r.ID[:]) }
+func (r *linkRecord) GetKey() []byte { return tableLinks.buildKey(r.ID[:]) }
 
 func (r *linkRecord) openRequest(sealed []byte) ([]byte, error) {
 	return openSealed(r.SealingKey, labelLinkRequest, sealed)
 }
 
-// CreateLink returns a new contact link, or a new invitation to a group in which this member is an
-// admin. Requests arrive at this member, who must accept each.
-func (c *Client) CreateLink(options LinkOptions) (Link, error) {
-	return evaluateTransaction(c, func() (Link, error) {
-		link, err := c.addLink(options)
-		if err != nil {
-			return Link{}, err
-		}
-		return c.presentLink(link), nil
-	})
+// linkTable holds this member's links, and reads their channels.
+type linkTable struct {
+	*environment
+	conversations *conversationTable
+	readers       *readerTable
+
+	byID map[identifier]*linkRecord
+	// hasRevokedLinks is set if a link may have IsRevoked.
+	hasRevokedLinks bool
 }
 
-func (c *Client) addLink(options LinkOptions) (_ *linkRecord, err error) {
-	if len(c.links) >= MaxLinkCount {
-		return nil, fmt.Errorf("%w: the profile has %d links; revoke one first", ErrLimitExceeded, len(c.links))
+func (t *linkTable) addLink(options LinkOptions) (_ *linkRecord, err error) {
+	if len(t.byID) >= MaxLinkCount {
+		return nil, fmt.Errorf("%w: the profile has %d links; revoke one first", ErrLimitExceeded, len(t.byID))
 	}
 	if options.Label != "" {
 		if options.Label, err = normalizeName(options.Label); err != nil {
@@ -120,89 +69,63 @@ func (c *Client) addLink(options LinkOptions) (_ *linkRecord, err error) {
 		}
 	}
 	if options.GroupID != "" {
-		if _, err := c.getAdministeredGroup(options.GroupID); err != nil {
+		if _, err := t.conversations.getAdministeredGroup(options.GroupID); err != nil {
 			return nil, err
 		}
 	}
 	link := &linkRecord{
 		ID: generateIdentifier(), GroupID: parseIdentifier(options.GroupID), Label: options.Label, IsSingleUse: options.IsSingleUse,
-		SealingKey: ratchet.GenerateKeyPair(), PreKey: ratchet.GenerateKeyPair(), CreatedMs: c.getNetworkTime().UnixMilli(),
+		SealingKey: ratchet.GenerateKeyPair(), PreKey: ratchet.GenerateKeyPair(), CreatedMs: t.clock.getNetworkTime().UnixMilli(),
 	}
-	c.watchLink(link)
-	c.saveRecord(link)
-	c.emitEvent(Event{Kind: EventLinks})
+	t.watchLink(link)
+	t.saveLink(link)
 	return link, nil
 }
 
-// ListLinks returns the unrevoked links, oldest first.
-func (c *Client) ListLinks() ([]Link, error) {
-	return evaluateTransaction(c, func() ([]Link, error) {
-		links := []Link{}
-		for _, link := range c.links {
-			if !link.IsRevoked {
-				links = append(links, c.presentLink(link))
-			}
+func (t *linkTable) listLinks() ([]Link, error) {
+	links := []Link{}
+	for _, link := range t.byID {
+		if !link.IsRevoked {
+			links = append(links, t.presentLink(link))
 		}
-		slices.SortFunc(links, func(a, b Link) int { return cmp.Or(a.CreatedAt.Compare(b.CreatedAt), cmp.Compare(a.ID, b.ID)) })
-		return links, nil
-	})
-}
-
-// RevokeLink refuses a link's later requests. Its private keys are erased once the requests that the client
-// knows of have been read, so ending a flood loses none. Existing contacts stay.
-func (c *Client) RevokeLink(linkID string) error {
-	return c.runTransaction(func() error {
-		link := c.links[parseIdentifier(linkID)]
-		if link == nil || link.IsRevoked {
-			return fmt.Errorf("link %.16q %w", linkID, ErrNotFound)
-		}
-		if len(c.findLinkReader(link).cursors) == 0 || link.Offer != nil {
-			c.revokeLink(link)
-			return nil
-		}
-		link.IsRevoked, link.IsPaused, link.RevokedRound, c.recovery.hasRevokedLinks = true, false, c.getCurrentRound(), true
-		c.saveRecord(link)
-		c.emitEvent(Event{Kind: EventLinks})
-		return nil
-	})
-}
-
-func (c *Client) watchLink(link *linkRecord) {
-	c.links[link.ID] = link
-	c.setWatches(link.ID, watch{channelLink, c.buildLinkHeader(link).deriveChannelKey()})
-}
-
-func (c *Client) findLinkReader(link *linkRecord) *reader {
-	return c.findReader(link.ID, c.buildLinkHeader(link).deriveChannelKey())
-}
-
-func (c *Client) revokeLink(link *linkRecord) {
-	delete(c.links, link.ID)
-	c.setWatches(link.ID)
-	c.deleteRecord(link)
-	c.emitEvent(Event{Kind: EventLinks})
-}
-
-func (c *Client) buildLinkHeader(link *linkRecord) linkHeader {
-	return linkHeader{[4]byte(c.network.ID[:]), c.profile.MemberKey, c.profile.BucketValue, link.SealingKey.Public}
-}
-
-// encodeLink returns the payload of the link's text code.
-func (c *Client) encodeLink(link *linkRecord) []byte {
-	header, _ := binary.Append(nil, binary.BigEndian, c.buildLinkHeader(link)) // A fixed-size value always encodes.
-	if link.GroupID.isZero() {
-		return slices.Concat(header, c.profile.Identity.Public[:], link.PreKey.Public[:])
 	}
-	return append(header, link.GroupID[:]...)
+	slices.SortFunc(links, func(a, b Link) int { return cmp.Or(a.CreatedAt.Compare(b.CreatedAt), cmp.Compare(a.ID, b.ID)) })
+	return links, nil
 }
 
-func (c *Client) presentLink(link *linkRecord) Link {
+func (t *linkTable) requestRevocation(linkID string) error {
+	link := t.byID[parseIdentifier(linkID)]
+	if link == nil || link.IsRevoked {
+		return fmt.Errorf("link %.16q %w", linkID, ErrNotFound)
+	}
+	if len(t.readers.findLinkReader(link).cursors) == 0 || link.Offer != nil {
+		t.revokeLink(link)
+		return nil
+	}
+	link.IsRevoked, link.IsPaused, link.RevokedRound = true, false, t.clock.getCurrentRound()
+	t.saveLink(link)
+	return nil
+}
+
+func (t *linkTable) watchLink(link *linkRecord) {
+	t.byID[link.ID] = link
+	t.readers.setWatches(link.ID, watch{channelLink, link.deriveChannelKey()})
+}
+
+func (t *linkTable) revokeLink(link *linkRecord) {
+	delete(t.byID, link.ID)
+	t.readers.setWatches(link.ID)
+	t.db.DeleteRecord(link)
+	t.events.emitEvent(Event{Kind: EventLinks})
+}
+
+func (t *linkTable) presentLink(link *linkRecord) Link {
 	kind := textcode.GroupLink
 	if link.GroupID.isZero() {
 		kind = textcode.ContactLink
 	}
 	presented := Link{
-		ID: link.ID.String(), Code: textcode.Encode(kind, linkVersion, c.encodeLink(link)),
+		ID: link.ID.String(), Code: textcode.Encode(kind, linkVersion, t.encodeLink(link)),
 		LinkOptions: LinkOptions{link.GroupID.String(), link.Label, link.IsSingleUse},
 		CreatedAt:   time.UnixMilli(link.CreatedMs), RequestCount: link.RequestCount, IsPaused: link.IsPaused,
 	}
@@ -210,4 +133,66 @@ func (c *Client) presentLink(link *linkRecord) Link {
 		presented.Member, presented.MemberName = franking.FormatFingerprint(link.Offer.MemberKey), link.Offer.Name
 	}
 	return presented
+}
+
+func (r *linkRecord) deriveChannelKey() channel.Key {
+	return linkHeader{SealingKey: r.SealingKey.Public}.deriveChannelKey()
+}
+
+func (t *linkTable) loadLinks() {
+	for _, link := range database.ListValues[linkRecord](&t.db, tableLinks.buildKey()) {
+		t.watchLink(link)
+	}
+	t.hasRevokedLinks = len(t.byID) > 0
+}
+
+// saveLink stores link and tells the subscribers.
+func (t *linkTable) saveLink(link *linkRecord) {
+	t.hasRevokedLinks = t.hasRevokedLinks || link.IsRevoked
+	t.db.SaveRecord(link)
+	t.events.emitEvent(Event{Kind: EventLinks})
+}
+
+// setLinksPaused sets IsPaused on every link.
+func (t *linkTable) setLinksPaused(isPaused bool) {
+	for _, link := range t.byID {
+		link.IsPaused = isPaused
+		t.db.SaveRecord(link)
+	}
+}
+
+func (t *linkTable) findOfferLink(memberKey [32]byte) *linkRecord {
+	for _, link := range t.byID {
+		if link.Offer != nil && !link.IsRevoked && link.Offer.MemberKey == memberKey {
+			return link
+		}
+	}
+	return nil
+}
+
+func (t *linkTable) hasGroupLink(conversation *conversationRecord) bool {
+	for _, link := range t.byID {
+		if link.GroupID == conversation.ID {
+			return true
+		}
+	}
+	return false
+}
+
+// eraseRevokedLinks finishes the revocations that waited for unread requests.
+func (t *linkTable) eraseRevokedLinks() {
+	if !t.hasRevokedLinks {
+		return
+	}
+	t.hasRevokedLinks = false
+	for _, link := range t.byID {
+		if !link.IsRevoked {
+			continue
+		}
+		if r := t.readers.findLinkReader(link); r.hasPendingRecord(cmp.Or(link.RevokedRound, math.MaxUint64)) {
+			t.hasRevokedLinks = true
+		} else {
+			t.revokeLink(link)
+		}
+	}
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/onion"
 )
@@ -67,31 +67,23 @@ func deriveReminderKey(linkKey channel.Key) channel.Key {
 	return symmetric.ComputeMAC(linkKey[:], []byte(labelReminderChannel))
 }
 
-// sendReminders takes a request whose last acknowledgement gave recordCount.
-func (c *Client) sendReminders(request *outboxEntry, recordCount uint64) {
-	conversation := c.conversations[request.ConversationID]
-	if recordCount <= crowdedRecordCount || len(request.SealingKey) == 0 {
-		return
-	}
-	c.removeEntries(c.listEntries(conversation, routeReminder)...)
-	sent := reminder{reminderVersion, c.profile.MemberKey, franking.Seed{}, request.getCompletionRound(), request.getCompletionRound(), recordCount}
-	for _, fragment := range request.Fragments {
-		sent.FirstRound = min(sent.FirstRound, fragment.StoredRound)
-	}
-	for range min(reminderCount, MaxOutboxSize/2-len(c.outbox)) {
-		payload := newContentPayload(franking.Content{Kind: franking.KindControl})
-		sent.Seed = franking.Seed(payload.Seed)
-		plaintext, _ := binary.Append(nil, binary.BigEndian, sent)             // A fixed-size value always encodes.
-		envelope, _ := sealToKey(request.SealingKey, labelReminder, plaintext) // The request was sealed to the same key.
-		c.enqueueEnvelope(conversation, route{Kind: routeReminder, Key: deriveReminderKey(request.Route.Key)}, envelope, payload)
-	}
+// linkReminders finds the requests of other members in the flooded mailbox of a link.
+type linkReminders struct {
+	*environment
+	requests   *requestTable
+	verifier   *contentVerifier
+	readers    *readerTable
+	links      *linkTable
+	groupOrder *groupOrder
+	readPolicy *readPolicy
+	assembler  *envelopeAssembler
 }
 
 // appendReminderFlows appends the flows that find requests ahead of the backlog of r, a link's reader.
-func (c *Client) appendReminderFlows(flows []flow, r *reader) []flow {
-	link := c.links[r.ownerID]
+func (l *linkReminders) appendReminderFlows(flows []schedule.Flow, r *reader) []schedule.Flow {
+	link := l.links.byID[r.ownerID]
 	crowded := slices.DeleteFunc(slices.Clone(r.cursors), func(cursor *channel.Cursor) bool { return cursor.CountPending() <= crowdedRecordCount })
-	if len(crowded) == 0 || c.awaitsLog(r) {
+	if len(crowded) == 0 || l.readPolicy.awaitsLog(r) {
 		link.sampler = nil
 		return flows
 	}
@@ -100,40 +92,36 @@ func (c *Client) appendReminderFlows(flows []flow, r *reader) []flow {
 	}
 	sampler := link.sampler
 	sampler.searches = slices.DeleteFunc(sampler.searches, func(search *requestSearch) bool {
-		return len(search.indexes)+search.inFlightCount == 0 || c.hasStoredRequest(search.MemberKey)
+		return len(search.indexes)+search.inFlightCount == 0 || l.requests.hasStoredRequest(search.MemberKey)
 	})
 	maps.DeleteFunc(sampler.recordCounts, func(period channel.Period, _ uint64) bool { return period.FirstRound < crowded[0].Period.FirstRound })
 	for _, search := range sampler.searches {
-		flows = append(flows, flow{isBulk: true, servedRound: &search.servedRound, startTask: func(*roundPlan) *task { return c.startSearchRead(r, search) }})
+		flows = append(flows, schedule.Flow{IsBulk: true, ServedRound: &search.servedRound, StartTask: func(*schedule.Plan) *schedule.Task { return l.startSearchRead(r, search) }})
 	}
-	return append(flows, flow{isBulk: true, servedRound: &sampler.servedRound, startTask: func(*roundPlan) *task {
-		return c.startSample(link, sampler, channel.Mailbox{Key: deriveReminderKey(r.key), Period: crowded[rand.N(len(crowded))].Period})
+	return append(flows, schedule.Flow{IsBulk: true, ServedRound: &sampler.servedRound, StartTask: func(*schedule.Plan) *schedule.Task {
+		return l.startSample(link, sampler, channel.Mailbox{Key: deriveReminderKey(r.key), Period: crowded[rand.N(len(crowded))].Period})
 	}})
 }
 
 // yieldsToReminders reports whether r, a link's reader, has no turn in the round that is being filled.
-func (c *Client) yieldsToReminders(r *reader) bool {
-	sampler, round := c.links[r.ownerID].sampler, c.progress.FilledRound
+func (l *linkReminders) yieldsToReminders(r *reader) bool {
+	sampler, round := l.links.byID[r.ownerID].sampler, l.clock.FilledRound
 	return sampler != nil && r.findUncrowdedCursor() == nil && round < r.servedRound+backlogTurnRounds &&
 		(len(sampler.searches) > 0 || round < sampler.growthRound+backlogTurnRounds)
 }
 
-func newReadTask(mailbox channel.Mailbox, startIndex uint64, handleResult func(*onion.Result)) *task {
-	return &task{slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: mailbox.DeriveAddress(), StartIndex: startIndex}}, handleResult: handleResult}
-}
-
-func (c *Client) startSample(link *linkRecord, sampler *reminderSampler, mailbox channel.Mailbox) *task {
+func (l *linkReminders) startSample(link *linkRecord, sampler *reminderSampler, mailbox channel.Mailbox) *schedule.Task {
 	recordCount := max(sampler.recordCounts[mailbox.Period], 1)
 	span := recordCount
 	if rand.N(2) == 0 {
 		span = min(span, recentReminderCount)
 	}
-	return newReadTask(mailbox, recordCount-1-rand.N(span), func(result *onion.Result) {
+	return schedule.NewReadTask(mailbox.DeriveAddress(), recordCount-1-rand.N(span), func(result *onion.Result) {
 		if result.Kind == onion.ResultRecords && result.RecordCount > sampler.recordCounts[mailbox.Period] {
-			sampler.recordCounts[mailbox.Period], sampler.growthRound = result.RecordCount, c.progress.FilledRound
+			sampler.recordCounts[mailbox.Period], sampler.growthRound = result.RecordCount, l.clock.FilledRound
 		}
 		for _, stored := range result.Records {
-			if received, ok := c.openReminder(link, mailbox, stored); ok && !c.hasStoredRequest(received.MemberKey) {
+			if received, ok := l.openReminder(link, mailbox, stored); ok && !l.requests.hasStoredRequest(received.MemberKey) {
 				sampler.addSearch(received)
 			}
 		}
@@ -141,13 +129,13 @@ func (c *Client) startSample(link *linkRecord, sampler *reminderSampler, mailbox
 }
 
 // openReminder fails unless the record's trailer shows that the reminder's member, who is not blocked, wrote it.
-func (c *Client) openReminder(link *linkRecord, mailbox channel.Mailbox, stored onion.Record) (received reminder, ok bool) {
+func (l *linkReminders) openReminder(link *linkRecord, mailbox channel.Mailbox, stored onion.Record) (received reminder, ok bool) {
 	fragment, _ := mailbox.Open(stored.WriteID, stored.Body)
 	plaintext, err := openSealed(link.SealingKey, labelReminder, fragment.Data)
-	if _, decodeErr := binary.Decode(plaintext, binary.BigEndian, &received); err != nil || decodeErr != nil || received.Version != reminderVersion || c.isBlocked(received.MemberKey) {
+	if _, decodeErr := binary.Decode(plaintext, binary.BigEndian, &received); err != nil || decodeErr != nil || received.Version != reminderVersion || l.profile.isBlocked(received.MemberKey) {
 		return received, false
 	}
-	_, ok = c.verifyTrailer(stored.Round, received.Seed, newContentPayload(franking.Content{Kind: franking.KindControl}).Content, stored.Trailer, received.MemberKey)
+	_, ok = l.verifier.verifyTrailer(stored.Round, received.Seed, newContentPayload(franking.Content{Kind: franking.KindControl}).Content, stored.Trailer, received.MemberKey)
 	return received, ok
 }
 
@@ -163,31 +151,23 @@ func (s *reminderSampler) addSearch(received reminder) {
 }
 
 // startSearchRead passes a record to receiveRecord ahead of its turn. In its turn it is then a duplicate.
-func (c *Client) startSearchRead(r *reader, search *requestSearch) *task {
+func (l *linkReminders) startSearchRead(r *reader, search *requestSearch) *schedule.Task {
 	if len(search.indexes) == 0 {
 		return nil
 	}
 	search.inFlightCount++
-	index, mailbox := search.indexes[0], r.buildMailbox(channel.FindPeriod(c.network, search.LastRound, true))
+	index, mailbox := search.indexes[0], r.buildMailbox(channel.FindPeriod(l.network, search.LastRound, true))
 	search.indexes = search.indexes[1:]
-	return newReadTask(mailbox, index, func(result *onion.Result) {
+	return schedule.NewReadTask(mailbox.DeriveAddress(), index, func(result *onion.Result) {
 		search.inFlightCount--
-		isEarly := len(result.Records) > 0 && (result.Records[0].Round > c.progress.IndexRound || c.findReader(r.ownerID, r.key) == r && c.awaitsGroupChannel(r, result.Records[0].Round))
+		isEarly := len(result.Records) > 0 && (result.Records[0].Round > l.clock.IndexRound || l.readers.findReader(r.ownerID, r.key) == r && l.groupOrder.awaitsGroupChannel(r, result.Records[0].Round))
 		switch {
 		case result.Kind != onion.ResultRecords || isEarly:
 			search.indexes = slices.Insert(search.indexes, 0, index)
 		case len(result.Records) == 0 || result.Records[0].Round < max(search.FirstRound, mailbox.Period.FirstRound):
 			search.indexes = slices.DeleteFunc(search.indexes, func(other uint64) bool { return other < index })
-		case result.Records[0].Round <= search.LastRound && c.findReader(r.ownerID, r.key) == r:
-			c.receiveRecord(r, mailbox, &result.Records[0])
+		case result.Records[0].Round <= search.LastRound && l.readers.findReader(r.ownerID, r.key) == r:
+			l.assembler.receiveRecord(r, mailbox, &result.Records[0])
 		}
 	})
-}
-
-// findUncrowdedCursor returns the cursor of a link's later mailbox that overtakes a crowded one, or nil.
-func (r *reader) findUncrowdedCursor() *channel.Cursor {
-	if index := slices.IndexFunc(r.cursors, func(cursor *channel.Cursor) bool { return cursor.CountPending() <= crowdedRecordCount }); index > 0 {
-		return r.cursors[index]
-	}
-	return nil
 }

@@ -29,5 +29,5 @@ func TestRevokingAFloodedLinkLosesNoRequest(t *testing.T) {
 	s.restartMember(owner)
 	runFlood(50)
 	expectEqual(t, "requester", s.getOnlyRequest(owner).Name, "Early")
-	expectEqual(t, "count of links whose keys remain", len(owner.links), 0)
+	expectEqual(t, "count of links whose keys remain", len(owner.links.byID), 0)
 }

@@ -100,7 +100,7 @@ func (s *simulation) serveLiveReads(m *member) {
 	if s.front.chooseFault != nil {
 		injected = s.front.chooseFault(m)
 	}
-	if m.live.isEnabled = !m.isBackground; m.isBackground || injected == liveFaultDisconnected {
+	if m.live.isEnabled = !m.connection.isBackground; m.connection.isBackground || injected == liveFaultDisconnected {
 		return
 	}
 	connection := s.front.connections[m]
@@ -129,7 +129,7 @@ func (s *simulation) serveLiveReads(m *member) {
 	}
 	needsOpening := injected != liveFaultAnswerLost && tracker.AddAnswer(&selection, query, answer, time.Time{})
 	if injected != liveFaultKeysWithheld && tracker.AddOutcomes(outcomes) || needsOpening {
-		tracker.OpenRows(m.handleLiveRecords)
+		tracker.OpenRows(m.liveReceiver.handleLiveRecords)
 	}
 }
 

@@ -49,7 +49,7 @@ func TestLiveReadsNeedNoMixRead(t *testing.T) {
 		expected = append(expected, fmt.Sprint(index, strings.Repeat(" ", index%3*300)))
 		for _, id := range []string{contactID, groupID} {
 			alice.sendText(id, expected[index])
-			s.runUntil(func() bool { return len(alice.outbox) == 0 })
+			s.runUntil(func() bool { return len(alice.outbox.entries) == 0 })
 			s.runRound()
 			s.expectTexts(bob, id, expected...)
 		}

@@ -27,7 +27,7 @@ func TestAcceptedLossSendsNoPostToALaterMember(t *testing.T) {
 	clear(s.mailboxes)
 	absent.isOffline = false
 	for _, m := range s.members {
-		round := m.progress.IndexRound + 1
+		round := m.clock.IndexRound + 1
 		losses := []*hushpb.AcceptedLoss{{FirstRound: 1, LastRound: s.round, AnnouncedRound: s.round}}
 		testutil.PanicOnError(sessionHandler{m.Client}.HandleIndex(session.Index{FirstRound: round, LastRound: s.round, Losses: losses}))
 	}
@@ -60,8 +60,8 @@ func TestUnresolvedReportRenewsItsToken(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	issuer := ratelimit.NewIssuer([]byte("issuer"))
 	s.keys.PriorityKey = issuer.EncodeKey()
-	testutil.PanicOnError(bob.runTransaction(func() error {
-		bob.storePriority(priorityRecord{Credential: issuer.IssueCredential(ratelimit.NewHolder(bob.profile.MemberSeed[:]).EncodeKey())})
+	testutil.PanicOnError(bob.db.Run(func() error {
+		bob.tokens.storePriority(priorityRecord{Credential: issuer.IssueCredential(ratelimit.NewHolder(bob.profile.MemberSeed[:]).EncodeKey())})
 		return nil
 	}))
 	message := alice.sendText(id, "threat")

@@ -1,18 +1,14 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
-	"time"
+	"slices"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/directory"
 )
-
-// maxReorderDistance bounds how far back in a history a late message is inserted.
-const maxReorderDistance = 256
 
 // messageRecord is a text, a name or a request.
 type messageRecord struct {
@@ -58,183 +54,82 @@ func (m *messageRecord) buildKey() []byte {
 	return list.buildKey(m.ConversationID[:], encodeUint64(m.Position), encodeUint64(m.Sequence), m.ID[:])
 }
 
-// authorRecord is what one conversation knows of one author.
-type authorRecord struct {
-	// TextSequence and NameSequence are the highest sequence numbers of the author's texts and names.
-	TextSequence, NameSequence uint64
-	Name                       string
-	NameID                     identifier
-	// FirstName is set once the author has changed its name.
-	FirstName string `cbor:",omitzero"`
-	// In a group, NeedsProof limits the author keys whose posts are shown to ProvenKeys. It is unset for
-	// a roster that did not come from the network. WithheldKey is the newest with a HistoryWithheld event.
-	NeedsProof  bool       `cbor:",omitzero"`
-	ProvenKeys  [][32]byte `cbor:",omitempty"`
-	WithheldKey [32]byte   `cbor:",omitzero"`
-	// WasRemoved is set from the author's removal by an admin until it is added again.
-	WasRemoved bool `cbor:",omitzero"`
-	// RemovedKey is the author key that last left the roster. The author erases it on reading that change.
-	RemovedKey [32]byte `cbor:",omitzero"`
+// messageTable stores texts, names and requests, in order and once each, with their evidence and their expiry.
+type messageTable struct {
+	*environment
+	conversations *conversationTable
+	authors       *authorTable
+	timeline      *timeline
+
+	// nextExpiryMs is at most the earliest expiry of a disappearing message.
+	nextExpiryMs int64
 }
 
-// getFirstName returns the name under which to show what arrived before any name.
-func (a authorRecord) getFirstName() string { return cmp.Or(a.FirstName, a.Name) }
-
-func (c *Client) loadAuthor(conversationID identifier, memberKey [32]byte) (author authorRecord) {
-	c.loadValue(tableAuthors.buildKey(conversationID[:], memberKey[:]), &author)
-	return author
-}
-
-func (c *Client) putAuthor(conversationID identifier, memberKey [32]byte, author authorRecord) {
-	c.store.Put(tableAuthors.buildKey(conversationID[:], memberKey[:]), store.Encode(author))
-}
-
-// insertText adds a text to the history in its author's order. It never waits for an earlier message.
-func (c *Client) insertText(conversation *conversationRecord, message *messageRecord) {
-	author := c.loadAuthor(conversation.ID, message.Author)
-	if message.AuthorName = author.Name; message.Sequence < author.TextSequence {
-		message.Position = c.findOvertakingPosition(conversation, message)
-	} else {
-		author.TextSequence = message.Sequence
-		c.putAuthor(conversation.ID, message.Author, author)
-	}
-	if message.Position == 0 && message.Author != c.profile.MemberKey && message.TimeMs < conversation.UpdatedMs {
-		message.Position = c.findNewerOwnPosition(conversation, message)
-	}
-	if message.IsRecovered {
-		message.Position = c.findOvertakingPosition(conversation, message)
-	} else if message.Author == c.profile.MemberKey && message.evidence != nil {
-		message.IsRecovered = true
-	}
-	if conversation.Contact != nil {
-		message.TimerSeconds = conversation.Contact.selectTimer(message)
-	}
-	kind := EventMessageState
-	if message.Author != c.profile.MemberKey {
-		kind, message.IsUnread = EventMessageReceived, true
-		conversation.UnreadCount++
-	}
-	conversation.UpdatedMs = max(conversation.UpdatedMs, message.TimeMs)
-	c.insertMessage(conversation, message)
-	c.emitMessage(kind, message)
-}
-
-// findOvertakingPosition returns the position of the author's first text that follows late, or 0.
-// late also precedes what this member wrote after it was stored. A recovered text precedes the other member's later texts.
-func (c *Client) findOvertakingPosition(conversation *conversationRecord, late *messageRecord) (position uint64) {
-	for other := range c.scanNewestTexts(conversation) {
-		if other.Author == late.Author && other.Sequence <= late.Sequence {
-			break
-		}
-		isNewerOwn := other.Author == c.profile.MemberKey && other.TimeMs > late.TimeMs && !late.IsRecovered
-		if other.Author == late.Author || isNewerOwn || late.IsRecovered && other.Sequence > late.Sequence {
-			position = other.Position
-		}
-	}
-	return position
-}
-
-// findNewerOwnPosition returns the position of the first of this member's texts that end the history and
-// were written after incoming was stored, or 0.
-func (c *Client) findNewerOwnPosition(conversation *conversationRecord, incoming *messageRecord) (position uint64) {
-	for other := range c.scanNewestTexts(conversation) {
-		if other.Author != c.profile.MemberKey || other.TimeMs <= incoming.TimeMs {
-			break
-		}
-		position = other.Position
-	}
-	return position
-}
-
-// scanNewestTexts yields the last maxReorderDistance texts of a history, newest first.
-func (c *Client) scanNewestTexts(conversation *conversationRecord) iter.Seq[*messageRecord] {
-	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
-	span.IsDescending = true
-	return func(yield func(*messageRecord) bool) {
-		distance := 0
-		for message := range scanValues[messageRecord](c, span) {
-			if distance++; distance > maxReorderDistance || !yield(message) {
-				return
-			}
-		}
-	}
-}
-
-// insertName records an author's display name. Earlier names stay reportable. Of a repeated name,
-// the copy with the later round stays, because its reporting window ends later.
-func (c *Client) insertName(conversation *conversationRecord, message *messageRecord, name string) {
-	author := c.loadAuthor(conversation.ID, message.Author)
-	previous := c.findMessage(author.NameID)
-	isRepeated := previous != nil && previous.Content == message.Content
-	c.insertMessage(conversation, message)
-	if isRepeated && message.Round < previous.Round || !isRepeated && message.Sequence < author.NameSequence {
-		return
-	}
-	if isRepeated && message.Content.Kind != franking.KindContactRequest { // Events and requestRecord refer to each request.
-		c.deleteMessage(previous)
-	}
-	if author.Name != "" && author.Name != name {
-		author.FirstName = author.getFirstName()
-		if g := conversation.Group; g == nil || g.hasMember(message.Author) {
-			c.insertEvent(conversation, message.Round, historyEventRecord{Kind: HistoryRenamed, Actor: c.describeMember(conversation, message.Author), Text: name})
-		}
-	}
-	author.Name, author.NameID, author.NameSequence = name, message.ID, max(author.NameSequence, message.Sequence)
-	c.putAuthor(conversation.ID, message.Author, author)
-	if conversation.Contact != nil {
-		conversation.DisplayName, conversation.DisplayNameID = name, message.ID
-	}
-	c.saveConversation(conversation)
-}
-
-func (c *Client) insertMessage(conversation *conversationRecord, message *messageRecord) {
+func (t *messageTable) insertMessage(conversation *conversationRecord, message *messageRecord) {
 	if message.ConversationID = conversation.ID; message.Position == 0 {
 		conversation.LastPosition++
 		message.Position = conversation.LastPosition
 	}
-	c.saveRecord(conversation)
-	c.putMessage(message)
+	t.db.SaveRecord(conversation)
+	t.putMessage(message)
 	id, key := message.ID, message.buildKey()
-	c.store.Put(tableMessageKeys.buildKey(id[:]), key)
+	t.db.Put(tableMessageKeys.buildKey(id[:]), key)
 	if message.evidence != nil {
-		c.store.Put(tableEvidence.buildKey(id[:]), message.evidence)
+		t.db.Put(tableEvidence.buildKey(id[:]), message.evidence)
 	}
 	if message.IsUnread {
-		c.store.Put(tableUnread.buildKey(key), id[:])
+		t.db.Put(tableUnread.buildKey(key), id[:])
 	}
 }
 
-func (c *Client) putMessage(message *messageRecord) {
-	c.store.Put(message.buildKey(), store.Encode(message))
+func (t *messageTable) putMessage(message *messageRecord) {
+	t.db.PutValue(message.buildKey(), message)
 }
 
-func (c *Client) findMessage(id identifier) *messageRecord {
+func (t *messageTable) findMessage(id identifier) *messageRecord {
 	message := new(messageRecord)
-	if key := c.store.Get(tableMessageKeys.buildKey(id[:])); key == nil || !c.loadValue(key, message) {
+	if key := t.db.Get(tableMessageKeys.buildKey(id[:])); key == nil || !t.db.LoadValue(key, message) {
 		return nil
 	}
 	return message
 }
 
-func (c *Client) getMessage(messageID string) (*messageRecord, error) {
-	if message := c.findMessage(parseIdentifier(messageID)); message != nil {
+func (t *messageTable) getMessage(messageID string) (*messageRecord, error) {
+	if message := t.findMessage(parseIdentifier(messageID)); message != nil {
 		return message, nil
 	}
 	return nil, fmt.Errorf("message %.40q %w", messageID, ErrNotFound)
 }
 
-func (c *Client) getHistoryMessage(conversationID identifier, messageID string) (*messageRecord, error) {
-	message, err := c.getMessage(messageID)
+func (t *messageTable) getHistoryMessage(conversationID identifier, messageID string) (*messageRecord, error) {
+	message, err := t.getMessage(messageID)
 	if err == nil && (message.ConversationID != conversationID || message.Content.Kind != franking.KindText) {
 		return nil, fmt.Errorf("message %.40q %w in this conversation", messageID, ErrNotFound)
 	}
 	return message, err
 }
 
+// scanTexts yields a conversation's history, oldest first. The caller must not write meanwhile.
+func (t *messageTable) scanTexts(conversation *conversationRecord) iter.Seq[*messageRecord] {
+	return database.ScanValues[messageRecord](&t.db, store.SelectPrefix(tableHistory.buildKey(conversation.ID[:])))
+}
+
+// scanTextsBackward is scanTexts, newest first.
+func (t *messageTable) scanTextsBackward(conversation *conversationRecord) iter.Seq[*messageRecord] {
+	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
+	span.IsDescending = true
+	return database.ScanValues[messageRecord](&t.db, span)
+}
+
+// loadEvidence returns the encoded report of an incoming message, which the caller must not modify.
+func (t *messageTable) loadEvidence(message *messageRecord) []byte {
+	return t.db.Get(tableEvidence.buildKey(message.ID[:]))
+}
+
 // listReferencedMessages returns the first limit messages whose IDs are the values in span.
-func (c *Client) listReferencedMessages(span store.Span, limit int) (messages []*messageRecord) {
-	for _, id := range c.store.Scan(span) {
-		if message := c.findMessage(identifier(id)); message != nil {
+func (t *messageTable) listReferencedMessages(span store.Span, limit int) (messages []*messageRecord) {
+	for _, id := range t.db.Scan(span) {
+		if message := t.findMessage(identifier(id)); message != nil {
 			messages = append(messages, message)
 		}
 		if len(messages) == limit {
@@ -244,65 +139,115 @@ func (c *Client) listReferencedMessages(span store.Span, limit int) (messages []
 	return messages
 }
 
-func (c *Client) clearUnread(message *messageRecord) {
-	conversation := c.conversations[message.ConversationID]
+func (t *messageTable) clearUnread(message *messageRecord) {
+	conversation := t.conversations.byID[message.ConversationID]
 	if message.IsUnread {
 		message.IsUnread = false
 		conversation.UnreadCount--
-		c.store.Delete(tableUnread.buildKey(message.buildKey()))
-		c.saveRecord(conversation)
+		t.db.Delete(tableUnread.buildKey(message.buildKey()))
+		t.db.SaveRecord(conversation)
 	}
-	c.emitEvent(Event{Kind: EventConversation, ConversationID: conversation.ID.String()})
+	t.conversations.emitConversation(conversation)
 }
 
-func (c *Client) deleteMessage(message *messageRecord) {
-	c.clearUnread(message)
-	c.removeFailure(message)
-	c.takeHeldEntry(message)
-	c.store.Delete(message.buildKey())
-	c.store.Delete(message.buildExpiryKey())
-	c.store.Delete(tableMessageKeys.buildKey(message.ID[:]))
-	c.store.Delete(tableEvidence.buildKey(message.ID[:]))
-	if message.Author == c.profile.MemberKey {
-		c.store.Delete(buildSentEnvelopeKey(message.ConversationID, message.ID))
+func (t *messageTable) deleteMessage(message *messageRecord) {
+	t.clearUnread(message)
+	t.removeFailure(message)
+	t.takeHeldEntry(message)
+	t.db.Delete(message.buildKey())
+	t.db.Delete(message.buildExpiryKey())
+	t.db.Delete(tableMessageKeys.buildKey(message.ID[:]))
+	t.db.Delete(tableEvidence.buildKey(message.ID[:]))
+	if message.Author == t.profile.MemberKey {
+		t.db.Delete(buildSentEnvelopeKey(message.ConversationID, message.ID))
 	}
 }
 
-func (c *Client) emitMessage(kind EventKind, stored *messageRecord) {
-	message := c.presentMessage(stored)
-	c.emitEvent(Event{Kind: kind, ConversationID: message.ConversationID, Message: &message})
+// selectUnread returns the span of the references to a conversation's unread texts.
+func selectUnread(conversationID identifier) store.Span {
+	return store.SelectPrefix(tableUnread.buildKey(tableHistory.buildKey(conversationID[:])))
 }
 
-func (c *Client) presentMessage(stored *messageRecord) Message {
-	message := Message{
-		ID: stored.ID.String(), ConversationID: stored.ConversationID.String(), Kind: stored.Content.Kind.String(),
-		Direction: Outgoing, State: stored.State, Sender: franking.FormatFingerprint(stored.Author), SenderName: c.profile.Name,
-		Text: stored.Content.Text, ReplyTo: stored.ReplyTo.String(), Time: time.UnixMilli(stored.TimeMs),
-		IsUnread: stored.IsUnread, Round: stored.Round, Tag: stored.Tag, TimerSeconds: stored.TimerSeconds, IsCancelling: stored.IsCancelling,
+// markSpanRead marks the first limit texts of span, a part of selectUnread, as read. It returns their number.
+func (t *messageTable) markSpanRead(span store.Span, limit int) int {
+	messages := t.listReferencedMessages(span, limit)
+	for _, message := range messages {
+		t.clearUnread(message)
+		t.startTimer(message)
+		t.putMessage(message)
 	}
-	if stored.Author != c.profile.MemberKey {
-		message.Direction, message.SenderName = Incoming, c.findSenderName(stored)
-		message.ReportableUntil = message.Time.Add(directory.MessageLifetime)
-	}
-	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing
-	if stored.ExpiryMs != 0 {
-		message.ExpiresAt = time.UnixMilli(stored.ExpiryMs)
-	}
-	return message
+	return len(messages)
 }
 
-func (c *Client) findSenderName(message *messageRecord) string {
-	if message.Content.Kind == franking.KindContactRequest {
-		return message.Content.Name
+func (t *messageTable) addFailure(message *messageRecord) {
+	conversation := t.conversations.byID[message.ConversationID]
+	conversation.FailedIDs = append(conversation.FailedIDs[max(len(conversation.FailedIDs)+1-MaxOutboxSize, 0):], message.ID)
+	t.conversations.saveConversation(conversation)
+}
+
+func (t *messageTable) removeFailure(message *messageRecord) {
+	conversation := t.conversations.byID[message.ConversationID]
+	if index := slices.Index(conversation.FailedIDs, message.ID); index >= 0 {
+		conversation.FailedIDs = slices.Delete(conversation.FailedIDs, index, index+1)
+		t.db.SaveRecord(conversation)
 	}
-	if conversation := c.conversations[message.ConversationID]; conversation.Contact != nil && conversation.Name != "" {
-		return conversation.Name
+}
+
+func buildHeldKey(entry *outboxEntry) []byte {
+	if entry.MessageID.isZero() {
+		return tableHeld.buildKey(entry.ConversationID[:], []byte{0}, encodeUint64(entry.Number))
 	}
-	switch {
-	case message.AuthorName != "":
-		return message.AuthorName
-	case message.Content.Kind == franking.KindText:
-		return c.loadAuthor(message.ConversationID, message.Author).getFirstName()
+	return tableHeld.buildKey(entry.ConversationID[:], entry.MessageID[:])
+}
+
+// takeHeldEntry removes and returns the entry of message, or returns nil unless message is held.
+func (t *messageTable) takeHeldEntry(message *messageRecord) *outboxEntry {
+	key, entry := tableHeld.buildKey(message.ConversationID[:], message.ID[:]), new(outboxEntry)
+	if message.State != MessageHeld || !t.db.LoadValue(key, entry) {
+		return nil
 	}
-	return c.loadAuthor(message.ConversationID, message.Author).Name
+	t.db.Delete(key)
+	return entry
+}
+
+// settleHeldMessage follows evidence that the lost profile stored message in round.
+func (t *messageTable) settleHeldMessage(message *messageRecord, round uint64) {
+	if entry := t.takeHeldEntry(message); entry != nil {
+		tag := entry.Seed.ComputeTag(round, entry.Content)
+		message.State, message.Round, message.Tag = MessageDelivered, round, tag[:]
+		t.startTimer(message)
+		t.putMessage(message)
+		t.emitMessage(EventMessageState, message)
+	}
+}
+
+func (t *messageTable) deleteText(messageID string) error {
+	message, err := t.getMessage(messageID)
+	if err != nil {
+		return err
+	}
+	if !message.State.IsFinal() || message.Content.Kind != franking.KindText {
+		return fmt.Errorf("%w: only a delivered, failed or cancelled text can be deleted", ErrNotAllowed)
+	}
+	t.deleteMessage(message)
+	return nil
+}
+
+// listUnacceptedMessages returns what the conversation holds from members who are not, or not yet, part of it.
+func (t *messageTable) listUnacceptedMessages(conversation *conversationRecord) []*messageRecord {
+	g, id := conversation.Group, conversation.ID[:]
+	if g == nil && conversation.isListed() {
+		return nil
+	}
+	messages := database.ListValues[messageRecord](&t.db, tableNames.buildKey(id))
+	if g == nil {
+		return append(messages, database.ListValues[messageRecord](&t.db, tableHistory.buildKey(id))...)
+	}
+	return slices.DeleteFunc(messages, func(message *messageRecord) bool {
+		if isRequest := message.Content.Kind == franking.KindContactRequest; !isRequest || g.state == nil {
+			return !isRequest
+		}
+		_, isInRoster := g.state.FindMember(message.Author)
+		return isInRoster
+	})
 }

@@ -320,7 +320,7 @@ func (w *modelWorld) restoreProfile(m *member, isBackup bool) {
 	m.backend, m.delayedOutcome = store.NewMemory(), nil
 	m.Client = testutil.RequireValue(newClient(w.buildOptions(m), m.backend, func(c *Client, shared *session.Shared) error {
 		if isBackup {
-			return c.runTransaction(func() error { return c.importBackup(w.profileCopies[m].items, shared) })
+			return c.db.Run(func() error { return c.importBackup(w.profileCopies[m].items, shared) })
 		}
 		for _, item := range w.profileCopies[m].items {
 			m.backend.Put(item.Key, item.Value)

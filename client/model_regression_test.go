@@ -19,7 +19,7 @@ func TestUnreadableTextWithRenewedHeadIsShown(t *testing.T) {
 	restored := s.openFileCopy(items)
 	text := restored.sendText(id, strings.Repeat("x", 3300))
 	s.runUntil(func() bool {
-		return restored.listEntries(restored.conversations[parseIdentifier(id)])[0].Fragments[0].IsStored
+		return restored.outbox.listEntries(restored.conversations.byID[parseIdentifier(id)])[0].Fragments[0].IsStored
 	})
 	s.skipTime(25 * time.Hour)
 	s.runUntilIdle()
@@ -90,7 +90,7 @@ func TestCopiedFragmentDoesNotSuppressAPost(t *testing.T) {
 				s.runRound()
 				s.listForeignWrites = nil
 				post := author.sendText(id, strings.Repeat("x", 1000))
-				fragments := author.listEntries(author.conversations[parseIdentifier(id)], routePost)[0].Fragments
+				fragments := author.outbox.listEntries(author.conversations.byID[parseIdentifier(id)], routePost)[0].Fragments
 				expectEqual(t, "fragment count", len(fragments), fragmentCount)
 				s.runUntil(func() bool { return author.getState(post) == MessageDelivered })
 				if isRemoved {

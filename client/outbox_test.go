@@ -79,7 +79,7 @@ func TestRequestSurvivesCorruptTrailers(t *testing.T) {
 func TestLateMessageDoesNotBlockAndIsOrdered(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	alice.sendText(id, "late")
-	lateSeed := alice.outbox[0].Seed
+	lateSeed := alice.outbox.entries[0].Seed
 	alice.sendText(id, "second")
 	alice.sendText(id, "third")
 	s.alterSlot = func(_ *member, slot *session.Slot) {
@@ -223,8 +223,8 @@ func runCrashScenario(t *testing.T, commitNumber int, isDurable bool) (hasCrashe
 	remainingCommits = commitNumber
 	restartCrashed := func() {
 		for _, m := range s.members {
-			if m.err != nil {
-				expectError(t, m.err, errInjectedCrash)
+			if m.db.Err() != nil {
+				expectError(t, m.db.Err(), errInjectedCrash)
 				s.restartMember(m)
 				hasCrashed = true
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/crypto/ratelimit"
@@ -21,8 +22,8 @@ func TestPriorityBudget(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	issuer := ratelimit.NewIssuer([]byte("issuer"))
 	s.keys.PriorityKey = issuer.EncodeKey()
-	testutil.PanicOnError(bob.runTransaction(func() error {
-		bob.storePriority(priorityRecord{Credential: issuer.IssueCredential(ratelimit.NewHolder(bob.profile.MemberSeed[:]).EncodeKey())})
+	testutil.PanicOnError(bob.db.Run(func() error {
+		bob.tokens.storePriority(priorityRecord{Credential: issuer.IssueCredential(ratelimit.NewHolder(bob.profile.MemberSeed[:]).EncodeKey())})
 		return nil
 	}))
 	describeNextToken := func(verdict franking.Verdict) string {
@@ -63,18 +64,18 @@ func TestProfileWithoutAValidCredentialObtainsOne(t *testing.T) {
 	defer admin.Close()
 	c := testutil.RequireValue(Join(ctx, Options{}, testutil.RequireValue(admin.CreateInvite(ctx, &hushpb.CreateInviteRequest{})).Code, "name"))
 	defer c.Close()
-	keys := c.session.Store().FindNewestDirectory(0)
+	keys := c.documents.FindNewestDirectory(0)
 	loadCredential := func() []byte {
-		return testutil.RequireValue(evaluateTransaction(c, func() (priorityRecord, error) { return c.loadPriority(), nil })).Credential
+		return testutil.RequireValue(database.Evaluate(&c.db, func() (priorityRecord, error) { return c.tokens.loadPriority(), nil })).Credential
 	}
 	altered := loadCredential()
 	altered[len(altered)/2] ^= 1
 	for _, credential := range [][]byte{altered, nil} {
-		testutil.PanicOnError(c.runTransaction(func() error { c.storePriority(priorityRecord{Credential: credential}); return nil }))
+		testutil.PanicOnError(c.db.Run(func() error { c.tokens.storePriority(priorityRecord{Credential: credential}); return nil }))
 		// The first reading of this clock is earlier by the whole spread.
 		offset := credentialRequestSpread
-		c.getLocalTime = func() time.Time { defer func() { offset = 0 }(); return time.Now().Add(-offset) }
-		c.obtainCredential(ctx)
+		c.clock.getLocalTime = func() time.Time { defer func() { offset = 0 }(); return time.Now().Add(-offset) }
+		c.tokens.obtainCredential(ctx)
 		_, err := ratelimit.NewHolder(c.profile.MemberSeed[:]).CreateToken(keys.PriorityKey, loadCredential(), nil, nil)
 		testutil.RequireNoError(t, err)
 	}

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -11,40 +9,48 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/client/internal/ratchet"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/textfold"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// GetProfile returns this member's fingerprint and display name.
-func (c *Client) GetProfile() Profile {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return Profile{Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name, RestoredFrom: c.getBackupTime()}
+// profileVersion is the version of the records in a store, and so of a backup.
+const profileVersion = 1
+
+type profileRecord struct {
+	Version    int
+	Name       string
+	MemberSeed [32]byte
+	MemberKey  [32]byte
+	// Identity is the X3DH identity key.
+	Identity    ratchet.KeyPair
+	BucketValue uint32
+	// Membership is nil until Join has succeeded. It lacks the fields that are in tableDocuments.
+	Membership *session.Membership
+	// BlockedMembers holds fingerprints.
+	BlockedMembers []string
+	BlockHistory   blockHistory `cbor:",omitempty"`
+	WarnedUnixMs   uint64
+	DataUsage      DataUsage `cbor:",omitzero"`
+	// IsSuspended holds from the entry's refusal until the session is online again.
+	IsSuspended bool     `cbor:",omitzero"`
+	Suspension  Sanction `cbor:",omitzero"`
+	// FirstProofRound is the round from which peers must prove their member keys. It is 0 until a
+	// profile from before such proofs is first opened.
+	FirstProofRound uint64
+	// RestoredRound is when the profile was last restored from a backup, or 0.
+	RestoredRound uint64
+	// LogKey starts as zeros in a profile that is older than the profile log, and otherwise at random.
+	LogKey logKey
+	HasLog bool
+	// Replay and Restoration are normally nil.
+	Replay      *replayRecord
+	Restoration *restorationRecord
 }
 
-// SetDisplayName changes the name that others see. Contacts and groups are told now.
-func (c *Client) SetDisplayName(name string) error {
-	return c.runTransaction(func() error {
-		name, err := normalizeName(name)
-		if err = cmp.Or(err, c.checkOutboxSpace()); err != nil || name == c.profile.Name && !c.isNameHeld() {
-			return err
-		}
-		if restoration := c.profile.Restoration; restoration != nil {
-			restoration.IsNameConfirmed = true
-		}
-		c.profile.Name = name
-		c.saveRecord(&c.profile)
-		for _, conversation := range c.conversations {
-			if conversation.Group != nil {
-				c.announceRename(conversation)
-			} else if c.checkCanSend(conversation) == nil {
-				c.sendPayload(conversation, c.newNamePayload())
-			}
-		}
-		return nil
-	})
-}
+func (*profileRecord) GetKey() []byte { return tableProfile.buildKey() }
 
 // normalizeName validates a name that this member typed.
 func normalizeName(name string) (string, error) {
@@ -64,52 +70,26 @@ func normalizeFingerprint(member string) string {
 	return textfold.FoldIdentifier(member)
 }
 
-// ListNotices returns the notices that have not been dismissed, oldest first.
-func (c *Client) ListNotices() ([]Notice, error) {
-	return evaluateTransaction(c, func() ([]Notice, error) {
-		notices := []Notice{}
-		for _, notice := range listValues[Notice](c, tableNotices.buildKey()) {
-			notices = append(notices, *notice)
-		}
-		slices.SortStableFunc(notices, func(a, b Notice) int { return a.Time.Compare(b.Time) })
-		return notices, nil
-	})
+// isNameHeld reports whether the display name may be older than the one that others know.
+func (p *profileRecord) isNameHeld() bool {
+	return p.Replay != nil || p.Restoration != nil && !p.Restoration.IsNameConfirmed
 }
 
-// DismissNotice deletes a notice.
-func (c *Client) DismissNotice(noticeID string) error {
-	return c.runTransaction(func() error {
-		id := parseIdentifier(noticeID)
-		if c.store.Get(tableNotices.buildKey(id[:])) == nil {
-			return fmt.Errorf("notice %.40q %w", noticeID, ErrNotFound)
-		}
-		c.store.Delete(tableNotices.buildKey(id[:]))
-		c.emitEvent(Event{Kind: EventNotices})
-		return nil
-	})
-}
-
-// addNotice replaces any notice of the same kind and conversation, which bounds their number.
-func (c *Client) addNotice(kind NoticeKind, conversationID identifier, at time.Time) {
-	c.putNotice(conversationID, Notice{Kind: kind, Time: at})
-}
-
-// putNotice sets the IDs of notice.
-func (c *Client) putNotice(conversationID identifier, notice Notice) {
-	id := deriveNoticeID(notice.Kind, conversationID)
-	notice.ID, notice.ConversationID = id.String(), conversationID.String()
-	c.store.Put(tableNotices.buildKey(id[:]), store.Encode(notice))
-	c.saveRecord(&c.progress)
-	c.emitEvent(Event{Kind: EventNotices})
-}
-
-func (c *Client) removeNotice(kind NoticeKind, conversationID identifier) {
-	if id := deriveNoticeID(kind, conversationID); c.store.Get(tableNotices.buildKey(id[:])) != nil {
-		c.store.Delete(tableNotices.buildKey(id[:]))
-		c.emitEvent(Event{Kind: EventNotices})
+func (p *profileRecord) getBackupTime() time.Time {
+	if p.Restoration == nil {
+		return time.Time{}
 	}
+	return time.UnixMilli(p.Restoration.BackupMs)
 }
 
-func deriveNoticeID(kind NoticeKind, conversationID identifier) identifier {
-	return deriveIdentifier(append(conversationID[:], kind...))
+func (p *profileRecord) newNamePayload() *hushpb.Payload {
+	return newContentPayload(franking.Content{Kind: franking.KindDisplayName, Text: p.Name})
+}
+
+// newAnnouncementPayload returns a payload with this member's name, or an empty one while that is held back.
+func (p *profileRecord) newAnnouncementPayload() *hushpb.Payload {
+	if p.isNameHeld() {
+		return new(hushpb.Payload)
+	}
+	return p.newNamePayload()
 }

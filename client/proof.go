@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,42 +27,6 @@ type ProofSummary struct {
 	Verdict    string    `json:"verdict"`
 	DueAt      time.Time `json:"due_at,omitzero"`
 	Resolution string    `json:"resolution,omitempty"`
-}
-
-// GetReportProof returns the signed evidence of a report's submission and of its answer. It is
-// available while the client retains the directory of the submission: for at least 30 days.
-func (c *Client) GetReportProof(reportID string) (ReportProof, error) {
-	return evaluateTransaction(c, func() (ReportProof, error) {
-		report, err := c.getReport(reportID)
-		if err != nil {
-			return ReportProof{}, err
-		}
-		if report.Submitted == nil {
-			return ReportProof{}, fmt.Errorf("%w: the report is not yet submitted", ErrNotAllowed)
-		}
-		filing, documents := report.Filing, c.session.Store()
-		recipient := documents.FindDirectory(report.Submitted.DirectorySerial)
-		if recipient == nil {
-			return ReportProof{}, fmt.Errorf("%w: the report is too old: directory %d is no longer retained", ErrNotAllowed, report.Submitted.DirectorySerial)
-		}
-		directories := &hushpb.PublicState{Directories: []*hushpb.Signed{recipient.Signed}}
-		if parsed, err := franking.ParseReport(filing.Report); err == nil {
-			for _, keys := range documents.ListDirectories(parsed.Round) {
-				if keys.Serial != recipient.Serial {
-					directories.Directories = append(directories.Directories, keys.Signed)
-				}
-			}
-		}
-		proof := ReportProof{
-			Version: proofVersion, Genesis: bytes.Clone(c.network.Genesis), Directories: hushpb.Marshal(directories),
-			Report: bytes.Clone(filing.Report), Category: Category(filing.Category.String()), Secret: filing.Secret[:], Attempt: report.Submitted.Number,
-			DirectorySerial: recipient.Serial, Attachments: bytes.Clone(report.Submitted.Attachments), Acknowledgements: slices.Clone(report.Submitted.Acknowledgements),
-		}
-		if report.hasVerdict() {
-			proof.Answer = hushpb.Marshal(report.Answer.Signed)
-		}
-		return proof, nil
-	})
 }
 
 const proofVersion = 1

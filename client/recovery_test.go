@@ -25,7 +25,7 @@ func (m *member) copyItems() (items []backupItem) {
 
 // takeBackup is WriteBackup without the encryption, which takes a second.
 func (m *member) takeBackup() []backupItem {
-	testutil.PanicOnError(m.runTransaction(m.enableProfileLog))
+	testutil.PanicOnError(m.db.Run(m.log.enableProfileLog))
 	return m.copyItems()
 }
 
@@ -38,7 +38,7 @@ func (s *simulation) addCopy(backend store.Store, initialize func(*Client, *sess
 
 func (s *simulation) restoreItems(items []backupItem) *member {
 	return s.addCopy(store.NewMemory(), func(c *Client, shared *session.Shared) error {
-		return c.runTransaction(func() error { return c.importBackup(items, shared) })
+		return c.db.Run(func() error { return c.importBackup(items, shared) })
 	})
 }
 
@@ -217,7 +217,7 @@ func TestRestoreKeepsBlocksRevocationsAnswersAndName(t *testing.T) {
 	if len(requests) != 1 || requests[0].Name != "Open" {
 		t.Fatalf("the requests are %+v, expected only that of Open", requests)
 	}
-	expectEqual(t, "links, blocks and name", fmt.Sprint(len(bob.links), len(testutil.RequireValue(bob.ListBlocked())), bob.GetProfile().Name), "0 1Pseudonym")
+	expectEqual(t, "links, blocks and name", fmt.Sprint(len(bob.links.byID), len(testutil.RequireValue(bob.ListBlocked())), bob.GetProfile().Name), "0 1Pseudonym")
 	expectEqual(t, "name in the group", testutil.RequireValue(carol.ListGroupMembers(groupID))[1].DisplayName, "Pseudonym")
 }
 
@@ -260,7 +260,7 @@ func TestHeldMessageIsSentOnlyOnRequest(t *testing.T) {
 	s.runUntilIdle()
 	s.expectTexts(alice, id, "retried")
 	s.expectSameHistory(id, bob, alice)
-	expectEqual(t, "held entries", len(bob.listKeys(tableHeld.buildKey())), 0)
+	expectEqual(t, "held entries", len(bob.db.ListKeys(tableHeld.buildKey())), 0)
 }
 
 func TestBackupOlderThanRetentionRecoversContacts(t *testing.T) {
@@ -278,7 +278,7 @@ func TestBackupOlderThanRetentionRecoversContacts(t *testing.T) {
 		t.Fatalf("the log key is that of day %d after 40 days", bob.profile.LogKey.Day)
 	}
 	for address, records := range s.mailboxes {
-		if bob.isExpired(records[0].Round) {
+		if bob.clock.isExpired(records[0].Round) {
 			delete(s.mailboxes, address)
 		}
 	}
@@ -329,7 +329,7 @@ func TestContactCannotForgeOrSuppressThroughAnAnswer(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	carol := s.addMember("Carol")
 	groupID := s.createGroup(carol, alice, bob)
-	genuine := bob.findMessage(parseIdentifier(bob.sendText(id, "genuine").ID))
+	genuine := bob.messages.findMessage(parseIdentifier(bob.sendText(id, "genuine").ID))
 	s.runUntilIdle()
 	testutil.PanicOnError(bob.DeleteMessage(genuine.ID.String()))
 	post := carol.sendText(groupID, "post")
@@ -338,7 +338,7 @@ func TestContactCannotForgeOrSuppressThroughAnAnswer(t *testing.T) {
 	forged.ID, forged.Content.Text, renamed.ID = generateIdentifier(), "forged", parseIdentifier(post.ID)
 	testutil.PanicOnError(bob.updateContact(id, func(conversation *conversationRecord) error {
 		for _, message := range []*messageRecord{&forged, &renamed} {
-			bob.applyReturnedText(conversation, new(answerBuilder).buildText(message, genuine.Seed))
+			bob.resender.applyReturnedText(conversation, new(answerBuilder).buildText(message, genuine.Seed))
 		}
 		return nil
 	}))
@@ -359,18 +359,18 @@ func FuzzResend(f *testing.F) {
 		encoded = encoded[:min(len(encoded), maxAnswerSize)]
 		bob.takeBackup()
 		testutil.PanicOnError(bob.updateContact(id, func(conversation *conversationRecord) error {
-			bob.requestHistory(conversation, 1, s.round)
+			bob.resends.requestHistory(conversation, 1, s.round)
 			var settings []setting
 			_ = store.Decode(encoded, &settings)
-			bob.mergeSettings(settings)
-			bob.applySettings(1)
-			bob.receiveLogEntry(&receivedEnvelope{data: encoded})
+			bob.settings.mergeSettings(settings)
+			bob.settingImport.applySettings(1)
+			bob.recovery.receiveLogEntry(&receivedEnvelope{data: encoded})
 			return nil
 		}))
 		testutil.PanicOnError(alice.updateContact(id, func(conversation *conversationRecord) error {
-			answer := alice.appendContactMAC(conversation.Contact, encoded)
-			alice.enqueueResendEnvelope(conversation, typeResendAnswer, testutil.RequireValue(sealToKey(bob.recovery.resends[conversation.ID].SealingKey.Public[:], labelResendAnswer, answer)), nil)
-			alice.enqueueResendEnvelope(conversation, typeResendRequest, encoded, nil)
+			answer := alice.profile.appendContactMAC(conversation.Contact, encoded)
+			alice.resender.enqueueResendEnvelope(conversation, typeResendAnswer, testutil.RequireValue(sealToKey(bob.resends.byConversation[conversation.ID].SealingKey.Public[:], labelResendAnswer, answer)), nil)
+			alice.resender.enqueueResendEnvelope(conversation, typeResendRequest, encoded, nil)
 			return nil
 		}))
 		s.runUntilIdle()
@@ -391,7 +391,7 @@ func TestChangeDuringReplayWins(t *testing.T) {
 			*slot = session.Slot{}
 		}
 	}
-	s.runUntil(func() bool { return bob.recovery.settings[settingName.buildKey()].IsUnapplied })
+	s.runUntil(func() bool { return bob.settings.byKey[settingName.buildKey()].IsUnapplied })
 	testutil.PanicOnError(bob.SetDisplayName("Later"))
 	s.alterSlot = nil
 	s.runUntilIdle()

@@ -9,156 +9,149 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/reportwire"
+	"hushmarket.example/hush/onion"
 )
 
-// PreviewReport returns exactly what a report of an incoming text, name or request shows a moderator.
-func (c *Client) PreviewReport(messageID string) (ReportPreview, error) {
-	return evaluateTransaction(c, func() (ReportPreview, error) {
-		preview, _, err := c.getEvidence(messageID)
-		return preview, err
-	})
+type reportRecord struct {
+	ID, MessageID identifier
+	Filing        reportwire.Filing
+	Preview       ReportPreview
+	CreatedMs     int64
+	// Sending is the attempt in progress, if any. Submitted is the first complete attempt: its rounds
+	// prove that the report was in time.
+	Sending, Submitted *reportAttempt
+	// SubmittedRound completed the newest attempt. Another starts at ResendRound, unless there is a verdict.
+	SubmittedRound, ResendRound uint64
+	NextProbeRound              uint64
+	NextAnswerIndex             uint64
+	// Answer is the highest-ranking answer so far. It is never "unavailable".
+	Answer    reportwire.Answer
+	IsOverdue bool
+	// LostRound is when the client learned that a rollback may have lost the report's case, or began a renewal. It is 0
+	// again once a later attempt has a verdict.
+	LostRound uint64 `cbor:",omitzero"`
+	// IsDirectoryRequested holds once moderation has answered "unavailable".
+	IsDirectoryRequested bool `cbor:",omitzero"`
+	// FileKeysID names the keys of an exported report, for which this profile may have no directory.
+	FileKeysID uint64 `cbor:",omitzero"`
+	// TokenScope is that of the report's newest priority token, if any.
+	TokenScope *reportwire.TokenScope `cbor:",omitempty"`
+
+	isProbing bool
+	// probedRound is the newest round in which a probe reached the end of the answers. While it is
+	// less than requestedProbeRound, probes do not wait.
+	probedRound, requestedProbeRound uint64
 }
 
-// ExportReport returns the canonical encoding of the report of a message, and sends nothing.
-func (c *Client) ExportReport(messageID string) ([]byte, error) {
-	return evaluateTransaction(c, func() ([]byte, error) {
-		_, evidence, err := c.getEvidence(messageID)
-		return evidence, err
-	})
-}
-
-// ExportReportFile is ExportReport with the directory under which the report is valid, so that moderation
-// can verify it even after losing its own copy.
-func (c *Client) ExportReportFile(messageID string) ([]byte, error) {
-	return evaluateTransaction(c, func() ([]byte, error) {
-		_, evidence, err := c.getEvidence(messageID)
-		if err != nil {
-			return nil, err
-		}
-		return reportwire.EncodeFile(evidence, c.describeKeys(evidence, true)), nil
-	})
-}
-
-func (c *Client) getEvidence(messageID string) (ReportPreview, []byte, error) {
-	stored, err := c.getMessage(messageID)
-	if err != nil {
-		return ReportPreview{}, nil, err
+func (r *reportRecord) GetKey() []byte {
+	if r.Answer.IsFinal() {
+		return tableFinalReports.buildKey(r.ID[:])
 	}
-	message := c.presentMessage(stored)
-	if message.Direction != Incoming {
-		return ReportPreview{}, nil, fmt.Errorf("%w: you cannot report your own message", ErrNotAllowed)
+	return tableOpenReports.buildKey(r.ID[:])
+}
+
+func (r *reportRecord) hasVerdict() bool { return r.Answer.Signed != nil }
+
+// isFiled reports whether the report needs no further attempt.
+func (r *reportRecord) isFiled() bool { return r.hasVerdict() && r.LostRound == 0 }
+
+// markLost makes a report with a verdict be sent again. It keeps its verdict and due date.
+func (r *reportRecord) markLost(round uint64) {
+	if r.isFiled() && !r.Answer.IsFinal() {
+		r.LostRound, r.ResendRound = round, round
 	}
-	preview := ReportPreview{message.Sender, message.Kind, stored.Content.Name, message.Text, message.Time, message.ReportableUntil}
-	return preview, bytes.Clone(c.store.Get(tableEvidence.buildKey(stored.ID[:]))), nil
 }
 
-// SubmitReport queues the report of a message. The client sends it, anonymously, until it holds a
-// verdict. If the message was already reported, SubmitReport returns that report, unless it was
-// rejected or category is higher. The earlier report then gets another ID.
-func (c *Client) SubmitReport(messageID string, category Category) (Report, error) {
-	return c.SubmitPreviewedReport(messageID, category, ReportPreview{}, nil)
+type reportAttempt struct {
+	Number          uint32
+	DirectorySerial uint64
+	DirectoryDigest [32]byte
+	Attachments     []byte `cbor:",omitempty"`
+	// Writes is nil once the attempt is complete. Acknowledgements parallels it.
+	Writes           []onion.Operation
+	Acknowledgements []Acknowledgement
+
+	// inFlightMask has a bit for each of the at most 64 writes.
+	inFlightMask uint64
 }
 
-// SubmitPreviewedReport is SubmitReport for a message that may have disappeared since
-// [Client.PreviewReport] returned preview and [Client.ExportReport] returned evidence.
-func (c *Client) SubmitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
-	return evaluateTransaction(c, func() (Report, error) {
-		id := parseIdentifier(messageID)
-		if existing := c.findReport(id); existing != nil {
-			return c.repeatReport(existing, category)
-		}
-		if storedPreview, storedEvidence, err := c.getEvidence(messageID); err == nil {
-			preview, evidence = storedPreview, storedEvidence
-		} else if !errors.Is(err, ErrNotFound) || len(evidence) == 0 || id.isZero() {
-			return Report{}, err
-		}
-		return c.addReport(&reportRecord{ID: id, MessageID: id, Preview: preview}, bytes.Clone(evidence), category)
-	})
+// reportTable stores this member's reports.
+type reportTable struct {
+	*environment
+	messages *messageTable
+
+	// open holds those without a final answer.
+	open []*reportRecord
 }
 
-func (c *Client) repeatReport(existing *reportRecord, category Category) (Report, error) {
+func (t *reportTable) submitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
+	id := parseIdentifier(messageID)
+	if existing := t.findReport(id); existing != nil {
+		return t.repeatReport(existing, category)
+	}
+	if storedPreview, storedEvidence, err := t.getEvidence(messageID); err == nil {
+		preview, evidence = storedPreview, storedEvidence
+	} else if !errors.Is(err, ErrNotFound) || len(evidence) == 0 || id.isZero() {
+		return Report{}, err
+	}
+	return t.addReport(&reportRecord{ID: id, MessageID: id, Preview: preview}, bytes.Clone(evidence), category)
+}
+
+func (t *reportTable) repeatReport(existing *reportRecord, category Category) (Report, error) {
 	wireCategory, _ := reportwire.ParseCategory(string(category))
 	if wireCategory <= existing.Filing.Category && existing.Answer.Verdict != franking.VerdictRejected {
-		return c.presentReport(existing), nil
+		return t.presentReport(existing), nil
 	}
-	repeated, err := c.addReport(&reportRecord{ID: existing.ID, MessageID: existing.MessageID, Preview: existing.Preview}, existing.Filing.Report, category)
+	repeated, err := t.addReport(&reportRecord{ID: existing.ID, MessageID: existing.MessageID, Preview: existing.Preview}, existing.Filing.Report, category)
 	if err == nil {
-		c.deleteRecord(existing)
+		t.db.DeleteRecord(existing)
 		existing.ID = generateIdentifier()
-		c.saveReport(existing)
+		t.saveReport(existing)
 	}
 	return repeated, err
 }
 
-// SubmitEncodedReport queues an exported report, or any other bytes, without checking them.
-func (c *Client) SubmitEncodedReport(encoded []byte, category Category) (Report, error) {
-	return evaluateTransaction(c, func() (Report, error) {
-		report, attachments := reportwire.ParseFile(encoded)
-		return c.addReport(&reportRecord{ID: generateIdentifier(), FileKeysID: attachments.GetKeysId()}, bytes.Clone(report), category)
-	})
+func (t *reportTable) submitEncodedReport(encoded []byte, category Category) (Report, error) {
+	report, attachments := reportwire.ParseFile(encoded)
+	return t.addReport(&reportRecord{ID: generateIdentifier(), FileKeysID: attachments.GetKeysId()}, bytes.Clone(report), category)
 }
 
-func (c *Client) addReport(report *reportRecord, encoded []byte, category Category) (Report, error) {
+func (t *reportTable) addReport(report *reportRecord, encoded []byte, category Category) (Report, error) {
 	wireCategory, err := reportwire.ParseCategory(string(cmp.Or(category, CategoryOther)))
 	switch {
 	case err != nil:
 		return Report{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	case len(encoded) > franking.MaxReportSize:
 		return Report{}, fmt.Errorf("%w: the report has %d bytes, and the limit is %d", ErrLimitExceeded, len(encoded), franking.MaxReportSize)
-	case len(c.openReports) >= MaxOutboxSize:
-		return Report{}, fmt.Errorf("%w: %d reports await an answer", ErrLimitExceeded, len(c.openReports))
+	case len(t.open) >= MaxOutboxSize:
+		return Report{}, fmt.Errorf("%w: %d reports await an answer", ErrLimitExceeded, len(t.open))
 	}
 	report.Filing = reportwire.Filing{Secret: reportwire.NewSecret(), Category: wireCategory, Report: encoded}
-	report.CreatedMs = c.getNetworkTime().UnixMilli()
-	c.openReports = append(c.openReports, report)
-	c.saveReport(report)
-	return c.presentReport(report), nil
+	report.CreatedMs = t.clock.getNetworkTime().UnixMilli()
+	t.open = append(t.open, report)
+	t.saveReport(report)
+	return t.presentReport(report), nil
 }
 
-// GetReport returns the status of a report. The ID of a message's report is the message's ID.
-func (c *Client) GetReport(reportID string) (Report, error) {
-	return evaluateTransaction(c, func() (Report, error) {
-		report, err := c.getReport(reportID)
-		if err != nil {
-			return Report{}, err
-		}
-		return c.presentReport(report), nil
-	})
-}
-
-// ListReports returns this member's reports, newest first.
-func (c *Client) ListReports() ([]Report, error) {
-	return evaluateTransaction(c, func() ([]Report, error) {
-		reports := []Report{}
-		for _, report := range append(listValues[reportRecord](c, tableFinalReports.buildKey()), c.openReports...) {
-			reports = append(reports, c.presentReport(report))
-		}
-		slices.SortStableFunc(reports, func(a, b Report) int { return b.CreatedAt.Compare(a.CreatedAt) })
-		return reports, nil
-	})
-}
-
-// WaitVerdict blocks until a report has a verdict. It needs Run.
-func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, error) {
-	if err := c.waitUntil(ctx, func() bool {
-		report := c.findReport(parseIdentifier(reportID))
-		return report == nil || report.hasVerdict()
-	}); err != nil {
-		return Report{}, err
+func (t *reportTable) listReports() ([]Report, error) {
+	reports := []Report{}
+	for _, report := range append(database.ListValues[reportRecord](&t.db, tableFinalReports.buildKey()), t.open...) {
+		reports = append(reports, t.presentReport(report))
 	}
-	return c.GetReport(reportID)
+	slices.SortStableFunc(reports, func(a, b Report) int { return b.CreatedAt.Compare(a.CreatedAt) })
+	return reports, nil
 }
 
-// RefreshReports asks for the resolution of every verified report now, and blocks until each is
-// answered. It needs Run. A running client asks by itself, at random times that reveal less.
-func (c *Client) RefreshReports(ctx context.Context) error {
+// refreshReports is Client.RefreshReports. It takes the profile lock itself.
+func (t *reportTable) refreshReports(ctx context.Context) error {
 	var reports []*reportRecord
 	var previousRound uint64
-	if err := c.runTransaction(func() error {
-		previousRound = c.progress.FilledRound
-		for _, report := range c.openReports {
+	if err := t.db.Run(func() error {
+		previousRound = t.clock.FilledRound
+		for _, report := range t.open {
 			if report.hasVerdict() {
 				reports, report.requestedProbeRound = append(reports, report), previousRound+1
 			}
@@ -167,37 +160,37 @@ func (c *Client) RefreshReports(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return c.waitUntil(ctx, func() bool {
+	return t.db.WaitUntil(ctx, func() bool {
 		return !slices.ContainsFunc(reports, func(report *reportRecord) bool {
 			return !report.Answer.IsFinal() && report.probedRound <= previousRound
 		})
 	})
 }
 
-func (c *Client) findReport(id identifier) *reportRecord {
-	if index := slices.IndexFunc(c.openReports, func(report *reportRecord) bool { return report.ID == id }); index >= 0 {
-		return c.openReports[index]
+func (t *reportTable) findReport(id identifier) *reportRecord {
+	if index := slices.IndexFunc(t.open, func(report *reportRecord) bool { return report.ID == id }); index >= 0 {
+		return t.open[index]
 	}
-	if report := new(reportRecord); c.loadValue(tableFinalReports.buildKey(id[:]), report) {
+	if report := new(reportRecord); t.db.LoadValue(tableFinalReports.buildKey(id[:]), report) {
 		return report
 	}
 	return nil
 }
 
-func (c *Client) getReport(reportID string) (*reportRecord, error) {
-	if report := c.findReport(parseIdentifier(reportID)); report != nil {
+func (t *reportTable) getReport(reportID string) (*reportRecord, error) {
+	if report := t.findReport(parseIdentifier(reportID)); report != nil {
 		return report, nil
 	}
 	return nil, fmt.Errorf("report %.40q %w", reportID, ErrNotFound)
 }
 
 // saveReport stores report and tells the subscribers.
-func (c *Client) saveReport(report *reportRecord) {
-	c.saveRecord(report)
-	c.emitEvent(Event{Kind: EventReport, Report: new(c.presentReport(report))})
+func (t *reportTable) saveReport(report *reportRecord) {
+	t.db.SaveRecord(report)
+	t.events.emitEvent(Event{Kind: EventReport, Report: new(t.presentReport(report))})
 }
 
-func (c *Client) presentReport(stored *reportRecord) Report {
+func (t *reportTable) presentReport(stored *reportRecord) Report {
 	report := Report{
 		ID: stored.ID.String(), MessageID: stored.MessageID.String(), Category: Category(stored.Filing.Category.String()),
 		CreatedAt: time.UnixMilli(stored.CreatedMs), Preview: stored.Preview,
@@ -207,7 +200,7 @@ func (c *Client) presentReport(stored *reportRecord) Report {
 		report.Verdict = answer.Verdict.String()
 	}
 	if answer.DueRound != 0 {
-		report.DueAt = c.network.CloseTime(answer.DueRound)
+		report.DueAt = t.network.CloseTime(answer.DueRound)
 	}
 	switch {
 	case answer.Resolution != reportwire.ResolutionNone:
@@ -226,4 +219,16 @@ func (c *Client) presentReport(stored *reportRecord) Report {
 		report.State = ReportQueued
 	}
 	return report
+}
+
+func (t *reportTable) loadReports() {
+	t.open = database.ListValues[reportRecord](&t.db, tableOpenReports.buildKey())
+}
+
+// setAnswer ends the report's attempt in progress, and closes the report if answer is final.
+func (t *reportTable) setAnswer(report *reportRecord, answer reportwire.Answer) {
+	t.db.DeleteRecord(report) // A final answer changes its key.
+	report.Answer, report.Sending = answer, nil
+	t.saveReport(report)
+	t.open = slices.DeleteFunc(t.open, func(open *reportRecord) bool { return open.Answer.IsFinal() })
 }

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/onion"
 )
@@ -26,69 +28,6 @@ const (
 	lateProbeSpread = 64 * time.Second
 )
 
-type reportRecord struct {
-	ID, MessageID identifier
-	Filing        reportwire.Filing
-	Preview       ReportPreview
-	CreatedMs     int64
-	// Sending is the attempt in progress, if any. Submitted is the first complete attempt: its rounds
-	// prove that the report was in time.
-	Sending, Submitted *reportAttempt
-	// SubmittedRound completed the newest attempt. Another starts at ResendRound, unless there is a verdict.
-	SubmittedRound, ResendRound uint64
-	NextProbeRound              uint64
-	NextAnswerIndex             uint64
-	// Answer is the highest-ranking answer so far. It is never "unavailable".
-	Answer    reportwire.Answer
-	IsOverdue bool
-	// LostRound is when the client learned that a rollback may have lost the report's case, or began a renewal. It is 0
-	// again once a later attempt has a verdict.
-	LostRound uint64 `cbor:",omitzero"`
-	// IsDirectoryRequested holds once moderation has answered "unavailable".
-	IsDirectoryRequested bool `cbor:",omitzero"`
-	// FileKeysID names the keys of an exported report, for which this profile may have no directory.
-	FileKeysID uint64 `cbor:",omitzero"`
-	// TokenScope is that of the report's newest priority token, if any.
-	TokenScope *reportwire.TokenScope `cbor:",omitempty"`
-
-	isProbing bool
-	// probedRound is the newest round in which a probe reached the end of the answers. While it is
-	// less than requestedProbeRound, probes do not wait.
-	probedRound, requestedProbeRound uint64
-}
-
-func (r *reportRecord) getKey() []byte {
-	if r.Answer.IsFinal() {
-		return tableFinalReports.buildKey(r.ID[:])
-	}
-	return tableOpenReports.buildKey(r.ID[:])
-}
-
-func (r *reportRecord) hasVerdict() bool { return r.Answer.Signed != nil }
-
-// isFiled reports whether the report needs no further attempt.
-func (r *reportRecord) isFiled() bool { return r.hasVerdict() && r.LostRound == 0 }
-
-// markLost makes a report with a verdict be sent again. It keeps its verdict and due date.
-func (r *reportRecord) markLost(round uint64) {
-	if r.isFiled() && !r.Answer.IsFinal() {
-		r.LostRound, r.ResendRound = round, round
-	}
-}
-
-type reportAttempt struct {
-	Number          uint32
-	DirectorySerial uint64
-	DirectoryDigest [32]byte
-	Attachments     []byte `cbor:",omitempty"`
-	// Writes is nil once the attempt is complete. Acknowledgements parallels it.
-	Writes           []onion.Operation
-	Acknowledgements []Acknowledgement
-
-	// inFlightMask has a bit for each of the at most 64 writes.
-	inFlightMask uint64
-}
-
 // findCompletionRound returns the round that stored a report's last fragment. ok is false if the
 // first may have expired by then, in which case the mailbox did not pass the report to moderation.
 func findCompletionRound(network *directory.Network, acknowledgements []Acknowledgement) (lastRound uint64, ok bool) {
@@ -103,63 +42,73 @@ func (r *reportRecord) isProbeDue(round uint64) bool {
 	return r.Submitted != nil && !r.isProbing && (round >= r.NextProbeRound || r.probedRound < r.requestedProbeRound)
 }
 
+// reportSender makes the flows and tasks that file reports and read their answers.
+type reportSender struct {
+	*environment
+	reports    *reportTable
+	connection *connectionState
+	tokens     *priorityTokens
+
+	verdictServedRound, resolutionServedRound uint64
+}
+
 // appendReportFlows makes the wait for a verdict interactive, and the wait for a resolution bulk work.
-func (c *Client) appendReportFlows(flows []flow, round uint64) []flow {
-	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return !report.isFiled() }) {
-		flows = append(flows, flow{false, false, 0, &c.scheduler.verdictServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, false) }})
+func (s *reportSender) appendReportFlows(flows []schedule.Flow, round uint64) []schedule.Flow {
+	if slices.ContainsFunc(s.reports.open, func(report *reportRecord) bool { return !report.isFiled() }) {
+		flows = append(flows, schedule.Flow{ServedRound: &s.verdictServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startReportTask(plan, false) }})
 	}
-	if slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return report.isFiled() && report.isProbeDue(round) }) {
-		flows = append(flows, flow{true, false, 0, &c.scheduler.resolutionServedRound, func(plan *roundPlan) *task { return c.startReportTask(plan, true) }})
+	if slices.ContainsFunc(s.reports.open, func(report *reportRecord) bool { return report.isFiled() && report.isProbeDue(round) }) {
+		flows = append(flows, schedule.Flow{IsBulk: true, ServedRound: &s.resolutionServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startReportTask(plan, true) }})
 	}
 	return flows
 }
 
 // startReportTask serves the oldest of the reports that are, or are not, filed.
-func (c *Client) startReportTask(plan *roundPlan, isFiled bool) *task {
-	for _, report := range c.openReports {
+func (s *reportSender) startReportTask(plan *schedule.Plan, isFiled bool) *schedule.Task {
+	for _, report := range s.reports.open {
 		if report.isFiled() != isFiled {
 			continue
 		}
-		if started := c.startProbe(report, plan.round); started != nil {
+		if started := s.startProbe(report, plan.Round); started != nil {
 			return started
 		}
-		if started := c.startReportWrite(report, plan); started != nil {
+		if started := s.startReportWrite(report, plan); started != nil {
 			return started
 		}
 	}
 	return nil
 }
 
-func (c *Client) startReportWrite(report *reportRecord, plan *roundPlan) *task {
+func (s *reportSender) startReportWrite(report *reportRecord, plan *schedule.Plan) *schedule.Task {
 	// A resend waits for a probe, because the verdict may have arrived while the client was offline.
 	if report.isFiled() || report.Sending == nil && report.probedRound < report.ResendRound {
 		return nil
 	}
 	// A directory that only this member was given would mark the report, so no attempt outlives its directory.
-	if report.Sending == nil || report.Sending.DirectoryDigest != plan.keys.Digest {
+	if report.Sending == nil || report.Sending.DirectoryDigest != plan.Keys.Digest {
 		filing := report.Filing
-		filing.Attachments = c.buildAttachments(report, plan)
-		writes, err := filing.Seal(c.network, plan.keys)
+		filing.Attachments = s.buildAttachments(report, plan)
+		writes, err := filing.Seal(s.network, plan.Keys)
 		if err != nil {
 			return nil // The directory's moderation key is invalid. The report waits for the next directory.
 		}
 		report.Sending = &reportAttempt{
-			Number: report.Filing.Attempt, DirectorySerial: plan.keys.Serial, DirectoryDigest: plan.keys.Digest,
+			Number: report.Filing.Attempt, DirectorySerial: plan.Keys.Serial, DirectoryDigest: plan.Keys.Digest,
 			Attachments: filing.Attachments, Writes: writes, Acknowledgements: make([]Acknowledgement, len(writes)),
 		}
 		report.Filing.Attempt++
-		c.saveRecord(report)
+		s.db.SaveRecord(report)
 	}
 	attempt := report.Sending
 	for index, write := range attempt.Writes {
 		if attempt.Acknowledgements[index].Signature == nil && attempt.inFlightMask&(1<<index) == 0 {
 			attempt.inFlightMask |= 1 << index
-			return &task{slot: session.Slot{Operation: write}, handleResult: func(result *onion.Result) {
+			return &schedule.Task{Slot: session.Slot{Operation: write}, HandleResult: func(result *onion.Result) {
 				attempt.inFlightMask &^= 1 << index
 				if report.Sending == attempt && result.Kind == onion.ResultStored &&
-					reportwire.VerifyAcknowledgement(c.network, write, result.Round, result.Signature) == nil {
+					reportwire.VerifyAcknowledgement(s.network, write, result.Round, result.Signature) == nil {
 					attempt.Acknowledgements[index] = Acknowledgement{result.Round, bytes.Clone(result.Signature)}
-					c.completeAttempt(report)
+					s.completeAttempt(report)
 				}
 			}}
 		}
@@ -168,29 +117,29 @@ func (c *Client) startReportWrite(report *reportRecord, plan *roundPlan) *task {
 }
 
 // completeAttempt starts the wait for a verdict if every write is acknowledged.
-func (c *Client) completeAttempt(report *reportRecord) {
-	c.saveRecord(report)
+func (s *reportSender) completeAttempt(report *reportRecord) {
+	s.db.SaveRecord(report)
 	attempt := report.Sending
 	if slices.ContainsFunc(attempt.Acknowledgements, func(a Acknowledgement) bool { return a.Signature == nil }) {
 		return
 	}
 	report.Sending, attempt.Writes = nil, nil
-	lastRound, ok := findCompletionRound(c.network, attempt.Acknowledgements)
+	lastRound, ok := findCompletionRound(s.network, attempt.Acknowledgements)
 	if !ok {
 		return // The next attempt starts at once.
 	}
 	report.SubmittedRound = lastRound
-	report.ResendRound = lastRound + c.network.CountRoundsCeil(verdictTimeout)<<min(attempt.Number, maxBackoffExponent)
+	report.ResendRound = lastRound + s.network.CountRoundsCeil(verdictTimeout)<<min(attempt.Number, maxBackoffExponent)
 	// The exit sees the answer arrive in that round, so a probe in it links nothing more to the report.
-	report.NextProbeRound = reportwire.ComputeAnswerRound(c.network, lastRound)
+	report.NextProbeRound = reportwire.ComputeAnswerRound(s.network, lastRound)
 	if report.Submitted == nil {
 		report.Submitted = attempt
-		c.saveReport(report)
+		s.reports.saveReport(report)
 	}
 }
 
-func (c *Client) startProbe(report *reportRecord, round uint64) *task {
-	if spread := c.network.CountRoundsCeil(lateProbeSpread); report.isFiled() && !c.isBackground && round > report.NextProbeRound+spread {
+func (s *reportSender) startProbe(report *reportRecord, round uint64) *schedule.Task {
+	if spread := s.network.CountRoundsCeil(lateProbeSpread); report.isFiled() && !s.connection.isBackground && round > report.NextProbeRound+spread {
 		report.NextProbeRound = round + rand.N(spread)
 	}
 	if !report.isProbeDue(round) {
@@ -198,45 +147,42 @@ func (c *Client) startProbe(report *reportRecord, round uint64) *task {
 	}
 	report.isProbing = true
 	address := report.Filing.Secret.DeriveAnswerSecret().DeriveAddress()
-	return &task{
-		slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: report.NextAnswerIndex}},
-		handleResult: func(result *onion.Result) {
-			if report.isProbing = false; result.Kind == onion.ResultRecords {
-				c.finishProbe(report, round, result)
-			}
-		},
-	}
+	return schedule.NewReadTask(address, report.NextAnswerIndex, func(result *onion.Result) {
+		if report.isProbing = false; result.Kind == onion.ResultRecords {
+			s.finishProbe(report, round, result)
+		}
+	})
 }
 
-func (c *Client) finishProbe(report *reportRecord, round uint64, result *onion.Result) {
+func (s *reportSender) finishProbe(report *reportRecord, round uint64, result *onion.Result) {
 	for _, stored := range result.Records {
 		report.NextAnswerIndex = stored.Index + 1
-		if answer, err := reportwire.OpenAnswer(c.network, report.Filing.Secret.DeriveAnswerSecret(), report.Filing.Report, stored.Body); err == nil {
-			c.applyAnswer(report, answer, round)
+		if answer, err := reportwire.OpenAnswer(s.network, report.Filing.Secret.DeriveAnswerSecret(), report.Filing.Report, stored.Body); err == nil {
+			s.applyAnswer(report, answer, round)
 		}
 	}
-	c.saveRecord(report)
+	s.db.SaveRecord(report)
 	if len(result.Records) > 0 && report.NextAnswerIndex < result.RecordCount {
 		return
 	}
 	// A mailbox that was rolled back, or whose records have all expired, starts again at a lower index.
-	if result.RecordCount < report.NextAnswerIndex || c.isRenewalDue(report, round) {
+	if result.RecordCount < report.NextAnswerIndex || s.tokens.isRenewalDue(report, round) {
 		report.markLost(round)
 	}
 	report.NextAnswerIndex, report.probedRound = min(report.NextAnswerIndex, result.RecordCount), round
-	interval := min((round-min(round, report.SubmittedRound))/4, c.network.CountRounds(maxProbeInterval))
+	interval := min((round-min(round, report.SubmittedRound))/4, s.network.CountRounds(maxProbeInterval))
 	if report.isFiled() {
-		interval = max(interval, c.network.CountRounds(minResolutionProbeInterval))
+		interval = max(interval, s.network.CountRounds(minResolutionProbeInterval))
 	}
 	report.NextProbeRound = round + 1 + interval/2 + rand.N(interval/2+2)
 	if report.hasVerdict() && !report.Answer.IsFinal() && !report.IsOverdue && round > report.Answer.DueRound {
 		report.IsOverdue = true
-		c.saveReport(report)
+		s.reports.saveReport(report)
 	}
 }
 
-func (c *Client) applyAnswer(report *reportRecord, answer reportwire.Answer, round uint64) {
-	submittedRound, _ := findCompletionRound(c.network, report.Submitted.Acknowledgements)
+func (s *reportSender) applyAnswer(report *reportRecord, answer reportwire.Answer, round uint64) {
+	submittedRound, _ := findCompletionRound(s.network, report.Submitted.Acknowledgements)
 	if answer.ReportRound > round {
 		return // A round in the future would postpone the due date.
 	}
@@ -247,14 +193,11 @@ func (c *Client) applyAnswer(report *reportRecord, answer reportwire.Answer, rou
 	case answer.Verdict == franking.VerdictUnavailable:
 		report.IsDirectoryRequested = true
 		report.markLost(round)
-		report.ResendRound = min(report.ResendRound, round+c.network.CountRoundsCeil(time.Second<<min(report.Filing.Attempt, maxBackoffExponent)))
-	case isExpiredResend(c.network, report.Filing.Report, submittedRound, answer):
+		report.ResendRound = min(report.ResendRound, round+s.network.CountRoundsCeil(time.Second<<min(report.Filing.Attempt, maxBackoffExponent)))
+	case isExpiredResend(s.network, report.Filing.Report, submittedRound, answer):
 		// Moderation still owes the verdict on the first attempt.
 	case answer.Supersedes(report.Answer):
-		c.deleteRecord(report) // A final answer changes its key.
-		report.Answer, report.Sending = answer, nil
-		c.saveReport(report)
-		c.openReports = slices.DeleteFunc(c.openReports, func(open *reportRecord) bool { return open.Answer.IsFinal() })
+		s.reports.setAnswer(report, answer)
 	}
 }
 
@@ -264,4 +207,22 @@ func isExpiredResend(network *directory.Network, report []byte, submittedRound u
 	parsed, err := franking.ParseReport(report)
 	return err == nil && answer.Verdict == franking.VerdictExpired && answer.ReportRound > submittedRound &&
 		submittedRound <= parsed.Round+network.CountRounds(directory.ReportWindow)
+}
+
+// prioritizeVerdicts precedes the advance of FilledRound. A report needs three turns, so it does not queue for
+// each: its flow is first unless it had the previous round.
+func (s *reportSender) prioritizeVerdicts() {
+	if s.verdictServedRound < s.clock.FilledRound {
+		s.verdictServedRound = 0
+	}
+}
+
+// buildAttachments returns the encoded attachments of an attempt of report in plan's round.
+func (s *reportSender) buildAttachments(report *reportRecord, plan *schedule.Plan) []byte {
+	attachments := s.reports.describeKeys(report.Filing.Report, report.IsDirectoryRequested)
+	if attachments == nil { // No token is spent on a report that may not open a case.
+		return hushpb.Marshal(&hushpb.ReportAttachments{KeysId: report.FileKeysID})
+	}
+	attachments.Token = s.tokens.createToken(report, plan)
+	return reportwire.EncodeAttachments(attachments)
 }

@@ -22,7 +22,7 @@ func TestCrashDoesNotRevealTheRoundOfTheLastMessage(t *testing.T) {
 	}
 
 	// The indexes that are downloaded again cause no read, and no second message.
-	resumeRound := bob.progress.ResumeRound
+	resumeRound := bob.clock.ResumeRound
 	for _, hints := range s.hints[0] {
 		if hints.Round > resumeRound {
 			index := session.Index{FirstRound: hints.Round, LastRound: hints.Round, Rounds: []session.RoundHints{hints}}
@@ -41,7 +41,7 @@ func TestCrashDoesNotRevealTheRoundOfTheLastMessage(t *testing.T) {
 func TestCatchUpCreditIsStoredWithoutMessages(t *testing.T) {
 	s := newSimulation(t)
 	m := s.addMember("Member")
-	testutil.RequireNoError(t, m.runTransaction(func() error { m.saveCatchUpCredit(100); return nil }))
+	testutil.RequireNoError(t, m.db.Run(func() error { m.clock.saveCatchUpCredit(100); return nil }))
 	s.restartMember(m)
 	expectEqual(t, "the credit", m.session.GetCatchUpCredit(), 100)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -70,7 +71,7 @@ func TestBulkWorkWaitsForMaxStarvedRounds(t *testing.T) {
 	s.runRounds(5) // These rounds do not count, because no bulk work waits.
 	alice.sendText(groupID, "post")
 	s.runUntil(func() bool { return bob.GetStatus().PendingReadCount > 0 })
-	expectEqual(t, "round count", s.runUntil(func() bool { return len(bob.listTexts(groupID)) == 1 }), maxStarvedRounds+1)
+	expectEqual(t, "round count", s.runUntil(func() bool { return len(bob.listTexts(groupID)) == 1 }), schedule.MaxStarvedRounds+1)
 }
 
 func TestBusyReporterGetsEveryOtherSlotUntilTheVerdict(t *testing.T) {

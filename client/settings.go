@@ -2,10 +2,9 @@ package client
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
-	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -35,7 +34,7 @@ type settingRecord struct {
 	OwnValue []byte `cbor:",omitempty"`
 }
 
-func (r *settingRecord) getKey() []byte { return tableSettings.buildKey([]byte(r.Setting.Key)) }
+func (r *settingRecord) GetKey() []byte { return tableSettings.buildKey([]byte(r.Setting.Key)) }
 
 // getOwnValue returns what the profile held at the last comparison, or nil.
 func (r *settingRecord) getOwnValue() []byte {
@@ -48,122 +47,138 @@ func (r *settingRecord) getOwnValue() []byte {
 	return r.Setting.Value
 }
 
-func (c *Client) loadSettings() {
-	c.recovery.settings, c.recovery.unloggedKeys = map[string]*settingRecord{}, map[string]bool{}
-	for _, stored := range listValues[settingRecord](c, tableSettings.buildKey()) {
-		c.trackSetting(stored)
+// settingTable holds the settings, and which of them the profile log lacks.
+type settingTable struct {
+	*environment
+	conversations *conversationTable
+	links         *linkTable
+	requests      *requestTable
+
+	// byKey is nil until the log is enabled. unloggedKeys selects those whose LoggedRound is 0.
+	byKey        map[string]*settingRecord
+	unloggedKeys map[string]bool
+}
+
+func (t *settingTable) loadSettings() {
+	t.byKey, t.unloggedKeys = map[string]*settingRecord{}, map[string]bool{}
+	for _, stored := range database.ListValues[settingRecord](&t.db, tableSettings.buildKey()) {
+		t.trackSetting(stored)
 	}
-	if len(c.recovery.settings) == 0 {
-		c.compareSettings(0, nil)
+	if len(t.byKey) == 0 {
+		t.compareSettings(0, nil)
 	}
 }
 
-func (c *Client) trackSetting(stored *settingRecord) {
+func (t *settingTable) trackSetting(stored *settingRecord) {
 	key := stored.Setting.Key
-	c.recovery.settings[key] = stored
-	if delete(c.recovery.unloggedKeys, key); stored.LoggedRound == 0 {
-		c.recovery.unloggedKeys[key] = true
+	t.byKey[key] = stored
+	if delete(t.unloggedKeys, key); stored.LoggedRound == 0 {
+		t.unloggedKeys[key] = true
 	}
 }
 
-func (c *Client) putSetting(stored *settingRecord) {
-	c.trackSetting(stored)
-	c.store.Put(stored.getKey(), store.Encode(stored))
+func (t *settingTable) putSetting(stored *settingRecord) {
+	t.trackSetting(stored)
+	t.db.PutValue(stored.GetKey(), stored)
 }
 
 // detectSettingChanges ends each transaction.
-func (c *Client) detectSettingChanges() {
-	if t := c.transaction; c.recovery.log.reader != nil && c.err == nil && (slices.Contains(t.dirtyRecords, record(&c.profile)) ||
-		slices.ContainsFunc(t.events, func(event Event) bool { return event.Kind == EventConversation || event.Kind == EventLinks })) {
-		c.compareSettings(c.getNetworkTime().UnixMilli(), nil)
+func (t *settingTable) detectSettingChanges() {
+	isRelevant := func(event Event) bool { return event.Kind == EventConversation || event.Kind == EventLinks }
+	if t.byKey != nil && (t.db.IsDirty(&t.profile) || slices.ContainsFunc(t.events.listPending(), isRelevant)) {
+		t.compareSettings(t.clock.getNetworkTime().UnixMilli(), nil)
 	}
 }
 
 // compareSettings records the differences from the profile as changes at nowMs. Those of appliedKeys,
 // which came from another copy, are not logged again: two copies could otherwise correct each other without end.
-func (c *Client) compareSettings(nowMs int64, appliedKeys map[string]bool) {
-	current := c.collectSettings()
+func (t *settingTable) compareSettings(nowMs int64, appliedKeys map[string]bool) {
+	current := t.collectSettings()
 	for key, value := range current {
-		previous := c.recovery.settings[key]
+		previous := t.byKey[key]
 		if previous == nil {
-			c.putSetting(&settingRecord{Setting: setting{Key: key, Value: value, ChangedMs: nowMs}})
+			t.putSetting(&settingRecord{Setting: setting{Key: key, Value: value, ChangedMs: nowMs}})
 		} else if !bytes.Equal(previous.getOwnValue(), value) {
 			previous.Setting.Value, previous.Setting.IsDeleted = value, false
-			c.recordChange(previous, nowMs, appliedKeys[key])
+			t.recordChange(previous, nowMs, appliedKeys[key])
 		}
 	}
-	for key, previous := range c.recovery.settings {
+	for key, previous := range t.byKey {
 		if current[key] == nil && previous.getOwnValue() != nil {
 			previous.Setting.Value, previous.Setting.IsDeleted = nil, true
-			c.recordChange(previous, nowMs, appliedKeys[key])
+			t.recordChange(previous, nowMs, appliedKeys[key])
 		}
 	}
 }
 
-func (c *Client) recordChange(changed *settingRecord, nowMs int64, isApplied bool) {
+func (t *settingTable) recordChange(changed *settingRecord, nowMs int64, isApplied bool) {
 	if changed.IsUnapplied, changed.OwnValue = false, nil; !isApplied {
 		changed.Setting.ChangedMs, changed.LoggedRound = max(nowMs, changed.Setting.ChangedMs+1), 0
 	}
-	c.putSetting(changed)
+	t.putSetting(changed)
 }
 
-func (c *Client) markSettingsLogged(logged []setting, round uint64) {
+func (t *settingTable) markSettingsLogged(logged []setting, round uint64) {
 	for _, s := range logged {
-		if stored := c.recovery.settings[s.Key]; stored != nil && stored.Setting.ChangedMs == s.ChangedMs {
+		if stored := t.byKey[s.Key]; stored != nil && stored.Setting.ChangedMs == s.ChangedMs {
 			stored.LoggedRound = round
-			c.putSetting(stored)
+			t.putSetting(stored)
 		}
 	}
 }
 
 // refreshSettings runs daily. It logs the name, the blocks and the contacts again before they expire from
 // the mailbox, so a backup of any age recovers them. It forgets the deletions that have expired.
-func (c *Client) refreshSettings() {
-	for key, stored := range c.recovery.settings {
+func (t *settingTable) refreshSettings() {
+	for key, stored := range t.byKey {
 		switch kind := settingKind(key[0]); {
 		case stored.LoggedRound == 0 || stored.IsUnapplied:
-		case stored.Setting.IsDeleted && c.isExpired(stored.LoggedRound):
-			delete(c.recovery.settings, key)
-			c.store.Delete(stored.getKey())
-		case !stored.Setting.IsDeleted && kind <= settingContact && stored.LoggedRound+c.network.CountRounds(directory.MessageLifetime/2) < c.progress.IndexRound:
+		case stored.Setting.IsDeleted && t.clock.isExpired(stored.LoggedRound):
+			delete(t.byKey, key)
+			t.db.Delete(stored.GetKey())
+		case !stored.Setting.IsDeleted && kind <= settingContact && stored.LoggedRound+t.network.CountRounds(directory.MessageLifetime/2) < t.clock.IndexRound:
 			stored.LoggedRound = 0
-			c.putSetting(stored)
+			t.putSetting(stored)
 		}
 	}
 }
 
 // mergeSettings keeps another copy's later changes for applySettings.
-func (c *Client) mergeSettings(others []setting) {
+func (t *settingTable) mergeSettings(others []setting) {
 	for _, other := range others {
-		own := c.recovery.settings[other.Key]
+		own := t.byKey[other.Key]
 		if other.Key == "" || own != nil && own.Setting.ChangedMs > other.ChangedMs {
 			continue
 		}
-		merged := &settingRecord{Setting: other, LoggedRound: max(c.getCurrentRound(), 1), IsUnapplied: true}
+		merged := &settingRecord{Setting: other, LoggedRound: max(t.clock.getCurrentRound(), 1), IsUnapplied: true}
 		if own != nil {
 			if merged.OwnValue = own.getOwnValue(); other.IsDeleted {
 				merged.Setting.Value = own.Setting.Value
 			}
 		}
-		c.putSetting(merged)
+		t.putSetting(merged)
 	}
 }
 
-// applySettings applies the net effect of the merged changes, in order of settingKind.
-func (c *Client) applySettings(firstRound uint64) {
-	appliedKeys := map[string]bool{}
-	for _, key := range slices.Sorted(maps.Keys(c.recovery.settings)) {
-		if stored := c.recovery.settings[key]; stored.IsUnapplied {
-			c.applySetting(stored.Setting, firstRound)
-			appliedKeys[key] = true
+// isUnlogged reports whether the log lacks the conversation's settings, so that its envelopes must wait.
+// The other side would otherwise write to a conversation that no older copy of the profile can recover.
+func (t *settingTable) isUnlogged(conversation *conversationRecord) bool {
+	if len(t.unloggedKeys) == 0 {
+		return false
+	}
+	if g := conversation.Group; g != nil {
+		seedID := deriveIdentifier(g.AuthorSeed[:])
+		return t.unloggedKeys[settingGroup.buildKey(conversation.ID[:], seedID[:])]
+	}
+	return t.unloggedKeys[settingContact.buildKey(conversation.ID[:])]
+}
+
+// relogSettings follows the loss of the records in lost.
+func (t *settingTable) relogSettings(lost roundRange) {
+	for _, stored := range t.byKey {
+		if !stored.IsUnapplied && lost.containsRound(stored.LoggedRound) {
+			stored.LoggedRound = 0
+			t.putSetting(stored)
 		}
 	}
-	for key := range appliedKeys {
-		stored := c.recovery.settings[key]
-		if stored.IsUnapplied, stored.OwnValue = false, nil; stored.Setting.IsDeleted {
-			stored.Setting.Value = nil
-		}
-		c.putSetting(stored)
-	}
-	c.compareSettings(c.getNetworkTime().UnixMilli(), appliedKeys)
 }

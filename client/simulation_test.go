@@ -124,7 +124,7 @@ func (s *simulation) addMember(name string) *member {
 func (s *simulation) addMemberWithStore(name string, backend store.Store) *member {
 	m := &member{backend: backend, slotCount: 2, operationCount: map[onion.OperationKind]int{}}
 	m.Client = testutil.RequireValue(newClient(s.buildOptions(m), backend, func(c *Client, shared *session.Shared) error {
-		return c.runTransaction(func() error {
+		return c.db.Run(func() error {
 			testutil.PanicOnError(c.createProfile(name))
 			certificate := s.network.Sign(s.identityKeys[directory.Moderation], &hushpb.MemberCertificate{MemberKey: c.profile.MemberKey[:]})
 			return c.completeProfile(session.Membership{
@@ -148,7 +148,7 @@ func (s *simulation) runRound() {
 	s.round++
 	slots, faults, hints := map[*member][]session.Slot{}, map[*member]fault{}, map[uint32][][]byte{}
 	online := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool {
-		return m.isOffline || m.isBackground && s.round%s.network.Schedule.BackgroundRounds != 0
+		return m.isOffline || m.connection.isBackground && s.round%s.network.Schedule.BackgroundRounds != 0
 	})
 	storeWrite := func(write onion.Operation, trailer []byte) {
 		s.appendRecord(write, trailer)
@@ -290,9 +290,9 @@ func (s *simulation) deliverIndexes(m *member) {
 		_ = sessionHandler{m.Client}.HandleIndex(index)
 	}
 	if !m.isIndexRefused {
-		deliverIndex(0, m.progress.IndexRound+1)
+		deliverIndex(0, m.clock.IndexRound+1)
 	}
-	if !m.isBackground {
+	if !m.connection.isBackground {
 		deliverIndex(onion.BucketBroadcast, s.round)
 	}
 }

@@ -4,90 +4,110 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
+	"sync"
 
 	"hushmarket.example/hush/internal/client/session"
 )
 
-// GetStatus returns the state of the connection and the progress of a catch-up.
-func (c *Client) GetStatus() Status {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.computeStatus()
+// statusTracker derives the Status, and whether work remains.
+type statusTracker struct {
+	*environment
+	conversations *conversationTable
+	resends       *resendTable
+	reports       *reportTable
+	connection    *connectionState
+	live          *liveReads
+	readers       *readerTable
+	readPolicy    *readPolicy
+	outbox        *outbox
+	resender      *resender
+	settings      *settingTable
+	consumer      *recordConsumer
+
+	// mutex guards the remaining fields, which are as of the last commit. Their writer holds the profile lock too.
+	mutex     sync.Mutex
+	published Status
+	// Status.IsLive can change between transactions, and depends on these.
+	isLiveEnabled bool
+	indexRound    uint64
 }
 
-// GetTraffic returns the totals since the client was opened.
-func (c *Client) GetTraffic() Traffic { return Traffic(c.session.Traffic()) }
-
-// Boost uses 16 slots a second for duration, or until the day's budget of about 19 minutes is spent. It
-// returns the shorter of the two. Call it only at the user's request:
-// it shows the entry that the member probably has much to send or to read at that time.
-func (c *Client) Boost(duration time.Duration) time.Duration { return c.session.Boost(duration) }
-
-// Sync blocks until everything that was delivered to this member before the call has been read. It needs Run.
-// It returns ErrSuspended while the entry refuses the member.
-func (c *Client) Sync(ctx context.Context) error {
-	c.mutex.Lock()
-	c.syncCount++
-	previousRound := max(c.progress.FilledRound, c.scheduler.receiptRound)
-	c.mutex.Unlock()
-	defer func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.syncCount--
-	}()
+// waitForSync is Client.Sync. It takes the profile lock itself.
+func (t *statusTracker) waitForSync(ctx context.Context) error {
+	t.connection.syncCount.Add(1)
+	defer t.connection.syncCount.Add(-1)
+	var previousRound uint64
+	t.db.View(func() { previousRound = max(t.clock.FilledRound, t.clock.receiptRound) })
 
 	// A receipt for a round that was filled after the call proves that this round was still open.
 	// So whatever had been committed is in an earlier round, whichever clocks are wrong.
 	var lastRound uint64
 	var suspensionErr error
-	err := c.waitUntil(ctx, func() bool {
-		if c.sessionStatus.State == session.StateSuspended {
+	err := t.db.WaitUntil(ctx, func() bool {
+		if t.connection.status.State == session.StateSuspended {
 			suspensionErr = ErrSuspended
 			return true
 		}
-		if lastRound == 0 && c.scheduler.receiptRound > previousRound {
-			lastRound = c.scheduler.receiptRound - 1
+		if lastRound == 0 && t.clock.receiptRound > previousRound {
+			lastRound = t.clock.receiptRound - 1
 		}
-		return lastRound != 0 && c.hasReadThrough(lastRound)
+		return lastRound != 0 && t.readPolicy.hasReadThrough(lastRound)
 	})
 	return cmp.Or(err, suspensionErr)
 }
 
-// Flush blocks until the outbox is empty, this member's group changes have an outcome, and its
-// reports are submitted. It needs Run.
-func (c *Client) Flush(ctx context.Context) error { return c.waitUntil(ctx, c.isFlushed) }
-
-func (c *Client) isFlushed() bool {
-	for _, conversation := range c.conversations {
+func (t *statusTracker) isFlushed() bool {
+	for _, conversation := range t.conversations.byID {
 		if conversation.Group != nil && len(conversation.Group.Intents) > 0 {
 			return false
 		}
 	}
-	return len(c.outbox) == 0 && !c.hasRecoveryWork() && !slices.ContainsFunc(c.openReports, func(report *reportRecord) bool { return report.Submitted == nil })
+	return len(t.outbox.entries) == 0 && !t.hasRecoveryWork() && !slices.ContainsFunc(t.reports.open, func(report *reportRecord) bool { return report.Submitted == nil })
 }
 
-// hasReadThrough reports whether every record for this member from round or earlier has been processed.
-func (c *Client) hasReadThrough(round uint64) bool {
-	return c.profile.Replay == nil && c.progress.IndexRound >= round && (c.progress.BroadcastRound >= round || len(c.readers.broadcast.list) == 0) &&
-		!slices.ContainsFunc(c.readers.pending, func(r *reader) bool { return r.hasPendingRecord(round) && !c.isPaused(r) })
-}
-
-func (c *Client) computeStatus() Status {
+func (t *statusTracker) computeStatus() Status {
 	status := Status{
-		State: c.sessionStatus.State.String(), Cause: c.sessionStatus.Cause, CompletedReadCount: c.readCount, OutboxSize: len(c.outbox),
-		IsBackground: c.isBackground, IsBoosted: c.sessionStatus.IsBoosted, IsOverloaded: c.sessionStatus.IsOverloaded,
-		IsLive: c.isLive(), IsStalled: c.sessionStatus.IsStalled, IsSuspended: c.profile.IsSuspended, Suspension: c.profile.Suspension,
+		State: t.connection.status.State.String(), Cause: t.connection.status.Cause, CompletedReadCount: t.consumer.readCount, OutboxSize: len(t.outbox.entries),
+		IsBackground: t.connection.isBackground, IsBoosted: t.connection.status.IsBoosted, IsOverloaded: t.connection.status.IsOverloaded,
+		IsLive: t.live.isLive(), IsStalled: t.connection.status.IsStalled, IsSuspended: t.profile.IsSuspended, Suspension: t.profile.Suspension,
 	}
-	status.DataUsage, status.IsBudgetSpent = cmp.Or(c.profile.DataUsage, DataNormal), c.sessionStatus.IsBudgetSpent
-	status.IsStorageFull = slices.ContainsFunc(c.outbox, func(entry *outboxEntry) bool { return entry.refusedRound != 0 })
-	for _, r := range c.readers.pending {
-		for _, cursor := range r.cursors {
-			status.PendingReadCount += cursor.CountPending()
-		}
+	status.DataUsage, status.IsBudgetSpent = cmp.Or(t.profile.DataUsage, DataNormal), t.connection.status.IsBudgetSpent
+	status.IsStorageFull = slices.ContainsFunc(t.outbox.entries, func(entry *outboxEntry) bool { return entry.refusedRound != 0 })
+	for _, r := range t.readers.pending {
+		status.PendingReadCount += r.countPending()
 	}
-	if syncRound := c.sessionStatus.SyncRound; c.isCatchingUp() {
-		status.IsCatchingUp, status.PendingIndexRounds = true, syncRound-min(syncRound, c.progress.IndexRound)
+	if syncRound := t.connection.status.SyncRound; t.readPolicy.isCatchingUp() {
+		status.IsCatchingUp, status.PendingIndexRounds = true, syncRound-min(syncRound, t.clock.IndexRound)
 	}
 	return status
+}
+
+// publishStatus follows each commit.
+func (t *statusTracker) publishStatus() {
+	status := t.computeStatus()
+	if status != t.published {
+		t.events.emitEvent(Event{Kind: EventStatus, Status: new(status)})
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.published, t.isLiveEnabled, t.indexRound = status, t.live.isEnabled, t.clock.IndexRound
+}
+
+// getStatus does not need the profile lock, so it never waits for the disk.
+func (t *statusTracker) getStatus() Status {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	status := t.published
+	status.IsLive = t.isLiveEnabled && t.live.tracker.IsHealthy(t.indexRound)
+	return status
+}
+
+// hasRecoveryWork reports whether a changed setting or a resend request has yet to be sent.
+func (t *statusTracker) hasRecoveryWork() bool {
+	for _, resend := range t.resends.byConversation {
+		if t.resender.isResendDue(resend, 0) {
+			return true
+		}
+	}
+	return len(t.settings.unloggedKeys) > 0
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -11,15 +12,15 @@ import (
 func TestSweepDeletesOnlyExpiredTransients(t *testing.T) {
 	s := newSimulation(t)
 	m, expiredID, liveID := s.addMember("Member"), generateIdentifier(), generateIdentifier()
-	testutil.PanicOnError(m.runTransaction(func() error {
-		putTransient(m.Client, tableReceived.buildKey(expiredID[:]), s.round, true)
-		putTransient(m.Client, tableReceived.buildKey(liveID[:]), s.round+1, true)
-		m.progress.IndexRound = s.round + 1 + s.network.CountRounds(directory.ReportWindow)
-		m.sweepTransients()
+	testutil.PanicOnError(m.db.Run(func() error {
+		database.PutTransient(&m.db, tableReceived.buildKey(expiredID[:]), s.round, true)
+		database.PutTransient(&m.db, tableReceived.buildKey(liveID[:]), s.round+1, true)
+		m.clock.IndexRound = s.round + 1 + s.network.CountRounds(directory.ReportWindow)
+		m.index.sweepTransients()
 		return nil
 	}))
-	expectEqual(t, "presence of the expired value", m.isReceived(expiredID), false)
-	expectEqual(t, "presence of the live value", m.isReceived(liveID), true)
+	expectEqual(t, "presence of the expired value", m.messages.isReceived(expiredID), false)
+	expectEqual(t, "presence of the live value", m.messages.isReceived(liveID), true)
 }
 
 // Unchanged progress and conversation records are not written again.
@@ -33,9 +34,9 @@ func TestSkippedWritesLoseNothingInACrash(t *testing.T) {
 	checkAfterCrash := func(err error, expectedTexts string, expectedUnreadCount int) {
 		t.Helper()
 		testutil.PanicOnError(err)
-		expectedProgress := recipient.progress
+		expectedProgress := recipient.clock.progressRecord
 		s.restartMember(recipient)
-		expectEqual(t, "progress", recipient.progress, expectedProgress)
+		expectEqual(t, "progress", recipient.clock.progressRecord, expectedProgress)
 		expectEqual(t, "texts", strings.Join(recipient.listTexts(id), " "), expectedTexts)
 		expectEqual(t, "unread count", recipient.findConversation(id).UnreadCount, expectedUnreadCount)
 	}

@@ -94,7 +94,7 @@ func TestTextIsNotPairedForAMemberWhoMayRunRelease1(t *testing.T) {
 	s, alice, bob, contactID, groupID := newSingleSlotPair(t)
 	for _, m := range []*member{alice, bob} {
 		m.storeAsRelease1(groupID)
-		m.conversations[parseIdentifier(contactID)].Contact.ReadsPairs = false
+		m.conversations.byID[parseIdentifier(contactID)].Contact.ReadsPairs = false
 	}
 	isPaired := func(sender, recipient *member, id string) bool {
 		sender.sendText(id, "text")

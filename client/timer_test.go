@@ -37,7 +37,7 @@ func TestTimerSurvivesDeletingAndAddingAgain(t *testing.T) {
 
 func TestRequestFromErasedContactEndsTimer(t *testing.T) {
 	s, alice, bob, id := newTimedPair(t)
-	testutil.PanicOnError(bob.runTransaction(func() error { bob.deleteConversation(bob.conversations[parseIdentifier(id)]); return nil }))
+	testutil.PanicOnError(bob.db.Run(func() error { bob.eraser.deleteConversation(bob.conversations.byID[parseIdentifier(id)]); return nil }))
 	s.connectContacts(alice, bob)
 	s.expectTimer(alice.sendText(id, "kept"), 0)
 }

@@ -21,7 +21,7 @@ func (s *simulation) withholdTail(sender *member, conversationID string, content
 	var entry *outboxEntry
 	testutil.PanicOnError(sender.updateConversation(conversationID, func(conversation *conversationRecord) error {
 		conversation.Sequence += sequenceLead
-		entry, _ = sender.sendPayload(conversation, newContentPayload(content))
+		entry, _ = sender.composer.sendPayload(conversation, newContentPayload(content))
 		conversation.Sequence -= sequenceLead
 		entry.Fragments[1].retryRound = math.MaxUint64
 		return nil
@@ -68,13 +68,13 @@ func TestLateRequestCannotRevealOldTexts(t *testing.T) {
 		id := testutil.RequireValue(sender.AddContact(link, "", "")).ID
 		switch relation {
 		case "stranger":
-			testutil.PanicOnError(sender.runTransaction(func() error { sender.removeEntries(sender.outbox[0]); return nil }))
+			testutil.PanicOnError(sender.db.Run(func() error { sender.outbox.removeEntries(sender.outbox.entries[0]); return nil }))
 		case "declined":
 			s.runUntilIdle()
 			testutil.PanicOnError(victim.DeclineRequest(testutil.RequireValue(victim.ListRequests())[0].ID))
 		case "contact":
 			s.acceptRequests(victim)
-			sender.conversations[parseIdentifier(id)].State = ConversationPending
+			sender.conversations.byID[parseIdentifier(id)].State = ConversationPending
 		}
 		s.alterSlot = func(_ *member, slot *session.Slot) { slot.Operation.Hint = [onion.HintSize]byte{} }
 		sender.sendText(id, "threat")
@@ -95,9 +95,9 @@ func TestWithheldSnapshotCannotRevealOldPosts(t *testing.T) {
 	testutil.RequireValue(victim.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: groupID})).Code, "", ""))
 	s.runUntilIdle()
 	testutil.RequireValue(admin.AcceptRequest(testutil.RequireValue(admin.ListRequests())[0].ID, ""))
-	conversation := admin.conversations[parseIdentifier(groupID)]
-	s.runUntil(func() bool { return len(admin.listEntries(conversation, routeSnapshot)) > 0 })
-	snapshot := admin.listEntries(conversation, routeSnapshot)[0].Fragments[0]
+	conversation := admin.conversations.byID[parseIdentifier(groupID)]
+	s.runUntil(func() bool { return len(admin.outbox.listEntries(conversation, routeSnapshot)) > 0 })
+	snapshot := admin.outbox.listEntries(conversation, routeSnapshot)[0].Fragments[0]
 	snapshot.retryRound = math.MaxUint64
 	admin.sendText(groupID, "threat")
 	s.runRounds(10)
@@ -147,7 +147,7 @@ func TestReplyCannotShowAnOldTextAgain(t *testing.T) {
 
 	shownCount := len(victim.listTexts(id))
 	testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
-		sender.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindText}))
+		sender.composer.sendPayload(conversation, newContentPayload(franking.Content{Kind: franking.KindText}))
 		return nil
 	}))
 	s.runUntilIdle()
@@ -161,7 +161,7 @@ func TestRepeatedNameKeepsTheNewerEvidence(t *testing.T) {
 	s.skipTime(23 * time.Hour)
 	newerRound := s.round
 	testutil.PanicOnError(sender.updateConversation(id, func(conversation *conversationRecord) error {
-		sender.sendPayload(conversation, newContentPayload(content))
+		sender.composer.sendPayload(conversation, newContentPayload(content))
 		return nil
 	}))
 	s.runRounds(10)

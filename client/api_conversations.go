@@ -1,0 +1,125 @@
+package client
+
+import (
+	"fmt"
+
+	"hushmarket.example/hush/client/internal/database"
+)
+
+// ListConversations returns the contacts and groups: the pinned ones, and then by newest activity.
+// It leaves out unanswered requests, which [Client.ListRequests] returns.
+func (c *Client) ListConversations() ([]Conversation, error) {
+	return database.Evaluate(&c.db, func() ([]Conversation, error) { return c.views.listConversations() })
+}
+
+// FindConversation returns the conversation with the given ID, local name or contact fingerprint, or else the only one
+// with that display name. It ignores letter case and surrounding spaces.
+func (c *Client) FindConversation(nameOrID string) (Conversation, error) {
+	return database.Evaluate(&c.db, func() (Conversation, error) { return c.views.findConversation(nameOrID) })
+}
+
+// SetLocalName names a conversation in this profile only. An empty name removes the local name.
+func (c *Client) SetLocalName(conversationID, name string) error {
+	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		name, err := c.conversations.normalizeLocalName(name, conversation.ID)
+		if err == nil {
+			conversation.Name = name
+			c.conversations.saveConversation(conversation)
+		}
+		return err
+	})
+}
+
+// SetPinned pins or unpins a conversation. Pinned conversations are listed first, and catch up first.
+func (c *Client) SetPinned(conversationID string, isPinned bool) error {
+	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		conversation.IsPinned = isPinned
+		c.conversations.saveConversation(conversation)
+		return nil
+	})
+}
+
+// DeleteConversation erases a conversation's names, messages, evidence and unsent messages. Nobody is
+// told. A group must be left first, and its departure is still sent. Reports that were already made continue. A contact's keys stay, so
+// that the contact's next message arrives as a request. Block the contact to prevent that.
+func (c *Client) DeleteConversation(conversationID string) error {
+	return c.updateConversation(conversationID, func(conversation *conversationRecord) error {
+		switch g := conversation.Group; {
+		case g == nil || g.state == nil:
+			c.contacts.eraseConversation(conversation)
+		case conversation.State == ConversationLeft || g.hasIntent(intentLeave):
+			c.versions.hideGroup(conversation)
+		default:
+			return fmt.Errorf("%w: leave the group first", ErrNotAllowed)
+		}
+		return nil
+	})
+}
+
+// ListRequests returns the unanswered contact and group requests of unblocked members, oldest first.
+func (c *Client) ListRequests() ([]Request, error) {
+	return database.Evaluate(&c.db, func() ([]Request, error) { return c.views.listRequests() })
+}
+
+// ListDismissedRequests returns the requests that were declined, replaced or hidden by a block and can still be
+// reported, newest first. They include the texts of a former contact who was not accepted again.
+func (c *Client) ListDismissedRequests() ([]Message, error) {
+	return database.Evaluate(&c.db, func() ([]Message, error) { return c.views.listDismissedRequests() })
+}
+
+// AcceptRequest makes the requester a contact with the optional localName, or adds the requester to the group.
+func (c *Client) AcceptRequest(requestID, localName string) (Conversation, error) {
+	return c.evaluateConversation(func() (*conversationRecord, error) {
+		return c.inbox.acceptRequest(requestID, localName)
+	})
+}
+
+// DeclineRequest moves a request to [Client.ListDismissedRequests], where it stays reportable. The requester is not told.
+func (c *Client) DeclineRequest(requestID string) error {
+	return c.db.Run(func() error { return c.inbox.declineRequest(requestID) })
+}
+
+// CreateLink returns a new contact link, or a new invitation to a group in which this member is an
+// admin. Requests arrive at this member, who must accept each.
+func (c *Client) CreateLink(options LinkOptions) (Link, error) {
+	return database.Evaluate(&c.db, func() (Link, error) {
+		link, err := c.links.addLink(options)
+		if err != nil {
+			return Link{}, err
+		}
+		return c.links.presentLink(link), nil
+	})
+}
+
+// ListLinks returns the unrevoked links, oldest first.
+func (c *Client) ListLinks() ([]Link, error) {
+	return database.Evaluate(&c.db, func() ([]Link, error) { return c.links.listLinks() })
+}
+
+// RevokeLink refuses a link's later requests. Its private keys are erased once the requests that the client
+// knows of have been read, so ending a flood loses none. Existing contacts stay.
+func (c *Client) RevokeLink(linkID string) error {
+	return c.db.Run(func() error { return c.links.requestRevocation(linkID) })
+}
+
+// updateConversation runs change as one transaction, on the conversation with conversationID.
+func (c *Client) updateConversation(conversationID string, change func(*conversationRecord) error) error {
+	return c.db.Run(func() error {
+		conversation, err := c.conversations.getConversation(conversationID)
+		if err != nil {
+			return err
+		}
+		return change(conversation)
+	})
+}
+
+// evaluateConversation runs change as one transaction, and presents the conversation that it returns.
+func (c *Client) evaluateConversation(change func() (*conversationRecord, error)) (Conversation, error) {
+	return database.Evaluate(&c.db, func() (Conversation, error) {
+		conversation, err := change()
+		if err != nil {
+			return Conversation{}, err
+		}
+		return c.views.presentConversation(conversation), nil
+	})
+}

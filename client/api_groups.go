@@ -1,0 +1,86 @@
+package client
+
+import (
+	"fmt"
+
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/franking"
+)
+
+// CreateGroup creates a group whose only member and admin is this member. See [Client.CreateLink].
+func (c *Client) CreateGroup(name string) (Conversation, error) {
+	return c.evaluateConversation(func() (*conversationRecord, error) { return c.versions.createGroup(name) })
+}
+
+// JoinGroup sends a request to the admin who made a group link, with this member's display name and
+// an optional note. localName is optional too. The conversation is pending until that admin accepts.
+// Earlier requests stay valid. A member who may have missed a change stays active, and gets the current key.
+func (c *Client) JoinGroup(link, localName, note string) (Conversation, error) {
+	return c.evaluateConversation(func() (*conversationRecord, error) {
+		return c.joins.joinGroup(link, localName, note)
+	})
+}
+
+// LeaveGroup asks the admins to remove this member, and then erases the group's keys. The history stays.
+// An admin first gives up its role, and stays in the group if the other admins have done so before.
+func (c *Client) LeaveGroup(groupID string) error {
+	return c.db.Run(func() error { return c.intents.leaveGroup(groupID) })
+}
+
+// ListGroupMembers returns a group's members, in the order in which they joined.
+func (c *Client) ListGroupMembers(groupID string) ([]GroupMember, error) {
+	return database.Evaluate(&c.db, func() ([]GroupMember, error) { return c.views.listGroupMembers(groupID) })
+}
+
+// ListGroupChanges returns this member's newest change of each kind and member: the finished ones, oldest first, and then the pending ones.
+func (c *Client) ListGroupChanges(groupID string) ([]GroupChange, error) {
+	return database.Evaluate(&c.db, func() ([]GroupChange, error) { return c.outcomes.listGroupChanges(groupID) })
+}
+
+// RemoveGroupMember removes the member with the given fingerprint, and changes the group's key.
+// This admin's later posts wait for the new key, and fail if the removal does.
+func (c *Client) RemoveGroupMember(groupID, member string) error {
+	return c.updateGroupMember(groupID, member, func(conversation *conversationRecord, entry group.Member) error {
+		return c.intents.removeGroupMember(conversation, entry)
+	})
+}
+
+// SetGroupAdmin grants or withdraws the admin role of the member with the given fingerprint.
+func (c *Client) SetGroupAdmin(groupID, member string, isAdmin bool) error {
+	return c.updateGroupMember(groupID, member, func(conversation *conversationRecord, entry group.Member) error {
+		return c.intents.setGroupAdmin(conversation, entry, isAdmin)
+	})
+}
+
+// SetAnnouncementOnly sets whether only admins can post in a group.
+func (c *Client) SetAnnouncementOnly(groupID string, isAnnouncementOnly bool) error {
+	return c.db.Run(func() error {
+		conversation, err := c.conversations.getAdministeredGroup(groupID)
+		if err == nil {
+			c.intents.addIntent(conversation, intent{Kind: intentSetAnnouncementOnly, IsAnnouncementOnly: isAnnouncementOnly})
+		}
+		return err
+	})
+}
+
+// RenameGroup changes the name that all members see. They can report it against this admin.
+func (c *Client) RenameGroup(groupID, name string) error {
+	return c.db.Run(func() error { return c.intents.renameGroup(groupID, name) })
+}
+
+func (c *Client) updateGroupMember(groupID, member string, change func(*conversationRecord, group.Member) error) error {
+	member = normalizeFingerprint(member)
+	return c.db.Run(func() error {
+		conversation, err := c.conversations.getAdministeredGroup(groupID)
+		if err != nil {
+			return err
+		}
+		for _, entry := range conversation.Group.state.Roster {
+			if franking.FormatFingerprint(entry.MemberKey) == member {
+				return change(conversation, entry)
+			}
+		}
+		return fmt.Errorf("member %.40q %w in the group", member, ErrNotFound)
+	})
+}

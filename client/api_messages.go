@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+
+	"hushmarket.example/hush/client/internal/database"
+)
+
+// Send queues text for a contact or a group. The message is durable when Send returns.
+func (c *Client) Send(conversationID, text string) (Message, error) {
+	return c.SendReply(conversationID, text, "")
+}
+
+// SendReply is Send with a reference to another message of the conversation. The quoted text is not sent.
+func (c *Client) SendReply(conversationID, text, replyToID string) (Message, error) {
+	return database.Evaluate(&c.db, func() (Message, error) {
+		return c.sender.sendReply(conversationID, text, replyToID)
+	})
+}
+
+// RetryMessage replaces a failed or cancelled message with a new one that has the same text, and a new ID.
+// It sends a held message as it is.
+func (c *Client) RetryMessage(messageID string) (Message, error) {
+	return database.Evaluate(&c.db, func() (Message, error) { return c.sender.retryMessage(messageID) })
+}
+
+// CancelMessage stops sending a text. The result is MessageCancelled, unless every fragment may
+// already be stored. The mailbox's answer then decides between that and MessageDelivered: see [Client.WaitMessage].
+func (c *Client) CancelMessage(messageID string) (Message, error) {
+	return database.Evaluate(&c.db, func() (Message, error) { return c.outbox.cancelMessage(messageID) })
+}
+
+// WaitMessage blocks until the state of a message is final.
+func (c *Client) WaitMessage(ctx context.Context, messageID string) (Message, error) {
+	if err := c.db.WaitUntil(ctx, func() bool {
+		message := c.messages.findMessage(parseIdentifier(messageID))
+		return message == nil || message.State.IsFinal()
+	}); err != nil {
+		return Message{}, err
+	}
+	return c.GetMessage(messageID)
+}
+
+// GetMessage returns a text, a name or a request.
+func (c *Client) GetMessage(messageID string) (Message, error) {
+	return database.Evaluate(&c.db, func() (Message, error) {
+		stored, err := c.messages.getMessage(messageID)
+		if err != nil {
+			return Message{}, err
+		}
+		return c.messages.presentMessage(stored), nil
+	})
+}
+
+// GetQuotedMessage returns the message that reply quotes, if that is in the same history. Text is empty
+// if an incoming reply quotes another member's text that is over a day older: show a link to it instead.
+func (c *Client) GetQuotedMessage(reply Message) (Message, error) {
+	return database.Evaluate(&c.db, func() (Message, error) { return c.pages.getQuotedMessage(reply) })
+}
+
+// ListMessages returns a page of a conversation's history, oldest first. Each author's messages are
+// in the order in which that author sent them, so a late message may be inserted before others.
+func (c *Client) ListMessages(conversationID string, page Page) ([]Message, error) {
+	return database.Evaluate(&c.db, func() ([]Message, error) { return c.pages.listPage(tableHistory, conversationID, page) })
+}
+
+// ListNames returns the display names, group names and requests that a conversation has received,
+// oldest first. A name that its author has since changed is still here, and still reportable.
+func (c *Client) ListNames(conversationID string) ([]Message, error) {
+	return database.Evaluate(&c.db, func() ([]Message, error) { return c.pages.listPage(tableNames, conversationID, Page{}) })
+}
+
+// ListHistoryEvents returns the events between the messages that page names, oldest first. Page.Limit keeps the newest.
+func (c *Client) ListHistoryEvents(conversationID string, page Page) ([]HistoryEvent, error) {
+	return database.Evaluate(&c.db, func() ([]HistoryEvent, error) {
+		return c.pages.listHistoryEvents(conversationID, page)
+	})
+}
+
+// ListGaps returns the gaps in a conversation's history, in order of Start.
+func (c *Client) ListGaps(conversationID string) ([]Gap, error) {
+	return database.Evaluate(&c.db, func() ([]Gap, error) { return c.views.listGaps(conversationID) })
+}
+
+// SearchMessages returns the texts that contain query, newest first, ignoring letter case and accents.
+// It searches every conversation if conversationID is empty. A positive limit bounds the result.
+func (c *Client) SearchMessages(conversationID, query string, limit int) ([]Message, error) {
+	return c.pages.searchMessages(conversationID, query, limit)
+}
+
+// FindFirstUnread returns the oldest unread message of a conversation.
+func (c *Client) FindFirstUnread(conversationID string) (Message, error) {
+	return database.Evaluate(&c.db, func() (Message, error) { return c.pages.findFirstUnread(conversationID) })
+}
+
+// MarkRead marks a history as read up to and including lastMessageID, or wholly if that is empty.
+// It starts the timers of disappearing messages, so pass the last message that the member has seen.
+func (c *Client) MarkRead(conversationID, lastMessageID string) error {
+	return c.pages.markRead(conversationID, lastMessageID)
+}
+
+// DeleteMessage erases a text and its evidence from this profile only.
+func (c *Client) DeleteMessage(messageID string) error {
+	return c.db.Run(func() error { return c.messages.deleteText(messageID) })
+}

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/franking"
+)
+
+// GetProfile returns this member's fingerprint and display name.
+func (c *Client) GetProfile() Profile {
+	var profile Profile
+	c.db.View(func() {
+		profile = Profile{Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name, RestoredFrom: c.profile.getBackupTime()}
+	})
+	return profile
+}
+
+// SetDisplayName changes the name that others see. Contacts and groups are told now.
+func (c *Client) SetDisplayName(name string) error {
+	return c.db.Run(func() error { return c.sender.setDisplayName(name) })
+}
+
+// ListNotices returns the notices that have not been dismissed, oldest first.
+func (c *Client) ListNotices() ([]Notice, error) {
+	return database.Evaluate(&c.db, func() ([]Notice, error) { return c.notices.listNotices() })
+}
+
+// DismissNotice deletes a notice.
+func (c *Client) DismissNotice(noticeID string) error {
+	return c.db.Run(func() error { return c.notices.dismissNotice(noticeID) })
+}
+
+// ConfirmRestore ends the pause that follows [Restore]. The client reads the backup's links again, repeats
+// the display name where that is due, and sends the requests that the backup held unsent. Before calling
+// it, revoke the links and change the name that should not return. Held messages stay held.
+func (c *Client) ConfirmRestore() error {
+	return c.db.Run(func() error { return c.recovery.confirmRestore() })
+}

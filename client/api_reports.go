@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+
+	"hushmarket.example/hush/client/internal/database"
+)
+
+// PreviewReport returns exactly what a report of an incoming text, name or request shows a moderator.
+func (c *Client) PreviewReport(messageID string) (ReportPreview, error) {
+	return database.Evaluate(&c.db, func() (ReportPreview, error) {
+		preview, _, err := c.reports.getEvidence(messageID)
+		return preview, err
+	})
+}
+
+// ExportReport returns the canonical encoding of the report of a message, and sends nothing.
+func (c *Client) ExportReport(messageID string) ([]byte, error) {
+	return database.Evaluate(&c.db, func() ([]byte, error) {
+		_, evidence, err := c.reports.getEvidence(messageID)
+		return evidence, err
+	})
+}
+
+// ExportReportFile is ExportReport with the directory under which the report is valid, so that moderation
+// can verify it even after losing its own copy.
+func (c *Client) ExportReportFile(messageID string) ([]byte, error) {
+	return database.Evaluate(&c.db, func() ([]byte, error) { return c.reports.exportReportFile(messageID) })
+}
+
+// SubmitReport queues the report of a message. The client sends it, anonymously, until it holds a
+// verdict. If the message was already reported, SubmitReport returns that report, unless it was
+// rejected or category is higher. The earlier report then gets another ID.
+func (c *Client) SubmitReport(messageID string, category Category) (Report, error) {
+	return c.SubmitPreviewedReport(messageID, category, ReportPreview{}, nil)
+}
+
+// SubmitPreviewedReport is SubmitReport for a message that may have disappeared since
+// [Client.PreviewReport] returned preview and [Client.ExportReport] returned evidence.
+func (c *Client) SubmitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
+	return database.Evaluate(&c.db, func() (Report, error) {
+		return c.reports.submitPreviewedReport(messageID, category, preview, evidence)
+	})
+}
+
+// SubmitEncodedReport queues an exported report, or any other bytes, without checking them.
+func (c *Client) SubmitEncodedReport(encoded []byte, category Category) (Report, error) {
+	return database.Evaluate(&c.db, func() (Report, error) { return c.reports.submitEncodedReport(encoded, category) })
+}
+
+// GetReport returns the status of a report. The ID of a message's report is the message's ID.
+func (c *Client) GetReport(reportID string) (Report, error) {
+	return database.Evaluate(&c.db, func() (Report, error) {
+		report, err := c.reports.getReport(reportID)
+		if err != nil {
+			return Report{}, err
+		}
+		return c.reports.presentReport(report), nil
+	})
+}
+
+// ListReports returns this member's reports, newest first.
+func (c *Client) ListReports() ([]Report, error) {
+	return database.Evaluate(&c.db, func() ([]Report, error) { return c.reports.listReports() })
+}
+
+// WaitVerdict blocks until a report has a verdict. It needs Run.
+func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, error) {
+	if err := c.db.WaitUntil(ctx, func() bool {
+		report := c.reports.findReport(parseIdentifier(reportID))
+		return report == nil || report.hasVerdict()
+	}); err != nil {
+		return Report{}, err
+	}
+	return c.GetReport(reportID)
+}
+
+// RefreshReports asks for the resolution of every verified report now, and blocks until each is
+// answered. It needs Run. A running client asks by itself, at random times that reveal less.
+func (c *Client) RefreshReports(ctx context.Context) error {
+	return c.reports.refreshReports(ctx)
+}
+
+// GetReportProof returns the signed evidence of a report's submission and of its answer. It is
+// available while the client retains the directory of the submission: for at least 30 days.
+func (c *Client) GetReportProof(reportID string) (ReportProof, error) {
+	return database.Evaluate(&c.db, func() (ReportProof, error) { return c.reports.buildProof(reportID) })
+}

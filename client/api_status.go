@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// GetStatus returns the state of the connection and the progress of a catch-up.
+func (c *Client) GetStatus() Status { return c.status.getStatus() }
+
+// GetTraffic returns the totals since the client was opened.
+func (c *Client) GetTraffic() Traffic { return Traffic(c.session.Traffic()) }
+
+// Boost uses 16 slots a second for duration, or until the day's budget of about 19 minutes is spent. It
+// returns the shorter of the two. Call it only at the user's request:
+// it shows the entry that the member probably has much to send or to read at that time.
+func (c *Client) Boost(duration time.Duration) time.Duration { return c.session.Boost(duration) }
+
+// Sync blocks until everything that was delivered to this member before the call has been read. It needs Run.
+// It returns ErrSuspended while the entry refuses the member.
+func (c *Client) Sync(ctx context.Context) error {
+	return c.status.waitForSync(ctx)
+}
+
+// Flush blocks until the outbox is empty, this member's group changes have an outcome, and its
+// reports are submitted. It needs Run.
+func (c *Client) Flush(ctx context.Context) error { return c.db.WaitUntil(ctx, c.status.isFlushed) }
+
+// Subscribe returns a channel of the events from now on, and a function that ends the subscription.
+// The client closes the channel when it stops, or when the subscriber is more than capacity events
+// behind. To recover from the latter, subscribe again and reload what you display.
+func (c *Client) Subscribe(capacity int) (<-chan Event, func()) {
+	return c.events.addSubscriber(capacity)
+}
+
+// SetDataUsage changes the setting, which the profile keeps.
+func (c *Client) SetDataUsage(usage DataUsage) error {
+	if usage != DataNormal && usage != DataLow && usage != DataSaver {
+		return fmt.Errorf("%w: the data usage is %q, expected normal, low or saver", ErrInvalidArgument, usage)
+	}
+	return c.db.Run(func() error {
+		c.control.setDataUsage(usage)
+		return nil
+	})
+}
+
+// SetBackground selects the background schedule, with one slot in 40 s, until the client is closed or the
+// next call. The entry sees which schedule a member uses. With DataSaver, it is always that one.
+func (c *Client) SetBackground(isBackground bool) {
+	_ = c.db.Run(func() error { // A stopped client has no schedule.
+		c.control.setBackground(isBackground)
+		return nil
+	})
+}

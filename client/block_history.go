@@ -1,0 +1,65 @@
+package client
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"hushmarket.example/hush/franking"
+)
+
+// blockInterval is the range of rounds from FirstRound to just before EndRound in which a member was
+// blocked. What the member stored in it is never shown, however late this client reads.
+type blockInterval struct{ FirstRound, EndRound uint64 }
+
+// openEndRound is the EndRound of a block that has not ended.
+const openEndRound = math.MaxUint64
+
+// blockHistory maps a fingerprint to its intervals, oldest first.
+type blockHistory map[string][]blockInterval
+
+// recordChange also drops the intervals that ended before firstLiveRound.
+func (h *blockHistory) recordChange(member string, isBlocked bool, round, firstLiveRound uint64) {
+	if *h == nil {
+		*h = blockHistory{}
+	}
+	maps.DeleteFunc(*h, func(_ string, intervals []blockInterval) bool {
+		return intervals[len(intervals)-1].EndRound < firstLiveRound
+	})
+	intervals := slices.DeleteFunc((*h)[member], func(interval blockInterval) bool { return interval.EndRound < firstLiveRound })
+	switch last := len(intervals) - 1; {
+	case isBlocked:
+		intervals = append(intervals, blockInterval{round, openEndRound})
+	case last >= 0 && intervals[last].EndRound == openEndRound:
+		intervals[last].EndRound = round
+	default:
+		intervals = append(intervals, blockInterval{0, round}) // The block is older than BlockHistory.
+	}
+	(*h)[member] = intervals
+}
+
+func (p *profileRecord) isBlocked(memberKey [32]byte) bool {
+	return len(p.BlockedMembers) > 0 && slices.Contains(p.BlockedMembers, franking.FormatFingerprint(memberKey))
+}
+
+// wasBlocked reports whether the member is blocked now, or was in round.
+func (p *profileRecord) wasBlocked(memberKey [32]byte, round uint64) bool {
+	return p.isBlocked(memberKey) || p.findBlockEnd(memberKey, round) != 0
+}
+
+// findBlockEnd returns the EndRound of the member's block that contains round, or 0.
+func (p *profileRecord) findBlockEnd(memberKey [32]byte, round uint64) uint64 {
+	if len(p.BlockHistory) == 0 && len(p.BlockedMembers) == 0 {
+		return 0
+	}
+	intervals := p.BlockHistory[franking.FormatFingerprint(memberKey)]
+	if len(intervals) == 0 && p.isBlocked(memberKey) {
+		return openEndRound // The block is older than BlockHistory.
+	}
+	for _, interval := range intervals {
+		if interval.FirstRound <= round && round < interval.EndRound {
+			return interval.EndRound
+		}
+	}
+	return 0
+}

@@ -1,0 +1,26 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+
+	"hushmarket.example/hush/internal/client/session"
+)
+
+// connectionState is the state of the session, as the last transaction saw it. sessionControl changes it.
+type connectionState struct {
+	*environment
+
+	status session.Status
+	// isBackground is set by applyDataUsage.
+	isBackground bool
+	// syncCount is the number of calls of Client.Sync in progress. It needs no lock.
+	syncCount atomic.Int32
+	// cancelRun is nil unless Client.Run is in progress.
+	cancelRun context.CancelFunc
+}
+
+// needsLiveReads must depend only on what the entry sees anyway (I10).
+func (s *connectionState) needsLiveReads() bool {
+	return s.status.State == session.StateOnline && !s.isBackground && s.profile.DataUsage != DataLow
+}

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+)
+
+// Deleting a contact and declining a request tell the other member nothing, so that member goes on
+// writing in the same session. The conversation therefore stays as a hidden record with its keys.
+
+// dismissContact hides a direct conversation, and keeps its messages.
+func (s *contactSync) dismissContact(conversation *conversationRecord) {
+	if conversation.isListed() {
+		conversation.Contact.IsFormerContact = true
+	}
+	conversation.State = conversationDismissed
+	s.conversations.saveConversation(conversation)
+	s.readers.updateReaders(conversation)
+}
+
+// isKnownToContact reports whether a request or an acceptance of this member may have reached the contact.
+func (s *contactSync) isKnownToContact(conversation *conversationRecord) bool {
+	contact, requests := conversation.Contact, s.outbox.listEntries(conversation, routeRequest)
+	// Each request starts a session, so a second session shows an earlier request.
+	isUnsent := conversation.State == ConversationPending && len(contact.Sessions) == 1 && len(requests) == 1 &&
+		!slices.ContainsFunc(requests[0].Fragments, func(fragment *outboxFragment) bool { return fragment.AttemptRound != 0 })
+	return contact.IsFormerContact || conversation.isListed() && !isUnsent
+}
+
+// eraseContact is deleteConversation for a member who may think that the two are contacts. It keeps the keys, the
+// cursors and the timers, and sends the queued control messages, because those can withdraw from a timer.
+func (s *contactSync) eraseContact(conversation *conversationRecord) {
+	s.eraser.deleteContent(conversation)
+	s.outbox.removeEntries(slices.DeleteFunc(s.outbox.listEntries(conversation), func(entry *outboxEntry) bool {
+		return entry.Route.Kind == routeContact && entry.MessageID.isZero()
+	})...)
+	s.dismissContact(conversation)
+	*conversation = conversationRecord{
+		ID: conversation.ID, State: conversation.State, Contact: conversation.Contact,
+		Sequence: conversation.Sequence, LastPosition: conversation.LastPosition, OpenedRound: conversation.OpenedRound,
+	}
+}
+
+// requestByText makes a former contact's text a request.
+func (s *contactSync) requestByText(conversation *conversationRecord, message *messageRecord) {
+	if conversation.DisplayName == "" && conversation.State == conversationDismissed {
+		s.sendContactState(conversation, true) // The answer has the name.
+	}
+	conversation.State = ConversationRequested
+	s.requests.putRequest(message, requestRecord{FirstRound: s.clock.getCurrentRound(), IsText: true})
+	s.conversations.saveConversation(conversation)
+}
+
+// sweepDismissed erases what dismissed conversations hold once none of it can be reported.
+func (s *contactSync) sweepDismissed() {
+	isReportable := func(message *messageRecord) bool {
+		return message.Round+s.network.CountRounds(directory.ReportWindow) >= s.clock.IndexRound
+	}
+	for _, conversation := range s.conversations.byID {
+		if conversation.isDeletedGroup() && conversation.Group.state == nil {
+			s.eraser.deleteConversation(conversation)
+		}
+		if conversation.State != conversationDismissed {
+			continue
+		}
+		if messages := s.messages.listUnacceptedMessages(conversation); len(messages) > 0 && !slices.ContainsFunc(messages, isReportable) {
+			s.eraseConversation(conversation)
+		}
+	}
+}
+
+func (s *contactSync) eraseConversation(conversation *conversationRecord) {
+	if conversation.Contact != nil && s.isKnownToContact(conversation) {
+		s.eraseContact(conversation)
+	} else {
+		s.eraser.deleteConversation(conversation)
+	}
+}

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// directReceiver decrypts and authenticates the envelopes on a contact's channel.
+type directReceiver struct {
+	*environment
+	resends  *resendTable
+	verifier *contentVerifier
+	links    *linkTable
+	contacts *contactSync
+	resender *resender
+}
+
+func (d *directReceiver) receiveFromContact(conversation *conversationRecord, envelope *receivedEnvelope) bool {
+	contact := conversation.Contact
+	switch envelope.data[0] {
+	case typeResendRequest:
+		return d.resender.answerResendRequest(conversation, envelope)
+	case typeResendAnswer:
+		return d.resender.receiveResendAnswer(conversation, envelope)
+	}
+	// If both members added each other, the contact's first message can precede its request.
+	preKeys := []ratchet.KeyPair{d.profile.Identity}
+	for _, link := range d.links.byID {
+		preKeys = append(preKeys, link.PreKey)
+	}
+	decryption, err := contact.Sessions.Decrypt(d.profile.getParties(contact), preKeys, envelope.data)
+	if err != nil && envelope.head.Round < contact.PeerFirstRound {
+		return false // The contact has since deleted the conversation in which it wrote this.
+	}
+	if err != nil {
+		// Only the contact can write on this channel, so one side has lost its ratchet state.
+		d.resends.recordUnreadable(conversation, envelope)
+		if d.clock.getCurrentRound() >= contact.NextResetRound {
+			d.contacts.resetSessions(conversation)
+		}
+		return false
+	}
+	if contact.AwaitsProof && !d.profile.verifyContactMAC(decryption.Plaintext, contact.MemberKey, contact.IdentityKey) {
+		return false
+	}
+	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)
+	if err != nil {
+		return false
+	}
+	var message *messageRecord
+	if len(payload.Content) > 0 {
+		if message = d.verifier.verifyContent(envelope, payload, contact.MemberKey); message == nil {
+			return false
+		}
+	}
+	contact.Sessions, contact.AwaitsProof = decryption.Sessions, false
+	contact.ReadsPairs = contact.ReadsPairs || payload.IsPaired || payload.ReadsPairs
+	if payload.Sequence > contact.PeerSequence {
+		contact.OwesProof = !ratchet.IsAnswered(envelope.data)
+		contact.Sessions, contact.PeerSequence = contact.Sessions.Promote(decryption.SessionIndex), payload.Sequence
+	}
+	d.db.SaveRecord(conversation)
+	d.contacts.applyContactPayload(conversation, payload, message) // It can send, so the sessions are stored first.
+	return true
+}

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"crypto/sha512"
+	"slices"
+	"strings"
+
+	"go.mau.fi/libsignal/fingerprint"
+	"golang.org/x/crypto/curve25519"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+)
+
+const (
+	labelContactChannel = "hush/v1/contact/channel\x00"
+	labelSafetyNumber   = "hush/v1/contact/safety-number\x00"
+)
+
+type contactRecord struct {
+	MemberKey, IdentityKey [32]byte
+	BucketValue            uint32
+	// The channel keys depend only on the two members' permanent keys. So they survive the loss of
+	// every session, and two members who add each other at the same time get one conversation.
+	SendingKey, ReceivingKey channel.Key
+	Sessions                 ratchet.Sessions
+	// PeerSequence and TimerSequence are the highest sequence numbers of the contact's payloads and timers.
+	PeerSequence, TimerSequence       uint64
+	OwnTimerSeconds, PeerTimerSeconds uint32
+	NextResetRound                    uint64
+	IsVerified                        bool
+	// AwaitsProof is set while only a link claims that IdentityKey belongs to MemberKey. OwesProof is
+	// set while the contact may be in that state. Either adds a pairwise MAC to each payload.
+	AwaitsProof, OwesProof bool
+	// FirstRound is the round before which this member wrote nothing while pending, and PeerFirstRound the same for the contact.
+	FirstRound, PeerFirstRound uint64 `cbor:",omitzero"`
+	// FirstShownRound is the oldest round whose texts could be shown when this member began to read the channel.
+	// ProbedRound is the newest FirstRound of the contact from which this member has probed.
+	FirstShownRound, ProbedRound uint64 `cbor:",omitzero"`
+	// AcceptedRound is when this member last accepted a request of the contact.
+	AcceptedRound uint64 `cbor:",omitzero"`
+	// IsFormerContact is set once this member has deleted the contact. The channel is then read in every state.
+	IsFormerContact bool `cbor:",omitzero"`
+	// ReadsPairs is false while the contact may run release 1.
+	ReadsPairs bool `cbor:",omitzero"`
+	// OwesName is set once a ContactState has lacked the name because of a restore.
+	OwesName bool `cbor:",omitzero"`
+	timerHistory
+
+	// stateEntry carries the newest ContactState that this process has queued.
+	stateEntry *outboxEntry
+}
+
+// newContactConversation derives a conversation, and does not add it. It fails for an identityKey of small order.
+func (t *conversationTable) newContactConversation(memberKey, identityKey [32]byte, bucketValue uint32) (*conversationRecord, error) {
+	secret, err := curve25519.X25519(t.profile.Identity.Private[:], identityKey[:])
+	if err != nil {
+		return nil, err
+	}
+	own, peer := slices.Concat(t.profile.MemberKey[:], t.profile.Identity.Public[:]), slices.Concat(memberKey[:], identityKey[:])
+	contact := &contactRecord{
+		MemberKey: memberKey, IdentityKey: identityKey, BucketValue: bucketValue,
+		SendingKey:   symmetric.ComputeMAC(secret, []byte(labelContactChannel), t.network.ID[:], own, peer),
+		ReceivingKey: symmetric.ComputeMAC(secret, []byte(labelContactChannel), t.network.ID[:], peer, own),
+	}
+	lowerKey := min(string(contact.SendingKey[:]), string(contact.ReceivingKey[:]))
+	return &conversationRecord{ID: deriveIdentifier([]byte(lowerKey)), Contact: contact}, nil
+}
+
+func (t *conversationTable) computeSafetyNumber(conversation *conversationRecord) string {
+	hashKeys := func(memberKey, identityKey [32]byte) []byte {
+		sum := sha512.Sum512(slices.Concat([]byte(labelSafetyNumber), t.network.ID[:], memberKey[:], identityKey[:]))
+		return sum[:]
+	}
+	own, peer := hashKeys(t.profile.MemberKey, t.profile.Identity.Public), hashKeys(conversation.Contact.MemberKey, conversation.Contact.IdentityKey)
+	var groups []string
+	for digits := range slices.Chunk([]byte(fingerprint.NewDisplay(own, peer).DisplayText()), 5) {
+		groups = append(groups, string(digits))
+	}
+	return strings.Join(groups, " ")
+}

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// timerHistory lets two contacts reach the same answer for each text, whoever is offline or changes the timer meanwhile:
+// a text disappears if it carries a timer to which its recipient agreed in the round that stored it.
+type timerHistory struct {
+	// OwnTimerRound and PeerTimerRound are the rounds of the newest changes.
+	OwnTimerRound, PeerTimerRound uint64 `cbor:",omitzero"`
+	// EndedTimers holds this member's earlier timers, while texts that carry them can arrive.
+	EndedTimers []endedTimer `cbor:",omitempty"`
+	// IsPeerTimerStale is set while this client may have missed a change. It then promises no timer.
+	IsPeerTimerStale bool `cbor:",omitzero"`
+}
+
+type endedTimer struct {
+	Seconds  uint32
+	EndRound uint64
+}
+
+func (h *timerHistory) recordOwnChange(previousSeconds uint32, round, firstLiveRound uint64) {
+	h.OwnTimerRound = max(round, h.PeerTimerRound+1) // A change that follows the contact's is the newer one.
+	h.EndedTimers = slices.DeleteFunc(h.EndedTimers, func(ended endedTimer) bool {
+		return ended.Seconds == previousSeconds || ended.EndRound < firstLiveRound
+	})
+	if previousSeconds != 0 {
+		h.EndedTimers = append(h.EndedTimers, endedTimer{previousSeconds, round})
+	}
+}
+
+// getSequenceRound returns the round in which a payload with sequence was made, by its author's clock.
+func getSequenceRound(sequence uint64) uint64 { return sequence / directory.MaxSlotsPerRound }
+
+func (s *contactSync) setTimer(conversation *conversationRecord, timer time.Duration) error {
+	if err := cmp.Or(s.profile.checkCanSend(conversation), s.outbox.checkSpace()); err != nil {
+		return err
+	}
+	contact := conversation.Contact
+	previousSeconds := contact.OwnTimerSeconds
+	contact.OwnTimerSeconds = uint32(timer / time.Second)
+	s.sendTimer(conversation)
+	if contact.OwnTimerSeconds != previousSeconds {
+		contact.recordOwnChange(previousSeconds, getSequenceRound(conversation.Sequence), s.clock.getFirstLiveRound(s.clock.IndexRound))
+		s.timeline.insertTimerEvent(conversation, getSequenceRound(conversation.Sequence), s.profile.MemberKey, previousSeconds, contact.PeerTimerSeconds)
+	}
+	s.conversations.saveConversation(conversation)
+	return nil
+}
+
+func (s *contactSync) sendTimer(conversation *conversationRecord) {
+	s.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_TimerSeconds{TimerSeconds: conversation.Contact.OwnTimerSeconds}})
+}
+
+// applyPeerTimer takes the timer that the contact has agreed to since round, from the payload with sequence.
+func (s *contactSync) applyPeerTimer(conversation *conversationRecord, seconds uint32, round, sequence uint64) {
+	contact := conversation.Contact
+	if sequence <= contact.TimerSequence {
+		return
+	}
+	contact.TimerSequence, contact.IsPeerTimerStale = sequence, false
+	s.conversations.saveConversation(conversation)
+	if previousSeconds := contact.PeerTimerSeconds; seconds != previousSeconds {
+		contact.PeerTimerSeconds, contact.PeerTimerRound = seconds, min(round, s.clock.getCurrentRound()+1)
+		s.cancelTimers(conversation, round)
+		s.timeline.insertTimerEvent(conversation, contact.PeerTimerRound, contact.MemberKey, previousSeconds, contact.OwnTimerSeconds)
+	}
+}
+
+// cancelTimers removes the timer from this member's texts that the contact keeps, because it changed its timer in round.
+func (s *contactSync) cancelTimers(conversation *conversationRecord, round uint64) {
+	var kept []*messageRecord
+	scannedCount := 0
+	for message := range s.messages.scanTextsBackward(conversation) {
+		isOwn := message.Author == s.profile.MemberKey
+		if scannedCount++; scannedCount > MaxOutboxSize || isOwn && message.State == MessageDelivered && message.Round < round {
+			break
+		}
+		if isOwn && message.TimerSeconds != 0 {
+			kept = append(kept, message)
+		}
+	}
+	for _, message := range kept {
+		s.db.Delete(message.buildExpiryKey())
+		message.TimerSeconds, message.ExpiryMs = 0, 0
+		s.messages.putMessage(message)
+	}
+	for _, entry := range s.outbox.listEntries(conversation) {
+		entry.message = nil
+	}
+}
+
+func (r *contactRecord) getPeerTimer() uint32 {
+	if r.IsPeerTimerStale {
+		return 0
+	}
+	return r.PeerTimerSeconds
+}
+
+func (r *contactRecord) getAgreedTimer() uint32 {
+	if r.OwnTimerSeconds != r.getPeerTimer() {
+		return 0
+	}
+	return r.OwnTimerSeconds
+}
+
+// findTimerChange returns Conversation.TimerChange.
+func (r *contactRecord) findTimerChange() Direction {
+	switch {
+	case r.OwnTimerSeconds == r.getPeerTimer():
+		return ""
+	case r.IsPeerTimerStale || r.OwnTimerRound > r.PeerTimerRound || r.PeerTimerRound == 0 && r.PeerTimerSeconds == 0:
+		return Outgoing
+	}
+	return Incoming
+}
+
+// stampTimer makes the payload of a text carry its timer. It adds nothing while this member has set none.
+func stampTimer(conversation *conversationRecord, payload *hushpb.Payload) {
+	if contact := conversation.Contact; contact != nil && contact.OwnTimerSeconds != 0 {
+		payload.Control = &hushpb.Payload_TimerSeconds{TimerSeconds: contact.getAgreedTimer()}
+	}
+}
+
+// selectTimer returns the timer of a new text.
+func (r *contactRecord) selectTimer(message *messageRecord) uint32 {
+	if message.senderTimerSeconds == nil {
+		return r.getAgreedTimer()
+	}
+	seconds := *message.senderTimerSeconds
+	wasAgreed := func(ended endedTimer) bool { return ended.Seconds == seconds && message.Round < ended.EndRound }
+	if seconds == r.OwnTimerSeconds || slices.ContainsFunc(r.EndedTimers, wasAgreed) {
+		return seconds
+	}
+	return 0
+}

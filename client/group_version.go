@@ -1,0 +1,173 @@
+package client
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/franking"
+)
+
+// groupVersions moves a group from version to version, from its first to the end of the membership.
+type groupVersions struct {
+	*environment
+	conversations *conversationTable
+	authors       *authorTable
+	readers       *readerTable
+	links         *linkTable
+	groupOrder    *groupOrder
+	readPolicy    *readPolicy
+	outbox        *outbox
+	eraser        *conversationEraser
+	announcer     *groupAnnouncer
+	welcomer      *groupWelcomer
+	forks         *groupForks
+	outcomes      *groupOutcomes
+}
+
+func (v *groupVersions) createGroup(name string) (*conversationRecord, error) {
+	name, err := normalizeName(name)
+	if err != nil {
+		return nil, err
+	}
+	authorSeed, authorKey := franking.GenerateKey()
+	state := group.NewState(group.Member{MemberKey: v.profile.MemberKey, AuthorKey: authorKey, IsAdmin: true})
+	return v.addGroup(generateIdentifier(), name, authorSeed, state), nil
+}
+
+// addGroup adds a group whose roster the caller has authenticated.
+func (v *groupVersions) addGroup(id identifier, name string, authorSeed [32]byte, state *group.State) *conversationRecord {
+	conversation := &conversationRecord{ID: id, State: ConversationActive, DisplayName: name, Group: &groupRecord{AuthorSeed: authorSeed, state: state}}
+	v.readers.addConversation(conversation)
+	v.setGroupState(conversation, state, v.clock.BroadcastRound)
+	return conversation
+}
+
+// setGroupState moves to the version of the group that a change in round created. It discards what was bound to the previous one.
+func (v *groupVersions) setGroupState(conversation *conversationRecord, state *group.State, round uint64) {
+	g := conversation.Group
+	v.authors.requireProofs(conversation, g.state, state)
+	g.state, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
+	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = identifier{}, nil, nil, nil
+	g.DepartureRound, g.IsChangeExpected = 0, false
+	v.outbox.removeEntries(v.outbox.listEntries(conversation, routeChange, routeNotice, routeCheck, routeRequest, routeReminder)...)
+	v.announcer.withdrawAnnouncements(conversation)
+	v.db.Put(tableGroupStates.buildKey(conversation.ID[:]), state.EncodeSnapshot())
+	v.conversations.saveConversation(conversation)
+	v.readers.updateReaders(conversation)
+	v.readers.probeChannel(v.readers.findReader(conversation.ID, state.Key), round+1, v.clock.BroadcastRound)
+	v.readers.probeChannel(v.readers.findChangeReader(conversation), round+1, v.clock.BroadcastRound)
+	v.forks.watchCurrentFork(conversation)
+}
+
+// retireVersion keeps what is needed to judge the remaining posts on the current channel, which a change in round superseded.
+func (v *groupVersions) retireVersion(conversation *conversationRecord, successor *group.State, round uint64) {
+	g := conversation.Group
+	v.forks.recordSuccession(conversation, successor.Key, round)
+	g.Retired = append(g.Retired, retiredChannel{g.state.Key, round + v.network.CountRoundsCeil(maxGroupLag), g.state, successor})
+	v.db.PutValue(buildRetiredKey(conversation, g.state.Key), retiredStates{g.state.EncodeSnapshot(), successor.EncodeSnapshot()})
+	v.db.PutValue(buildVersionKey(conversation, deriveIdentifier(g.state.Key[:])), round)
+}
+
+func (v *groupVersions) loadGroupState(conversation *conversationRecord) (err error) {
+	snapshot := v.db.Get(tableGroupStates.buildKey(conversation.ID[:]))
+	if snapshot == nil {
+		return nil
+	}
+	g := conversation.Group
+	g.state, err = group.ParseSnapshot(snapshot)
+	for i := range g.Retired {
+		var stored retiredStates
+		if retired := &g.Retired[i]; err == nil && v.db.LoadValue(buildRetiredKey(conversation, retired.Key), &stored) {
+			if retired.state, err = group.ParseSnapshot(stored.State); err == nil {
+				retired.successor, err = group.ParseSnapshot(stored.Successor)
+			}
+		}
+	}
+	return err
+}
+
+// releaseRetiredChannels erases the keys of the retired channels that have been read to their end.
+func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord) {
+	g := conversation.Group
+	previousCount := len(g.Retired)
+	g.Retired = slices.DeleteFunc(g.Retired, func(retired retiredChannel) bool {
+		isFinished := v.groupOrder.hasReadChannel(conversation, retired.Key, retired.LastRound)
+		if isFinished {
+			v.db.Delete(buildRetiredKey(conversation, retired.Key))
+		}
+		return isFinished
+	})
+	if len(g.Retired) < previousCount {
+		v.db.SaveRecord(conversation)
+		v.readers.updateReaders(conversation)
+	}
+}
+
+// closeGroup erases the group's keys, and stops all reading and writing but the answers to requests.
+func (v *groupVersions) closeGroup(conversation *conversationRecord, state ConversationState) {
+	v.forks.sendFinalForkClaims(conversation)
+	intents, isDeleted := conversation.Group.Intents, conversation.Group.IsDeleted
+	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents}
+	v.db.DeletePrefix(tableGroupStates.buildKey(conversation.ID[:]))
+	v.db.DeletePrefix(tableGroupVersions.buildKey(conversation.ID[:]))
+	v.forks.clearSuccessions(conversation)
+	v.outcomes.finishIntents(conversation, "", func(i intent) bool { return i.Kind == intentLeave })
+	v.conversations.saveConversation(conversation)
+	v.readers.updateReaders(conversation)
+	v.dropAdminState(conversation)
+	for _, entry := range v.outbox.listEntries(conversation) {
+		if kind := entry.Route.Kind; kind != routeWelcome && kind != routeSnapshot && kind != routeFork {
+			v.outbox.abandonEntry(entry, MessageFailed)
+		}
+	}
+	v.outcomes.settlePosts(conversation)
+	if isDeleted {
+		v.hideGroup(conversation)
+	}
+}
+
+// hideGroup erases the content of a group that this member is leaving. It keeps what the departure needs, and
+// which authors are authenticated, because an admin's departure can fail. sweepDismissed deletes the remainder.
+func (v *groupVersions) hideGroup(conversation *conversationRecord) {
+	g, authors := conversation.Group, map[[32]byte]authorRecord{}
+	for memberKey := range mapRoster(g.state) {
+		authors[memberKey] = v.authors.loadAuthor(conversation.ID, memberKey)
+	}
+	v.welcomer.returnRequests(conversation)
+	v.eraser.deleteContent(conversation)
+	for memberKey, author := range authors {
+		v.authors.putAuthor(conversation.ID, memberKey, authorRecord{NeedsProof: author.NeedsProof, ProvenKeys: author.ProvenKeys})
+	}
+	v.outbox.removeEntries(v.outbox.listEntries(conversation, routePost)...)
+	*conversation = conversationRecord{
+		ID: conversation.ID, State: conversation.State, Group: g,
+		Sequence: conversation.Sequence, LastPosition: conversation.LastPosition, OpenedRound: conversation.OpenedRound,
+	}
+	g.IsDeleted = true
+	v.conversations.saveConversation(conversation)
+}
+
+// dropAdminState ends what only an admin can act on, and tells those who wait for it.
+func (v *groupVersions) dropAdminState(conversation *conversationRecord) {
+	hadRemoval := conversation.Group.hasIntent(intentRemove)
+	v.outcomes.finishIntents(conversation, CauseNotAdmin, func(i intent) bool { return i.Kind != intentLeave })
+	v.welcomer.returnRequests(conversation)
+	v.releaseGroupLinks()
+	if hadRemoval { // These texts were not meant for the member who stays.
+		v.outbox.abandonTexts(v.outbox.listEntries(conversation, routePost), MessageFailed)
+	}
+}
+
+// releaseGroupLinks revokes the links to groups that this member no longer administers, once their earlier requests are read.
+func (v *groupVersions) releaseGroupLinks() {
+	for _, link := range v.links.byID {
+		conversation := v.conversations.byID[link.GroupID]
+		if link.GroupID.isZero() || conversation != nil && v.profile.isAdmin(conversation) {
+			continue
+		}
+		r := v.readers.findLinkReader(link)
+		if conversation == nil || v.readPolicy.isPaused(r) || v.clock.IndexRound >= conversation.Group.VersionRound && !r.hasPendingRecord(conversation.Group.VersionRound) {
+			v.links.revokeLink(link)
+		}
+	}
+}

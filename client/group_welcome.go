@@ -1,0 +1,62 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// groupWelcomer sends an admin's answers to requests: welcomes, snapshots and refusals.
+type groupWelcomer struct {
+	*environment
+	authors   *authorTable
+	timeline  *timeline
+	messages  *messageTable
+	requests  *requestTable
+	outbox    *outbox
+	composer  *composer
+	announcer *groupAnnouncer
+}
+
+// sendWelcomes sends the current version to the members of the intents that match.
+func (w *groupWelcomer) sendWelcomes(conversation *conversationRecord, isMatch func(intent) bool) {
+	g := conversation.Group
+	intents := slices.DeleteFunc(slices.Clone(g.Intents), func(i intent) bool { return !isMatch(i) })
+	if len(intents) == 0 {
+		return
+	}
+	snapshot := g.state.EncodeSnapshot()
+	key := group.DeriveSnapshotKey(snapshot)
+	welcome := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound}
+	w.sendApprovals(conversation, intents, welcome) // Their members then read the snapshot while it is written.
+	w.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
+	for _, added := range intents {
+		payload := cmp.Or(newOwnGroupNamePayload(conversation), w.profile.newAnnouncementPayload())
+		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: welcome}
+		w.sendAnswer(conversation, added.Member.MemberKey, added.WelcomeRoute, payload)
+	}
+}
+
+func (w *groupWelcomer) sendAnswer(conversation *conversationRecord, memberKey [32]byte, destination route, payload *hushpb.Payload) {
+	w.outbox.enqueueEnvelope(conversation, destination, w.profile.appendWelcomeMAC(w.composer.encodePayload(conversation, payload), memberKey, destination.Key), payload)
+	w.db.SaveRecord(conversation)
+}
+
+// sendRefusal sends nothing if the outbox is full, since others decide how many requests there are.
+func (w *groupWelcomer) sendRefusal(conversation *conversationRecord, memberKey [32]byte, destination route, refusal hushpb.GroupRefusal) {
+	if w.outbox.checkSpace() == nil && !w.profile.isBlocked(memberKey) {
+		w.sendAnswer(conversation, memberKey, destination, &hushpb.Payload{Control: &hushpb.Payload_GroupRefusal{GroupRefusal: refusal}})
+	}
+}
+
+// returnRequests tells the unanswered requesters that this member is no longer an admin.
+func (w *groupWelcomer) returnRequests(conversation *conversationRecord) {
+	for _, request := range w.requests.takeRequests(conversation.ID) {
+		if message := w.messages.findMessage(request.MessageID); message != nil && !w.profile.isBlocked(message.Author) {
+			w.sendRefusal(conversation, message.Author, request.WelcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+			w.timeline.insertEvent(conversation, w.clock.getCurrentRound(), historyEventRecord{Kind: HistoryRequestReturned, Subject: w.authors.describeMember(conversation, message.Author)})
+		}
+	}
+}

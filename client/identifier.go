@@ -1,0 +1,41 @@
+package client
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+)
+
+// identifier is the ID of a conversation, message, link, report or notice. The zero value means none.
+type identifier [8]byte
+
+func generateIdentifier() (id identifier) {
+	rand.Read(id[:])
+	return id
+}
+
+// deriveIdentifier returns the ID of data. A message's ID is that of its envelope.
+func deriveIdentifier(data []byte) identifier {
+	hash := sha256.New()
+	hash.Write([]byte("hush/v1/identifier\x00"))
+	hash.Write(data)
+	return identifier(hash.Sum(make([]byte, 0, sha256.Size)))
+}
+
+// parseIdentifier returns the zero identifier if text is not an ID.
+func parseIdentifier(text string) (id identifier) {
+	if decoded, err := hex.DecodeString(strings.TrimSpace(text)); err == nil && len(decoded) == len(id) {
+		return identifier(decoded)
+	}
+	return id
+}
+
+func (id identifier) isZero() bool { return id == identifier{} }
+
+func (id identifier) String() string {
+	if id.isZero() {
+		return ""
+	}
+	return hex.EncodeToString(id[:])
+}

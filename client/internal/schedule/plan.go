@@ -1,0 +1,79 @@
+package schedule
+
+import (
+	"math/rand/v2"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/onion"
+)
+
+// Task is the use of one slot.
+type Task struct {
+	Slot session.Slot
+	// HandleReceipt and HandleOverdue may be nil.
+	HandleReceipt, HandleOverdue func()
+	// HandleResult is called once, unless the process ends. The kind is onion.ResultNone without an authentic reply.
+	HandleResult func(*onion.Result)
+}
+
+// NewReadTask returns the task that reads the mailbox at address from startIndex.
+func NewReadTask(address [onion.AddressSize]byte, startIndex uint64, handleResult func(*onion.Result)) *Task {
+	return &Task{Slot: session.Slot{Operation: onion.Operation{Kind: onion.OperationRead, Address: address, StartIndex: startIndex}}, HandleResult: handleResult}
+}
+
+// Flow is a source of tasks that takes turns with the others.
+type Flow struct {
+	// Urgent flows, which are not bulk, have the first half of a round's slots to themselves.
+	IsBulk, IsUrgent bool
+	// ReadyRound is the round since which the flow has had work. *ServedRound is its last turn.
+	ReadyRound  uint64
+	ServedRound *uint64
+	// StartTask returns nil if the flow has no more work for this round.
+	StartTask func(*Plan) *Task
+}
+
+// Plan is a round whose slots are being filled.
+type Plan struct {
+	Round uint64
+	Keys  *directory.Directory
+	tasks []*Task
+	// ordinals holds the hint ordinal of each write among tasks.
+	ordinals []channelOrdinal
+}
+
+type channelOrdinal struct {
+	key     channel.Key
+	ordinal int
+}
+
+// TakeOrdinal returns the hint ordinal of a write. Each channel starts at a random one, so that its
+// writers seldom collide, and its hints reveal nothing about a writer's other slots.
+func (p *Plan) TakeOrdinal(key channel.Key) int {
+	ordinal := rand.N(channel.OrdinalCount)
+	for _, taken := range p.ordinals {
+		if taken.key == key {
+			ordinal = (taken.ordinal + 1) % channel.OrdinalCount
+		}
+	}
+	p.ordinals = append(p.ordinals, channelOrdinal{key, ordinal})
+	return ordinal
+}
+
+// serveFlows gives turns to the flows of one class until the plan has taskLimit tasks. It reports whether it added any.
+func (p *Plan) serveFlows(flows []Flow, isBulk bool, taskLimit int) bool {
+	initialCount := len(p.tasks)
+	for previousCount := -1; previousCount < len(p.tasks); {
+		previousCount = len(p.tasks)
+		for _, candidate := range flows {
+			if candidate.IsBulk != isBulk || len(p.tasks) >= taskLimit {
+				continue
+			}
+			if started := candidate.StartTask(p); started != nil {
+				p.tasks, *candidate.ServedRound = append(p.tasks, started), p.Round
+			}
+		}
+	}
+	return len(p.tasks) > initialCount
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"iter"
+
+	"hushmarket.example/hush/franking"
+)
+
+// maxReorderDistance bounds how far back in a history a late message is inserted.
+const maxReorderDistance = 256
+
+// insertText adds a text to the history in its author's order. It never waits for an earlier message.
+func (t *messageTable) insertText(conversation *conversationRecord, message *messageRecord) {
+	author := t.authors.loadAuthor(conversation.ID, message.Author)
+	if message.AuthorName = author.Name; message.Sequence < author.TextSequence {
+		message.Position = t.findOvertakingPosition(conversation, message)
+	} else {
+		author.TextSequence = message.Sequence
+		t.authors.putAuthor(conversation.ID, message.Author, author)
+	}
+	if message.Position == 0 && message.Author != t.profile.MemberKey && message.TimeMs < conversation.UpdatedMs {
+		message.Position = t.findNewerOwnPosition(conversation, message)
+	}
+	if message.IsRecovered {
+		message.Position = t.findOvertakingPosition(conversation, message)
+	} else if message.Author == t.profile.MemberKey && message.evidence != nil {
+		message.IsRecovered = true
+	}
+	if conversation.Contact != nil {
+		message.TimerSeconds = conversation.Contact.selectTimer(message)
+	}
+	kind := EventMessageState
+	if message.Author != t.profile.MemberKey {
+		kind, message.IsUnread = EventMessageReceived, true
+		conversation.UnreadCount++
+	}
+	conversation.UpdatedMs = max(conversation.UpdatedMs, message.TimeMs)
+	t.insertMessage(conversation, message)
+	t.emitMessage(kind, message)
+}
+
+// findOvertakingPosition returns the position of the author's first text that follows late, or 0.
+// late also precedes what this member wrote after it was stored. A recovered text precedes the other member's later texts.
+func (t *messageTable) findOvertakingPosition(conversation *conversationRecord, late *messageRecord) (position uint64) {
+	for other := range t.scanNewestTexts(conversation) {
+		if other.Author == late.Author && other.Sequence <= late.Sequence {
+			break
+		}
+		isNewerOwn := other.Author == t.profile.MemberKey && other.TimeMs > late.TimeMs && !late.IsRecovered
+		if other.Author == late.Author || isNewerOwn || late.IsRecovered && other.Sequence > late.Sequence {
+			position = other.Position
+		}
+	}
+	return position
+}
+
+// findNewerOwnPosition returns the position of the first of this member's texts that end the history and
+// were written after incoming was stored, or 0.
+func (t *messageTable) findNewerOwnPosition(conversation *conversationRecord, incoming *messageRecord) (position uint64) {
+	for other := range t.scanNewestTexts(conversation) {
+		if other.Author != t.profile.MemberKey || other.TimeMs <= incoming.TimeMs {
+			break
+		}
+		position = other.Position
+	}
+	return position
+}
+
+// scanNewestTexts yields the last maxReorderDistance texts of a history, newest first.
+func (t *messageTable) scanNewestTexts(conversation *conversationRecord) iter.Seq[*messageRecord] {
+	return func(yield func(*messageRecord) bool) {
+		distance := 0
+		for message := range t.scanTextsBackward(conversation) {
+			if distance++; distance > maxReorderDistance || !yield(message) {
+				return
+			}
+		}
+	}
+}
+
+// insertName records an author's display name. Earlier names stay reportable. Of a repeated name,
+// the copy with the later round stays, because its reporting window ends later.
+func (t *messageTable) insertName(conversation *conversationRecord, message *messageRecord, name string) {
+	author := t.authors.loadAuthor(conversation.ID, message.Author)
+	previous := t.findMessage(author.NameID)
+	isRepeated := previous != nil && previous.Content == message.Content
+	t.insertMessage(conversation, message)
+	if isRepeated && message.Round < previous.Round || !isRepeated && message.Sequence < author.NameSequence {
+		return
+	}
+	if isRepeated && message.Content.Kind != franking.KindContactRequest { // Events and requestRecord refer to each request.
+		t.deleteMessage(previous)
+	}
+	if author.Name != "" && author.Name != name {
+		author.FirstName = author.getFirstName()
+		if g := conversation.Group; g == nil || g.hasMember(message.Author) {
+			t.timeline.insertEvent(conversation, message.Round, historyEventRecord{Kind: HistoryRenamed, Actor: t.authors.describeMember(conversation, message.Author), Text: name})
+		}
+	}
+	author.Name, author.NameID, author.NameSequence = name, message.ID, max(author.NameSequence, message.Sequence)
+	t.authors.putAuthor(conversation.ID, message.Author, author)
+	if conversation.Contact != nil {
+		conversation.DisplayName, conversation.DisplayNameID = name, message.ID
+	}
+	t.conversations.saveConversation(conversation)
+}
+
+func (t *messageTable) insertGroupName(conversation *conversationRecord, message *messageRecord) {
+	conversation.DisplayName, conversation.DisplayNameID = message.Content.Text, identifier{}
+	if message.Author != t.profile.MemberKey {
+		conversation.DisplayNameID = message.ID
+		t.insertMessage(conversation, message)
+	}
+	t.conversations.saveConversation(conversation)
+}
+
+// insertRequest stores a contact request, and shows its note in the history.
+func (t *messageTable) insertRequest(conversation *conversationRecord, message *messageRecord) {
+	t.insertName(conversation, message, message.Content.Name)
+	t.timeline.insertNote(conversation, message.Round, message.Author, message.Content.Text, message.ID)
+}

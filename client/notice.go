@@ -1,0 +1,58 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/database"
+)
+
+// noticeTable stores the notices that the member has not dismissed.
+type noticeTable struct {
+	*environment
+}
+
+func (t *noticeTable) listNotices() ([]Notice, error) {
+	notices := []Notice{}
+	for _, notice := range database.ListValues[Notice](&t.db, tableNotices.buildKey()) {
+		notices = append(notices, *notice)
+	}
+	slices.SortStableFunc(notices, func(a, b Notice) int { return a.Time.Compare(b.Time) })
+	return notices, nil
+}
+
+func (t *noticeTable) dismissNotice(noticeID string) error {
+	id := parseIdentifier(noticeID)
+	if !t.db.HasKey(tableNotices.buildKey(id[:])) {
+		return fmt.Errorf("notice %.40q %w", noticeID, ErrNotFound)
+	}
+	t.db.Delete(tableNotices.buildKey(id[:]))
+	t.events.emitEvent(Event{Kind: EventNotices})
+	return nil
+}
+
+// addNotice replaces any notice of the same kind and conversation, which bounds their number.
+func (t *noticeTable) addNotice(kind NoticeKind, conversationID identifier, at time.Time) {
+	t.putNotice(conversationID, Notice{Kind: kind, Time: at})
+}
+
+// putNotice sets the IDs of notice.
+func (t *noticeTable) putNotice(conversationID identifier, notice Notice) {
+	id := deriveNoticeID(notice.Kind, conversationID)
+	notice.ID, notice.ConversationID = id.String(), conversationID.String()
+	t.db.PutValue(tableNotices.buildKey(id[:]), notice)
+	t.clock.saveProgress()
+	t.events.emitEvent(Event{Kind: EventNotices})
+}
+
+func (t *noticeTable) removeNotice(kind NoticeKind, conversationID identifier) {
+	if id := deriveNoticeID(kind, conversationID); t.db.HasKey(tableNotices.buildKey(id[:])) {
+		t.db.Delete(tableNotices.buildKey(id[:]))
+		t.events.emitEvent(Event{Kind: EventNotices})
+	}
+}
+
+func deriveNoticeID(kind NoticeKind, conversationID identifier) identifier {
+	return deriveIdentifier(append(conversationID[:], kind...))
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/database"
+)
+
+// This file derives a text's state from its outbox entry, and ends entries that must not be sent.
+
+func (o *outbox) cancelMessage(messageID string) (Message, error) {
+	message, err := o.messages.getMessage(messageID)
+	if err != nil {
+		return Message{}, err
+	}
+	index := slices.IndexFunc(o.entries, func(entry *outboxEntry) bool { return entry.MessageID == message.ID })
+	if index < 0 || message.State.IsFinal() {
+		return Message{}, fmt.Errorf("%w: the message is already %s", ErrNotAllowed, message.State)
+	}
+	o.abandonEntry(o.entries[index], MessageCancelled)
+	return o.messages.presentMessage(o.messages.findMessage(message.ID)), nil
+}
+
+// cancelTexts is CancelMessage for each unsent text of conversation.
+func (o *outbox) cancelTexts(conversation *conversationRecord) {
+	o.abandonTexts(o.listEntries(conversation), MessageCancelled)
+}
+
+func (o *outbox) abandonTexts(entries []*outboxEntry, state MessageState) {
+	for _, entry := range entries {
+		if !entry.MessageID.isZero() && !entry.isRemoved {
+			o.abandonEntry(entry, state)
+		}
+	}
+}
+
+// abandonEntry stops further writes of entry, which ends in state unless queries find every fragment stored.
+func (o *outbox) abandonEntry(entry *outboxEntry, state MessageState) {
+	isAbsent := func(fragment *outboxFragment) bool { return !fragment.IsStored && fragment.AttemptRound == 0 }
+	if entry.MessageID.isZero() || slices.ContainsFunc(entry.Fragments, isAbsent) {
+		o.finishEntry(entry, state)
+		return
+	}
+	entry.AbandonedState = state
+	o.db.SaveRecord(entry)
+	o.updateMessage(entry, func(message *messageRecord) { message.IsCancelling = state == MessageCancelled })
+}
+
+// loadOutbox loads the entries. The outcomes of an earlier process's attempts will never arrive.
+func (o *outbox) loadOutbox() {
+	o.entries = database.ListValues[outboxEntry](&o.db, tableOutbox.buildKey())
+	for _, entry := range slices.Clone(o.entries) {
+		for _, fragment := range entry.Fragments {
+			o.markRetrying(entry, fragment)
+			if fragment.IsStored && fragment.StoredRound == 0 { // Profile version 1 has only the head's round.
+				fragment.StoredRound = cmp.Or(entry.StoredRound, fragment.AttemptRound)
+			}
+		}
+		// A stored entry may lack AbandonedState, and a closed group has no key to write under.
+		if g := o.conversations.byID[entry.ConversationID].Group; g != nil && g.state == nil && entry.Route.Kind == routePost && entry.AbandonedState == "" && !entry.isRemoved {
+			o.abandonEntry(entry, MessageFailed)
+		}
+	}
+}
+
+func (o *outbox) countReceipt(entry *outboxEntry, fragment *outboxFragment) {
+	if entry.isRemoved {
+		return
+	}
+	fragment.ReceiptCount++
+	o.db.SaveRecord(entry)
+	if !slices.ContainsFunc(entry.Fragments, func(other *outboxFragment) bool { return other.ReceiptCount == 0 && !other.IsStored }) {
+		o.setMessageState(entry, MessageSaved)
+	}
+}
+
+// markRetrying takes a fragment whose acknowledgement is overdue, or will not arrive.
+func (o *outbox) markRetrying(entry *outboxEntry, fragment *outboxFragment) {
+	if !entry.isRemoved && !fragment.IsStored && fragment.ReceiptCount > 0 {
+		o.setMessageState(entry, MessageRetrying)
+	}
+}
+
+func (o *outbox) finishEntry(entry *outboxEntry, state MessageState) {
+	o.removeEntries(entry)
+	if state == MessageDelivered {
+		o.retainEnvelope(entry)
+	}
+	o.setMessageState(entry, state)
+	o.observer.handleFinishedEntry(entry, state)
+}
+
+// setMessageState never goes back from MessageRetrying to MessageSaved.
+func (o *outbox) setMessageState(entry *outboxEntry, state MessageState) {
+	if message := o.findEntryMessage(entry); message == nil || message.State == state || message.State == MessageRetrying && state == MessageSaved {
+		return
+	}
+	o.updateMessage(entry, func(message *messageRecord) {
+		message.State, message.IsCancelling = state, message.IsCancelling && !state.IsFinal()
+		switch state {
+		case MessageDelivered:
+			tag := entry.Seed.ComputeTag(entry.StoredRound, entry.Content)
+			message.Round, message.Tag = entry.StoredRound, tag[:]
+			o.messages.startTimer(message)
+		case MessageFailed:
+			o.messages.addFailure(message)
+		}
+	})
+}
+
+// findEntryMessage returns nil if entry is not a text, or if that has been deleted.
+func (o *outbox) findEntryMessage(entry *outboxEntry) *messageRecord {
+	if entry.message == nil && !entry.MessageID.isZero() {
+		entry.message = o.messages.findMessage(entry.MessageID)
+	}
+	return entry.message
+}
+
+func (o *outbox) updateMessage(entry *outboxEntry, change func(*messageRecord)) {
+	if message := o.findEntryMessage(entry); message != nil {
+		change(message)
+		o.messages.putMessage(message)
+		o.messages.emitMessage(EventMessageState, message)
+	}
+}
+
+// renewStaleFragments takes an entry whose fragments are all stored. It has those written again
+// that are too old for the newest, and reports whether there are any.
+func (o *outbox) renewStaleFragments(entry *outboxEntry) (hasStaleFragment bool) {
+	firstRound := o.clock.getFirstTimelyRound(entry.getCompletionRound())
+	for _, fragment := range entry.Fragments {
+		if fragment.StoredRound < firstRound {
+			fragment.IsStored, fragment.AttemptRound, hasStaleFragment = false, 0, true
+			o.markRetrying(entry, fragment)
+		}
+	}
+	return hasStaleFragment
+}

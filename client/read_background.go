@@ -1,0 +1,79 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/schedule"
+)
+
+// A background member does not stream the broadcast index. It probes its groups with the slots that would be cover.
+
+const (
+	// A group is active for activeGroupDuration after another member's post. Its probe is due after
+	// activeProbeInterval, which leaves a slot for other work within 3 minutes.
+	activeGroupDuration = 24 * time.Hour
+	activeProbeInterval = 120 * time.Second
+	// The channels that only repair a group yield to those with posts for up to maxRepairDelay.
+	maxRepairDelay = 6 * time.Hour
+)
+
+func (s *readScheduler) isActiveGroup(r *reader) bool {
+	if r.kind != channelGroup {
+		return false
+	}
+	conversation := s.conversations.byID[r.ownerID]
+	heardRound := conversation.Group.HeardRound
+	return conversation.IsPinned || heardRound != 0 && s.clock.IndexRound < heardRound+s.network.CountRounds(activeGroupDuration)
+}
+
+// probeGroup probes r, unless it is being read.
+func (s *readScheduler) probeGroup(r *reader, round uint64) {
+	if len(r.cursors) == 0 {
+		s.readers.probeChannel(r, s.clock.getCountedRound(r)+1, round-1)
+	}
+}
+
+// probeDueGroups probes the active groups that are due, and those for which a post of this member waits.
+func (s *readScheduler) probeDueGroups(round uint64) {
+	for _, r := range s.readers.broadcast.list {
+		isDue := s.isActiveGroup(r) && s.clock.getCountedRound(r)+s.network.CountRounds(activeProbeInterval) <= round
+		if isDue || s.needsReadForPost(r, round) || s.groupOrder.isChangeExpected(r) && s.isChangeProbeDue(r) {
+			s.probeGroup(r, round)
+		}
+	}
+}
+
+// isChangeProbeDue reports whether a read of the group's posts has ended, or waits, at a later round than r was read.
+func (s *readScheduler) isChangeProbeDue(r *reader) bool {
+	posts := s.readers.findReader(r.ownerID, s.conversations.byID[r.ownerID].Group.state.Key)
+	if len(posts.cursors) == 0 {
+		return s.clock.getCountedRound(r) < posts.countRound
+	}
+	return s.clock.getCountedRound(r)+1 < posts.cursors[0].FindOldestRound()
+}
+
+func (s *readScheduler) needsReadForPost(r *reader, round uint64) bool {
+	if !s.hasWaitingPost(r) {
+		return false
+	}
+	conversation := s.conversations.byID[r.ownerID]
+	return conversation.Group.state.GetChangeKey() == r.key &&
+		(!s.groupOrder.isVersionRecent(conversation, round) || slices.ContainsFunc(s.outbox.listEntries(conversation, routePost), (*outboxEntry).isStored))
+}
+
+// startSpareProbe returns a probe of the group that was read longest ago, or nil.
+func (s *readScheduler) startSpareProbe(round uint64) *schedule.Task {
+	var oldest *reader
+	for _, r := range s.readers.broadcast.list {
+		if r.kind == channelGroup && len(r.cursors) == 0 && !s.readPolicy.isPaused(r) && (oldest == nil || r.countRound < oldest.countRound) {
+			oldest = r
+		}
+	}
+	// During a catch-up or a boost, a background member has a slot in every round.
+	if oldest == nil || round < s.clock.getCountedRound(oldest)+s.network.Schedule.BackgroundRounds/2 {
+		return nil
+	}
+	s.probeGroup(oldest, round)
+	return s.startRead(oldest, round)
+}

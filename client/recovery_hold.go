@@ -1,0 +1,76 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/database"
+)
+
+// The profile log lacks whatever the lost profile did after it was last online. So a restored profile
+// holds back its outbox, its links and its name until the member has looked at them.
+
+// restorationRecord exists from Restore until ConfirmRestore.
+type restorationRecord struct {
+	BackupMs int64
+	// IsNameConfirmed is set by SetDisplayName.
+	IsNameConfirmed bool
+}
+
+func (p *profileRecovery) confirmRestore() error {
+	if p.profile.Restoration == nil {
+		return fmt.Errorf("%w: no restore awaits confirmation", ErrNotAllowed)
+	}
+	p.profile.Restoration = nil
+	p.db.SaveRecord(&p.profile)
+	p.links.setLinksPaused(false)
+	p.events.emitEvent(Event{Kind: EventLinks})
+	entries := database.ListValues[outboxEntry](&p.db, tableHeld.buildKey())
+	slices.SortFunc(entries, func(a, b *outboxEntry) int { return cmp.Compare(a.Number, b.Number) })
+	for _, entry := range entries {
+		if entry.MessageID.isZero() {
+			p.db.Delete(buildHeldKey(entry))
+			if conversation := p.conversations.byID[entry.ConversationID]; entry.Route.Kind != routePost || conversation.State == ConversationActive {
+				p.sender.requeueEntry(entry)
+			}
+		}
+	}
+	p.sender.releaseName()
+	return nil
+}
+
+// holdOutbox returns the first round in which one of the entries may have been stored, or lastRound.
+func (p *profileRecovery) holdOutbox(lastRound uint64) (firstRound uint64) {
+	firstRound = lastRound
+	for _, entry := range slices.Clone(p.outbox.entries) {
+		for _, fragment := range entry.Fragments {
+			firstRound = min(firstRound, cmp.Or(fragment.AttemptRound, firstRound))
+		}
+		// These only finish a cancellation or a departure.
+		if entry.AbandonedState != "" || entry.MessageID.isZero() && p.conversations.byID[entry.ConversationID].State == ConversationLeft {
+			continue
+		}
+		p.outbox.removeEntries(entry)
+		entry.IsAnnouncement = false
+		if message := p.messages.findMessage(entry.MessageID); message != nil {
+			message.State = MessageHeld
+			p.messages.putMessage(message)
+		}
+		switch entry.Route.Kind {
+		case routeChange, routeNotice, routeReminder, routeCheck, routeFork:
+		case routeAnnouncement:
+			p.conversations.byID[entry.ConversationID].Group.announcementRecord = announcementRecord{AwaitsAnnouncement: true}
+		default:
+			p.db.PutValue(buildHeldKey(entry), entry)
+		}
+	}
+	// An admin's changes were meant for a roster that may have changed since.
+	for _, conversation := range p.conversations.byID {
+		if g := conversation.Group; g != nil {
+			g.Intents, g.ProposalID = nil, identifier{}
+			p.db.SaveRecord(conversation)
+		}
+	}
+	return firstRound
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/schedule"
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/crypto/ratelimit"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
+)
+
+const (
+	// A profile without a credential asks for one at a random time within credentialRequestSpread, which
+	// is independent of its reports. After a failure it does so within credentialRetrySpread.
+	credentialRequestSpread  = 10 * time.Minute
+	credentialRetrySpread    = time.Hour
+	credentialRequestTimeout = time.Minute
+
+	// priorityRenewalDelay follows the end of a token's day.
+	priorityRenewalDelay = 18 * time.Hour
+)
+
+// priorityRecord is loaded for each use.
+type priorityRecord struct {
+	Credential []byte
+	// RequestMs is the local time at which to ask for Credential, or 0 if none is chosen.
+	RequestMs int64 `cbor:",omitzero"`
+	// SpentCounts holds the number of tokens of Day that were made, by category.
+	Day         uint32                         `cbor:",omitzero"`
+	SpentCounts map[reportwire.Category]uint32 `cbor:",omitempty"`
+}
+
+func (*priorityRecord) GetKey() []byte { return tableDocuments.buildKey([]byte("priority")) }
+
+// priorityTokens holds the member's credential, and makes the tokens of its reports.
+type priorityTokens struct {
+	*environment
+	session *session.Session
+	reports *reportTable
+}
+
+func (t *priorityTokens) loadPriority() (record priorityRecord) {
+	t.db.LoadValue(record.GetKey(), &record)
+	return record
+}
+
+func (t *priorityTokens) storePriority(record priorityRecord) {
+	t.db.PutValue(record.GetKey(), record)
+}
+
+// createToken returns a token for an attempt of report in plan's round, or nil if the member has none.
+// All attempts of one day share a token's scope. The credential is checked against the attempt's own
+// directory, because a token under a key that other members do not use would mark the report.
+func (t *priorityTokens) createToken(report *reportRecord, plan *schedule.Plan) *hushpb.PriorityToken {
+	record, category, day := t.loadPriority(), report.Filing.Category, reportwire.ComputeTokenDay(t.network, plan.Round)
+	// A backup does not know the later tokens of its day, and a repeated token would link two reports.
+	isRestoredToday := t.profile.RestoredRound != 0 && reportwire.ComputeTokenDay(t.network, t.profile.RestoredRound) == day
+	if !category.HasBudget() || isRestoredToday || day < record.Day {
+		return nil
+	}
+	if day > record.Day || record.SpentCounts == nil {
+		record.Day, record.SpentCounts = day, map[reportwire.Category]uint32{}
+	}
+	scope := report.TokenScope
+	if scope == nil || scope.Day != day {
+		scope = &reportwire.TokenScope{Day: day, Category: category, Rank: record.SpentCounts[category]}
+		record.SpentCounts[category]++
+	}
+	if scope.Rank >= reportwire.PriorityRanks {
+		return nil
+	}
+	proof, err := ratelimit.NewHolder(t.profile.MemberSeed[:]).CreateToken(plan.Keys.PriorityKey, record.Credential, scope.Encode(t.network), report.Filing.Report)
+	if err != nil {
+		return nil
+	}
+	report.TokenScope = scope
+	t.storePriority(record)
+	return &hushpb.PriorityToken{Day: scope.Day, Rank: scope.Rank, Proof: proof}
+}
+
+// isRenewalDue reports whether an unresolved report should be filed again in round, with that day's first token.
+// The queue serves newer tokens first, so a flood's would otherwise pass it on the second day after its own. It waits
+// for priorityRenewalDelay, so that a new report can have the first token for most of the following day.
+func (t *priorityTokens) isRenewalDue(report *reportRecord, round uint64) bool {
+	scope, day := report.TokenScope, reportwire.ComputeTokenDay(t.network, round)
+	if scope == nil || scope.Day >= reportwire.ComputeTokenDay(t.network, round-min(round, t.network.CountRounds(priorityRenewalDelay))) ||
+		reportwire.ComputeTokenDay(t.network, report.SubmittedRound) == day {
+		return false
+	}
+	record := t.loadPriority()
+	isRenewing := func(other *reportRecord) bool { return other.LostRound != 0 && other.Filing.Category == scope.Category }
+	return (record.Day < day || record.SpentCounts[scope.Category] == 0) && !slices.ContainsFunc(t.reports.open, isRenewing)
+}
+
+// isCredentialUsable is false if credential is missing, or invalid under the current directory's key: the entry relays
+// it, and can alter it. A report must not cause this check, or the new request would identify its reporter.
+func (t *priorityTokens) isCredentialUsable(credential []byte) bool {
+	keys := t.documents.FindNewestDirectory(t.clock.getCurrentRound())
+	return len(credential) > 0 && (keys == nil || len(keys.PriorityKey) == 0 ||
+		ratelimit.NewHolder(t.profile.MemberSeed[:]).VerifyCredential(keys.PriorityKey, credential))
+}
+
+// obtainCredential returns once the profile has a usable credential, ctx ends or the client stops.
+func (t *priorityTokens) obtainCredential(ctx context.Context) {
+	for {
+		record, err := database.Evaluate(&t.db, func() (priorityRecord, error) {
+			record := t.loadPriority()
+			if !t.isCredentialUsable(record.Credential) && record.RequestMs == 0 {
+				record.Credential, record.RequestMs = nil, t.clock.getLocalTime().Add(rand.N(credentialRequestSpread)).UnixMilli()
+				t.storePriority(record)
+			}
+			return record, nil
+		})
+		if err != nil || record.Credential != nil || notify.Sleep(ctx, min(time.UnixMilli(record.RequestMs).Sub(t.clock.getLocalTime()), credentialRetrySpread)) != nil {
+			return
+		}
+		requestContext, cancel := context.WithTimeout(ctx, credentialRequestTimeout)
+		credential, _ := t.session.RequestCredential(requestContext) // Reports go without a token until a retry succeeds.
+		cancel()
+		if ctx.Err() != nil {
+			return
+		}
+		if record.RequestMs = 0; len(credential) == 0 {
+			record.RequestMs = t.clock.getLocalTime().Add(rand.N(credentialRetrySpread)).UnixMilli()
+		} else {
+			record.Credential = credential
+		}
+		_ = t.db.Run(func() error { t.storePriority(record); return nil }) // The next transaction repeats a failure.
+	}
+}

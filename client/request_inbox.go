@@ -1,0 +1,81 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+)
+
+// requestInbox receives the requests on this member's links, and applies the member's answers.
+type requestInbox struct {
+	*environment
+	conversations   *conversationTable
+	messages        *messageTable
+	requests        *requestTable
+	links           *linkTable
+	outbox          *outbox
+	contacts        *contactSync
+	contactRequests *contactHandshake
+	admissions      *groupAdmissions
+}
+
+func (ri *requestInbox) receiveRequest(link *linkRecord, envelope *receivedEnvelope) bool {
+	if link.IsRevoked && envelope.completionRound > link.RevokedRound && !ri.requests.isRequestUnanswered(envelope.id) {
+		return false
+	}
+	receive := ri.contactRequests.receiveContactRequest
+	if !link.GroupID.isZero() {
+		receive = ri.admissions.receiveGroupRequest
+	}
+	if plaintext, err := link.openRequest(envelope.data); err != nil || !receive(link, envelope, plaintext) {
+		return false
+	}
+	link.RequestCount++
+	ri.links.saveLink(link)
+	if link.IsSingleUse {
+		ri.links.revokeLink(link)
+	}
+	return true
+}
+
+func (ri *requestInbox) acceptRequest(requestID, localName string) (*conversationRecord, error) {
+	message, request, err := ri.requests.getRequest(requestID)
+	if err = cmp.Or(err, ri.outbox.checkSpace()); err != nil {
+		return nil, err
+	}
+	conversation := ri.conversations.byID[message.ConversationID]
+	switch {
+	case ri.profile.isBlocked(message.Author):
+		err = fmt.Errorf("%w: the requester is blocked", ErrNotAllowed)
+	case conversation.Group != nil:
+		err = ri.admissions.approveGroupRequest(conversation, message.Author, request)
+	case request.OfferedLink != "":
+		_, err = ri.contactRequests.requestContact(request.OfferedLink, localName, "")
+	default:
+		if localName, err = ri.conversations.normalizeLocalName(localName, conversation.ID); err == nil {
+			conversation.Name = localName
+			ri.contacts.acceptContact(conversation, request.FirstRound)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	ri.requests.takeRequest(message.ConversationID, message.Author)
+	ri.requests.resetRequestQuota(message.Author)
+	return conversation, nil
+}
+
+func (ri *requestInbox) declineRequest(requestID string) error {
+	message, _, err := ri.requests.getRequest(requestID)
+	if err != nil {
+		return err
+	}
+	ri.requests.takeRequest(message.ConversationID, message.Author)
+	if conversation := ri.conversations.byID[message.ConversationID]; conversation.Contact != nil {
+		ri.messages.markSpanRead(selectUnread(conversation.ID), math.MaxInt)
+		ri.contacts.dismissContact(conversation)
+	} else {
+		ri.conversations.saveConversation(conversation)
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"time"
+)
+
+// GroupChangeKind names the call that started a GroupChange.
+type GroupChangeKind string
+
+// The kinds of group change.
+const (
+	ChangeAdd                 GroupChangeKind = "add"
+	ChangeRemove              GroupChangeKind = "remove"
+	ChangeSetAdmin            GroupChangeKind = "set_admin"
+	ChangeSetAnnouncementOnly GroupChangeKind = "set_announcement_only"
+	ChangeRename              GroupChangeKind = "rename"
+	ChangeLeave               GroupChangeKind = "leave"
+)
+
+// GroupChangeState is the progress of a GroupChange.
+type GroupChangeState string
+
+// The states of a group change.
+const (
+	ChangePending GroupChangeState = "pending"
+	// ChangeApplied means that this member has read the change from the group's channel, as every other member does.
+	ChangeApplied GroupChangeState = "applied"
+	ChangeFailed  GroupChangeState = "failed"
+)
+
+// FailureCause explains ChangeFailed.
+type FailureCause string
+
+// The causes. Each results from another member's change that came first.
+const (
+	CauseNotAdmin  FailureCause = "not_admin"
+	CauseOnlyAdmin FailureCause = "only_admin"
+	// CauseNotMember means that GroupChange.Member is no longer in the group.
+	CauseNotMember FailureCause = "not_member"
+	CauseGroupFull FailureCause = "group_full"
+)
+
+// GroupChange is a change that this member asked for.
+type GroupChange struct {
+	Kind GroupChangeKind `json:"kind"`
+	// Member is the fingerprint of the member to add, remove or update.
+	Member string `json:"member,omitempty"`
+	// IsEnabled is the argument of ChangeSetAdmin and ChangeSetAnnouncementOnly.
+	IsEnabled bool             `json:"is_enabled,omitempty"`
+	State     GroupChangeState `json:"state"`
+	Cause     FailureCause     `json:"cause,omitempty"`
+	// Time is when this member learned the outcome.
+	Time time.Time `json:"time,omitzero"`
+}

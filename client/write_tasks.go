@@ -1,0 +1,226 @@
+package client
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/schedule"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/onion"
+)
+
+// maxBackoffRounds bounds the random delay of a retry.
+const maxBackoffRounds = 8
+
+// refusalPauseRounds is the time between the attempts of a flow that a full mailbox shard refuses. Reads get the other slots.
+const refusalPauseRounds = 8
+
+// writeScheduler makes the flows and tasks that write the outbox, and applies their results.
+type writeScheduler struct {
+	*environment
+	conversations *conversationTable
+	connection    *connectionState
+	verifier      *contentVerifier
+	groupOrder    *groupOrder
+	readPolicy    *readPolicy
+	outbox        *outbox
+	outcomes      *groupOutcomes
+	settings      *settingTable
+}
+
+func (s *writeScheduler) appendWriteFlows(flows []schedule.Flow) []schedule.Flow {
+	if len(s.outbox.entries) == 0 {
+		return flows
+	}
+	type flowKey struct {
+		conversationID identifier
+		isBulk         bool
+	}
+	queues, isUrgent := map[flowKey]*[]*outboxEntry{}, s.readPolicy.isCatchingUp()
+	for _, entry := range s.outbox.entries {
+		key := flowKey{entry.ConversationID, slices.Contains([]routeKind{routeWelcome, routeSnapshot, routeCheck, routeFork, routeReminder}, entry.Route.Kind)}
+		if queues[key] == nil {
+			queue, conversation := new([]*outboxEntry), s.conversations.byID[entry.ConversationID]
+			queues[key] = queue
+			flows = append(flows, schedule.Flow{IsBulk: key.isBulk, IsUrgent: !key.isBulk && (isUrgent || s.connection.isBackground), ReadyRound: entry.readyRound, ServedRound: &conversation.servedRound, StartTask: func(plan *schedule.Plan) *schedule.Task {
+				return s.startNextFragment(plan, conversation, *queue)
+			}})
+		}
+		*queues[key] = append(*queues[key], entry)
+	}
+	return flows
+}
+
+// startNextFragment returns a write or a query for the first fragment of entries that needs one.
+func (s *writeScheduler) startNextFragment(plan *schedule.Plan, conversation *conversationRecord, entries []*outboxEntry) *schedule.Task {
+	for _, entry := range entries {
+		if entry.refusedRound != 0 && plan.Round < entry.refusedRound+refusalPauseRounds {
+			return nil
+		}
+		for index, fragment := range entry.Fragments {
+			if fragment.IsStored || fragment.isInFlight || plan.Round < fragment.retryRound || plan.Round <= fragment.AttemptRound {
+				continue
+			}
+			mailbox, canWrite := s.findMailbox(conversation, entry, plan.Round)
+			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && mailbox != fragment.Mailbox) {
+				return s.startOperation(plan, entry, fragment, onion.OperationQuery)
+			}
+			if canWrite {
+				fragment.Mailbox = mailbox
+				return s.startWrite(plan, entry, index)
+			}
+		}
+	}
+	return nil
+}
+
+// findMailbox returns the mailbox to which the route of entry leads in round, and false if the write must wait.
+func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *outboxEntry, round uint64) (channel.Mailbox, bool) {
+	destination := entry.Route
+	if s.settings.isUnlogged(conversation) || destination.Kind == routeAnnouncement && !s.groupOrder.isVersionRecent(conversation, round) {
+		return channel.Mailbox{}, false
+	}
+	if destination.Kind == routeChange && s.outbox.hasEntry(conversation, routeNotice) {
+		return channel.Mailbox{}, false
+	}
+	if destination.Kind == routePost {
+		if !s.groupOrder.canPost(conversation, entry, round) {
+			return channel.Mailbox{}, false
+		}
+		destination.Key = conversation.Group.state.Key
+	}
+	// A contact who has not yet accepted ignores our hints, and will find daily mailboxes by probing.
+	isDaily := destination.Kind != routeContact || conversation.State == ConversationPending
+	mailbox := channel.Mailbox{Key: destination.Key, Period: channel.FindPeriod(s.network, round, isDaily)}
+	if conversation.Group != nil {
+		mailbox.Guard = conversation.Group.findGuard(destination.Key)
+	}
+	return mailbox, true
+}
+
+func (s *writeScheduler) startOperation(plan *schedule.Plan, entry *outboxEntry, fragment *outboxFragment, kind onion.OperationKind) *schedule.Task {
+	if fragment.isInFlight = true; entry.refusedRound != 0 {
+		entry.refusedRound = plan.Round
+	}
+	started := &schedule.Task{HandleResult: func(result *onion.Result) { s.finishOperation(entry, fragment, kind, plan.Round, result) }}
+	operation := &started.Slot.Operation
+	operation.Kind, operation.Address = kind, fragment.Mailbox.DeriveAddress()
+	operation.WriteID, operation.Body = fragment.Mailbox.Seal(fragment.Fragment, fragment.Generation, s.network.OnionLayout.RecordBodySize)
+	return started
+}
+
+func (s *writeScheduler) startWrite(plan *schedule.Plan, entry *outboxEntry, index int) *schedule.Task {
+	fragment := entry.Fragments[index]
+	fragment.AttemptRound = plan.Round
+	s.db.SaveRecord(entry)
+
+	started := s.startOperation(plan, entry, fragment, onion.OperationWrite)
+	started.HandleReceipt = func() { s.outbox.countReceipt(entry, fragment) }
+	started.HandleOverdue = func() { s.outbox.markRetrying(entry, fragment) }
+	if index == 0 {
+		started.Slot.Seed, started.Slot.Content = entry.Seed, entry.Content
+	}
+	operation := &started.Slot.Operation
+	switch entry.Route.Kind {
+	case routePost, routeChange, routeSnapshot, routeAnnouncement, routeCheck, routeFork:
+		operation.Bucket = onion.BucketBroadcast
+	case routeReminder:
+		operation.Bucket = onion.BucketNone
+	default:
+		operation.Bucket = directory.BucketOf(entry.Route.BucketValue, plan.Keys.BucketBits)
+	}
+	if mailbox := fragment.Mailbox; mailbox.Guard.IsGuarded {
+		secret := mailbox.DeriveSecret()
+		if g := s.conversations.byID[entry.ConversationID].Group; mailbox.Guard.Commitment != (onion.GuardCommitment{}) {
+			secret, _ = g.state.UnwrapSecret(s.profile.MemberKey, g.AuthorSeed) // proposeChange has checked it.
+		}
+		operation.Address, operation.Bucket = secret.BuildPreimage(mailbox.DeriveSalt()), onion.BucketGuarded
+	}
+	ordinal := plan.TakeOrdinal(fragment.Mailbox.Key)
+	isDaily := fragment.Mailbox.Period == channel.FindPeriod(s.network, plan.Round, true)
+	operation.Hint = fragment.Mailbox.Key.DeriveHintKey().ComputeHint(plan.Round, ordinal, isDaily)
+
+	if s.trace.Attempt != nil && !entry.MessageID.isZero() {
+		s.trace.Attempt(Attempt{entry.MessageID.String(), plan.Round, index, len(entry.Fragments)})
+	}
+	return started
+}
+
+// finishOperation acts only on the mailbox's answer. A refusal, an abort and a timeout all lead to a retry.
+func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFragment, kind onion.OperationKind, round uint64, result *onion.Result) {
+	fragment.isInFlight = false
+	switch {
+	case entry.isRemoved:
+	case result.Kind == onion.ResultStored:
+		entry.refusedRound = 0
+		s.acknowledgeFragment(entry, fragment, result)
+	case result.Kind == onion.ResultRefused:
+		entry.refusedRound = max(entry.refusedRound, round)
+		s.outbox.markRetrying(entry, fragment)
+	case result.Kind == onion.ResultAbsent && kind == onion.OperationQuery:
+		fragment.AttemptRound = 0
+		s.db.SaveRecord(entry)
+		if entry.AbandonedState != "" {
+			s.outbox.finishEntry(entry, entry.AbandonedState)
+		}
+	default:
+		fragment.retryRound = round + 1 + rand.N(uint64(max(min(fragment.ReceiptCount, maxBackoffRounds), 1)))
+		s.outbox.markRetrying(entry, fragment)
+	}
+}
+
+// acknowledgeFragment checks the trailer exactly when the recipient does, so both reach the same result.
+func (s *writeScheduler) acknowledgeFragment(entry *outboxEntry, fragment *outboxFragment, result *onion.Result) {
+	s.db.SaveRecord(entry)
+	if fragment.Fragment.IsHead && len(entry.Content) > 0 {
+		if _, ok := s.verifier.verifyTrailer(result.Round, entry.Seed, entry.Content, result.Trailer, s.profile.MemberKey); !ok {
+			fragment.AttemptRound = 0
+			fragment.Generation++
+			if !entry.MessageID.isZero() {
+				s.outbox.finishEntry(entry, MessageFailed)
+			}
+			return
+		}
+		entry.StoredRound = result.Round
+	}
+	fragment.IsStored, fragment.StoredRound = true, result.Round
+	if s.trace.Stored != nil && !entry.MessageID.isZero() {
+		s.trace.Stored(Attempt{entry.MessageID.String(), result.Round, slices.Index(entry.Fragments, fragment), len(entry.Fragments)})
+	}
+	switch {
+	case !entry.isStored():
+	case s.outbox.renewStaleFragments(entry):
+		if entry.AbandonedState != "" {
+			s.outbox.finishEntry(entry, entry.AbandonedState)
+		}
+	case entry.isGroupText():
+		s.outcomes.settlePosts(s.conversations.byID[entry.ConversationID])
+	default:
+		if s.outbox.finishEntry(entry, MessageDelivered); entry.Route.Kind == routeRequest {
+			s.sendReminders(entry, result.RecordCount)
+		}
+	}
+}
+
+// sendReminders takes a request whose last acknowledgement gave recordCount.
+func (s *writeScheduler) sendReminders(request *outboxEntry, recordCount uint64) {
+	conversation := s.conversations.byID[request.ConversationID]
+	if recordCount <= crowdedRecordCount || len(request.SealingKey) == 0 {
+		return
+	}
+	s.outbox.removeEntries(s.outbox.listEntries(conversation, routeReminder)...)
+	sent := reminder{reminderVersion, s.profile.MemberKey, franking.Seed{}, request.getCompletionRound(), request.getCompletionRound(), recordCount}
+	for _, fragment := range request.Fragments {
+		sent.FirstRound = min(sent.FirstRound, fragment.StoredRound)
+	}
+	for range min(reminderCount, MaxOutboxSize/2-len(s.outbox.entries)) {
+		payload := newContentPayload(franking.Content{Kind: franking.KindControl})
+		sent.Seed = franking.Seed(payload.Seed)
+		plaintext, _ := binary.Append(nil, binary.BigEndian, sent)             // A fixed-size value always encodes.
+		envelope, _ := sealToKey(request.SealingKey, labelReminder, plaintext) // The request was sealed to the same key.
+		s.outbox.enqueueEnvelope(conversation, route{Kind: routeReminder, Key: deriveReminderKey(request.Route.Key)}, envelope, payload)
+	}
+}
