@@ -32,6 +32,8 @@ type submission struct {
 	// isOnlyCopy is true while no replica can have proposed the submission.
 	isOnlyCopy bool
 	received   time.Time
+	// heldDuration is how long after received the submission waited for its round to open.
+	heldDuration time.Duration
 }
 
 // admitter answers each submission with a receipt or a refusal. runner finishes those with a receipt.
@@ -98,10 +100,10 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 	}
 }
 
-// releaseEarlySubmissions returns once round has opened or its close time has passed.
+// releaseEarlySubmissions returns once round has opened, or can no longer open.
 func (a *admitter) releaseEarlySubmissions(ctx context.Context, round uint64) {
 	for isDue := false; !isDue; a.queue.releaseEarly(round, isDue) {
-		remaining := a.env.Network.CloseTime(round).Sub(a.env.Clock.Now())
+		remaining := a.timer.getMaxLateness() - a.log.measureAge(round)
 		isDue = a.log.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) || remaining <= retryInterval || ctx.Err() != nil
 	}
 }
@@ -126,7 +128,7 @@ func (a *admitter) sendReceipt(sub *submission, saved entrystate.Admission) {
 	receipt, now := saved.SignReceipt(a.env.Network, a.env.IdentityKey), time.Now()
 	sub.conn.sendReceipt(receipt, now.Sub(sub.received), now.Add(a.env.Network.RoundInterval))
 	a.metrics.receiptedOnions.Add(float64(sub.SlotCount))
-	a.metrics.receiptLatency.Observe(now.Sub(sub.received).Seconds())
+	a.metrics.receiptLatency.Observe((now.Sub(sub.received) - sub.heldDuration).Seconds())
 }
 
 // refuseSubmission requires a cause that holds on every replica.
@@ -210,7 +212,11 @@ func (a *admitter) computeBatchDelay() time.Duration {
 
 // refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.
 func (a *admitter) refuseIfLate(sub *submission) bool {
-	isLate := sub.isOnlyCopy && a.log.measureAge(sub.Round) > a.timer.computeAdmissionLimit()
+	age := a.log.measureAge(sub.Round)
+	if sub.heldDuration > 0 {
+		age = min(age, time.Since(sub.received)-sub.heldDuration) // The round may have opened after its close time.
+	}
+	isLate := sub.isOnlyCopy && age > a.timer.computeAdmissionLimit()
 	if isLate {
 		a.refuseSubmission(sub, errRoundNotOpen)
 	}

@@ -41,7 +41,7 @@ func (q *admissionQueue) releaseEarly(round uint64, isDue bool) {
 	q.early[round] = slices.DeleteFunc(q.early[round], func(sub *submission) bool {
 		isReleased := isDue || !sub.conn.isOpen()
 		if isReleased {
-			sub.received = time.Now()
+			sub.heldDuration = time.Since(sub.received)
 			q.ready <- sub
 		}
 		return isReleased

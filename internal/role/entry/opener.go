@@ -25,22 +25,36 @@ type opener struct {
 	rosters  rosterTable
 }
 
-// openRounds tries to open the current round from its open time until its close time, after which
-// that number is skipped.
+// openRounds tries to open each round from its open time for as long as selectRound allows. Then that number is skipped.
 func (o *opener) openRounds(ctx context.Context) {
 	for ctx.Err() == nil {
 		decided := o.decisions.Changed()
 		o.observeDecisions()
-		round := o.env.CurrentRound()
+		now := o.env.Clock.Now()
+		round, currentRound := selectRound(o.env.Network, o.state.GetState(), now), o.env.Network.RoundAt(now)
 		if err := o.openRound(ctx, round); err != nil && ctx.Err() == nil {
 			o.env.Logger.Warn("cannot open round", "round", round, "error", err)
 		}
+		if round < currentRound && o.state.GetState().LastRound == round {
+			continue
+		}
 		select {
 		case <-decided:
-		case <-time.After(min(retryInterval, o.env.Network.CloseTime(round).Sub(o.env.Clock.Now()))):
+		case <-time.After(min(retryInterval, o.env.Network.CloseTime(currentRound).Sub(o.env.Clock.Now()))):
 		case <-ctx.Done():
 		}
 	}
+}
+
+// selectRound returns the current round, or the previous one if that has not opened and the shards still hold its
+// submissions. A stall that ends in that time then costs no member a slot. The rest of sealTimer.getMaxLateness is
+// for the plan's way to the shards.
+func selectRound(network *directory.Network, state *hushpb.EntryControlState, now time.Time) uint64 {
+	currentRound, lateRound := network.RoundAt(now), network.RoundAt(now.Add(-network.RoundInterval*2/3))
+	if lateRound > state.LastRound && state.SlotAllowance == directory.MaxSlotAllowance {
+		return lateRound
+	}
+	return currentRound
 }
 
 func (o *opener) observeDecisions() {
@@ -73,7 +87,8 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		}
 	}
 
-	capacity, slotAllowance, needsAllSites := o.planLimits(reports, round-state.LastRound-1)
+	// To the governor, a round that opens after its close time is as much a sign of load as a skipped one.
+	capacity, slotAllowance, needsAllSites := o.planLimits(reports, max(round, o.env.CurrentRound())-state.LastRound-1)
 	command := &hushpb.EntryControlCommand{LastDecision: state.LastDecision, SlotAllowance: slotAllowance, Plan: &hushpb.RoundPlan{
 		Round:           round,
 		PreviousRound:   state.LastRound,

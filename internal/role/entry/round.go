@@ -62,10 +62,12 @@ func (r *roundRunner) startRound(ctx context.Context, plan *hushpb.RoundPlan) *l
 func (r *roundRunner) closeRound(ctx context.Context, round *liveRound) {
 	number := round.plan.Round
 	closeTime := r.env.Network.CloseTime(number)
-	if r.env.Clock.WaitUntil(ctx, closeTime.Add(sealDelay)) != nil {
+	// A round that has opened after its close time closes now.
+	lateness := min(max(r.log.measureAge(number), 0), r.timer.getMaxLateness())
+	if r.env.Clock.WaitUntil(ctx, closeTime.Add(lateness+sealDelay)) != nil {
 		return
 	}
-	r.timer.waitForLateAdmissions(ctx, number)
+	r.timer.waitForLateAdmissions(ctx, number, lateness)
 	for ctx.Err() == nil {
 		switch phase := r.log.state.ViewRound(number).Phase; {
 		case phase == entrystate.PhaseSealed:

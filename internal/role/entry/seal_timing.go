@@ -80,6 +80,15 @@ type sealTimer struct {
 
 func (t *sealTimer) isThrottled() bool { return t.slotAllowance.Load() < directory.MaxSlotAllowance }
 
+// getMaxLateness returns how long after its close time a round may open here, and still admit the submissions that
+// waited for it. The members of a throttled network have no slots to save.
+func (t *sealTimer) getMaxLateness() time.Duration {
+	if t.isThrottled() {
+		return 0
+	}
+	return t.env.Network.RoundInterval
+}
+
 // computeAdmissionLimit returns the time after a round's close until which this replica proposes first attempts.
 // A throttled network loses submissions to overload, which no wait remedies.
 func (t *sealTimer) computeAdmissionLimit() time.Duration {
@@ -89,8 +98,8 @@ func (t *sealTimer) computeAdmissionLimit() time.Duration {
 	return sealDelay + min(maxSealExtension, t.env.Network.RoundInterval/2)
 }
 
-// waitForLateAdmissions returns when the leader should seal round.
-func (t *sealTimer) waitForLateAdmissions(ctx context.Context, round uint64) {
+// waitForLateAdmissions returns when the leader should seal round, which closed lateness after its close time.
+func (t *sealTimer) waitForLateAdmissions(ctx context.Context, round uint64, lateness time.Duration) {
 	if t.isThrottled() {
 		// The other replicas' last admissions reach the leader late. After the seal, they would be
 		// replicated only to be refused.
@@ -98,7 +107,7 @@ func (t *sealTimer) waitForLateAdmissions(ctx context.Context, round uint64) {
 		return
 	}
 	// The agreed clock may be set back during the wait.
-	start, timeout := time.Now(), t.computeAdmissionLimit()-max(t.log.measureAge(round), sealDelay)
+	start, timeout := time.Now(), t.computeAdmissionLimit()-max(t.log.measureAge(round)-lateness, sealDelay)
 	if timeout <= 0 {
 		return // This replica is catching up.
 	}

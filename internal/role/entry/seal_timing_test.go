@@ -18,6 +18,8 @@ type roundLoad struct {
 	timelyCount, lateCount int
 	// lateness follows sealDelay. Its default is lateAdmissionDelay.
 	lateness time.Duration
+	// openLateness is how long after its close time the round opened.
+	openLateness time.Duration
 	// Each of splittingMembers sends its slot limit, as one submission for each slot.
 	splittingMembers []entrystate.MemberKey
 }
@@ -47,10 +49,10 @@ func measureSealExtension(t *testing.T, s *Shard, load roundLoad) time.Duration 
 	for _, member := range load.splittingMembers {
 		admitSubmissions(s.env.Network.Schedule.SlotLimit, member)
 	}
-	time.Sleep(sealDelay - s.log.measureAge(round))
+	time.Sleep(load.openLateness + sealDelay - s.log.measureAge(round))
 	defer time.AfterFunc(cmp.Or(load.lateness, lateAdmissionDelay), func() { admitSubmissions(load.lateCount, distinctMembers) }).Stop()
 	start := time.Now()
-	s.timer.waitForLateAdmissions(t.Context(), round)
+	s.timer.waitForLateAdmissions(t.Context(), round, load.openLateness)
 	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Seal{Seal: round}}))
 	applyCommand(entrystate.EncodeCommand(&hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Release{Release: round}}))
 	return time.Since(start)
