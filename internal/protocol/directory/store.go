@@ -72,6 +72,9 @@ func (s *Store) HasDirectory(digest []byte) bool {
 	return slices.ContainsFunc(s.state.Load().directories, func(d *Directory) bool { return bytes.Equal(d.Digest[:], digest) })
 }
 
+// ListAllDirectories returns the directories of every epoch, ascending by serial. The caller must not modify the result.
+func (s *Store) ListAllDirectories() []*Directory { return s.state.Load().directories }
+
 // FindNewestDirectory returns the directory under which a new round runs, or nil.
 func (s *Store) FindNewestDirectory(round uint64) *Directory {
 	if directories := s.ListDirectories(round); len(directories) > 0 {

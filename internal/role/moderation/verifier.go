@@ -163,14 +163,26 @@ func (v verifier) mayLackDirectory(verified *verification, written writtenReport
 	if messageRound > written.round && !written.isRoundLocal && written.keysID == 0 {
 		return false
 	}
+	if written.keysID != 0 {
+		return !v.refutesNamedKeys(verified, written.keysID)
+	}
 	return !slices.ContainsFunc(verified.directories, func(held *directory.Directory) bool {
-		if written.keysID != 0 {
-			return reportwire.ComputeKeysID(held) == written.keysID
-		}
 		// A serial is a time of issue. Only epoch 0 starts before its first directory is issued, so a
 		// late directory of another epoch may have replaced a lost one.
 		return held.Epoch == 0 || held.Serial <= uint64(network.CloseTime(messageRound).UnixMilli())
 	})
+}
+
+// refutesNamedKeys reports whether the keys with keysID are held, and the chain is invalid under them.
+// They are of another epoch if the report's round was altered.
+func (v verifier) refutesNamedKeys(verified *verification, keysID uint64) bool {
+	isNamed := func(held *directory.Directory) bool { return reportwire.ComputeKeysID(held) == keysID }
+	if slices.ContainsFunc(verified.directories, isNamed) {
+		return true
+	}
+	directories := v.store.ListAllDirectories()
+	index := slices.IndexFunc(directories, isNamed)
+	return index >= 0 && franking.Verifier{Network: v.store.Network.ID, HopKeys: directories[index].FrankingKeys}.VerifyChain(verified.report) != nil
 }
 
 func newBareFinding(verdict franking.Verdict) finding {

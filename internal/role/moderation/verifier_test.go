@@ -10,6 +10,7 @@ import (
 	"hushmarket.example/hush/franking/frankingtest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role/moderation/keyring"
 	"hushmarket.example/hush/internal/role/moderation/moderationtest"
 )
@@ -152,5 +153,26 @@ func TestReportStoredBeforeItsMessageIsRejected(t *testing.T) {
 		if verdict := decider.decideReport(test.written).Verdict; verdict != test.expected {
 			t.Errorf("%s: verdict is %v, expected %v", name, verdict, test.expected)
 		}
+	}
+}
+
+func TestReportWithNamedKeysIsRejectedAfterAnyAlterationOfItsRound(t *testing.T) {
+	store, ratchet := directory.NewStore(moderationtest.NewNetwork(512)), keyring.GenerateRatchet()
+	chain := issueDirectory(t, store, 1, ratchet)
+	sender, _ := frankingtest.NewMember()
+	const messageRound, roundOffset = 100, 4
+	keysID := reportwire.ComputeKeysID(store.FindNewestDirectory(messageRound))
+	decider := verifier{store, keyring.NewCache([]*hushpb.Ratchet{ratchet}), 1 << 21}
+	expectVerdict := func(report []byte, expected franking.Verdict) {
+		if verdict := decider.decideReport(writtenReport{report, decider.currentRound, keysID, true}).Verdict; verdict != expected {
+			t.Errorf("round %x: verdict is %v, expected %v", report[roundOffset:][:8], verdict, expected)
+		}
+	}
+	genuine := moderationtest.BuildReport(chain, sender, messageRound, "text")
+	expectVerdict(genuine, franking.VerdictVerified)
+	for bit := range 64 {
+		altered := bytes.Clone(genuine)
+		altered[roundOffset+bit/8] ^= 1 << (bit % 8)
+		expectVerdict(altered, franking.VerdictRejected)
 	}
 }
