@@ -284,7 +284,7 @@ Each had seed 81741 and 100 members. `mixed-faults.toml` had 200, at a quarter o
 Moderation allowed a message's round to be an hour ahead, for its own clock, and had no directory for that epoch. A committed round needs no such allowance.
 The history lacks the altered bytes, so the cause was confirmed by adding 2,048 to the round: none of 8 such reports was rejected before the fix, and all 83 after it.
 
-**An altered exported file can get `unavailable`. Not fixed.** Of 16 flipped bits in a file's round, the 7 that moved it to a nearby epoch gave that verdict, because `keys_id` then matches no directory of the epoch.
+**An altered exported file can get `unavailable`. Fixed later, by looking for `keys_id` in every epoch.** Of 16 flipped bits in a file's round, the 7 that moved it to a nearby epoch gave that verdict, because `keys_id` then matches no directory of the epoch.
 A flipped bit in `keys_id` or in the attached directory leaves the report itself intact, and it verifies with the right sender.
 
 **The first `failover.toml` run did not drain.** It coincided with the load average of 1,044 on 32 cores. Raft leaders changed up to 255 times a minute, summed over the nodes' logs, and no member got a receipt for 2 minutes.
