@@ -26,8 +26,6 @@ const (
 	// ReleaseDelay is how long a round stays in memory after its reply pass has become idle here.
 	ReleaseDelay  = 1750 * time.Millisecond
 	sweepInterval = 100 * time.Millisecond
-	// Below minUsualElementCount, a task's duration hardly depends on its size.
-	minUsualElementCount = 1024
 	// usualTaskCount is about the number of tasks that make up a stage's usual input size.
 	usualTaskCount = 8
 )
@@ -164,17 +162,12 @@ func (e *Engine) Compute(ctx context.Context, plan *hushpb.RoundPlan, stage hush
 	})
 }
 
-// getOverdueTimeout returns how long a task may compute before a copy is started. A task that
-// needs more than a round interval cannot keep up with the rounds.
 func (e *Engine) getOverdueTimeout() time.Duration {
-	return max(e.store.Network.RoundInterval, time.Second)
+	return health.ComputeOverdueTimeout(e.store.Network.RoundInterval)
 }
 
-// scaleOverdueTimeout extends the timeout of a task in proportion to its excess over the usual input
-// size. Such a task is slow on every node, so a copy would only add to the load.
 func (e *Engine) scaleOverdueTimeout(running *execution) time.Duration {
-	timeout, sizeRatio := e.getOverdueTimeout(), float64(running.elementCount.Load())/max(running.usualElementCount, minUsualElementCount)
-	return max(timeout, min(time.Duration(sizeRatio*float64(timeout)), e.store.Network.RoundTimeout/2))
+	return health.ScaleOverdueTimeout(e.getOverdueTimeout(), e.store.Network.RoundTimeout/2, float64(running.elementCount.Load()), running.usualElementCount)
 }
 
 func (e *Engine) startTask(plan *hushpb.RoundPlan, task Task, timeoutMs uint32) (*execution, error) {

@@ -4,10 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
-)
 
-// stragglerDelay is the pause in the arrival of parts after which a wide exchange probes the remaining sources.
-const stragglerDelay = 100 * time.Millisecond
+	"hushmarket.example/hush/internal/base/health"
+)
 
 // stragglerGates tells a source that is late by itself from one that is as late as the other sources of a fetch.
 // Probing every source would cost P² calls for each probe interval, and copying every task would double a common load.
@@ -44,7 +43,7 @@ func newStragglerGates(ctx context.Context, partCount int, overdueTimeout, round
 func (g *stragglerGates) completePart() (isMedian bool) {
 	count := int(g.completedCount.Add(1))
 	if 2*count >= g.partCount {
-		g.probeTimer.Reset(stragglerDelay)
+		g.probeTimer.Reset(health.ProbeInterval)
 	}
 	if count == (g.partCount+1)/2 {
 		g.copyTimer.Reset(g.copyDelay)

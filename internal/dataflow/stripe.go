@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -18,7 +19,7 @@ const (
 	minStripeCount = 8
 	maxStripeCount = 16
 	// stripeTimeout covers a stalled connection to a node that answers probes on another.
-	stripeTimeout = time.Second
+	stripeTimeout = health.MaxSuspicionTimeout
 	// cancelDelay lets concurrent fetches fail by themselves, as they do in an aborted round.
 	// Canceling a fetch closes its connection.
 	cancelDelay = 250 * time.Millisecond

@@ -11,13 +11,17 @@ const (
 	// a probe has failed, or the silence has continued for the suspicion timeout.
 	ProbeInterval       = 100 * time.Millisecond
 	MinSuspicionTimeout = 200 * time.Millisecond
-	maxSuspicionTimeout = time.Second
+	MaxSuspicionTimeout = time.Second
 	ProbeTimeout        = 2 * time.Second
 	// silenceHalfLife is the time in which longestSilence halves.
 	silenceHalfLife = 15 * time.Second
 	// confirmationMargin lengthens the suspicion timeout for a decision that many callers take about the same
 	// node, because a false suspicion on any of them repeats a task.
 	confirmationMargin = 150 * time.Millisecond
+	// DetectionDelay is the least time from a node's failure, during a call, to its suspicion.
+	DetectionDelay = ProbeInterval + MinSuspicionTimeout
+	// ConfirmationTimeout is the least silence after which a node is unresponsive.
+	ConfirmationTimeout = MinSuspicionTimeout + confirmationMargin
 	// warmupDuration is how long after an outage a node is asked only after the other responsive ones.
 	warmupDuration = 2 * time.Second
 	// idleProbeInterval keeps the connection to an unused node, and its route, in use.
@@ -59,7 +63,7 @@ func (d *Detector) RecordRead(now time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	silence, recalled := d.measureSilence(now), d.recallSilence(now)
-	if silence >= maxSuspicionTimeout+d.overloadMargin || d.probeFailed {
+	if silence >= MaxSuspicionTimeout+d.overloadMargin || d.probeFailed {
 		// That was a pause, a partition or a restart, and says nothing about the node's load.
 		d.availableSince = now.Add(warmupDuration)
 	} else if silence > recalled {
@@ -82,7 +86,7 @@ func (d *Detector) measureSilence(now time.Time) time.Duration {
 
 // recallSilence returns longestSilence, halved for each silenceHalfLife of its age.
 func (d *Detector) recallSilence(now time.Time) time.Duration {
-	return d.longestSilence >> max(now.Sub(d.longestSilenceEnd)/silenceHalfLife, 0)
+	return Decay(d.longestSilence, now.Sub(d.longestSilenceEnd).Truncate(silenceHalfLife), silenceHalfLife)
 }
 
 // StartProbe reports whether a probe is due. If so, the caller sends one, and calls FinishProbe within ProbeTimeout.
@@ -127,7 +131,7 @@ func (d *Detector) IsUnresponsive(now time.Time) bool { return d.isSilentFor(now
 func (d *Detector) isSilentFor(now time.Time, margin time.Duration) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.probeFailed || d.measureSilence(now) >= margin+d.overloadMargin+min(MinSuspicionTimeout+2*d.recallSilence(now), maxSuspicionTimeout)
+	return d.probeFailed || d.measureSilence(now) >= margin+d.overloadMargin+min(MinSuspicionTimeout+2*d.recallSilence(now), MaxSuspicionTimeout)
 }
 
 // SetAvoided records whether the node asks to be avoided.

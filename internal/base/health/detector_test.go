@@ -59,7 +59,7 @@ func TestDistanceAndOverloadLengthenTheSuspicionTimeout(t *testing.T) {
 
 func TestNodeWasUnavailableAfterAnOutage(t *testing.T) {
 	detector := &Detector{isProbing: true, probeStart: time.Now()}
-	resumed := detector.probeStart.Add(maxSuspicionTimeout)
+	resumed := detector.probeStart.Add(MaxSuspicionTimeout)
 	detector.RecordRead(resumed)
 	if !detector.WasUnavailable(resumed.Add(warmupDuration-1)) || detector.WasUnavailable(resumed.Add(warmupDuration)) {
 		t.Error("expected the node to be deprioritized for exactly warmupDuration")

@@ -4,13 +4,17 @@
 //	Survey      a caller's view of all nodes: overloaded, or a whole site down
 //	Classifier  a node's view of itself: much slower than its peers
 //	Ranking     a control replica's view of the workers: persistently later than the median
+//	overdue.go  a node's view of one task: computing for too long
 //	Recovery    a node's view of itself: catching up after an outage
 //
 // It has no clock and no socket: its callers take the samples. Its results decide only which
 // node is asked, so no safety property depends on them.
 package health
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Gains are the weights of a sample that is above an estimate, and of one that is below it.
 type Gains struct{ Rise, Fall float64 }
@@ -31,4 +35,9 @@ func (e *Estimator[T]) AddSample(sample T, gains Gains) {
 		gain = gains.Rise
 	}
 	e.Value += T(gain * float64(sample-e.Value))
+}
+
+// Decay returns value, halved for each halfLife of age. It is for a measurement that no later sample may replace.
+func Decay[T time.Duration | float64](value T, age, halfLife time.Duration) T {
+	return T(float64(value) * math.Exp2(-float64(max(age, 0))/float64(halfLife)))
 }

@@ -3,7 +3,6 @@ package health
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 )
@@ -65,7 +64,7 @@ func (r *Ranking) AddRound(now time.Time, delays map[string]time.Duration) {
 }
 
 func (n *rankedNode) decayExcess(now time.Time) time.Duration {
-	return max(time.Duration(float64(n.excess)*math.Exp2(-float64(now.Sub(n.measured))/float64(excessHalfLife))), 1)
+	return max(Decay(n.excess, now.Sub(n.measured), excessHalfLife), 1)
 }
 
 // ListSlowNodes returns them in any order.

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -12,7 +13,7 @@ const (
 	// a further minSuspicionTimeout. Both grow with the round trip, and the second doubles each time
 	// that it expires, so that a slow link settles on one replica.
 	receiptProbeDelay   = 150 * time.Millisecond
-	minSuspicionTimeout = 300 * time.Millisecond
+	minSuspicionTimeout = health.DetectionDelay
 	// maxReceiptProbeDelay bounds the growth of the probe delay while receipts are slow.
 	maxReceiptProbeDelay = time.Second
 	// ioTimeout bounds a dial, a write, and the wait for a Pong or a certificate.

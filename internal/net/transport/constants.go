@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"hushmarket.example/hush/internal/base/health"
+)
 
 // Local tuning choices. None is part of the protocol.
 const (
@@ -25,12 +29,12 @@ const (
 	watchRoundCount = 6
 
 	// pollInterval is how often a waiting call looks at the failure detector.
-	pollInterval = 50 * time.Millisecond
+	pollInterval = health.ProbeInterval / 2
 	// These bound the time between a failed attempt and the next on the same node.
-	minRetryDelay = 100 * time.Millisecond
-	maxRetryDelay = time.Second
+	minRetryDelay = health.ProbeInterval
+	maxRetryDelay = health.MaxSuspicionTimeout
 	// maxRemoteStreamAge is how long a stream stays in another site while a replica in this one is healthy.
 	maxRemoteStreamAge = 10 * time.Second
 	// hedgeDelay is how long Call waits for a responsive node before it also asks the next.
-	hedgeDelay = 300 * time.Millisecond
+	hedgeDelay = health.DetectionDelay
 )

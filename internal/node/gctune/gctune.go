@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 )
 
@@ -81,6 +82,6 @@ func (p *heapPeak) adjustGCPercent() {
 // addSample returns the percentage by which a heap of liveSize bytes may grow.
 func (p *heapPeak) addSample(liveSize uint64, now time.Time) (gcPercent int) {
 	size := float64(max(liveSize, minLiveSize))
-	p.size, p.sampleTime = max(size, p.size*math.Exp2(-float64(now.Sub(p.sampleTime))/float64(peakHalfLife))), now
+	p.size, p.sampleTime = max(size, health.Decay(p.size, now.Sub(p.sampleTime), peakHalfLife)), now
 	return int(math.Round((100+defaultGCPercent)*p.size/size)) - 100
 }

@@ -3,6 +3,7 @@ package entry
 import (
 	"time"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 )
@@ -24,12 +25,12 @@ const (
 	reportInterval = 500 * time.Millisecond
 	// A shard without a report for exclusionTimeout is left out of new rounds. After abortTimeout,
 	// the rounds that it has not sealed are aborted.
-	exclusionTimeout = 2500 * time.Millisecond
+	exclusionTimeout = 5 * reportInterval
 	abortTimeout     = 4 * time.Second
 	// evictionTimeout is how long a replica may be unable to serve before it disconnects its members.
 	evictionTimeout = 3 * time.Second
 	// isolatedEvictionTimeout applies instead if no peer answers, so that there is no election to wait for.
-	isolatedEvictionTimeout = 350 * time.Millisecond
+	isolatedEvictionTimeout = health.ConfirmationTimeout
 )
 
 // The life of a round on a shard replica.
