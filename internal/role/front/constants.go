@@ -24,10 +24,6 @@ const (
 	queryTimeout = 1500 * time.Millisecond
 	// gatherDelay is how long a query waits for others to share a pass over the table.
 	gatherDelay = 2 * time.Millisecond
-	// On links that rounds use too, a view's share requests start evenly over pacingShare of a round interval, so that they
-	// build no queue. Below fullPacingSessionCount sessions, that time shrinks in proportion.
-	pacingShare            = 0.4
-	fullPacingSessionCount = 512
 	// requestsPerOffer is the number of requests that a view's sessions are divided into, within the limits of their size.
 	requestsPerOffer = 16
 	// sessionsPerTask is the number of writes that justifies another thread.

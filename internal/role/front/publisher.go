@@ -98,11 +98,11 @@ func (p *publisher) offerUpdate(ctx context.Context, update *update) {
 }
 
 // requestShares starts the exchanges of the view, whose round is roundCount after the previous view's.
-// Only where live reads compete with rounds does it pace its requests, and yield to late rounds.
+// Only where live reads compete with rounds does it yield to late rounds.
 func (p *publisher) requestShares(ctx context.Context, sessions []*session, roundCount int) (exchanges []*exchange) {
-	var roundDelay, pacingDuration time.Duration
+	var roundDelay time.Duration
 	if p.competesWithRounds() {
-		roundDelay, pacingDuration = p.measureViewAge(), computePacingDuration(p.env.Network.RoundInterval, len(sessions))
+		roundDelay = p.measureViewAge()
 	}
 	encapsulations, period := make(map[*session][]byte, len(sessions)), p.view.round/p.env.Network.Parameters.OnionKeyRounds
 	for _, session := range sessions {
@@ -123,7 +123,7 @@ func (p *publisher) requestShares(ctx context.Context, sessions []*session, roun
 	}
 	p.metrics.extraQueries.Add(float64(len(queried[1])))
 	for index, group := range queried {
-		exchanges = append(exchanges, p.startExchanges(ctx, group, encapsulations, index > 0, pacingDuration)...)
+		exchanges = append(exchanges, p.startExchanges(ctx, group, encapsulations, index > 0)...)
 	}
 	return exchanges
 }

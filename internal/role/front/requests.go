@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/live"
 	"hushmarket.example/hush/internal/role/share"
@@ -17,8 +16,8 @@ import (
 type shareRequest struct {
 	exchange               *exchange
 	firstIndex, queryCount int
-	// start and end are the request's part of the front's queries, as fractions.
-	start, end float64
+	// middle is the fraction of the front's queries that precede the request's middle one.
+	middle float64
 }
 
 // groupQueries returns an exchange for each bucket of sessions, ascending, and gives each session its ticket.
@@ -55,25 +54,24 @@ func splitRequests(exchanges []*exchange) (requests []shareRequest) {
 	for _, split := range exchanges {
 		for first := 0; first < len(split.queries); first += maxCount {
 			count := min(maxCount, len(split.queries)-first)
-			requests = append(requests, shareRequest{split, first, count, float64(startCount) / float64(totalCount), float64(startCount+count) / float64(totalCount)})
+			requests = append(requests, shareRequest{split, first, count, (float64(startCount) + float64(count)/2) / float64(totalCount)})
 			startCount += count
 		}
 	}
 	return requests
 }
 
-// startExchanges requests the shares of one query for each of sessions, evenly over pacingDuration.
-func (p *publisher) startExchanges(ctx context.Context, sessions []*session, encapsulations map[*session][]byte, isExtra bool, pacingDuration time.Duration) []*exchange {
+// startExchanges requests the shares of one query for each of sessions.
+func (p *publisher) startExchanges(ctx context.Context, sessions []*session, encapsulations map[*session][]byte, isExtra bool) []*exchange {
 	current, exchanges := p.view, p.groupQueries(p.view, sessions, isExtra)
 	for _, request := range splitRequests(exchanges) {
 		requested := request.exchange
 		batch := &share.Batch{
 			Round: current.round, DirectorySerial: current.directorySerial, IsExtra: isExtra, Windows: requested.windows,
-			Position: share.FindPosition(p.env.Topology(), p.env.NodeName, (request.start+request.end)/2),
+			Position: share.FindPosition(p.env.Topology(), p.env.NodeName, request.middle),
 		}
 		p.throttle.startQueries(request.queryCount)
 		requested.fetches.Go(func() {
-			_ = notify.Sleep(ctx, time.Until(current.createTime.Add(time.Duration(request.start*float64(pacingDuration))))) // fetchShares then fails at once.
 			var held [][]byte
 			for index := range request.queryCount {
 				held = append(held, encapsulations[requested.queries[request.firstIndex+index].session])
@@ -129,9 +127,4 @@ func (f *Front) competesWithRounds() bool {
 		}
 	}
 	return f.env.Store.Topology(directory.Entry).CarriesRounds(f.env.NodeName)
-}
-
-// computePacingDuration returns the time over which a front that competes with rounds starts an offer's requests.
-func computePacingDuration(roundInterval time.Duration, sessionCount int) time.Duration {
-	return time.Duration(pacingShare * float64(roundInterval) * min(float64(sessionCount)/fullPacingSessionCount, 1))
 }
