@@ -1,8 +1,12 @@
 package client
 
 import (
+	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -91,11 +95,24 @@ func (a *groupAnnouncer) scheduleAnnouncement(g *groupRecord) {
 // Each text carries them until one is delivered, so none waits for another, and any can be cancelled.
 func (a *groupAnnouncer) attachAnnouncement(conversation *conversationRecord, payload *hushpb.Payload) bool {
 	g := conversation.Group
-	if !payload.IsPaired || a.clock.getCurrentRound() < g.NextAnnouncementRound || a.profile.isNameHeld() {
+	if !payload.IsPaired {
 		return false
 	}
-	payload.PairedName, payload.AuthorProof = a.profile.newNamePayload().Content, a.profile.proveAuthor(conversation)
-	return true
+	recordCount := a.countPostRecords(payload)
+	if payload.AuthorProof = a.profile.proveAuthor(conversation); a.clock.getCurrentRound() >= g.NextAnnouncementRound && !a.profile.isNameHeld() {
+		payload.PairedName = a.profile.newNamePayload().Content
+		return true
+	}
+	// The proof replaces padding in any other text, for a reader who has the announcement in its backlog.
+	if a.countPostRecords(payload) > recordCount {
+		payload.AuthorProof = nil
+	}
+	return false
+}
+
+func (a *groupAnnouncer) countPostRecords(payload *hushpb.Payload) int {
+	const maxSequenceSize = 1 + binary.MaxVarintLen64
+	return len(channel.Split(make([]byte, group.PostHeaderSize+proto.Size(payload)+maxSequenceSize), a.network.OnionLayout.RecordBodySize, false))
 }
 
 // recordAnnouncement follows the delivery of a text that carries an announcement.

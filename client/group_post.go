@@ -57,6 +57,9 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 		post.role = post.laterRole
 	}
 	isAuthenticated := p.authors.authenticateAuthor(conversation, state, author, payload.AuthorProof) || p.profile.precedesProofs(envelope)
+	if envelope.isAhead && (!isAuthenticated || payload.Control != nil || !isTextPayload(payload)) {
+		return false // Its effect may depend on the backlog.
+	}
 	p.observePost(conversation, post)
 	switch {
 	case payload.GetGroupChange() != nil:

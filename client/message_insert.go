@@ -3,6 +3,8 @@ package client
 import (
 	"iter"
 
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/store"
 	"hushmarket.example/hush/franking"
 )
 
@@ -11,6 +13,7 @@ const maxReorderDistance = 256
 
 // insertText adds a text to the history in its author's order. It never waits for an earlier message.
 func (t *messageTable) insertText(conversation *conversationRecord, message *messageRecord) {
+	t.selectSection(conversation, message)
 	author := t.authors.loadAuthor(conversation.ID, message.Author)
 	if message.AuthorName = author.Name; message.Sequence < author.TextSequence {
 		message.Position = t.findOvertakingPosition(conversation, message)
@@ -18,7 +21,7 @@ func (t *messageTable) insertText(conversation *conversationRecord, message *mes
 		author.TextSequence = message.Sequence
 		t.authors.putAuthor(conversation.ID, message.Author, author)
 	}
-	if message.Position == 0 && message.Author != t.profile.MemberKey && message.TimeMs < conversation.UpdatedMs {
+	if message.Position == 0 && message.Author != t.profile.MemberKey && !message.isAhead && message.TimeMs < conversation.UpdatedMs {
 		message.Position = t.findNewerOwnPosition(conversation, message)
 	}
 	if message.IsRecovered {
@@ -42,7 +45,7 @@ func (t *messageTable) insertText(conversation *conversationRecord, message *mes
 // findOvertakingPosition returns the position of the author's first text that follows late, or 0.
 // late also precedes what this member wrote after it was stored. A recovered text precedes the other member's later texts.
 func (t *messageTable) findOvertakingPosition(conversation *conversationRecord, late *messageRecord) (position uint64) {
-	for other := range t.scanNewestTexts(conversation) {
+	for other := range t.scanNewestTexts(conversation, late) {
 		if other.Author == late.Author && other.Sequence <= late.Sequence {
 			break
 		}
@@ -57,7 +60,7 @@ func (t *messageTable) findOvertakingPosition(conversation *conversationRecord, 
 // findNewerOwnPosition returns the position of the first of this member's texts that end the history and
 // were written after incoming was stored, or 0.
 func (t *messageTable) findNewerOwnPosition(conversation *conversationRecord, incoming *messageRecord) (position uint64) {
-	for other := range t.scanNewestTexts(conversation) {
+	for other := range t.scanNewestTexts(conversation, incoming) {
 		if other.Author != t.profile.MemberKey || other.TimeMs <= incoming.TimeMs {
 			break
 		}
@@ -66,11 +69,15 @@ func (t *messageTable) findNewerOwnPosition(conversation *conversationRecord, in
 	return position
 }
 
-// scanNewestTexts yields the last maxReorderDistance texts of a history, newest first.
-func (t *messageTable) scanNewestTexts(conversation *conversationRecord) iter.Seq[*messageRecord] {
+// scanNewestTexts yields the last maxReorderDistance texts that inserted may precede, newest first.
+func (t *messageTable) scanNewestTexts(conversation *conversationRecord, inserted *messageRecord) iter.Seq[*messageRecord] {
+	span := store.SelectPrefix(tableHistory.buildKey(conversation.ID[:]))
+	if span.IsDescending = true; !inserted.isAhead {
+		span.End = conversation.buildSectionBoundary()
+	}
 	return func(yield func(*messageRecord) bool) {
 		distance := 0
-		for message := range t.scanTextsBackward(conversation) {
+		for message := range database.ScanValues[messageRecord](&t.db, span) {
 			if distance++; distance > maxReorderDistance || !yield(message) {
 				return
 			}

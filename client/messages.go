@@ -40,6 +40,8 @@ type messageRecord struct {
 	// evidence and announcementRound are set on a new incoming message.
 	evidence          []byte
 	announcementRound uint64
+	// isAhead is set on a new message that belongs in the aheadSection.
+	isAhead bool
 	// pairedName is the valid name that a new incoming text carries, or nil.
 	pairedName *messageRecord
 	// senderTimerSeconds is set on a new incoming text that carries a timer.
@@ -67,8 +69,7 @@ type messageTable struct {
 
 func (t *messageTable) insertMessage(conversation *conversationRecord, message *messageRecord) {
 	if message.ConversationID = conversation.ID; message.Position == 0 {
-		conversation.LastPosition++
-		message.Position = conversation.LastPosition
+		message.Position = conversation.takePosition(message.isAhead)
 	}
 	t.db.SaveRecord(conversation)
 	t.putMessage(message)

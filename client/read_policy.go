@@ -71,7 +71,7 @@ func (p *readPolicy) isCatchingUp() bool {
 
 // findOvertakingCursor returns the cursor of a contact's mailbox that was current when the client came online, or of a later
 // one, if its records may precede the backlog. To the conversation this is a reordering by the network, which it
-// tolerates. A group's posts cannot overtake, because an unread change may have removed their author.
+// tolerates. For a group's posts, see showNewPosts.
 func (p *readPolicy) findOvertakingCursor(r *reader) *channel.Cursor {
 	if r.kind == channelLink {
 		return r.findUncrowdedCursor()

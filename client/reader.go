@@ -50,6 +50,7 @@ type reader struct {
 	// countRound is the newest round in which a read told the size of that round's mailbox.
 	countRound  uint64
 	servedRound uint64
+	newPosts    newPosts
 }
 
 func (r *reader) buildMailbox(period channel.Period) channel.Mailbox {

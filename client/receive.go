@@ -28,6 +28,8 @@ type receivedEnvelope struct {
 	announcementRound uint64
 	// digests holds those of the fragments after the head.
 	digests []channel.Digest
+	// isAhead marks a post that precedes its turn. See showNewPosts.
+	isAhead bool
 }
 
 // envelopeAssembler makes envelopes of records.
@@ -88,7 +90,7 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 		database.PutTransient(&a.db, append(r.buildFragmentKey(tableHeads, head.Fragment, *missing), head.WriteID[:]...), head.Round, head)
 		return
 	}
-	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round, round, digests}
+	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round, round, digests, false}
 	conversation := a.conversations.byID[r.ownerID]
 	if r.kind == channelContact || r.kind == channelGroup {
 		envelope.announcementRound = max(round, conversation.OpenedRound)

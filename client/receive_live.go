@@ -64,5 +64,6 @@ func (l *liveReceiver) addLiveRecord(record *liverows.Record) *reader {
 	l.readers.updateCursor(r, period, func(cursor *channel.Cursor) {
 		cursor.AddLiveRecord(record.Record, record.RecordCount, l.clock.getIndexedRound(r))
 	})
+	l.consumer.keepNewPost(r, period, &record.Record)
 	return r
 }

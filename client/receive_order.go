@@ -10,10 +10,13 @@ import (
 type recordConsumer struct {
 	*environment
 	conversations *conversationTable
+	messages      *messageTable
+	connection    *connectionState
 	readers       *readerTable
 	groupOrder    *groupOrder
 	readPolicy    *readPolicy
 	outcomes      *groupOutcomes
+	posts         *groupPosts
 	assembler     *envelopeAssembler
 
 	// readCount is the number of records since the session's state last changed.
@@ -34,6 +37,11 @@ func (c *recordConsumer) consumeChannel(r *reader) {
 			}
 		}
 		hasProgress = c.readCount != previousCount
+	}
+	for _, other := range c.readers.pending {
+		if other.ownerID == r.ownerID {
+			c.showNewPosts(other)
+		}
 	}
 	if conversation := c.conversations.byID[r.ownerID]; conversation != nil {
 		c.outcomes.settlePosts(conversation)

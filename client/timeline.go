@@ -28,8 +28,7 @@ type timeline struct {
 
 // insertEvent appends event, which happened in round, to the conversation's history.
 func (t *timeline) insertEvent(conversation *conversationRecord, round uint64, event historyEventRecord) {
-	conversation.LastPosition++
-	event.Position, event.TimeMs = conversation.LastPosition, t.network.CloseTime(round).UnixMilli()
+	event.Position, event.TimeMs = conversation.takePosition(round >= conversation.AheadRound), t.network.CloseTime(round).UnixMilli()
 	t.db.PutValue(tableHistoryEvents.buildKey(conversation.ID[:], encodeUint64(event.Position)), event)
 	t.conversations.saveConversation(conversation)
 }

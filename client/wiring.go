@@ -247,8 +247,9 @@ func (l *receiveLayer) wireComponents(env *environment, tables *tableLayer, chan
 		posts: &groups.posts, dispatcher: &l.dispatcher,
 	}
 	l.consumer = recordConsumer{
-		environment: env, conversations: &tables.conversations, readers: &channels.readers, groupOrder: &channels.groupOrder,
-		readPolicy: &channels.readPolicy, outcomes: &groups.outcomes, assembler: &l.assembler,
+		environment: env, conversations: &tables.conversations, messages: &tables.messages, connection: &channels.connection,
+		readers: &channels.readers, groupOrder: &channels.groupOrder, readPolicy: &channels.readPolicy, outcomes: &groups.outcomes,
+		posts: &groups.posts, assembler: &l.assembler,
 	}
 	l.rollback = rollbackDetector{
 		environment: env, notices: &tables.notices, timeline: &tables.timeline, readers: &channels.readers, outbox: &channels.outbox,

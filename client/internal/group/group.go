@@ -32,7 +32,8 @@ const (
 	rosterEntrySize = 32 + 32 + 1
 	// A post is a prefix of the author's member key || signature || payload.
 	authorPrefixSize = 4
-	postHeaderSize   = authorPrefixSize + ed25519.SignatureSize
+	// PostHeaderSize is the number of bytes that SignPost adds to a payload.
+	PostHeaderSize = authorPrefixSize + ed25519.SignatureSize
 )
 
 // ErrInvalid means that a snapshot or a change is malformed, or breaks a rule of the group.
@@ -89,10 +90,10 @@ func SignPost(groupID []byte, memberKey, authorSeed [32]byte, payload []byte) []
 
 // VerifyPost returns the payload of envelope and the member who signed it.
 func (s *State) VerifyPost(groupID, envelope []byte) (author Member, payload []byte, ok bool) {
-	if len(envelope) < postHeaderSize {
+	if len(envelope) < PostHeaderSize {
 		return Member{}, nil, false
 	}
-	prefix, signature, payload := envelope[:authorPrefixSize], envelope[authorPrefixSize:postHeaderSize], envelope[postHeaderSize:]
+	prefix, signature, payload := envelope[:authorPrefixSize], envelope[authorPrefixSize:PostHeaderSize], envelope[PostHeaderSize:]
 	for i := range s.Roster {
 		if member := &s.Roster[i]; bytes.HasPrefix(member.MemberKey[:], prefix) &&
 			ed25519.Verify(member.AuthorKey[:], encodePostStatement(groupID, member.MemberKey, payload), signature) {
