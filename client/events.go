@@ -8,8 +8,9 @@ import (
 // eventPublisher collects the events of a transaction, and delivers them once it has committed.
 type eventPublisher struct {
 	trace *Trace
-	// pending is nil unless the current transaction has an event. The profile lock guards it.
-	pending *[]Event
+	// pending is nil unless the current transaction has an event. The profile lock guards it and isStatusStale.
+	pending       *[]Event
+	isStatusStale bool
 
 	// mutex guards the remaining fields.
 	mutex       sync.Mutex
@@ -28,6 +29,10 @@ func (p *eventPublisher) emitEvent(event Event) {
 	}
 	*p.pending = append(*p.pending, event)
 }
+
+// invalidateStatus must accompany each change of the Status that needs no write, except in IsLive and in
+// the progress of a catch-up.
+func (p *eventPublisher) invalidateStatus() { p.isStatusStale = true }
 
 // listPending returns the events of the current transaction. The slice is valid until that ends.
 func (p *eventPublisher) listPending() []Event {

@@ -39,6 +39,7 @@ func (c *sessionControl) applyDataUsage() {
 	c.session.SetBackground(c.connection.isBackground)
 	c.session.SetLowData(c.profile.DataUsage == DataLow)
 	c.live.updateLiveReads()
+	c.events.invalidateStatus()
 }
 
 func (c *sessionControl) applyStatus(status session.Status) {
@@ -48,6 +49,7 @@ func (c *sessionControl) applyStatus(status session.Status) {
 	c.connection.status = status
 	c.clock.saveCatchUpCredit(c.session.GetCatchUpCredit())
 	c.live.updateLiveReads()
+	c.events.invalidateStatus()
 	if status.State != session.StateOnline {
 		c.rounds.MarkAllOverdue()
 	}
@@ -59,6 +61,7 @@ func (c *sessionControl) applyStatus(status session.Status) {
 func (c *sessionControl) finishRun() {
 	c.connection.cancelRun, c.connection.status = nil, session.Status{State: session.StateOffline}
 	c.live.updateLiveReads()
+	c.events.invalidateStatus()
 	c.rounds.AbandonRounds()
 }
 

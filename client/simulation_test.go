@@ -157,6 +157,7 @@ func (s *simulation) runRound() {
 	}
 	for _, m := range online {
 		slots[m], _ = sessionHandler{m.Client}.FillSlots(s.round, s.keys, m.slotCount)
+		s.expectCurrentStatus(m)
 		if len(slots[m]) > m.slotCount {
 			s.t.Fatalf("FillSlots returned %d slots, expected at most %d", len(slots[m]), m.slotCount)
 		}
@@ -205,6 +206,15 @@ func (s *simulation) runRound() {
 		if s.round%3 == 0 {
 			s.serveLiveReads(m)
 		}
+		s.expectCurrentStatus(m)
+	}
+}
+
+// expectCurrentStatus checks that publishStatus has skipped no change. IsLive can change between transactions.
+func (s *simulation) expectCurrentStatus(m *member) {
+	if published, expected := m.GetStatus(), m.status.computeStatus(); m.db.Err() == nil {
+		expected.IsLive = published.IsLive
+		expectEqual(s.t, "published status", published, expected)
 	}
 }
 

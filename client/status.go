@@ -24,12 +24,9 @@ type statusTracker struct {
 	settings      *settingTable
 	consumer      *recordConsumer
 
-	// mutex guards the remaining fields, which are as of the last commit. Their writer holds the profile lock too.
+	// published is the Status of the last commit. Its writer holds both locks, and a reader either.
 	mutex     sync.Mutex
 	published Status
-	// Status.IsLive can change between transactions, and depends on these.
-	isLiveEnabled bool
-	indexRound    uint64
 }
 
 // waitForSync is Client.Sync. It takes the profile lock itself.
@@ -82,24 +79,25 @@ func (t *statusTracker) computeStatus() Status {
 	return status
 }
 
-// publishStatus follows each commit.
+// publishStatus follows each commit. In an idle round it visits no component but live.
 func (t *statusTracker) publishStatus() {
-	status := t.computeStatus()
-	if status != t.published {
-		t.events.emitEvent(Event{Kind: EventStatus, Status: new(status)})
+	if !t.events.isStatusStale && !t.db.HasWrites() && !t.published.IsCatchingUp && t.published.IsLive == t.live.isLive() {
+		return
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.published, t.isLiveEnabled, t.indexRound = status, t.live.isEnabled, t.clock.IndexRound
+	t.events.isStatusStale = false
+	if status := t.computeStatus(); status != t.published {
+		t.events.emitEvent(Event{Kind: EventStatus, Status: new(status)})
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.published = status
+	}
 }
 
 // getStatus does not need the profile lock, so it never waits for the disk.
 func (t *statusTracker) getStatus() Status {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	status := t.published
-	status.IsLive = t.isLiveEnabled && t.live.tracker.IsHealthy(t.indexRound)
-	return status
+	return t.published
 }
 
 // hasRecoveryWork reports whether a changed setting or a resend request has yet to be sent.

@@ -159,6 +159,7 @@ func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFra
 		s.acknowledgeFragment(entry, fragment, result)
 	case result.Kind == onion.ResultRefused:
 		entry.refusedRound = max(entry.refusedRound, round)
+		s.events.invalidateStatus()
 		s.outbox.markRetrying(entry, fragment)
 	case result.Kind == onion.ResultAbsent && kind == onion.OperationQuery:
 		fragment.AttemptRound = 0

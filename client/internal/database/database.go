@@ -35,6 +35,7 @@ type DB struct {
 	err error
 	// dirtyRecords is nil between transactions, so that an idle DB holds no buffer.
 	dirtyRecords *[]Record
+	hasWrites    bool
 }
 
 var recordBuffers = sync.Pool{New: func() any { return new([]Record) }}
@@ -51,7 +52,7 @@ func (db *DB) Run(change func() error) error {
 	if db.err != nil {
 		return db.err
 	}
-	db.dirtyRecords = recordBuffers.Get().(*[]Record)
+	db.dirtyRecords, db.hasWrites = recordBuffers.Get().(*[]Record), false
 	defer db.releaseRecords()
 	db.hooks.BeginTransaction()
 	err := change()

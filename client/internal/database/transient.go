@@ -32,6 +32,6 @@ func (db *DB) DeleteTransients(span store.Span, firstRetainedRound uint64) {
 		}
 	}
 	for _, key := range expiredKeys {
-		db.store.Delete(key)
+		db.Delete(key)
 	}
 }

@@ -8,16 +8,23 @@ import (
 	"hushmarket.example/hush/client/internal/store"
 )
 
-// Get, Put, Delete and Scan have the contracts of [store.Store].
-
-// Get returns the value of key, or nil.
+// Get returns the value of key, or nil. It, Put, Delete and Scan have the contracts of [store.Store].
 func (db *DB) Get(key []byte) []byte { return db.store.Get(key) }
 
 // Put sets key to value.
-func (db *DB) Put(key, value []byte) { db.store.Put(key, value) }
+func (db *DB) Put(key, value []byte) {
+	db.hasWrites = true
+	db.store.Put(key, value)
+}
 
 // Delete deletes key, if it exists.
-func (db *DB) Delete(key []byte) { db.store.Delete(key) }
+func (db *DB) Delete(key []byte) {
+	db.hasWrites = true
+	db.store.Delete(key)
+}
+
+// HasWrites reports whether the transaction has called Put or Delete. The commit calls Put for each saved record.
+func (db *DB) HasWrites() bool { return db.hasWrites }
 
 // Scan yields the keys in span with their values.
 func (db *DB) Scan(span store.Span) iter.Seq2[[]byte, []byte] { return db.store.Scan(span) }
@@ -36,12 +43,12 @@ func (db *DB) ListKeys(prefix []byte) (keys [][]byte) {
 // DeletePrefix deletes the keys that start with prefix.
 func (db *DB) DeletePrefix(prefix []byte) {
 	for _, key := range db.ListKeys(prefix) {
-		db.store.Delete(key)
+		db.Delete(key)
 	}
 }
 
 // PutValue sets key to the encoding of value.
-func (db *DB) PutValue(key []byte, value any) { db.store.Put(key, store.Encode(value)) }
+func (db *DB) PutValue(key []byte, value any) { db.Put(key, store.Encode(value)) }
 
 // LoadValue decodes the value of key into *value, and reports whether there is one. A malformed value stops db.
 func (db *DB) LoadValue(key []byte, value any) bool {
@@ -86,7 +93,7 @@ func (db *DB) SaveRecord(record Record) {
 // DeleteRecord deletes record from the store, and cancels SaveRecord.
 func (db *DB) DeleteRecord(record Record) {
 	*db.dirtyRecords = slices.DeleteFunc(*db.dirtyRecords, func(dirty Record) bool { return dirty == record })
-	db.store.Delete(record.GetKey())
+	db.Delete(record.GetKey())
 }
 
 // IsDirty reports whether the transaction will store record.
