@@ -37,7 +37,10 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-var fixtureDirectory = flag.String("fixtures", "", "a directory that keeps the benchmarks' populated databases between runs")
+var (
+	fixtureDirectory = flag.String("fixtures", "", "a directory that keeps the benchmarks' populated databases between runs")
+	storageCoreCount = flag.Int("cores", 1, "GOMAXPROCS during the measurements of BenchmarkStorage")
+)
 
 var fixtureRecordCounts = &recordCounts{400_000, 4_000_000}
 
@@ -67,6 +70,7 @@ type storedShard struct {
 	b           *testing.B
 	config      shardstate.Config
 	recordCount int
+	lastRound   uint64
 }
 
 // newStoredShard leaves State nil.
@@ -75,7 +79,7 @@ func newStoredShard(b *testing.B, recordCount int) storedShard {
 	trailerSize := franking.Layout{CommitmentBatch: int(parameters.CommitmentBatch)}.TrailerSize()
 	layout := onion.Layout{RecordBodySize: int(parameters.RecordBodySize), RecordsPerReply: 1, TrailerSize: trailerSize}
 	config := shardstate.Config{Shard: 1, Layout: layout, LifetimeRounds: 1 << 20, BatchBytes: 1_000_000}
-	return storedShard{nil, newLoadGenerator(layout), b, config, recordCount}
+	return storedShard{nil, newLoadGenerator(layout), b, config, recordCount, uint64(recordCount / burstMessageCount)}
 }
 
 func openShard(b *testing.B, path string, recordCount int) *storedShard {
@@ -84,35 +88,34 @@ func openShard(b *testing.B, path string, recordCount int) *storedShard {
 	return &shard
 }
 
-func (s *storedShard) getLastRound() uint64 { return uint64(s.recordCount / burstMessageCount) }
-
 func (s *storedShard) applyCommand(command *shardstate.Command) {
 	_, err := s.Apply(consensus.BootstrapIndex, hushpb.Marshal(command))
 	testutil.RequireNoError(s.b, err)
 }
 
-// generateRound returns the builders of the commands that stage the next round of writes.
-func (s *storedShard) generateRound() []func() *shardstate.Command {
+// generateRound returns the builders of the commands that stage the next round, of writeCount writes.
+func (s *storedShard) generateRound(writeCount int) []func() *shardstate.Command {
 	s.startRound()
-	for range burstMessageCount {
+	s.lastRound++
+	for range writeCount {
 		s.addWrite(deriveAddress(chatClass, s.recordCount), 0)
 		s.recordCount++
 	}
-	assignment := &hushpb.RoundAssignment{Plan: &hushpb.RoundPlan{Round: s.getLastRound()}, AddressPartitions: allPartitions}
+	assignment := &hushpb.RoundAssignment{Plan: &hushpb.RoundPlan{Round: s.lastRound}, AddressPartitions: allPartitions}
 	_, builders := s.config.SplitStageCommands(assignment, testutil.RequireValue(s.config.ParseInput(s.parts)))
 	return builders
 }
 
 // storeRound stages and commits a round of writes, and returns the duration of the commit.
 func (s *storedShard) storeRound() time.Duration {
-	for _, buildCommand := range s.generateRound() {
+	for _, buildCommand := range s.generateRound(burstMessageCount) {
 		s.applyCommand(buildCommand())
 	}
-	if s.getLastRound()%8 == 0 { // The interval of a replica's checkpoints at this rate.
+	if s.lastRound%8 == 0 { // The interval of a replica's checkpoints at this rate.
 		testutil.RequireValue(s.Sync())
 	}
 	startTime := time.Now()
-	s.applyCommand(newCommitCommand(s.getLastRound()))
+	s.applyCommand(newCommitCommand(s.lastRound))
 	return time.Since(startTime)
 }
 
@@ -123,10 +126,10 @@ func (s *storedShard) storeRoundsUntil(recordCount int) {
 		defer close(rounds)
 		for s.recordCount < recordCount {
 			var commands [][]byte
-			for _, buildCommand := range s.generateRound() {
+			for _, buildCommand := range s.generateRound(burstMessageCount) {
 				commands = append(commands, hushpb.Marshal(buildCommand()))
 			}
-			rounds <- append(commands, hushpb.Marshal(newCommitCommand(s.getLastRound())))
+			rounds <- append(commands, hushpb.Marshal(newCommitCommand(s.lastRound)))
 		}
 	}()
 	var syncs sync.WaitGroup
@@ -150,7 +153,7 @@ func (s *storedShard) timeReads(addReads func()) time.Duration {
 	var results dataflow.Parts
 	input, startTime := testutil.RequireValue(s.config.ParseInput(s.parts)), time.Now()
 	testutil.RequireNoError(s.b, s.View(func(source pebble.Reader) error {
-		return kv.Read(source, func(reader *kv.Reader) { results = s.config.ComputeResults(reader, s.getLastRound(), input, nil) })
+		return kv.Read(source, func(reader *kv.Reader) { results = s.config.ComputeResults(reader, s.lastRound, input, nil) })
 	}))
 	defer s.checkResults(s.b, results)
 	return time.Since(startTime)
@@ -199,7 +202,7 @@ func cloneFixture(b *testing.B, root string, recordCount int, destination string
 	}))
 }
 
-// BenchmarkStorage measures how one replica's costs on one core grow with its record count. An op is a round of
+// BenchmarkStorage measures how one replica's costs grow with its record count. An op is a round of
 // writes, then realistic reads, then uniformly random reads.
 func BenchmarkStorage(b *testing.B) {
 	root := populateFixtures(b)
@@ -207,11 +210,12 @@ func BenchmarkStorage(b *testing.B) {
 		b.Run(fmt.Sprintf("records=%d", recordCount), func(b *testing.B) {
 			path := b.TempDir()
 			cloneFixture(b, root, recordCount, path)
+			startEviction(b, path)
 			startTime := time.Now()
 			shard := openShard(b, path, recordCount)
 			defer shard.Close()
 			openTime := time.Since(startTime)
-			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(*storageCoreCount))
 			var commitTime, realisticTime, uniformTime time.Duration
 			for b.Loop() {
 				commitTime += shard.storeRound()
