@@ -32,7 +32,9 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [live-reads-design](live-reads-design.md) | Reading new records by private information retrieval, and what a review of that design found |
 | [live-reads-servers](live-reads-servers.md) | Streaming shares along the chain, what a session costs, and running out of file descriptors |
 | [pir-kernel](pir-kernel.md) | Multiplying bit vectors by a table, in constant time |
-| [live-reads-shedding](live-reads-shedding.md) | Pacing shares and shedding queries, so that live reads yield to rounds |
+| [live-reads-shedding](live-reads-shedding.md) | Why pacing and shedding by halves failed, the window that replaced them, and catching up |
+| [live-reads-nodes](live-reads-nodes.md) | Dedicated fronts and share workers, and spreading their load |
+| [live-reads-bytes](live-reads-bytes.md) | A foreground member's byte budget, and why 50 MB an hour is out of reach |
 | [early-rows](early-rows.md) | Sending the rows of live reads before their round commits |
 | [mailbox-resharding-and-loss](mailbox-resharding-and-loss.md) | Moving partitions while rounds commit, and losing a whole group |
 | [restore-of-every-server](restore-of-every-server.md) | How clients notice a restore that no server can, and what they send again |

@@ -2,44 +2,49 @@
 
 ## Problem
 
-With 25,000 members, 2,000 deliveries/s and 500 reports/s on 108 VMs (21 three-core fronts, 12 two-core workers a hop, tunnels of about 100 MB/s that share the cores):
+With 25,000 members on 108 virtual machines, rounds took 0.40 s with live reads off, and 1.3 to 1.6 s with them on. Every front asked for its shares at the same instant, so 9 MB queued on each
+worker's link. Workers became outliers, which moved their tasks and shares to the next ones. On one saturated machine, verdicts fell from about 1,000/s to 170/s.
 
-| Live reads | Result |
-| --- | --- |
-| Off | Close to decision 0.40 s, 0.3% refused, no hedges |
-| On | Close to offer 1.3 to 1.6 s, 22 to 35% refused, skipped rounds, send-to-read p99 8 to 20 s |
+## The first design: pacing, and shedding by halves
 
-Shares took 380 to 420 ms, although workers used 0.75 of 2 cores. Every front asked for all its shares at the same instant, so about 9 MB queued on each worker's link
-in each round. Workers of hops 2 and 3 became outliers (a response lag of 30 to 200 ms, against 2 to 5 ms), which moved tasks and shares, missed caches, and mixed old rounds again.
-On one saturated 32-core machine, verdicts fell from about 1,000/s to 170/s.
+A front spread its requests over 200 ms. When offers or shares were late, it asked each session in only every second, fourth or eighth offer. It recovered after 8 to 128 calm rounds. Commit 2672726 has it.
+
+Rounds recovered, and the tail did not: the p99 was 27 s ([quarter-burst](quarter-burst.md)). The faults were these:
+
+- A group with 5 posts/s needs 2.7 of the 4 slots. At half the rate it falls behind for as long as that lasts, and its rows leave the window.
+- Late rounds caused shedding whether or not live reads had delayed them.
+- A skipped round lost its query, although members kept posting.
+- Pacing took 179 ms from segments to shares, for requests of 54 ms. It also moved the last shares into the next round's forward pass, which a burst would have preceded.
 
 ## Options
 
-| Option | Verdict |
-| --- | --- |
-| A 128 KB send buffer | Measured. The hedges ended, but each of hop 4's stages took 200 to 300 ms |
-| A fixed number of requests in flight | Not built. The rate would depend on the round trip between operators |
-| Exempting share traffic from outlier detection | Not built. The lag is real, and rounds wait in the same queue |
-| Shedding when the governor throttles | Not built. Members have lost slots by then |
-| Pacing at the front, and shedding by delay | Chosen. The front is the only source of share traffic, so one controller covers all three links |
+The model in `throttle_test.go` has one link, whose capacity is a share of one query for each session and round.
 
-Pacing adds up to 200 ms to a large front's answers, and 100 ms on average. The round delay is taken at the offer, which either kind of segment triggers, so the mailbox tier cannot make one chosen front shed.
+| Option | Rate at a capacity of 0.9, 0.6, 0.3 | Longest request | Verdict |
+| --- | --- | --- | --- |
+| A send buffer of 128 KB | Not modelled | | On real machines it ended the hedges, and rounds were as slow |
+| Multiply the rate by the limit over the requests' mean duration, in bounded steps | 0.80, 0.55, 0.29 | 1.6 to 2.7 s | It oscillates, because a queue integrates the rate. Five rounds after the overload, the rate was still as low as 0.12 |
+| A fixed window of two queries for each session | Not modelled | 2 intervals over the capacity | Requests would time out at a capacity of 0.5 |
+| A window of twice the shares that arrived since the last offer | 0.90, 0.60, 0.30 | 1.04 s | Chosen. It needs no clock or threshold, and recovers by doubling |
 
-A first version let the base delay rise whenever the period was 8. In the model test, it absorbed the load's own delay, and returned to a congested rate. The base now rises only while that delay prevents recovery.
+The window falls by at most a fifth in an offer, so that a failover sheds nothing. Late rounds lower the rate only where live reads share nodes with rounds, and only to a half.
+Their limit is the governor's delay budget. Pacing is gone.
+
+## Catching up
+
+A session is owed a query for each round number, up to five. An offer asks for a second query while one is owed, under another query number, so no vector or pad repeats.
+A new session is owed two, and a failed share is owed again. None of that depends on what the member has waiting. A further offer of the same table would have cost another pass of writes, and come later.
 
 ## Measurements
 
-`hush-bench` with 1,000 members, 80 deliveries/s, 20 reports/s, 3 fronts, 3 workers a hop, and emulated links of 150 Mbit/s and 3 ms. Each run had 25 s.
-The 32-core machine was shared and overloaded, and its load varied more than the builds differ. **These runs do not establish the gain.**
+One machine at a load average of 130, which varied more than small effects do. One run each, of 2672726 and 7c5869d, which still paced on shared nodes.
 
-| Build | Load average | Refused | Skipped rounds | Close to offer p50 | Send to read p99 |
-| --- | --- | --- | --- | --- | --- |
-| Before | 243 | 77% | 10 | 2.2 s | 24 s |
-| Before | 268 | 24% | Not recorded | 1.2 s | 5.5 s |
-| After | 122 | 0.2% | 0 | 0.47 s | 2.8 s |
-| After | 236 | 0.2% | 0 | 0.54 s | 3.0 s |
-| After | 375 | 90% | 9 | 3.1 s | Unfinished |
+| Run | Design | Read live | Send to read p50, p99, maximum |
+| --- | --- | --- | --- |
+| 1,000 members and a group with 4 posts/s, on shared nodes with links of 150 Mbit/s | First | 69% | 10.7 s, 20.1 s, 23.8 s |
+| | Window | 100% | 1.6 s, 3.2 s, 4.5 s |
+| The same on dedicated nodes, where 35% of submissions were refused, probably because the emulator lacked CPU | Window | 99% | 3.3 s, 7.7 s, 14.8 s |
+| `live-failover.toml`, which stops every round for 2 s | First | 99% | 0.60 s, 2.7 s, 3.8 s |
+| | Window | 100% | 0.53 s, 2.3 s, 2.6 s |
 
-At load averages of 600 to 1,000, two runs before and one after refused 91 to 99%.
-
-The limits above were relative to the least delay. On real machines they shed far too early, and are now fixed: see [quarter-burst](quarter-burst.md).
+The price on the limited links was later rounds: offers followed their close by a median of 0.88 s instead of 0.51 s. [Real machines](live-reads-nodes.md) reached a p99 of 2.28 s at 15,000 members.
