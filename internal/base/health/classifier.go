@@ -8,6 +8,8 @@ import (
 const (
 	// windowSize is the number of samples whose median is a node's lag.
 	windowSize = 7
+	// toleratedSampleCount samples of an outlier's window may be low. With more, the node may only be busy for part of each round.
+	toleratedSampleCount = 2
 	// A node is an outlier if its lag exceeds MinOutlierLag, and outlierRatio times each peer's.
 	MinOutlierLag = 25 * time.Millisecond
 	outlierRatio  = 8
@@ -18,7 +20,7 @@ const (
 	// at which it was an outlier, up to a total of maxHold.
 	holdPerSample = 3 * time.Second
 	maxHold       = 30 * time.Second
-	// ejectionScore exceeds windowSize/2, the samples for which the median outlasts its cause.
+	// ejectionScore exceeds the number of samples for which a lag outlasts its cause.
 	ejectionScore = 8
 )
 
@@ -69,7 +71,7 @@ func (c *Classifier) ComputeLag() time.Duration { return c.samples.selectValue(w
 func (c *Classifier) AddSample(now time.Time, sample, peerLag time.Duration) Level {
 	c.samples.addValue(min(sample, MaxLag))
 	c.peerLags.addValue(peerLag)
-	lag := c.ComputeLag()
+	lag := c.samples.selectValue(toleratedSampleCount)
 	if c.IsBursty {
 		lag = c.samples.selectValue(0)
 	}

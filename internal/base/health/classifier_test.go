@@ -23,7 +23,7 @@ func TestLevels(t *testing.T) {
 	holdSampleCount := int(maxHold / sampleInterval)
 	for name, periods := range map[string][]period{
 		"a slow node is avoided, ejected, and restored after the hold": {
-			{3, time.Second, healthyLag, LevelNormal},
+			{windowSize - toleratedSampleCount - 1, time.Second, healthyLag, LevelNormal},
 			{1, time.Second, healthyLag, LevelAvoided},
 			{ejectionScore - 1, time.Second, healthyLag, LevelEjected},
 			{1000, time.Second, healthyLag, LevelEjected},

@@ -43,6 +43,8 @@ type Config struct {
 	IsBackground bool
 	// CatchUpCredit is the last result of an earlier session's GetCatchUpCredit.
 	CatchUpCredit int
+	// TimesDecisions asks the entry not to delay any index, so that a benchmark sees when each round is decided.
+	TimesDecisions bool
 }
 
 // Session is one member's connection. Its methods, except Run, do not block, and all are safe for
@@ -102,6 +104,7 @@ func New(config Config) (*Session, error) {
 	s.drafter = drafter{
 		mutex: &s.mutex, member: &s.member, dispatcher: &s.dispatcher, status: &s.status, clock: &s.clock, schedule: &s.schedule,
 		timing: &s.timing, submissions: &s.submissions, feed: &s.feed, uplink: &s.uplink, lastFilledRound: config.LastFilledRound,
+		timesDecisions: config.TimesDecisions,
 	}
 	s.receiver = receiver{
 		mutex: &s.mutex, member: &s.member, dispatcher: &s.dispatcher, status: &s.status, clock: &s.clock, schedule: &s.schedule,

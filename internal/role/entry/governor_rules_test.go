@@ -181,9 +181,9 @@ func TestAllowanceChangesInSteps(t *testing.T) {
 	}
 }
 
-func TestShortRoundsKeepTheLeastDelayBudget(t *testing.T) {
+func TestShortRoundsCountAsMinCongestionInterval(t *testing.T) {
 	short, least := newGovernor(modelSchedule, directory.MinCongestionInterval/2, modelTimeout), newGovernor(modelSchedule, directory.MinCongestionInterval, modelTimeout)
-	if short.delayBudget != least.delayBudget {
-		t.Errorf("the budget is %v, expected %v", short.delayBudget, least.delayBudget)
+	if *short != *least {
+		t.Errorf("the governor is %+v, expected %+v", *short, *least)
 	}
 }

@@ -92,12 +92,13 @@ func (s *Shard) fetchFromExit(ctx context.Context, plan *hushpb.RoundPlan, parti
 // stageWrites proposes the round's chunks concurrently, so that they share Raft's round trips and syncs.
 func (s *Shard) stageWrites(ctx context.Context, assignment *hushpb.RoundAssignment, input *shardstate.Input) error {
 	defer prometheus.NewTimer(s.stepDuration.WithLabelValues("stage")).ObserveDuration()
-	if _, err := s.group.waitForHead(ctx, func(head *shardstate.Head) bool { return !s.config.IsImportPending(head, assignment.Plan.Round) }); err != nil {
+	head, err := s.group.waitForHead(ctx, func(head *shardstate.Head) bool { return !s.config.IsImportPending(head, assignment.Plan.Round) })
+	if err != nil {
 		return err
 	}
 	proposers, ctx := errgroup.WithContext(ctx)
 	proposers.SetLimit(maxConcurrentChunks)
-	round, builders := s.config.SplitStageCommands(assignment, input)
+	round, builders := s.config.ResumeStageCommands(shardstate.FindRound(head.StagedRounds, assignment.Plan.Round), assignment, input)
 	for _, buildCommand := range builders {
 		proposers.Go(func() error {
 			if err := ctx.Err(); err != nil {

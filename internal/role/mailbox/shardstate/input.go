@@ -14,6 +14,13 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
+// A round is staged as up to pipelineDepth commands of at least minPipelinedBytes, so that the transfer, the sync and the
+// application of different commands overlap.
+const (
+	pipelineDepth     = 8
+	minPipelinedBytes = 100_000
+)
+
 // Operation is one element of the exit's output.
 type Operation struct {
 	onion.Operation
@@ -92,13 +99,19 @@ func (c Config) getTrailer(write *Operation) []byte {
 // writes of input and the answers of assignment. There is at least one. They may be called concurrently
 // and applied in any order.
 func (c Config) SplitStageCommands(assignment *hushpb.RoundAssignment, input *Input) (round *Round, builders []func() *Command) {
+	return c.ResumeStageCommands(nil, assignment, input)
+}
+
+// ResumeStageCommands is SplitStageCommands, but keeps the chunk count of staged, which an earlier leader chose. staged may be nil.
+func (c Config) ResumeStageCommands(staged *Round, assignment *hushpb.RoundAssignment, input *Input) (round *Round, builders []func() *Command) {
 	writes := selectWrites(assignment.Answers, input.Operations)
 	planDigest, keyHash := dataflow.HashPlan(assignment.Plan), sha256.New()
 	for _, write := range writes {
 		keyHash.Write(write.Address[:])
 		keyHash.Write(write.WriteID[:])
 	}
-	chunkCount := len(writes)*c.getRecordSize()/c.BatchBytes + 1
+	size := len(writes) * c.getRecordSize()
+	chunkCount := cmp.Or(int(staged.GetChunkCount()), max(size/c.BatchBytes+1, min(size/minPipelinedBytes, pipelineDepth)))
 	round = &Round{
 		Round:             assignment.Plan.Round,
 		PlanDigest:        planDigest[:],
