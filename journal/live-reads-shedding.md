@@ -28,7 +28,7 @@ The model in `throttle_test.go` has one link, whose capacity is a share of one q
 | A window of twice the shares that arrived since the last offer | 0.90, 0.60, 0.30 | 1.04 s | Chosen. It needs no clock or threshold, and recovers by doubling |
 
 The window falls by at most a fifth in an offer, so that a failover sheds nothing. Late rounds lower the rate only where live reads share nodes with rounds, and only to a half.
-Their limit is the governor's delay budget. Pacing is gone.
+Their limit is the governor's delay budget. Shares must be slow too: across three sites, offers came 1.04 s after the close, near that budget, while shares took 35 ms. Pacing is gone.
 
 ## Catching up
 

@@ -90,8 +90,9 @@ func (p *publisher) startExchanges(ctx context.Context, sessions []*session, enc
 // fetchShares settles the chunks of request. A query whose shares fail is owed again.
 func (p *publisher) fetchShares(ctx context.Context, request shareRequest, batch *share.Batch) {
 	requested, index, end := request.exchange, request.firstIndex, request.firstIndex+request.queryCount
+	start := time.Now()
 	settleChunk := func(shares *share.Chunk) {
-		p.throttle.finishQueries(min(end-index, share.ChunkSessionCount), shares != nil)
+		p.throttle.finishQueries(min(end-index, share.ChunkSessionCount), shares != nil, time.Since(start))
 		requested.settleChunk(index/share.ChunkSessionCount, shares)
 		index = min(index+share.ChunkSessionCount, end)
 	}

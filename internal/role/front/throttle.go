@@ -54,15 +54,21 @@ func (q *queryQuota) takeQueries(rate float64) int {
 // Its rate is usually maxRate, at which sessions get the queries that they are owed. Below 1, it sheds load.
 // It reads no clock, and no input depends on a query's content.
 type throttle struct {
-	// delayBudget bounds the time from a round's close to its offer. Above it, yieldingRate falls.
-	delayBudget          time.Duration
-	window, yieldingRate float64
+	// yieldingRate falls while the time from a round's close to its offer exceeds delayBudget, and share requests
+	// exceed contendedDuration. Faster shares show that their links and cores are not what delays rounds.
+	delayBudget, contendedDuration time.Duration
+	window, yieldingRate           float64
 	// pendingCount queries have shares in flight, and deliveredCount have had them since the last offer.
 	pendingCount, deliveredCount atomic.Int64
+	// lastDuration is the time.Duration of the shares that arrived or failed last.
+	lastDuration atomic.Int64
 }
 
 func newThrottle(roundInterval time.Duration) *throttle {
-	return &throttle{delayBudget: directory.ComputeDelayBudget(roundInterval), window: maxWindow, yieldingRate: maxRate}
+	return &throttle{
+		delayBudget: directory.ComputeDelayBudget(roundInterval), contendedDuration: max(roundInterval, directory.MinCongestionInterval) / 2,
+		window: maxWindow, yieldingRate: maxRate,
+	}
 }
 
 // updateRate returns the rate of the next offer. roundDelay is that offer's delay since its round's close,
@@ -73,7 +79,7 @@ func (t *throttle) updateRate(sessionCount int, roundDelay time.Duration) float6
 	}
 	delivered, pending := float64(t.deliveredCount.Swap(0))/float64(sessionCount), float64(t.pendingCount.Load())/float64(sessionCount)
 	t.window = min(max(windowGain*delivered, decayFactor*t.window, minWindow), maxWindow)
-	if roundDelay > t.delayBudget {
+	if roundDelay > t.delayBudget && time.Duration(t.lastDuration.Load()) > t.contendedDuration {
 		t.yieldingRate = max(decayFactor*t.yieldingRate, minYieldingRate)
 	} else {
 		t.yieldingRate = min(t.yieldingRate+recoveryStep, maxRate)
@@ -83,7 +89,9 @@ func (t *throttle) updateRate(sessionCount int, roundDelay time.Duration) float6
 
 func (t *throttle) startQueries(count int) { t.pendingCount.Add(int64(count)) }
 
-func (t *throttle) finishQueries(count int, isDelivered bool) {
+// finishQueries takes the time since the start of the queries' request.
+func (t *throttle) finishQueries(count int, isDelivered bool, duration time.Duration) {
+	t.lastDuration.Store(int64(duration))
 	if t.pendingCount.Add(-int64(count)); isDelivered {
 		t.deliveredCount.Add(int64(count))
 	}

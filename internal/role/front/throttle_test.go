@@ -1,7 +1,6 @@
 package front
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -43,7 +42,7 @@ func (m *throttleModel) runRounds(count int, capacity float64, roundDelay time.D
 	m.queryCounts = make([]int, testSessionCount)
 	for range count {
 		for m.now += testInterval; len(m.queue) > 0 && m.queue[0].end <= m.now; m.queue = m.queue[1:] {
-			m.finishQueries(m.queue[0].queryCount, true)
+			m.finishQueries(m.queue[0].queryCount, true, m.queue[0].end-m.queue[0].start)
 		}
 		offerRate, queryCount := m.updateRate(testSessionCount, roundDelay), 0
 		for index := range m.quotas {
@@ -84,14 +83,17 @@ func TestThrottleUsesTheCapacityFairlyAndRecoversInAFewRounds(t *testing.T) {
 	}
 }
 
-func TestLateRoundsShedNothingInAFailoverAndHalfAtMost(t *testing.T) {
-	m := newThrottleModel()
-	if rate, _ := m.runRounds(directory.MaxUndecidedRounds, 4, time.Minute); math.Abs(rate-1) > 0.001 {
-		t.Errorf("during a failover the rate is %.2f, expected 1", rate)
-	}
-	m.runRounds(10, 4, time.Minute)
-	if rate, _ := m.runRounds(10, 4, time.Minute); math.Abs(rate-minYieldingRate) > 0.001 {
-		t.Errorf("while rounds are late the rate is %.2f, expected %v", rate, minYieldingRate)
+func TestLateRoundsShedHalfAtMostAndOnlyWhileSharesAreSlow(t *testing.T) {
+	for _, test := range []struct {
+		name                  string
+		warmupCount           int
+		capacity, least, most float64
+	}{{"a failover", 0, 1, 1, 1}, {"fast shares", 20, 4, 1, 1}, {"slow shares", 20, 1.2, minYieldingRate, 0.7}, {"very slow shares", 20, 0.7, minYieldingRate, minYieldingRate}} {
+		m := newThrottleModel()
+		m.runRounds(test.warmupCount, test.capacity, time.Minute)
+		if rate, _ := m.runRounds(directory.MaxUndecidedRounds+test.warmupCount, test.capacity, time.Minute); rate < test.least-0.01 || rate > test.most+0.01 {
+			t.Errorf("late rounds and %s: the rate is %.2f, expected %v to %v", test.name, rate, test.least, test.most)
+		}
 	}
 }
 
