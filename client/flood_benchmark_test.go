@@ -9,6 +9,7 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -26,7 +27,7 @@ func reportDuration(b *testing.B, unit string, clients []*client.Client, conditi
 
 // BenchmarkNetworkFlood has three boosted members flood a group for 60 s, and three more a link.
 func BenchmarkNetworkFlood(b *testing.B) {
-	_, _, inviteCode := startNetwork(b, directory.NewDefaultParameters())
+	_, _, inviteCode := startNetwork(b, nodetest.Options{Parameters: directory.NewDefaultParameters()})
 	clients, arrivals := joinClients(b, inviteCode, 12)
 	admin, author, reader, leaver, owner, requester, flooders := clients[0], clients[1], clients[2], clients[3], clients[4], clients[5], clients[6:]
 	groupID := testutil.RequireValue(harness.IntroduceGroup("Flooded", admin, slices.Concat(clients[1:4], flooders[:3])))
@@ -69,7 +70,7 @@ func BenchmarkNetworkFlood(b *testing.B) {
 
 // BenchmarkNetworkApproval has an admin in the foreground accept 39 requests.
 func BenchmarkNetworkApproval(b *testing.B) {
-	_, _, inviteCode := startNetwork(b, directory.NewDefaultParameters())
+	_, _, inviteCode := startNetwork(b, nodetest.Options{Parameters: directory.NewDefaultParameters()})
 	clients, _ := joinClients(b, inviteCode, 40)
 	admin := clients[0]
 	for _, isBoosted := range []bool{false, true} {

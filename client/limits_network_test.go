@@ -26,7 +26,7 @@ func joinContacts(t *testing.T, inviteCode string) (sender, recipient *client.Cl
 
 func TestCatchUpOnRealServers(t *testing.T) {
 	const messageCount = 500
-	cluster, _, inviteCode := startNetwork(t, directory.NewDefaultParameters())
+	cluster, _, inviteCode := startNetwork(t, nodetest.Options{Parameters: directory.NewDefaultParameters()})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	sender, recipient, id := joinContacts(t, inviteCode)
@@ -49,7 +49,7 @@ func TestCatchUpOnRealServers(t *testing.T) {
 
 func TestFullDiskRefusesMessagesOnly(t *testing.T) {
 	t.Parallel()
-	cluster, _, inviteCode := startNetwork(t, nil)
+	cluster, _, inviteCode := startNetwork(t, unreplicated)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	// A reserve of twice the free space leaves half of it, which only reports may use.

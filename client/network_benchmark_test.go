@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
@@ -70,7 +71,7 @@ func measureLatency(b *testing.B, name string, sender *client.Client, conversati
 }
 
 func BenchmarkNetworkGroup(b *testing.B) {
-	_, _, inviteCode := startNetwork(b, directory.NewDefaultParameters())
+	_, _, inviteCode := startNetwork(b, nodetest.Options{Parameters: directory.NewDefaultParameters()})
 	clients, arrivals := joinClients(b, inviteCode, client.MaxGroupSize)
 	admin := clients[0]
 	fullID, halfID := testutil.RequireValue(harness.IntroduceGroup("Full", admin, clients[1:])), testutil.RequireValue(harness.IntroduceGroup("Half", admin, clients[1:500]))
@@ -95,7 +96,7 @@ func BenchmarkNetworkGroup(b *testing.B) {
 // BenchmarkNetworkCatchUp has a member with 100 contacts and 20 groups. The day passes as a jump of
 // the servers' clocks, so its index is nearly empty: BenchmarkDayOfHints measures a full one.
 func BenchmarkNetworkCatchUp(b *testing.B) {
-	cluster, _, inviteCode := startNetwork(b, directory.NewDefaultParameters())
+	cluster, _, inviteCode := startNetwork(b, nodetest.Options{Parameters: directory.NewDefaultParameters()})
 	clients, arrivals := joinClients(b, inviteCode, 101)
 	member, contacts := clients[0], clients[1:]
 	var ids []string

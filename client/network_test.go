@@ -20,9 +20,13 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-// startNetwork runs the real servers. parameters may be nil.
-func startNetwork(t testing.TB, parameters *hushpb.Parameters) (cluster *nodetest.Cluster, moderator *modclient.Client, inviteCode string) {
-	cluster = nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: parameters})
+// unreplicated is the network of a test that stops no node.
+var unreplicated = nodetest.Options{IsUnreplicated: true}
+
+// startNetwork runs the real servers.
+func startNetwork(t testing.TB, options nodetest.Options) (cluster *nodetest.Cluster, moderator *modclient.Client, inviteCode string) {
+	options.BuildRoles = server.BuildRoles
+	cluster = nodetest.Start(t, options)
 	cluster.WaitReady()
 	moderator = testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
 	t.Cleanup(func() { moderator.Close() })
@@ -51,7 +55,7 @@ func (t *exampleTester) TempDir() string {
 
 func startExampleNetwork() (inviteCode string, stopNetwork func()) {
 	t := new(exampleTester)
-	_, _, inviteCode = startNetwork(t, nil)
+	_, _, inviteCode = startNetwork(t, unreplicated)
 	return inviteCode, func() {
 		for _, cleanup := range slices.Backward(t.cleanups) {
 			cleanup()
@@ -62,7 +66,7 @@ func startExampleNetwork() (inviteCode string, stopNetwork func()) {
 // TestOneShotCommands opens each profile for one step at a time, as a command line does.
 func TestOneShotCommands(t *testing.T) {
 	t.Parallel()
-	cluster, moderator, inviteCode := startNetwork(t, nil)
+	cluster, moderator, inviteCode := startNetwork(t, unreplicated)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	alice, bob := client.Options{Directory: t.TempDir(), Passphrase: "a"}, client.Options{Directory: t.TempDir(), Passphrase: "b"}

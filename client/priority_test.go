@@ -56,7 +56,7 @@ func TestPriorityBudget(t *testing.T) {
 }
 
 func TestProfileWithoutAValidCredentialObtainsOne(t *testing.T) {
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles})
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	cluster.WaitReady()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

@@ -2,7 +2,6 @@ package main
 
 import (
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -16,6 +15,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	testutil.SetMinParallelism(4)
 	testscript.Main(m, map[string]func(){"hush": main})
 }
 
@@ -25,14 +25,13 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("HUSH_PASSPHRASE", "test passphrase")
 			env.Setenv("LATIN1_TEXT", "caf\xe9")
-			env.Defer(testutil.AcquireClusterSlot())
-			env.Defer(func() {
-				// A script that fails leaves its detached cluster running. One that has none makes this fail.
-				_ = exec.Command("hush", "cluster", "down", "--dir", filepath.Join(env.WorkDir, "network")).Run()
-			})
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": captureOutput, "wait-output": waitForOutput, "extract-release": extractRelease, "save-utf16": saveAsUTF16, "save-windows-1252": saveAsWindows1252, "cmp-report": compareReports},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"acquire-cluster-slot": acquireClusterSlot, "start-unreplicated-cluster": startUnreplicatedCluster,
+			"capture": captureOutput, "wait-output": waitForOutput, "cmp-report": compareReports,
+			"extract-release": extractRelease, "save-utf16": saveAsUTF16, "save-windows-1252": saveAsWindows1252,
+		},
 	})
 }
 
@@ -42,6 +41,25 @@ func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
 			t.Errorf("%s has summary %q and example %q, expected a summary and an example of the command", command.CommandPath(), command.Short, command.Example)
 		}
 	}
+}
+
+// acquireClusterSlot implements "acquire-cluster-slot", which precedes the start of a cluster with the default shape.
+func acquireClusterSlot(script *testscript.TestScript, _ bool, _ []string) {
+	deferClusterStop(script, testutil.AcquireClusterSlot())
+}
+
+// startUnreplicatedCluster implements "start-unreplicated-cluster", for scripts that test only members' and moderators' commands.
+func startUnreplicatedCluster(script *testscript.TestScript, _ bool, _ []string) {
+	deferClusterStop(script, testutil.AcquireUnreplicatedClusterSlot())
+	script.Check(script.Exec("hush", "cluster", "up", "--dir", "network", "--detach", "--control-replicas", "1", "--round-interval-ms", "250"))
+}
+
+func deferClusterStop(script *testscript.TestScript, releaseSlot func()) {
+	script.Defer(func() {
+		// The cluster is detached, and so outlives the script. Without a cluster, this command fails.
+		_ = exec.Command("hush", "cluster", "down", "--dir", script.MkAbs("network")).Run()
+		releaseSlot()
+	})
 }
 
 // waitForOutput implements "wait-output REGEXP COMMAND...", which repeats the command until its stdout matches.

@@ -26,7 +26,9 @@ func TestCommandsServePages(t *testing.T) {
 		"demo": {{"getOverview", demoText}, {"getOverview", `"verdict":"verified"`}, {"getSummary", `"open_count":"1"`}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Cleanup(testutil.AcquireClusterSlot())
+			if name == "demo" {
+				t.Cleanup(testutil.AcquireClusterSlot())
+			}
 			command := exec.CommandContext(t.Context(), "hush", "--home", t.TempDir(), name)
 			command.Stderr = os.Stderr
 			output, err := command.StdoutPipe()

@@ -24,7 +24,7 @@ func TestTwoSlicesShareAnInvite(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	load, err := workload.Parse(string(text), "fault = []", "phase = [{duration = '4s', rate = 20}]")
 	testutil.RequireNoError(t, err)
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles})
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, IsUnreplicated: true})
 	cluster.WaitReady()
 	console, err := modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation])))
 	testutil.RequireNoError(t, err)

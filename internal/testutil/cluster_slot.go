@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	coresPerCluster = 4
-	// maxClusterCount applies however many cores there are, because all nodes sync to one disk.
-	maxClusterCount  = 6
+	// A machine has a slot for each core. A network of 21 or more nodes takes replicatedSlotCount of them.
+	replicatedSlotCount = 4
+	// maxSlotCount applies however many cores there are, because all nodes sync to one disk.
+	maxSlotCount     = 6 * replicatedSlotCount
 	slotPollInterval = 20 * time.Millisecond
 )
 
@@ -22,20 +23,34 @@ const (
 // networks cannot finish rounds in real time. The slots are therefore file locks, which all test
 // processes share and a crash releases.
 //
-// Call it after t.Parallel and before starting a timeout. A test must not hold two slots.
-func AcquireClusterSlot() (release func()) {
+// Call it after t.Parallel and before starting a timeout. A test must not call it twice.
+func AcquireClusterSlot() (release func()) { return acquireSlots(replicatedSlotCount) }
+
+// AcquireUnreplicatedClusterSlot is AcquireClusterSlot for a network with one node for each operator.
+// Several of those run at once even on 2 cores.
+func AcquireUnreplicatedClusterSlot() (release func()) { return acquireSlots(1) }
+
+func acquireSlots(count int) (release func()) {
 	newLock := func(name any) *flock.Flock {
-		return flock.New(filepath.Join(os.TempDir(), fmt.Sprintf("hush-test-%d-slot-%v.lock", os.Getuid(), name)))
+		return flock.New(filepath.Join(os.TempDir(), fmt.Sprintf("hush-test-%d-core-%v.lock", os.Getuid(), name)))
 	}
-	// Only the holder of queue polls, so a process cannot retake a slot ahead of one that waits.
+	// Only the holder of queue takes slots. So no two processes each hold a part of what they need,
+	// and a process cannot retake a slot ahead of one that waits.
 	queue := newLock("queue")
 	PanicOnError(queue.Lock())
 	defer func() { PanicOnError(queue.Unlock()) }()
-	for slotCount := min(max(runtime.GOMAXPROCS(0)/coresPerCluster, 1), maxClusterCount); ; time.Sleep(slotPollInterval) {
-		for index := range slotCount {
-			if slot := newLock(index); RequireValue(slot.TryLock()) {
-				return func() { PanicOnError(slot.Unlock()) }
-			}
+	var held []*flock.Flock
+	slotCount := min(max(runtime.GOMAXPROCS(0), replicatedSlotCount), maxSlotCount)
+	for index := 0; len(held) < count; index++ {
+		if slot := newLock(index % slotCount); RequireValue(slot.TryLock()) {
+			held = append(held, slot)
+		} else if (index+1)%slotCount == 0 {
+			time.Sleep(slotPollInterval)
+		}
+	}
+	return func() {
+		for _, slot := range held {
+			PanicOnError(slot.Unlock())
 		}
 	}
 }

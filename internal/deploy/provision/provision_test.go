@@ -232,3 +232,11 @@ func FuzzParsers(f *testing.F) {
 		}
 	})
 }
+
+func TestOneControlReplicaGivesEachGroupOneNode(t *testing.T) {
+	_, store := createNetwork(t, Shape{ControlCount: 1, MailboxShardCount: 2})
+	if mailbox := store.Topology(directory.Mailbox); len(mailbox.Nodes) != 2 || len(mailbox.Shards[0].Replicas) != 1 || len(mailbox.Shards[1].Replicas) != 1 {
+		t.Errorf("the mailbox topology is %v, expected two shards on one node each", mailbox.Topology)
+	}
+	expectError(t, Shape{ControlCount: 2}.Validate(), "expected 1, or 3 to 9")
+}

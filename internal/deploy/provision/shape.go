@@ -2,6 +2,7 @@ package provision
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -19,7 +20,8 @@ const ShardReplicaCount = 3
 // An operator's nodes are named OPERATOR-1, OPERATOR-2 and so on: first the control replicas,
 // then the shards' replicas, then the extra workers, then the fronts or share workers.
 type Shape struct {
-	// ControlCount is the number of control replicas of each operator. It defaults to 3.
+	// ControlCount is the number of control replicas of each operator. It defaults to 3. With 1, shards have
+	// one replica too, and the network stops with any node.
 	ControlCount int
 	// DedicatedControl keeps shards and mixing off the control replicas, and so needs extra
 	// workers. Otherwise the control replicas mix, and the first three also host shard 1.
@@ -48,6 +50,9 @@ func (s Shape) applyDefaults() Shape {
 // Validate checks the ranges of the counts.
 func (s Shape) Validate() error {
 	s = s.applyDefaults()
+	if s.ControlCount == 2 {
+		return errors.New("control replica count is 2, which tolerates no more failures than 1: expected 1, or 3 to 9")
+	}
 	minWorkerCount := 0
 	if s.DedicatedControl {
 		minWorkerCount = 1
@@ -56,7 +61,7 @@ func (s Shape) Validate() error {
 		name                    string
 		value, minimum, maximum int
 	}{
-		{"control replica count", s.ControlCount, ShardReplicaCount, 9},
+		{"control replica count", s.ControlCount, 1, 9},
 		{"extra worker count", s.ExtraWorkerCount, minWorkerCount, directory.MaxPartitionCount},
 		{"share worker count", s.ShareWorkerCount, 0, directory.MaxPartitionCount},
 		{"front count", s.FrontCount, 0, 1024},
@@ -83,10 +88,11 @@ func (s Shape) BuildTopology(operator directory.Operator) *hushpb.Topology {
 	case directory.Mailbox:
 		shardCount = s.MailboxShardCount
 	}
+	replicaCount := min(s.ControlCount, ShardReplicaCount)
 	for index := range shardCount {
-		replicas := slices.Clone(topology.Control[:ShardReplicaCount])
+		replicas := slices.Clone(topology.Control[:replicaCount])
 		if index > 0 || s.DedicatedControl {
-			replicas = AddNodes(topology, ShardReplicaCount)
+			replicas = AddNodes(topology, replicaCount)
 		}
 		topology.Shards = append(topology.Shards, &hushpb.Shard{Number: uint32(index + 1), Replicas: replicas})
 	}

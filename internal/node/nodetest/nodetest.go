@@ -30,6 +30,9 @@ type Options struct {
 	// ShardCount (for the entry and the mailbox tier) and PartitionCount default to 1.
 	ShardCount     int
 	PartitionCount uint32
+	// IsUnreplicated gives each operator one node, which needs less than half of the CPU time. It is for
+	// tests of members and moderators that do not depend on replication.
+	IsUnreplicated bool
 	// ActiveMemberCount sets the number of buckets.
 	ActiveMemberCount uint64
 	// ShareWorkerCount and FrontCount are those of provision.Shape.
@@ -66,7 +69,7 @@ type runningNode struct {
 // Start creates a network and starts its nodes, without waiting for them. The test's cleanup stops them.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	t.Cleanup(testutil.AcquireClusterSlot())
+	t.Cleanup(acquireCapacity(options.IsUnreplicated))
 	if options.Parameters == nil {
 		options.Parameters = directory.NewDefaultParameters()
 		options.Parameters.RoundIntervalMs = 250
@@ -90,6 +93,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.Store = directory.NewStore(c.Network)
 	shape := provision.Shape{EntryShardCount: options.ShardCount, MailboxShardCount: options.ShardCount, PartitionCount: options.PartitionCount}
 	shape.ActiveMemberCount, shape.ShareWorkerCount, shape.FrontCount = options.ActiveMemberCount, options.ShareWorkerCount, options.FrontCount
+	if options.IsUnreplicated {
+		shape.ControlCount = 1
+	}
 	for _, operator := range directory.Operators {
 		c.PublishTopology(shape.BuildTopology(operator))
 	}
@@ -110,6 +116,25 @@ func Start(t testing.TB, options Options) *Cluster {
 		}
 	}
 	return c
+}
+
+// raceMutex is held by the one replicated network that a process runs at a time under the race detector. The
+// detector's cost for each goroutine grows with their number, so the nodes of two networks never become ready.
+var raceMutex sync.Mutex
+
+func acquireCapacity(isUnreplicated bool) (release func()) {
+	if isUnreplicated {
+		return testutil.AcquireUnreplicatedClusterSlot()
+	}
+	if !testutil.IsRaceEnabled() {
+		return testutil.AcquireClusterSlot()
+	}
+	raceMutex.Lock()
+	releaseSlot := testutil.AcquireClusterSlot()
+	return func() {
+		releaseSlot()
+		raceMutex.Unlock()
+	}
 }
 
 // AddNodes appends count nodes to topology, and returns their names. PublishTopology gives them addresses.

@@ -9,7 +9,7 @@ import (
 )
 
 func addShapeFlags(flags *pflag.FlagSet, shape *provision.Shape) {
-	flags.IntVar(&shape.ControlCount, "control-replicas", 3, "`count` of control replicas of each operator")
+	flags.IntVar(&shape.ControlCount, "control-replicas", 3, "`count` of control replicas of each operator; 1 replicates nothing, for trials on a small machine")
 	flags.BoolVar(&shape.DedicatedControl, "dedicated-control", false, "keep shards and mixing off the control replicas; needs --extra-workers")
 	flags.IntVar(&shape.ExtraWorkerCount, "extra-workers", 0, "`count` of nodes of each hop that only mix")
 	flags.IntVar(&shape.ShareWorkerCount, "share-workers", 0, "`count` of nodes of each of hops 2 to 4 that only serve live reads (default: the mix workers serve them)")

@@ -28,7 +28,7 @@ func startNetwork(t *testing.T) (*nodetest.Cluster, *modclient.Client) {
 func startNetworkWithRoles(t *testing.T, buildRoles func(*role.Environment) ([]role.Role, error)) (*nodetest.Cluster, *modclient.Client) {
 	findBrowser(t)
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: buildRoles})
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: buildRoles, IsUnreplicated: true})
 	cluster.WaitReady()
 	console := testutil.RequireValue(modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation]))))
 	t.Cleanup(func() { console.Close() })
