@@ -22,6 +22,9 @@ type exchange struct {
 	table   *live.Table
 	// fetches counts the share requests.
 	fetches sync.WaitGroup
+	// released is closed once answers no longer wait for the round's outcome. They are computed meanwhile.
+	released    chan struct{}
+	releaseOnce sync.Once
 	// hasExpired is set under mutex. Every accepted query has then been scheduled, and there are no shares.
 	hasExpired atomic.Bool
 
@@ -30,9 +33,7 @@ type exchange struct {
 	queries []query
 	chunks  []shareChunk
 	// ready holds the indexes of the ready queries that are not being answered.
-	ready []int
-	// isReleased is false while answers wait for the round's outcome.
-	isReleased   bool
+	ready        []int
 	isTimerArmed bool
 }
 
@@ -78,12 +79,7 @@ func (e *exchange) addQuery(index int, vectors []byte, now time.Time) bool {
 	return true
 }
 
-func (e *exchange) releaseAnswers() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isReleased = true
-	e.scheduleLocked(1)
-}
+func (e *exchange) releaseAnswers() { e.releaseOnce.Do(func() { close(e.released) }) }
 
 func (e *exchange) expireAfter(ctx context.Context, timeout time.Duration) {
 	_ = notify.Sleep(ctx, timeout) // The exchange expires either way.
@@ -96,7 +92,7 @@ func (e *exchange) expireQueries() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.hasExpired.Store(true)
-	e.isReleased = true
+	e.releaseAnswers()
 	e.scheduleLocked(1)
 	for index := range e.chunks {
 		e.chunks[index].releaseShares()
@@ -112,12 +108,12 @@ func (c *shareChunk) releaseShares() {
 
 // scheduleLocked starts to answer each group of at least minCount ready queries, and the rest after gatherDelay.
 func (e *exchange) scheduleLocked(minCount int) {
-	for e.isReleased && len(e.ready) >= minCount {
+	for len(e.ready) >= minCount {
 		count := min(len(e.ready), share.ChunkSessionCount)
 		go e.answerQueries(e.ready[:count:count])
 		e.ready = e.ready[count:]
 	}
-	if e.isReleased && len(e.ready) > 0 && !e.isTimerArmed {
+	if len(e.ready) > 0 && !e.isTimerArmed {
 		e.isTimerArmed = true
 		time.AfterFunc(gatherDelay, func() {
 			e.mutex.Lock()
@@ -130,12 +126,19 @@ func (e *exchange) scheduleLocked(minCount int) {
 
 func (e *exchange) answerQueries(indexes []int) {
 	e.front.cores <- struct{}{}
-	defer func() { <-e.front.cores }()
 	answers, vectors := share.AcquireChunk(len(indexes), e.table.AnswerSize()), share.AcquireChunk(len(indexes), e.table.QuerySize())
 	defer answers.Release()
-	defer vectors.Release()
 	complete, failed := e.gatherShares(indexes, answers.Bytes, vectors.Bytes)
 	e.table.XORProducts(answers.Bytes[:len(complete)*e.table.AnswerSize()], vectors.Bytes)
+	vectors.Release()
+	select {
+	case <-e.released:
+	default:
+		<-e.front.cores
+		<-e.released
+		e.front.cores <- struct{}{}
+	}
+	defer func() { <-e.front.cores }()
 
 	frame := &hushpb.LiveServerFrame{Answer: &hushpb.LiveAnswer{Round: e.round, IsExtra: e.isExtra}}
 	for _, index := range failed {

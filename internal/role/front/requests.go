@@ -28,7 +28,7 @@ func (f *Front) groupQueries(current *view, sessions []*session, isExtra bool) (
 		grouped := byBucket[session.bucket.bucket]
 		if grouped == nil {
 			bucket := current.buckets[session.bucket]()
-			grouped = &exchange{front: f, round: current.round, isExtra: isExtra, windows: bucket.Windows, table: bucket.table}
+			grouped = &exchange{front: f, round: current.round, isExtra: isExtra, windows: bucket.Windows, table: bucket.table, released: make(chan struct{})}
 			byBucket[session.bucket.bucket] = grouped
 		}
 		grouped.queries = append(grouped.queries, query{session: session})

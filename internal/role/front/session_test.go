@@ -33,6 +33,7 @@ func newTestSession() (*session, *exchange, *view, frameRecorder) {
 	current := new(view).applyUpdate(update, []uint32{0}, testRowSize)
 	s := &session{front: &Front{metrics: newMetrics(prometheus.NewRegistry()), cores: make(chan struct{}, 1)}, link: frames}
 	e := &exchange{front: s.front, round: 1, table: current.buckets[windowKey{}]().table, queries: []query{{session: s}}, chunks: make([]shareChunk, 1)}
+	e.released = make(chan struct{})
 	s.addTicket(ticket{e, 0})
 	return s, e, current, frames
 }
