@@ -109,3 +109,25 @@ The first one had about 20 hedges for each fetch. That was not measured again af
 | One multiplexed connection for each pair of nodes | It would end the handshakes after a cancellation, but every operator would have to upgrade at once |
 | Staging merged with the decision, or the exit's binding with the staging | Each saves one commit: about 10 ms in one site. The second would weaken I4 |
 | Fewer bytes for each onion | Of 1,050 bytes, 569 are the padded operation, and the rest the layers and the trailer. Each needs a new onion format |
+
+## A second pass
+
+A trace of 15,000 members with live reads, on 2-core machines at P = 8, gave these medians in ms after the close: the last seal 72, hop 1 106, hops 2 to 4 175, 226 and 290, the exit 324, and the decision about 400.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| The median lane sealed at 36 ms, and the last at 72 | 61 ms of that was common to a shard's replicas: the seal waited for the admissions of a replica without spare CPU, or of a stalled generator | None. Members could send earlier, but their messages would wait as long |
+| The last Peel of a hop ended 12 to 26 ms after the median, mostly on one machine | A slow host | [Slow workers become spares](worker-roster.md) |
+| Staging 600 writes took 53 ms | One command of 700 KB was sent, synced and applied in series, beside the rows of live reads | Up to 8 commands, of at least 100 KB |
+
+A hop took about 60 ms, against 40 for its bytes at 100 MB/s. These were rejected on paper:
+
+| Option | Why not |
+| --- | --- |
+| Exchange each slice as soon as it is peeled | It would save about 12 ms a hop. But the previous hop knows the slices, and a network observer would see how each divides among the partitions: 6 onions a part at the burst, where the exchange needs 32. It also has 8 times the frames |
+| Peel at hop 1 before the seal | It saves at most 10 ms, and moves that CPU time into the part of the round in which the entry has none |
+| Hold replies until the next forward pass has gone by | It delays them by about 120 ms, and the existing priority gained nothing measurable |
+| Across sites, peel each lane on its own replica | One replica needs about 5 ms more for a shard's three lanes at a quarter of the burst, and 13 ms to send them. Crossing sites costs at least 20 |
+
+Wrong guess: that BBR's probe of the round trip, which limits a flow to 4 packets for 200 ms every 10 s, caused the late streams. Over emulated links with 1,500-byte packets and round trips of 10 and 40 ms,
+none of 840 bursts met it. At 10 ms, a burst of 290 KB took a median of 10 ms with BBR, and 62 with CUBIC. The late streams remain unexplained.
