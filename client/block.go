@@ -37,7 +37,7 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 	}
 	l.profile.BlockHistory.recordChange(member, isBlocked, round, l.clock.getFirstLiveRound(l.clock.IndexRound))
 	l.db.SaveRecord(&l.profile)
-	for _, conversation := range l.conversations.byID {
+	for _, conversation := range scanByID(l.conversations.byID) {
 		if contact := conversation.Contact; contact == nil {
 			l.conversations.saveConversation(conversation)
 		} else if franking.FormatFingerprint(contact.MemberKey) == member {

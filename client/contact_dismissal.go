@@ -57,7 +57,7 @@ func (s *contactSync) sweepDismissed() {
 	isReportable := func(message *messageRecord) bool {
 		return message.Round+s.network.CountRounds(directory.ReportWindow) >= s.clock.IndexRound
 	}
-	for _, conversation := range s.conversations.byID {
+	for _, conversation := range scanByID(s.conversations.byID) {
 		if conversation.isDeletedGroup() && conversation.Group.state == nil {
 			s.eraser.deleteConversation(conversation)
 		}

@@ -51,7 +51,7 @@ func (h *contactHandshake) requestGroupContact(groupID, member, note string) (Li
 }
 
 func (h *contactHandshake) findOfferRecipient(conversation *conversationRecord, member string) ([32]byte, error) {
-	for _, other := range h.conversations.byID {
+	for _, other := range scanByID(h.conversations.byID) {
 		if other.Contact != nil && other.State == ConversationActive && franking.FormatFingerprint(other.Contact.MemberKey) == member {
 			return [32]byte{}, fmt.Errorf("a conversation with this member %w (ID %s)", ErrExists, other.ID)
 		}

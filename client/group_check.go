@@ -1,13 +1,13 @@
 package client
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/ratchet"
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -95,7 +95,7 @@ func (c *groupChecks) recordGap(conversation *conversationRecord, firstRound, la
 // recoverGroups follows the loss of records in lost, which may include a change or an announcement.
 func (c *groupChecks) recoverGroups(lost roundRange) {
 	c.forks.watchAllForks(lost)
-	for _, conversation := range c.conversations.byID {
+	for _, conversation := range scanByID(c.conversations.byID) {
 		if g := conversation.Group; g != nil && g.state != nil {
 			g.GapRound, g.IsCheckDue = max(g.GapRound, lost.LastRound), true
 			if c.announcer.invalidateAnnouncement(conversation); c.profile.isAdmin(conversation) && !g.ProposalID.isZero() {
@@ -112,7 +112,7 @@ func (c *groupChecks) recordInterruptions(index session.Index) {
 	for _, committed := range index.Rounds {
 		if committed.Round >= firstIdleRound+c.network.CountRoundsCeil(minInterruption) {
 			c.forks.watchAllForks(roundRange{firstIdleRound, committed.Round - 1})
-			for _, conversation := range c.conversations.byID {
+			for _, conversation := range scanByID(c.conversations.byID) {
 				if g := conversation.Group; g != nil && g.state != nil {
 					g.InterruptionRound = firstIdleRound
 					c.db.SaveRecord(conversation)
@@ -138,7 +138,7 @@ func (c *groupChecks) checkVersion(conversation *conversationRecord) {
 	}
 	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.clock.BroadcastRound, g.GapRound), 0, false, false
 	admins := slices.DeleteFunc(g.listMembers(), func(member group.Member) bool { return !member.IsAdmin || member.MemberKey == c.profile.MemberKey })
-	rand.Shuffle(len(admins), func(i, j int) { admins[i], admins[j] = admins[j], admins[i] })
+	random.Shuffle(admins)
 	for _, admin := range admins[:min(len(admins), checkedAdminCount)] {
 		header := linkHeader{MemberKey: admin.MemberKey, SealingKey: deniable.ConvertPublicKey(admin.AuthorKey)}
 		// It fails only for a key of small order, which no roster has.

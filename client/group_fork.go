@@ -123,7 +123,7 @@ func (f *groupForks) clearSuccessions(conversation *conversationRecord) {
 
 // watchAllForks takes a range of rounds whose records may be lost.
 func (f *groupForks) watchAllForks(interruption roundRange) {
-	for _, conversation := range f.conversations.byID {
+	for _, conversation := range scanByID(f.conversations.byID) {
 		if g := conversation.Group; g != nil && (g.state != nil || g.Joining != nil) {
 			f.watchForks(conversation, interruption)
 		}

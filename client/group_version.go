@@ -160,7 +160,7 @@ func (v *groupVersions) dropAdminState(conversation *conversationRecord) {
 
 // releaseGroupLinks revokes the links to groups that this member no longer administers, once their earlier requests are read.
 func (v *groupVersions) releaseGroupLinks() {
-	for _, link := range v.links.byID {
+	for _, link := range scanByID(v.links.byID) {
 		conversation := v.conversations.byID[link.GroupID]
 		if link.GroupID.isZero() || conversation != nil && v.profile.isAdmin(conversation) {
 			continue

@@ -1,9 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"iter"
+	"maps"
+	"slices"
 	"strings"
 )
 
@@ -38,4 +42,18 @@ func (id identifier) String() string {
 		return ""
 	}
 	return hex.EncodeToString(id[:])
+}
+
+// scanByID is a range over values in the order of their IDs, so that the result of a run depends only on its random numbers.
+func scanByID[T any](values map[identifier]T) iter.Seq2[identifier, T] {
+	return func(yield func(identifier, T) bool) {
+		if len(values) == 0 { // An idle round must not allocate.
+			return
+		}
+		for _, id := range slices.SortedFunc(maps.Keys(values), func(a, b identifier) int { return bytes.Compare(a[:], b[:]) }) {
+			if value, isFound := values[id]; isFound && !yield(id, value) {
+				return
+			}
+		}
+	}
 }

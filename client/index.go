@@ -1,11 +1,11 @@
 package client
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
@@ -105,7 +105,7 @@ func (f *indexFollower) probeBroadcastChannels(lastRound uint64) {
 }
 
 func (f *indexFollower) needsBackgroundProbe() bool {
-	interval := f.network.CountRounds(backgroundProbeInterval + rand.N(backgroundProbeInterval))
+	interval := f.network.CountRounds(backgroundProbeInterval + random.N(backgroundProbeInterval))
 	return f.connection.syncCount.Load() > 0 || f.clock.BroadcastRound < f.connection.status.SyncRound ||
 		f.clock.BroadcastRound+interval < f.clock.IndexRound || f.clock.hasDayEnded()
 }

@@ -84,7 +84,7 @@ func (t *linkTable) addLink(options LinkOptions) (_ *linkRecord, err error) {
 
 func (t *linkTable) listLinks() ([]Link, error) {
 	links := []Link{}
-	for _, link := range t.byID {
+	for _, link := range scanByID(t.byID) {
 		if !link.IsRevoked {
 			links = append(links, t.presentLink(link))
 		}
@@ -155,14 +155,14 @@ func (t *linkTable) saveLink(link *linkRecord) {
 
 // setLinksPaused sets IsPaused on every link.
 func (t *linkTable) setLinksPaused(isPaused bool) {
-	for _, link := range t.byID {
+	for _, link := range scanByID(t.byID) {
 		link.IsPaused = isPaused
 		t.db.SaveRecord(link)
 	}
 }
 
 func (t *linkTable) findOfferLink(memberKey [32]byte) *linkRecord {
-	for _, link := range t.byID {
+	for _, link := range scanByID(t.byID) {
 		if link.Offer != nil && !link.IsRevoked && link.Offer.MemberKey == memberKey {
 			return link
 		}
@@ -171,7 +171,7 @@ func (t *linkTable) findOfferLink(memberKey [32]byte) *linkRecord {
 }
 
 func (t *linkTable) hasGroupLink(conversation *conversationRecord) bool {
-	for _, link := range t.byID {
+	for _, link := range scanByID(t.byID) {
 		if link.GroupID == conversation.ID {
 			return true
 		}
@@ -185,7 +185,7 @@ func (t *linkTable) eraseRevokedLinks() {
 		return
 	}
 	t.hasRevokedLinks = false
-	for _, link := range t.byID {
+	for _, link := range scanByID(t.byID) {
 		if !link.IsRevoked {
 			continue
 		}

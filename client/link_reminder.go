@@ -3,12 +3,12 @@ package client
 import (
 	"encoding/binary"
 	"maps"
-	"math/rand/v2"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/onion"
 )
@@ -99,7 +99,7 @@ func (l *linkReminders) appendReminderFlows(flows []schedule.Flow, r *reader) []
 		flows = append(flows, schedule.Flow{IsBulk: true, ServedRound: &search.servedRound, StartTask: func(*schedule.Plan) *schedule.Task { return l.startSearchRead(r, search) }})
 	}
 	return append(flows, schedule.Flow{IsBulk: true, ServedRound: &sampler.servedRound, StartTask: func(*schedule.Plan) *schedule.Task {
-		return l.startSample(link, sampler, channel.Mailbox{Key: deriveReminderKey(r.key), Period: crowded[rand.N(len(crowded))].Period})
+		return l.startSample(link, sampler, channel.Mailbox{Key: deriveReminderKey(r.key), Period: crowded[random.N(len(crowded))].Period})
 	}})
 }
 
@@ -113,10 +113,10 @@ func (l *linkReminders) yieldsToReminders(r *reader) bool {
 func (l *linkReminders) startSample(link *linkRecord, sampler *reminderSampler, mailbox channel.Mailbox) *schedule.Task {
 	recordCount := max(sampler.recordCounts[mailbox.Period], 1)
 	span := recordCount
-	if rand.N(2) == 0 {
+	if random.N(2) == 0 {
 		span = min(span, recentReminderCount)
 	}
-	return schedule.NewReadTask(mailbox.DeriveAddress(), recordCount-1-rand.N(span), func(result *onion.Result) {
+	return schedule.NewReadTask(mailbox.DeriveAddress(), recordCount-1-random.N(span), func(result *onion.Result) {
 		if result.Kind == onion.ResultRecords && result.RecordCount > sampler.recordCounts[mailbox.Period] {
 			sampler.recordCounts[mailbox.Period], sampler.growthRound = result.RecordCount, l.clock.FilledRound
 		}

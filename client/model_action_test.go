@@ -91,7 +91,7 @@ func (w *modelWorld) applyAction(action modelAction) {
 		w.recordCall(nil, "skip %v", duration)
 		w.skipTime(duration)
 	case "toggleOffline":
-		actor.isOffline = !actor.isOffline
+		actor.isOffline, actor.connection.status.SyncRound = !actor.isOffline, w.round
 		w.recordCall(nil, "%v is offline: %t", getModelName(actor), actor.isOffline)
 	case "crash":
 		w.recordCall(nil, "%v crashes", getModelName(actor))

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/cryptotest"
 )
 
 // The model test runs seeded schedules of members' actions and faults on the simulation.
 //
 //	model_test.go         draws a schedule, runs it, and minimizes it after a violation
+//	model_process_test.go runs each schedule in a process whose random numbers follow from the seed
 //	model_action_test.go  applies each kind of action
 //	model_oracle_test.go  decides what each member must and must not see, from the exported API alone
 
@@ -101,7 +103,10 @@ func reportModelViolation(kind, format string, arguments ...any) {
 }
 
 // modelSetup is the state in which a schedule starts.
-type modelSetup struct{ areContacts, hasLiveReads bool }
+type modelSetup struct {
+	seed                      uint64
+	areContacts, hasLiveReads bool
+}
 
 // enableLiveReads makes live reads fail in every way while the network is lossy, and stop during an outage.
 func (w *modelWorld) enableLiveReads() {
@@ -119,8 +124,9 @@ func (w *modelWorld) enableLiveReads() {
 }
 
 // runModelSchedule returns the first violation, or nil.
-func runModelSchedule(setup modelSetup, schedule []modelAction) (transcript []string, violation *modelViolation) {
-	w := newModelWorld(setup.areContacts)
+func runModelSchedule(t *testing.T, setup modelSetup, schedule []modelAction) (w *modelWorld, violation *modelViolation) {
+	cryptotest.SetGlobalRandom(t, setup.seed)
+	w = newModelWorld(setup.areContacts)
 	if setup.hasLiveReads {
 		w.enableLiveReads()
 	}
@@ -129,45 +135,35 @@ func runModelSchedule(setup modelSetup, schedule []modelAction) (transcript []st
 		if violation, _ = recovered.(*modelViolation); recovered != nil && violation == nil {
 			panic(fmt.Sprintf("%v, after\n%s", recovered, strings.Join(w.transcript, "\n")))
 		}
-		transcript = w.transcript
 	}()
 	for _, action := range schedule {
 		w.applyAction(action)
 	}
 	w.finishRun()
-	return nil, nil
+	return w, nil
 }
 
-// minimizeModelSchedule removes ever shorter spans while a violation of the given kind remains. Keys and
-// retry delays are not seeded, so the result may keep actions that the violation does not need.
-func minimizeModelSchedule(setup modelSetup, schedule []modelAction, transcript []string, violation *modelViolation) ([]string, *modelViolation) {
+// minimizeModelSchedule removes ever shorter spans while a violation of the given kind remains.
+func minimizeModelSchedule(t *testing.T, setup modelSetup, schedule []modelAction, w *modelWorld, violation *modelViolation) (*modelWorld, *modelViolation) {
 	for _, length := range []int{16, 8, 4, 2, 1, 1} {
 		for end := len(schedule); end > 0; end -= length {
 			shorter := slices.Concat(schedule[:max(end-length, 0)], schedule[end:])
-			if shorterTranscript, found := runModelSchedule(setup, shorter); found != nil && found.kind == violation.kind {
-				schedule, transcript, violation = shorter, shorterTranscript, found
+			if shorterWorld, found := runModelSchedule(t, setup, shorter); found != nil && found.kind == violation.kind {
+				schedule, w, violation = shorter, shorterWorld, found
 			}
 		}
 	}
-	return transcript, violation
+	return w, violation
 }
 
 func TestModel(t *testing.T) {
 	t.Parallel()
-	for name, weights := range modelMixes {
+	for name := range modelMixes {
 		for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
 			for reads, hasLiveReads := range map[string]bool{"mix": false, "live": true} {
 				t.Run(fmt.Sprintf("%s/%d/%s", name, seed, reads), func(t *testing.T) {
 					t.Parallel()
-					schedule, setup := drawModelSchedule(seed, weights), modelSetup{weights["addContact"] == 0 || seed/2%2 == 0, hasLiveReads}
-					transcript, violation := runModelSchedule(setup, schedule)
-					if violation == nil {
-						return
-					}
-					if *modelMinimize {
-						transcript, violation = minimizeModelSchedule(setup, schedule, transcript, violation)
-					}
-					t.Fatalf("%s: %s\nthe members start as contacts: %t\n%s", violation.kind, violation.description, setup.areContacts, strings.Join(transcript, "\n"))
+					modelCase{name, seed, hasLiveReads}.runInProcess(t)
 				})
 			}
 		}

@@ -1,11 +1,11 @@
 package client
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/schedule"
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/onion"
 )
 
@@ -78,7 +78,7 @@ func (s *readScheduler) appendReadFlows(flows []schedule.Flow) (_, deferred []sc
 			unpinned = append(unpinned, reads)
 		}
 	}
-	rand.Shuffle(len(unpinned), func(i, j int) { unpinned[i], unpinned[j] = unpinned[j], unpinned[i] })
+	random.Shuffle(unpinned)
 	return append(flows, unpinned...), deferred
 }
 

@@ -82,7 +82,7 @@ func (p *profileRecovery) finishReplay(round uint64) {
 	p.db.SaveRecord(&p.profile)
 	p.markRestored(firstRound, round)
 	p.sender.releaseName()
-	for _, conversation := range p.conversations.byID {
+	for _, conversation := range scanByID(p.conversations.byID) {
 		if conversation.Contact != nil && conversation.isListed() {
 			p.resends.requestHistory(conversation, firstRound, round)
 			// The log precedes the other copy's envelopes, so it may hold a timer that the contact never got.
@@ -96,7 +96,7 @@ func (p *profileRecovery) finishReplay(round uint64) {
 // markRestored stops the use of sending keys that another copy may have used from firstRound to
 // lastRound, and marks each history that may lack messages of those rounds.
 func (p *profileRecovery) markRestored(firstRound, lastRound uint64) {
-	for _, conversation := range p.conversations.byID {
+	for _, conversation := range scanByID(p.conversations.byID) {
 		gap := gapRecord{GapRestored, firstRound, max(firstRound, lastRound)}
 		if contact := conversation.Contact; contact != nil {
 			contact.Sessions, contact.NextResetRound = contact.Sessions.MarkReceiveOnly(), 0

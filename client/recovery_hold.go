@@ -66,7 +66,7 @@ func (p *profileRecovery) holdOutbox(lastRound uint64) (firstRound uint64) {
 		}
 	}
 	// An admin's changes were meant for a roster that may have changed since.
-	for _, conversation := range p.conversations.byID {
+	for _, conversation := range scanByID(p.conversations.byID) {
 		if g := conversation.Group; g != nil {
 			g.Intents, g.ProposalID = nil, identifier{}
 			p.db.SaveRecord(conversation)

@@ -2,12 +2,12 @@ package client
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -140,7 +140,7 @@ func (s *reportSender) completeAttempt(report *reportRecord) {
 
 func (s *reportSender) startProbe(report *reportRecord, round uint64) *schedule.Task {
 	if spread := s.network.CountRoundsCeil(lateProbeSpread); report.isFiled() && !s.connection.isBackground && round > report.NextProbeRound+spread {
-		report.NextProbeRound = round + rand.N(spread)
+		report.NextProbeRound = round + random.N(spread)
 	}
 	if !report.isProbeDue(round) {
 		return nil
@@ -174,7 +174,7 @@ func (s *reportSender) finishProbe(report *reportRecord, round uint64, result *o
 	if report.isFiled() {
 		interval = max(interval, s.network.CountRounds(minResolutionProbeInterval))
 	}
-	report.NextProbeRound = round + 1 + interval/2 + rand.N(interval/2+2)
+	report.NextProbeRound = round + 1 + interval/2 + random.N(interval/2+2)
 	if report.hasVerdict() && !report.Answer.IsFinal() && !report.IsOverdue && round > report.Answer.DueRound {
 		report.IsOverdue = true
 		s.reports.saveReport(report)

@@ -2,13 +2,13 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/crypto/ratelimit"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -112,7 +112,7 @@ func (t *priorityTokens) obtainCredential(ctx context.Context) {
 		record, err := database.Evaluate(&t.db, func() (priorityRecord, error) {
 			record := t.loadPriority()
 			if !t.isCredentialUsable(record.Credential) && record.RequestMs == 0 {
-				record.Credential, record.RequestMs = nil, t.clock.getLocalTime().Add(rand.N(credentialRequestSpread)).UnixMilli()
+				record.Credential, record.RequestMs = nil, t.clock.getLocalTime().Add(random.N(credentialRequestSpread)).UnixMilli()
 				t.storePriority(record)
 			}
 			return record, nil
@@ -127,7 +127,7 @@ func (t *priorityTokens) obtainCredential(ctx context.Context) {
 			return
 		}
 		if record.RequestMs = 0; len(credential) == 0 {
-			record.RequestMs = t.clock.getLocalTime().Add(rand.N(credentialRetrySpread)).UnixMilli()
+			record.RequestMs = t.clock.getLocalTime().Add(random.N(credentialRetrySpread)).UnixMilli()
 		} else {
 			record.Credential = credential
 		}

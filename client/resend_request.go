@@ -53,7 +53,7 @@ func (re *resender) isResendDue(resend *resendRecord, round uint64) bool {
 }
 
 func (re *resender) sendResendRequests(round uint64) {
-	for _, resend := range re.resends.byConversation {
+	for _, resend := range scanByID(re.resends.byConversation) {
 		if re.isResendDue(resend, round) && re.outbox.checkSpace() == nil {
 			re.sendResendRequest(re.conversations.byID[resend.ConversationID], resend, round)
 		}

@@ -120,7 +120,7 @@ func (s *messageSender) setDisplayName(name string) error {
 	}
 	s.profile.Name = name
 	s.db.SaveRecord(&s.profile)
-	for _, conversation := range s.conversations.byID {
+	for _, conversation := range scanByID(s.conversations.byID) {
 		if conversation.Group != nil {
 			s.announcer.announceRename(conversation)
 		} else if s.profile.checkCanSend(conversation) == nil {
@@ -132,7 +132,7 @@ func (s *messageSender) setDisplayName(name string) error {
 
 // releaseName sends the display name wherever it was held back.
 func (s *messageSender) releaseName() {
-	for _, conversation := range s.conversations.byID {
+	for _, conversation := range scanByID(s.conversations.byID) {
 		switch g := conversation.Group; {
 		case s.profile.isNameHeld() || s.profile.checkCanSend(conversation) != nil:
 		case g == nil && conversation.Contact.OwesName:

@@ -56,7 +56,7 @@ func (t *settingTable) collectSettings() map[string][]byte {
 	for member, intervals := range t.profile.BlockHistory {
 		settings[settingBlock.buildKey([]byte(member))] = store.Encode(intervals)
 	}
-	for id, conversation := range t.conversations.byID {
+	for id, conversation := range scanByID(t.conversations.byID) {
 		if contact := conversation.Contact; contact == nil {
 			t.collectGroupSetting(settings, conversation)
 		} else if conversation.State == ConversationActive || conversation.State == ConversationPending {
@@ -77,7 +77,7 @@ func (t *settingTable) collectSettings() map[string][]byte {
 			settings[settingRequest.buildKey(request.MessageID[:])] = encodedTrue
 		}
 	}
-	for id, link := range t.links.byID {
+	for id, link := range scanByID(t.links.byID) {
 		if !link.IsRevoked {
 			logged := *link
 			logged.RequestCount, logged.IsPaused = 0, false

@@ -2,12 +2,12 @@ package client
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/schedule"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/onion"
 )
@@ -168,7 +168,7 @@ func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFra
 			s.outbox.finishEntry(entry, entry.AbandonedState)
 		}
 	default:
-		fragment.retryRound = round + 1 + rand.N(uint64(max(min(fragment.ReceiptCount, maxBackoffRounds), 1)))
+		fragment.retryRound = round + 1 + random.N(uint64(max(min(fragment.ReceiptCount, maxBackoffRounds), 1)))
 		s.outbox.markRetrying(entry, fragment)
 	}
 }

@@ -1,9 +1,8 @@
 package schedule
 
 import (
-	"math/rand/v2"
-
 	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/onion"
@@ -51,7 +50,7 @@ type channelOrdinal struct {
 // TakeOrdinal returns the hint ordinal of a write. Each channel starts at a random one, so that its
 // writers seldom collide, and its hints reveal nothing about a writer's other slots.
 func (p *Plan) TakeOrdinal(key channel.Key) int {
-	ordinal := rand.N(channel.OrdinalCount)
+	ordinal := random.N(channel.OrdinalCount)
 	for _, taken := range p.ordinals {
 		if taken.key == key {
 			ordinal = (taken.ordinal + 1) % channel.OrdinalCount

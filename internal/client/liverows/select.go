@@ -2,9 +2,9 @@ package liverows
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 
+	"hushmarket.example/hush/internal/base/random"
 	"hushmarket.example/hush/internal/protocol/live"
 )
 
@@ -46,7 +46,7 @@ func (t *Tracker) SelectExtraRows(table *Table) Selection {
 
 // selectRows puts the rows in random slots, so that a hop that corrupts one slot learns nothing about the other channels.
 func (t *Tracker) selectRows(table *Table, findNextRow func(selectedCount int) (*queue, *row)) (selection Selection) {
-	slots := rand.Perm(live.SlotCount)
+	slots := random.Perm(live.SlotCount)
 	for selectedCount := 0; selectedCount < live.SlotCount; {
 		q, selected := findNextRow(selectedCount)
 		if selected == nil {

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A seed determines a run's keys and random choices too. testing/cryptotest seeds a whole process, so each run has its own.
+
+const modelCaseVariable = "HUSH_MODEL_CASE"
+
+// modelCase names one run.
+type modelCase struct {
+	Mix          string
+	Seed         uint64
+	HasLiveReads bool
+}
+
+// runInProcess returns the digest of the run's mailboxes, or fails with its violation.
+func (c modelCase) runInProcess(t *testing.T) string {
+	encoded, err := json.Marshal(c)
+	expectError(t, err, nil)
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestModelProcess$", fmt.Sprint("-model-minimize=", *modelMinimize))
+	command.Env = append(os.Environ(), modelCaseVariable+"="+string(encoded), "GOMAXPROCS=1")
+	output, err := command.CombinedOutput()
+	digest := regexp.MustCompile("digest [0-9a-f]+").Find(output)
+	if err != nil || digest == nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return string(digest)
+}
+
+func TestModelProcess(t *testing.T) {
+	var c modelCase
+	if json.Unmarshal([]byte(os.Getenv(modelCaseVariable)), &c) != nil {
+		t.Skip("only modelCase.runInProcess runs this test")
+	}
+	weights := modelMixes[c.Mix]
+	schedule, setup := drawModelSchedule(c.Seed, weights), modelSetup{c.Seed, weights["addContact"] == 0 || c.Seed/2%2 == 0, c.HasLiveReads}
+	w, violation := runModelSchedule(t, setup, schedule)
+	if violation == nil {
+		fmt.Printf("digest %x\n", w.hashMailboxes())
+		return
+	}
+	if *modelMinimize {
+		w, violation = minimizeModelSchedule(t, setup, schedule, w, violation)
+	}
+	t.Fatalf("%s: %s\nthe members start as contacts: %t\n%s", violation.kind, violation.description, setup.areContacts, strings.Join(w.transcript, "\n"))
+}
+
+func (s *simulation) hashMailboxes() []byte {
+	hash := sha256.New()
+	for _, address := range slices.SortedFunc(maps.Keys(s.mailboxes), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
+		for _, record := range s.mailboxes[address] {
+			fmt.Fprintf(hash, "%x %d %x\n", address, record.Round, record.WriteID)
+		}
+	}
+	return hash.Sum(nil)
+}
+
+func TestSeedDeterminesEveryRecordOfAModelRun(t *testing.T) {
+	t.Parallel()
+	for mix := range modelMixes {
+		t.Run(mix, func(t *testing.T) {
+			t.Parallel()
+			c := modelCase{mix, *modelFirstSeed, len(mix)%2 == 0}
+			expectEqual(t, "the second run", c.runInProcess(t), c.runInProcess(t))
+		})
+	}
+}
