@@ -1,11 +1,15 @@
 package session
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"hushmarket.example/hush/internal/base/parallel"
 )
+
+// maxTimerLateness bounds the lateness of a Go timer in an idle process.
+const maxTimerLateness = 2 * time.Millisecond
 
 // batcher runs one step for all the items that are due in the same tick, on one goroutine for
 // every maxBatchSize of them. That fills the lanes of the vector kernels, and saves a timer and a
@@ -14,6 +18,8 @@ type batcher[T any] struct {
 	tick    time.Duration
 	runStep func([]T)
 	workers *parallel.Pool
+	// isObservable is true if an operator can time the step.
+	isObservable bool
 
 	mutex sync.Mutex
 	// openBatches holds the batches that have neither started nor filled up, by their due instant.
@@ -30,7 +36,15 @@ func newBatcher[T any](tick time.Duration, runStep func([]T)) *batcher[T] {
 	return &batcher[T]{tick: tick, runStep: runStep, workers: parallel.NewPool(), openBatches: map[instant]*batch[T]{}}
 }
 
-// addItem schedules the step for the start of the tick that holds dueAt.
+// newObservableBatcher is for a step that sends to an operator. Each batch starts at a uniformly random instant of its
+// tick, with a precise timer, so that its start does not show what the process did before it (I10).
+func newObservableBatcher[T any](tick time.Duration, runStep func([]T)) *batcher[T] {
+	b := newBatcher(tick, runStep)
+	b.isObservable = true
+	return b
+}
+
+// addItem schedules the step for the tick that holds dueAt.
 func (b *batcher[T]) addItem(dueAt instant, added T) *batch[T] {
 	dueAt = dueAt.Truncate(b.tick)
 	b.mutex.Lock()
@@ -56,6 +70,13 @@ func (b *batcher[T]) openBatch(dueAt instant) *batch[T] {
 		b.runStep(opened.items)
 	})
 	b.openBatches[dueAt] = opened
-	time.AfterFunc(dueAt-readMonotonic(), func() { b.workers.StartJob(opened.run) })
+	wakeAt, startAt := dueAt, dueAt
+	if b.isObservable {
+		wakeAt, startAt = dueAt-maxTimerLateness, dueAt+rand.N(b.tick)
+	}
+	time.AfterFunc(wakeAt-readMonotonic(), func() {
+		sleepUntil(startAt)
+		b.workers.StartJob(opened.run)
+	})
 	return opened
 }

@@ -62,7 +62,7 @@ const (
 
 // Local tuning choices of live reads. journal/live-reads-client.md has the reasons.
 const (
-	// A query leaves at the start of the queryTick that holds the instant queryDelay after its offer.
+	// A query leaves at a random instant of the queryTick that holds the instant queryDelay after its offer.
 	queryDelay = 3 * time.Millisecond
 	queryTick  = 2 * time.Millisecond
 	// maxQueriesPerRound bounds the rate of queries. An offer without a query counts too.

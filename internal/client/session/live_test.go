@@ -74,8 +74,12 @@ func (f *fakeFront) buildTable() *live.Table {
 	return live.NewTable(live.NewWindow(f.segments, live.BucketLimits), live.NewWindow(nil, live.BroadcastLimits), live.GetRowSize(f.entry.network.OnionLayout))
 }
 
-// offerRow offers a segment with one row, and the round's key. The row is of testAddress if isReal.
 func (f *fakeFront) offerRow(round uint64, isReal bool) {
+	testutil.RequireNoError(f.entry.t, f.WriteFrame(f.buildOffer(round, isReal)))
+}
+
+// buildOffer adds a segment with one row, and returns its offer and the round's key. The row is of testAddress if isReal.
+func (f *fakeFront) buildOffer(round uint64, isReal bool) *hushpb.LiveServerFrame {
 	network, identityKey := f.entry.network, f.entry.identityKeys[directory.Mailbox]
 	row := live.Row{RecordCount: round + 1, Record: onion.Record{Index: round}}
 	if isReal {
@@ -84,10 +88,10 @@ func (f *fakeFront) offerRow(round uint64, isReal bool) {
 	context := live.RoundContext{Network: network, Round: round, Key: live.DeriveRoundKey(network, identityKey, round), DirectoryDigest: f.entry.directoryDigest}
 	f.segments = append(f.segments, testutil.RequireValue(live.NewSegment(context.SealRows(identityKey, []live.Row{row}), live.GetRowSize(network.OnionLayout), live.BucketLimits)))
 	hint := live.DeriveHintKey(row.Address).ComputeHint(round, 0)
-	testutil.RequireNoError(f.entry.t, f.WriteFrame(&hushpb.LiveServerFrame{
+	return &hushpb.LiveServerFrame{
 		Outcomes: []*hushpb.LiveOutcome{{Round: round, RoundKey: context.Key[:]}},
 		Offer:    &hushpb.LiveOffer{Round: round, DirectorySerial: 1, TableDigest: f.buildTable().Digest[:], BucketSegments: []*hushpb.LiveHints{{Hints: hint[:]}}},
-	}))
+	}
 }
 
 // readQuery returns nil if the member has closed the connection.
@@ -107,15 +111,23 @@ func (f *fakeFront) runRound(round uint64, isReal, isCorrupted bool) {
 	if query.GetRound() != round || len(query.Vectors) != table.QuerySize() {
 		f.entry.t.Fatalf("the query is %v, expected round %d and %d bytes", query, round, table.QuerySize())
 	}
+	answer := f.computeAnswer(query)
+	if isCorrupted {
+		clear(answer.Rows)
+	}
+	testutil.RequireNoError(f.entry.t, f.WriteFrame(&hushpb.LiveServerFrame{Answer: answer}))
+}
+
+// computeAnswer answers the first query of the last offer.
+func (f *fakeFront) computeAnswer(query *hushpb.LiveQuery) *hushpb.LiveAnswer {
+	table, round := f.buildTable(), query.Round
 	rows, period := make([]byte, table.AnswerSize()), live.FindPeriod(f.entry.network, f.entry.directoryDigest, round)
 	for index := range live.ShareHopCount {
 		hop, encapsulation := live.FirstShareHop+directory.Operator(index), live.Encapsulation(f.hello.Seeds[0].Encapsulations[index*onion.EncSize:])
 		table.XORShares(rows, live.OpenSeeds(f.entry.network, period, hop, f.entry.onionKeys[hop-directory.Entry], []live.Encapsulation{encapsulation}), live.NumberQuery(round, false))
 	}
-	if table.XORProducts(rows, query.Vectors); isCorrupted {
-		clear(rows)
-	}
-	testutil.RequireNoError(f.entry.t, f.WriteFrame(&hushpb.LiveServerFrame{Answer: &hushpb.LiveAnswer{Round: round, Rows: rows}}))
+	table.XORProducts(rows, query.Vectors)
+	return &hushpb.LiveAnswer{Round: round, Rows: rows}
 }
 
 // runUntilRecord runs rounds of dummies, from round on, until the member has a record.

@@ -50,8 +50,8 @@ func NewShared() *Shared {
 	return &Shared{
 		preparations:    newBatcher(preparationTick, prepareDrafts),
 		fills:           newBatcher(sendTick, requestFills),
-		sends:           newBatcher(sendTick, sendDrafts),
-		queries:         newBatcher(queryTick, sendQueries),
+		sends:           newObservableBatcher(sendTick, sendDrafts),
+		queries:         newObservableBatcher(queryTick, sendQueries),
 		frontChecks:     newBatcher(frontCheckTick, checkFronts),
 		handlerWorkers:  parallel.NewPool(),
 		maxStandbyDelay: maxStandbyDelay,
