@@ -106,6 +106,7 @@ func (p *publisher) requestShares(ctx context.Context, sessions []*session, roun
 	}
 	encapsulations, period := make(map[*session][]byte, len(sessions)), p.view.round/p.env.Network.Parameters.OnionKeyRounds
 	for _, session := range sessions {
+		session.addQueries(roundCount)
 		if found := session.findEncapsulations(p.view.directorySerial, period); found != nil && p.view.buckets[session.bucket] != nil {
 			encapsulations[session] = found
 		}
@@ -116,7 +117,7 @@ func (p *publisher) requestShares(ctx context.Context, sessions []*session, roun
 	var queried [live.MaxOfferQueryCount][]*session
 	for _, session := range sessions {
 		if encapsulations[session] != nil {
-			for index := range session.takeQueries(roundCount, rate) {
+			for index := range session.takeQueries(rate) {
 				queried[index] = append(queried[index], session)
 			}
 		}

@@ -101,7 +101,7 @@ func (p *publisher) fetchShares(ctx context.Context, request shareRequest, batch
 		return nil
 	})
 	for failed := index; failed < end; failed++ {
-		requested.queries[failed].session.refundQuery()
+		requested.queries[failed].session.addQueries(1)
 	}
 	for index < end {
 		settleChunk(nil)

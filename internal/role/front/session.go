@@ -212,19 +212,16 @@ func (s *session) findEncapsulations(directorySerial, period uint64) []byte {
 	return nil
 }
 
-// takeQueries returns the number of queries in an offer that is roundCount rounds after the previous one.
-func (s *session) takeQueries(roundCount int, rate float64) int {
+func (s *session) addQueries(count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.quota.addQueries(roundCount)
-	return s.quota.takeQueries(rate)
+	s.quota.addQueries(count)
 }
 
-// refundQuery makes up for a query whose shares have failed.
-func (s *session) refundQuery() {
+func (s *session) takeQueries(rate float64) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.quota.addQueries(1)
+	return s.quota.takeQueries(rate)
 }
 
 func (s *session) addTicket(added ticket) {
