@@ -34,7 +34,7 @@ func (e *Engine) Fetch(ctx context.Context, plan *hushpb.RoundPlan, task Task, s
 	return parts[0], err
 }
 
-// FetchAll fetches the same part of several tasks concurrently, and returns them in the order of tasks.
+// FetchAll fetches the same part of several tasks of one operator concurrently, and returns them in the order of tasks.
 // It asks the nodes in preferredNames first, for the tasks that they can run.
 func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []Task, selector *hushpb.Selector, preferredNames ...string) ([]Part, error) {
 	sources, collectors := make([]source, len(tasks)), make([]collector, len(tasks))
@@ -51,8 +51,15 @@ func (e *Engine) FetchAll(ctx context.Context, plan *hushpb.RoundPlan, tasks []T
 	return parts, err
 }
 
-// fetchParts fetches sources concurrently. Each may have maxElementCount elements.
+// fetchParts fetches sources, which are tasks of one operator, concurrently. Each may have maxElementCount elements.
 func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources []source, maxElementCount uint32, getSink func(index int) sink) error {
+	if len(sources) == 0 {
+		return nil
+	}
+	if invalid := slices.IndexFunc(sources, func(next source) bool { return !next.task.existsIn(plan) }); invalid >= 0 {
+		return newUnknownTaskError(sources[invalid].task)
+	}
+	placed := newPlacement(e.store.Topology(sources[0].task.Operator), plan)
 	gates, stopGates := newStragglerGates(ctx, len(sources), e.getOverdueTimeout(), e.store.Network.RoundTimeout)
 	defer stopGates()
 	return runConcurrently(ctx, len(sources), func(ctx context.Context, index int) error {
@@ -66,7 +73,7 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 			addInputElements(ctx, elementCount)
 			endInputWait()
 		}}
-		err := e.fetchPart(ctx, plan, sources[index], countStripes(len(sources)), gate, gates.copying, target)
+		err := e.fetchPart(ctx, placed, sources[index], countStripes(len(sources)), gate, gates.copying, target)
 		if gates.completePart() && err == nil {
 			e.recordInputTime(ctx, plan.Round)
 		}
@@ -75,14 +82,11 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 }
 
 // fetchPart passes gate to transport.Hedge. It copies an overdue task only once copyGate has ended.
-func (e *Engine) fetchPart(ctx context.Context, plan *hushpb.RoundPlan, source source, stripeCount int, gate <-chan struct{}, copyGate context.Context, target *download) error {
-	task := source.task
-	if !task.existsIn(plan) {
-		return newUnknownTaskError(task)
-	}
+func (e *Engine) fetchPart(ctx context.Context, placed placement, source source, stripeCount int, gate <-chan struct{}, copyGate context.Context, target *download) error {
+	task, plan := source.task, placed.plan
 	var hasStarted atomic.Bool
 	var slowAttempt atomic.Pointer[transport.Attempt]
-	nodeNames := task.listNodes(e.store.Topology(task.Operator), plan, e.nodeName)
+	nodeNames := task.listNodes(placed, e.nodeName)
 	if task.Stage == Results {
 		nodeNames = e.preferStager(plan, nodeNames)
 	}

@@ -23,16 +23,29 @@ type placement struct {
 	// sites are in order of preference. turn counts the rounds that have had that order.
 	sites []string
 	turn  uint64
+	// assigned, spares and unavailable divide the workers of the sites that the round uses.
+	assigned, spares, unavailable []string
+	// standbySites holds, for each other site, the workers that would be assigned there.
+	standbySites [][]string
 }
 
 func newPlacement(topology *directory.Topology, plan *hushpb.RoundPlan) placement {
-	p := placement{topology, plan, topology.ListSites(), plan.Round}
+	p := placement{topology: topology, plan: plan, sites: topology.ListSites(), turn: plan.Round}
 	if siteCount := uint64(len(p.sites)); plan.RotatesSites && siteCount > 1 {
 		p.sites, p.turn = transport.RotateNodes(p.sites, int(plan.Round%siteCount)), plan.Round/siteCount
 	}
 	if len(p.sites) > 1 && len(plan.UnavailableWorkers) > 0 {
 		degraded := slices.DeleteFunc(slices.Clone(p.sites), func(site string) bool { return !p.isDegraded(site) })
 		p.sites = append(removeNodes(p.sites, degraded), degraded...)
+	}
+	active, standbySites := p.splitWorkers()
+	if len(active) > 0 {
+		p.assigned, p.spares = p.assignWorkers(active)
+		p.unavailable = removeNodes(active, slices.Concat(p.assigned, p.spares))
+	}
+	for _, workers := range standbySites {
+		standbys, _ := p.assignWorkers(workers)
+		p.standbySites = append(p.standbySites, standbys)
 	}
 	return p
 }
@@ -72,14 +85,20 @@ func (p placement) splitWorkers() (active []string, standbySites [][]string) {
 // listWorkers returns the candidates for one partition of a mix stage. A worker's task fails over to a worker of
 // its site that is idle in this round, if there is one, and a site's tasks all fail over to the next site.
 func (p placement) listWorkers(partition uint32) []string {
-	active, standbySites := p.splitWorkers()
-	assigned, spares := p.assignWorkers(active)
-	assigned = transport.RotateNodes(assigned, int(partition))
+	selectFirst := func(nodeNames []string) (selected []string) {
+		for offset := range min(len(nodeNames), maxCandidateCount) {
+			selected = append(selected, nodeNames[(int(partition)+offset)%len(nodeNames)])
+		}
+		return selected
+	}
+	assigned := selectFirst(p.assigned)
+	if len(assigned) == 0 {
+		return nil
+	}
 	// The plans that follow a failure name it, so two tasks meet on one spare only in the rounds that were open.
-	local := slices.Concat(assigned[:1], transport.RotateNodes(spares, int(partition)), assigned[1:], removeNodes(active, slices.Concat(assigned, spares)))
+	local := slices.Concat(assigned[:1], selectFirst(p.spares), assigned[1:], selectFirst(p.unavailable))
 	candidates := slices.Clone(local[:min(len(local), sameSiteCandidateCount)])
-	for _, workers := range standbySites {
-		standbys, _ := p.assignWorkers(workers)
+	for _, standbys := range p.standbySites {
 		candidates = append(candidates, standbys[int(partition)%len(standbys)])
 	}
 	candidates = append(candidates, local[min(len(local), sameSiteCandidateCount):]...)
@@ -111,7 +130,7 @@ func (p placement) assignWorkers(workers []string) (assigned, spares []string) {
 // that runs in one site peels them all there.
 func (p placement) listLaneReplicas(shard, lane uint32) []string {
 	replicas := transport.RotateNodes(p.topology.FindShard(shard).GetReplicas(), int(lane))
-	if active, _ := p.splitWorkers(); slices.ContainsFunc(active, func(name string) bool { return p.getRank(name) > 0 }) {
+	if slices.ContainsFunc(p.assigned, func(name string) bool { return p.getRank(name) > 0 }) {
 		return replicas
 	}
 	return p.sortBySite(replicas)

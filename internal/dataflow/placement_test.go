@@ -29,7 +29,7 @@ func buildEntryTopology(t *testing.T, sites ...string) *directory.Topology {
 func listFirstChoices(topology *directory.Topology, plan *hushpb.RoundPlan, stage hushpb.Stage, taskCount uint32, isDown func(*hushpb.Node) bool) (sites string, nodeNames []string) {
 	var listed []string
 	for _, task := range ListTasks(directory.Entry, stage, taskCount) {
-		candidates := slices.DeleteFunc(task.listNodes(topology, plan, ""), func(name string) bool { return isDown != nil && isDown(topology.FindNode(name)) })
+		candidates := slices.DeleteFunc(task.listNodes(newPlacement(topology, plan), ""), func(name string) bool { return isDown != nil && isDown(topology.FindNode(name)) })
 		listed, nodeNames = append(listed, topology.FindNode(candidates[0]).Site), append(nodeNames, candidates[0])
 	}
 	slices.Sort(listed)
@@ -85,7 +85,7 @@ func TestLaterCandidatesAreIdleInTheRound(t *testing.T) {
 	topology, plan := buildEntryTopology(t, ""), &hushpb.RoundPlan{Round: 1, PartitionCount: 4, EntryShards: []uint32{1}}
 	// Workers 4 to 7 have the round's tasks.
 	expected := slices.Concat(topology.Workers[5:6], topology.Workers[9:12], topology.Workers[:1])
-	if actual := (Task{directory.Entry, Shuffle, 1}).listNodes(topology, plan, ""); !slices.Equal(actual, expected) {
+	if actual := (Task{directory.Entry, Shuffle, 1}).listNodes(newPlacement(topology, plan), ""); !slices.Equal(actual, expected) {
 		t.Errorf("the candidates are %v, expected %v", actual, expected)
 	}
 }

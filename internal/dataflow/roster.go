@@ -38,6 +38,13 @@ func ApplyRosters(plan *hushpb.RoundPlan, getTopology func(directory.Operator) *
 			}
 		}
 	}
+	// Every fetch carries the plan, so it names only the slow workers that it makes idle.
+	var idleNames []string
+	for _, topology := range topologies {
+		placed := newPlacement(topology, plan)
+		idleNames = append(idleNames, removeNodes(topology.Workers, append(slices.Concat(placed.standbySites...), placed.assigned...))...)
+	}
+	plan.SlowWorkers = slices.DeleteFunc(plan.SlowWorkers, func(name string) bool { return !slices.Contains(idleNames, name) })
 }
 
 // filterWorkers returns the distinct nodeNames that are workers of topology, in their order.

@@ -74,14 +74,16 @@ func (e *Engine) StreamInput(ctx context.Context, plan *hushpb.RoundPlan, stage 
 }
 
 // watchStandbySources watches the sources of the preceding partition, for which this node is the second
-// candidate. A copy of that task then finds its routes in use, and its failed sources already suspected.
+// candidate if the hop has no spare. A copy of that task then finds its routes in use, and its failed sources already suspected.
 func (e *Engine) watchStandbySources(plan *hushpb.RoundPlan, stage hushpb.Stage, partition uint32) {
 	if stage == Peel && e.operator == directory.Entry {
 		return // Every candidate holds the sealed lane itself.
 	}
 	preceding := Task{e.operator, stage, (partition + plan.PartitionCount - 1) % plan.PartitionCount}
-	for _, source := range preceding.listSources(plan.PartitionCount) {
-		nodeNames := source.task.listNodes(e.store.Topology(source.task.Operator), plan, e.nodeName)
+	sources := preceding.listSources(plan.PartitionCount)
+	placed := newPlacement(e.store.Topology(sources[0].task.Operator), plan)
+	for _, source := range sources {
+		nodeNames := source.task.listNodes(placed, e.nodeName)
 		e.pool.WatchNodes(nodeNames[:min(len(nodeNames), 1)]...)
 	}
 }

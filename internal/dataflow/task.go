@@ -158,11 +158,11 @@ func (t Task) runsOnWorker() bool {
 
 // listNodes returns the nodes that can run a task, in order of preference. Every node computes the
 // same order, so that a reply task normally runs where its forward task left its state.
-func (t Task) listNodes(topology *directory.Topology, plan *hushpb.RoundPlan, callerName string) []string {
+func (t Task) listNodes(placed placement, callerName string) []string {
+	topology, plan := placed.topology, placed.plan
 	if t.Stage == Segments {
 		return listPublisherNodes(topology, t.Partition)
 	}
-	placed := newPlacement(topology, plan)
 	if t.Stage == Results || t.Stage == Rows {
 		return placed.sortBySite(transport.RotateNodes(topology.FindShard(t.Partition).GetReplicas(), int(plan.Round%(1<<30))))
 	}
