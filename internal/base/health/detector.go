@@ -63,6 +63,9 @@ func (d *Detector) RecordRead(now time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	silence, recalled := d.measureSilence(now), d.recallSilence(now)
+	if d.lastRead.IsZero() && silence < MaxSuspicionTimeout {
+		silence = 0 // The first answer waits for a handshake, over a round trip that is not known yet.
+	}
 	if silence >= MaxSuspicionTimeout+d.overloadMargin || d.probeFailed {
 		// That was a pause, a partition or a restart, and says nothing about the node's load.
 		d.availableSince = now.Add(warmupDuration)

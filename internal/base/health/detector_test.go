@@ -36,7 +36,7 @@ func TestSuspicionFollowsSilenceAndAdapts(t *testing.T) {
 func TestOnlyRepeatedSilencesMaximizeTheSuspicionTimeout(t *testing.T) {
 	const silence = 900 * time.Millisecond
 	now := time.Now()
-	detector := &Detector{isProbing: true, probeStart: now}
+	detector := &Detector{isProbing: true, probeStart: now, lastRead: now}
 	for _, expectedMs := range []time.Duration{400, 600, 800, 1000, 1000} {
 		now = now.Add(silence)
 		detector.RecordRead(now)
@@ -90,7 +90,7 @@ func TestOverloadNeedsSlowAnswersFromSeveralNodes(t *testing.T) {
 	now := start.Add(MinSuspicionTimeout)
 	detectors := make([]*Detector, 16)
 	for index := range detectors {
-		detectors[index] = &Detector{isProbing: true, probeStart: start}
+		detectors[index] = &Detector{isProbing: true, probeStart: start, lastRead: start}
 	}
 	for answerCount, expected := range []bool{false, false, false, true} {
 		if isOverloaded := computeOverloadMargin(detectors, now) == MinSuspicionTimeout; isOverloaded != expected {

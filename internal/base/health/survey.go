@@ -11,19 +11,23 @@ const slowAnswerWindow = 5 * time.Second
 // Survey is what the detectors of one caller show together.
 //
 // A node that takes over a task has not been watching that task's sources, so it would detect the failure of a site
-// one stage after another. Instead, one silent node causes a probe of its whole site, and a site in which no
-// node answers is suspected as a whole. Nodes without a site label are judged alone.
+// one stage after another. Instead, every node keeps hearing from each other site. One silent node causes a probe of
+// its whole site, and a site in which no node answers is suspected as a whole. Nodes without a site label are judged alone.
 type Survey struct {
 	// OverloadMargin is the time that many nodes have recently taken to answer a probe, or 0 if few were slow. A
-	// failed node never answers, so the cause is load, to which more probes and more copies of tasks would add.
+	// failed node never answers, so the cause is load, to which more copies of tasks would add. It only lengthens
+	// timeouts, because a failover causes such load itself.
 	OverloadMargin time.Duration
-	// SilentSites need a probe of each node. DownSites are among them. Both are empty under overload.
+	// SilentSites need a probe of each node. DownSites are among them.
 	SilentSites, DownSites []string
+	// LastHeard holds the node that was heard last in each other site. It needs a probe whenever one is due.
+	LastHeard []*Detector
 }
 
 // siteEvidence is what the detectors of one site show.
 type siteEvidence struct {
-	lastRead time.Time
+	lastHeard *Detector
+	lastRead  time.Time
 	// silentSince and unresponsiveSince are the latest starts of a silence of ProbeInterval, and of one that is a failure.
 	silentSince, unresponsiveSince time.Time
 }
@@ -39,7 +43,10 @@ func TakeSurvey(detectors []*Detector, ownSite string, now time.Time) Survey {
 	for _, d := range detectors {
 		evidence, isUnresponsive := sites[d.Site], d.IsUnresponsive(now)
 		d.mutex.Lock()
-		d.overloadMargin, evidence.lastRead = survey.OverloadMargin, selectLater(evidence.lastRead, d.lastRead)
+		d.overloadMargin = survey.OverloadMargin
+		if !d.lastRead.Before(evidence.lastRead) {
+			evidence.lastHeard, evidence.lastRead = d, d.lastRead
+		}
 		if silence := now.Sub(d.unansweredSince) - d.minRoundTrip; d.unansweredSince.After(d.lastRead) && silence >= ProbeInterval {
 			evidence.silentSince = selectLater(evidence.silentSince, d.unansweredSince)
 			// A refused connection fails at once, and the site's other nodes need time to answer.
@@ -51,7 +58,10 @@ func TakeSurvey(detectors []*Detector, ownSite string, now time.Time) Survey {
 		sites[d.Site] = evidence
 	}
 	for site, evidence := range sites {
-		if site == "" || site == ownSite || survey.OverloadMargin > 0 || !evidence.isSilentSince(evidence.silentSince) {
+		if site == "" || site == ownSite {
+			continue
+		}
+		if survey.LastHeard = append(survey.LastHeard, evidence.lastHeard); !evidence.isSilentSince(evidence.silentSince) {
 			continue
 		}
 		if survey.SilentSites = append(survey.SilentSites, site); evidence.isSilentSince(evidence.unresponsiveSince) {

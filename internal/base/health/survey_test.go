@@ -38,6 +38,34 @@ func TestSiteIsDownOnlyIfNoneOfItsNodesAnswers(t *testing.T) {
 	}
 }
 
+func TestOverloadOnlyDelaysTheDetectionOfASite(t *testing.T) {
+	const slowSilence = 150 * time.Millisecond
+	start := time.Now()
+	failed := &Detector{Site: "a"}
+	failed.StartProbe(start)
+	detectors := []*Detector{failed}
+	for range 3 {
+		detectors = append(detectors, &Detector{Site: "c", slowSilence: slowSilence, slowSilenceEnd: start})
+	}
+	deadline := start.Add(ConfirmationTimeout + slowSilence)
+	TakeSurvey(detectors, "b", start)
+	if early, late := TakeSurvey(detectors, "b", deadline.Add(-1)), TakeSurvey(detectors, "b", deadline); len(early.DownSites) > 0 || !slices.Equal(late.DownSites, []string{"a"}) {
+		t.Errorf("DownSites is %v before the deadline and %v at it, expected none and [a]", early.DownSites, late.DownSites)
+	}
+}
+
+func TestHandshakesAreNoOverload(t *testing.T) {
+	start := time.Now()
+	now, detectors := start.Add(MinSuspicionTimeout), []*Detector{{}, {}, {}, {}}
+	for _, detector := range detectors {
+		detector.StartProbe(start)
+		detector.RecordRead(now)
+	}
+	if margin := TakeSurvey(detectors, "", now).OverloadMargin; margin != 0 {
+		t.Errorf("OverloadMargin is %v, expected 0", margin)
+	}
+}
+
 func TestReturningNodeGetsOnlyNewWork(t *testing.T) {
 	var detector Detector
 	returned := time.Now()

@@ -41,7 +41,7 @@ func (p *Pool) watchLink(link *link) {
 	link.detector.WatchUntil(time.Now().Add(watchRoundCount * p.store.Network.RoundInterval))
 }
 
-// monitorLinks runs until ctx ends. It sends no probe under overload.
+// monitorLinks runs until ctx ends.
 func (p *Pool) monitorLinks(ctx context.Context) {
 	for notify.WaitForTick(ctx, health.ProbeInterval) == nil {
 		// Any replica may become a leader, and then needs its operator's control group at once.
@@ -58,11 +58,10 @@ func (p *Pool) monitorLinks(ctx context.Context) {
 			detectors[index] = &link.detector
 		}
 		survey := health.TakeSurvey(detectors, p.store.FindSite(p.NodeName), now)
-		if p.survey.Store(&survey); survey.OverloadMargin > 0 {
-			continue
-		}
+		p.survey.Store(&survey)
 		for _, link := range links {
-			if slices.Contains(survey.SilentSites, link.detector.Site) || link.detector.IsBackgroundProbeDue(now, p.store.Network.RoundInterval+health.ProbeInterval) {
+			if slices.Contains(survey.SilentSites, link.detector.Site) || slices.Contains(survey.LastHeard, &link.detector) ||
+				link.detector.IsBackgroundProbeDue(now, p.store.Network.RoundInterval+health.ProbeInterval) {
 				link.probe()
 			}
 			if link.detector.IsUnresponsive(now) || p.isSiteDown(link) {
