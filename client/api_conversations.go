@@ -9,7 +9,7 @@ import (
 // ListConversations returns the contacts and groups: the pinned ones, and then by newest activity.
 // It leaves out unanswered requests, which [Client.ListRequests] returns.
 func (c *Client) ListConversations() ([]Conversation, error) {
-	return database.Evaluate(&c.db, func() ([]Conversation, error) { return c.views.listConversations() })
+	return database.Evaluate(&c.db, c.views.listConversations)
 }
 
 // FindConversation returns the conversation with the given ID, local name or contact fingerprint, or else the only one
@@ -58,13 +58,13 @@ func (c *Client) DeleteConversation(conversationID string) error {
 
 // ListRequests returns the unanswered contact and group requests of unblocked members, oldest first.
 func (c *Client) ListRequests() ([]Request, error) {
-	return database.Evaluate(&c.db, func() ([]Request, error) { return c.views.listRequests() })
+	return database.Evaluate(&c.db, c.views.listRequests)
 }
 
 // ListDismissedRequests returns the requests that were declined, replaced or hidden by a block and can still be
 // reported, newest first. They include the texts of a former contact who was not accepted again.
 func (c *Client) ListDismissedRequests() ([]Message, error) {
-	return database.Evaluate(&c.db, func() ([]Message, error) { return c.views.listDismissedRequests() })
+	return database.Evaluate(&c.db, c.views.listDismissedRequests)
 }
 
 // AcceptRequest makes the requester a contact with the optional localName, or adds the requester to the group.
@@ -93,7 +93,7 @@ func (c *Client) CreateLink(options LinkOptions) (Link, error) {
 
 // ListLinks returns the unrevoked links, oldest first.
 func (c *Client) ListLinks() ([]Link, error) {
-	return database.Evaluate(&c.db, func() ([]Link, error) { return c.links.listLinks() })
+	return database.Evaluate(&c.db, c.links.listLinks)
 }
 
 // RevokeLink refuses a link's later requests. Its private keys are erased once the requests that the client

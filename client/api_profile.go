@@ -21,7 +21,7 @@ func (c *Client) SetDisplayName(name string) error {
 
 // ListNotices returns the notices that have not been dismissed, oldest first.
 func (c *Client) ListNotices() ([]Notice, error) {
-	return database.Evaluate(&c.db, func() ([]Notice, error) { return c.notices.listNotices() })
+	return database.Evaluate(&c.db, c.notices.listNotices)
 }
 
 // DismissNotice deletes a notice.
@@ -33,5 +33,5 @@ func (c *Client) DismissNotice(noticeID string) error {
 // the display name where that is due, and sends the requests that the backup held unsent. Before calling
 // it, revoke the links and change the name that should not return. Held messages stay held.
 func (c *Client) ConfirmRestore() error {
-	return c.db.Run(func() error { return c.recovery.confirmRestore() })
+	return c.db.Run(c.recovery.confirmRestore)
 }

@@ -61,7 +61,7 @@ func (c *Client) GetReport(reportID string) (Report, error) {
 
 // ListReports returns this member's reports, newest first.
 func (c *Client) ListReports() ([]Report, error) {
-	return database.Evaluate(&c.db, func() ([]Report, error) { return c.reports.listReports() })
+	return database.Evaluate(&c.db, c.reports.listReports)
 }
 
 // WaitVerdict blocks until a report has a verdict. It needs Run.

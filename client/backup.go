@@ -33,7 +33,7 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	if err := c.db.Run(c.log.enableProfileLog); err != nil {
 		return err
 	}
-	// The copy keeps a slow output from holding the mutex.
+	// The copy keeps a slow output from holding the profile lock.
 	items, err := database.Evaluate(&c.db, func() (items []backupItem, _ error) {
 		for key, value := range c.db.Scan(store.Span{Start: tableProfile.buildKey(), End: []byte{0xff}}) {
 			items = append(items, backupItem{Key: key, Value: value})
@@ -108,19 +108,8 @@ func (c *Client) importBackup(items []backupItem, shared *session.Shared) error 
 	if err := c.loadProfile(shared); err != nil {
 		return err
 	}
-	restoration := &restorationRecord{BackupMs: c.network.CloseTime(c.clock.IndexRound).UnixMilli()}
-	c.db.LoadValue(backupTimeKey, &restoration.BackupMs)
+	backupMs := c.network.CloseTime(c.clock.IndexRound).UnixMilli()
+	c.db.LoadValue(backupTimeKey, &backupMs)
 	c.db.Delete(backupTimeKey)
-
-	firstRound := c.recovery.holdOutbox(c.clock.IndexRound)
-	if unfinished := c.profile.Replay; unfinished != nil {
-		firstRound = min(firstRound, unfinished.FirstRound)
-	}
-	c.profile.Restoration, c.profile.Replay = restoration, &replayRecord{firstRound}
-	c.profile.RestoredRound = c.network.RoundAt(c.clock.getLocalTime())
-	c.db.SaveRecord(&c.profile)
-	c.recovery.markRestored(firstRound, c.profile.RestoredRound)
-	c.links.setLinksPaused(true)
-	c.notices.addNotice(NoticeRestored, identifier{}, c.profile.getBackupTime())
-	return c.log.enableProfileLog()
+	return c.recovery.beginRestoration(backupMs)
 }

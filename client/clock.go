@@ -26,7 +26,8 @@ type progressRecord struct {
 
 func (*progressRecord) GetKey() []byte { return tableProgress.buildKey() }
 
-// roundClock knows the time, and how far the member has followed the rounds.
+// roundClock knows the time, and how far the member has followed the rounds. indexFollower advances IndexRound,
+// BroadcastRound and SweepRound, and scheduler FilledRound.
 type roundClock struct {
 	db      *database.DB
 	network *directory.Network

@@ -11,6 +11,12 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
+// composer numbers, encrypts or signs, and queues the payloads that this member sends.
+type composer struct {
+	*environment
+	outbox *outbox
+}
+
 func checkTextSize(text string) error {
 	if len(text) > MaxTextSize {
 		return fmt.Errorf("%w: the text has %d bytes, and the limit is %d", ErrLimitExceeded, len(text), MaxTextSize)
@@ -31,12 +37,6 @@ func newContentPayload(content franking.Content) *hushpb.Payload {
 func isTextPayload(payload *hushpb.Payload) bool {
 	content, err := franking.ParseContent(payload.GetContent())
 	return err == nil && content.Kind == franking.KindText
-}
-
-// composer numbers, encrypts or signs, and queues the payloads that this member sends.
-type composer struct {
-	*environment
-	outbox *outbox
 }
 
 // newRequestPayload returns a payload that franks this member's name and note.

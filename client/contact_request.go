@@ -9,8 +9,6 @@ import (
 	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
-// This file is the handshake between two contacts: sending a request, receiving one, and accepting it.
-
 // contactHandshake sends and receives contact requests, through a link or through a group.
 type contactHandshake struct {
 	*environment

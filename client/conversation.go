@@ -7,28 +7,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// conversationDismissed is the state of that record. No method returns it. The value is part of the disk format.
+// conversationDismissed is the state of a deleted contact or a declined request. No method returns it. The value is part of the disk format.
 const conversationDismissed ConversationState = "dismissed"
-
-// isListed reports whether this member has added, accepted or joined the conversation.
-func (r *conversationRecord) isListed() bool {
-	return r.State != ConversationRequested && !r.isHidden()
-}
-
-func (r *conversationRecord) isHidden() bool {
-	return r.State == conversationDismissed || r.isDeletedGroup()
-}
-
-// markOpened precedes a request of round, and reports whether that opens a channel that was neither read nor requested.
-func (r *conversationRecord) markOpened(round uint64) bool {
-	isOpening := r.State == conversationDismissed && !r.Contact.IsFormerContact
-	if isOpening {
-		r.OpenedRound = round
-	}
-	return isOpening
-}
-
-func (r *conversationRecord) isDeletedGroup() bool { return r.Group != nil && r.Group.IsDeleted }
 
 type conversationRecord struct {
 	ID            identifier
@@ -54,6 +34,26 @@ type conversationRecord struct {
 }
 
 func (r *conversationRecord) GetKey() []byte { return tableConversations.buildKey(r.ID[:]) }
+
+// isListed reports whether this member has added, accepted or joined the conversation.
+func (r *conversationRecord) isListed() bool {
+	return r.State != ConversationRequested && !r.isHidden()
+}
+
+func (r *conversationRecord) isHidden() bool {
+	return r.State == conversationDismissed || r.isDeletedGroup()
+}
+
+// markOpened precedes a request of round, and reports whether that opens a channel that was neither read nor requested.
+func (r *conversationRecord) markOpened(round uint64) bool {
+	isOpening := r.State == conversationDismissed && !r.Contact.IsFormerContact
+	if isOpening {
+		r.OpenedRound = round
+	}
+	return isOpening
+}
+
+func (r *conversationRecord) isDeletedGroup() bool { return r.Group != nil && r.Group.IsDeleted }
 
 // conversationTable holds the record of every conversation, hidden ones included.
 type conversationTable struct {

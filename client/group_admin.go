@@ -8,7 +8,7 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 )
 
-// Each of these calls records an intent, and returns. See [Client.ListGroupChanges] for its outcome.
+// Each of these functions checks an admin's or a member's action, and records it as an intent.
 
 func (gi *groupIntents) removeGroupMember(conversation *conversationRecord, entry group.Member) error {
 	if entry.MemberKey == gi.profile.MemberKey {

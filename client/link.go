@@ -48,6 +48,10 @@ func (r *linkRecord) openRequest(sealed []byte) ([]byte, error) {
 	return openSealed(r.SealingKey, labelLinkRequest, sealed)
 }
 
+func (r *linkRecord) deriveChannelKey() channel.Key {
+	return linkHeader{SealingKey: r.SealingKey.Public}.deriveChannelKey()
+}
+
 // linkTable holds this member's links, and reads their channels.
 type linkTable struct {
 	*environment
@@ -57,6 +61,20 @@ type linkTable struct {
 	byID map[identifier]*linkRecord
 	// hasRevokedLinks is set if a link may have IsRevoked.
 	hasRevokedLinks bool
+}
+
+func (t *linkTable) loadLinks() {
+	for _, link := range database.ListValues[linkRecord](&t.db, tableLinks.buildKey()) {
+		t.watchLink(link)
+	}
+	t.hasRevokedLinks = len(t.byID) > 0
+}
+
+// saveLink stores link and tells the subscribers.
+func (t *linkTable) saveLink(link *linkRecord) {
+	t.hasRevokedLinks = t.hasRevokedLinks || link.IsRevoked
+	t.db.SaveRecord(link)
+	t.events.emitEvent(Event{Kind: EventLinks})
 }
 
 func (t *linkTable) addLink(options LinkOptions) (_ *linkRecord, err error) {
@@ -133,24 +151,6 @@ func (t *linkTable) presentLink(link *linkRecord) Link {
 		presented.Member, presented.MemberName = franking.FormatFingerprint(link.Offer.MemberKey), link.Offer.Name
 	}
 	return presented
-}
-
-func (r *linkRecord) deriveChannelKey() channel.Key {
-	return linkHeader{SealingKey: r.SealingKey.Public}.deriveChannelKey()
-}
-
-func (t *linkTable) loadLinks() {
-	for _, link := range database.ListValues[linkRecord](&t.db, tableLinks.buildKey()) {
-		t.watchLink(link)
-	}
-	t.hasRevokedLinks = len(t.byID) > 0
-}
-
-// saveLink stores link and tells the subscribers.
-func (t *linkTable) saveLink(link *linkRecord) {
-	t.hasRevokedLinks = t.hasRevokedLinks || link.IsRevoked
-	t.db.SaveRecord(link)
-	t.events.emitEvent(Event{Kind: EventLinks})
 }
 
 // setLinksPaused sets IsPaused on every link.

@@ -9,24 +9,6 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// isAttempted reports whether a fragment may be stored.
-func (e *outboxEntry) isAttempted() bool {
-	return slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return fragment.IsStored || fragment.AttemptRound != 0 })
-}
-
-func (e *outboxEntry) isGroupText() bool { return e.Route.Kind == routePost && !e.MessageID.isZero() }
-
-func (e *outboxEntry) isStored() bool {
-	return !slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return !fragment.IsStored })
-}
-
-func (e *outboxEntry) getCompletionRound() (round uint64) {
-	for _, fragment := range e.Fragments {
-		round = max(round, fragment.StoredRound)
-	}
-	return round
-}
-
 // routeKind values are part of the disk format.
 type routeKind uint8
 
@@ -102,6 +84,24 @@ type outboxFragment struct {
 
 	isInFlight bool
 	retryRound uint64
+}
+
+// isAttempted reports whether a fragment may be stored.
+func (e *outboxEntry) isAttempted() bool {
+	return slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return fragment.IsStored || fragment.AttemptRound != 0 })
+}
+
+func (e *outboxEntry) isGroupText() bool { return e.Route.Kind == routePost && !e.MessageID.isZero() }
+
+func (e *outboxEntry) isStored() bool {
+	return !slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return !fragment.IsStored })
+}
+
+func (e *outboxEntry) getCompletionRound() (round uint64) {
+	for _, fragment := range e.Fragments {
+		round = max(round, fragment.StoredRound)
+	}
+	return round
 }
 
 // entryObserver takes the steps that wait for an entry to leave the outbox.

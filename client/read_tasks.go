@@ -9,8 +9,6 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// The session decides how many slots a catch-up has. The client puts new messages and the member's own ahead of the backlog.
-
 // readScheduler makes the flows and tasks that read channels.
 type readScheduler struct {
 	*environment
@@ -37,7 +35,8 @@ func (s *readScheduler) hasWaitingPost(r *reader) bool {
 	})
 }
 
-// prioritizeReads adjusts the flow of r's reads during a catch-up, and in the background.
+// prioritizeReads adjusts the flow of r's reads during a catch-up, and in the background. It puts new messages, and
+// the reads that the member's own wait for, ahead of the backlog.
 func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *reader, isCatchingUp bool) {
 	switch {
 	case (isCatchingUp || s.connection.isBackground) && s.hasWaitingPost(r):

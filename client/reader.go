@@ -6,14 +6,6 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 )
 
-// findUncrowdedCursor returns the cursor of a link's later mailbox that overtakes a crowded one, or nil.
-func (r *reader) findUncrowdedCursor() *channel.Cursor {
-	if index := slices.IndexFunc(r.cursors, func(cursor *channel.Cursor) bool { return cursor.CountPending() <= crowdedRecordCount }); index > 0 {
-		return r.cursors[index]
-	}
-	return nil
-}
-
 type channelKind uint8
 
 const (
@@ -71,4 +63,12 @@ func (r *reader) buildCursorKey(t table, period channel.Period) []byte {
 // hasPendingRecord reports whether a record from round or earlier may be known and unread.
 func (r *reader) hasPendingRecord(round uint64) bool {
 	return slices.ContainsFunc(r.cursors, func(cursor *channel.Cursor) bool { return cursor.FindOldestRound() <= round })
+}
+
+// findUncrowdedCursor returns the cursor of a link's later mailbox that overtakes a crowded one, or nil.
+func (r *reader) findUncrowdedCursor() *channel.Cursor {
+	if index := slices.IndexFunc(r.cursors, func(cursor *channel.Cursor) bool { return cursor.CountPending() <= crowdedRecordCount }); index > 0 {
+		return r.cursors[index]
+	}
+	return nil
 }

@@ -177,6 +177,7 @@ func (t *readerTable) probeChannel(r *reader, firstRound, lastRound uint64) {
 	}
 }
 
+// addConversation stores a new or reopened conversation, and starts to read its channels.
 func (t *readerTable) addConversation(conversation *conversationRecord) {
 	conversation.UpdatedMs = t.clock.getNetworkTime().UnixMilli()
 	t.conversations.trackConversation(conversation)

@@ -18,6 +18,21 @@ type restorationRecord struct {
 	IsNameConfirmed bool
 }
 
+// beginRestoration follows the import of a backup of the Unix time backupMs.
+func (p *profileRecovery) beginRestoration(backupMs int64) error {
+	firstRound := p.holdOutbox(p.clock.IndexRound)
+	if unfinished := p.profile.Replay; unfinished != nil {
+		firstRound = min(firstRound, unfinished.FirstRound)
+	}
+	p.profile.Restoration, p.profile.Replay = &restorationRecord{BackupMs: backupMs}, &replayRecord{firstRound}
+	p.profile.RestoredRound = p.network.RoundAt(p.clock.getLocalTime())
+	p.db.SaveRecord(&p.profile)
+	p.markRestored(firstRound, p.profile.RestoredRound)
+	p.links.setLinksPaused(true)
+	p.notices.addNotice(NoticeRestored, identifier{}, p.profile.getBackupTime())
+	return p.log.enableProfileLog()
+}
+
 func (p *profileRecovery) confirmRestore() error {
 	if p.profile.Restoration == nil {
 		return fmt.Errorf("%w: no restore awaits confirmation", ErrNotAllowed)

@@ -87,6 +87,10 @@ type reportTable struct {
 	open []*reportRecord
 }
 
+func (t *reportTable) loadReports() {
+	t.open = database.ListValues[reportRecord](&t.db, tableOpenReports.buildKey())
+}
+
 func (t *reportTable) submitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
 	id := parseIdentifier(messageID)
 	if existing := t.findReport(id); existing != nil {
@@ -219,10 +223,6 @@ func (t *reportTable) presentReport(stored *reportRecord) Report {
 		report.State = ReportQueued
 	}
 	return report
-}
-
-func (t *reportTable) loadReports() {
-	t.open = database.ListValues[reportRecord](&t.db, tableOpenReports.buildKey())
 }
 
 // setAnswer ends the report's attempt in progress, and closes the report if answer is final.

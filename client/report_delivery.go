@@ -52,6 +52,14 @@ type reportSender struct {
 	verdictServedRound, resolutionServedRound uint64
 }
 
+// prioritizeVerdicts precedes the advance of FilledRound. A report needs three turns, so it does not queue for
+// each: its flow is first unless it had the previous round.
+func (s *reportSender) prioritizeVerdicts() {
+	if s.verdictServedRound < s.clock.FilledRound {
+		s.verdictServedRound = 0
+	}
+}
+
 // appendReportFlows makes the wait for a verdict interactive, and the wait for a resolution bulk work.
 func (s *reportSender) appendReportFlows(flows []schedule.Flow, round uint64) []schedule.Flow {
 	if slices.ContainsFunc(s.reports.open, func(report *reportRecord) bool { return !report.isFiled() }) {
@@ -207,14 +215,6 @@ func isExpiredResend(network *directory.Network, report []byte, submittedRound u
 	parsed, err := franking.ParseReport(report)
 	return err == nil && answer.Verdict == franking.VerdictExpired && answer.ReportRound > submittedRound &&
 		submittedRound <= parsed.Round+network.CountRounds(directory.ReportWindow)
-}
-
-// prioritizeVerdicts precedes the advance of FilledRound. A report needs three turns, so it does not queue for
-// each: its flow is first unless it had the previous round.
-func (s *reportSender) prioritizeVerdicts() {
-	if s.verdictServedRound < s.clock.FilledRound {
-		s.verdictServedRound = 0
-	}
 }
 
 // buildAttachments returns the encoded attachments of an attempt of report in plan's round.

@@ -28,6 +28,11 @@ type requestRecord struct {
 	ApprovalKey  channel.Key `cbor:",omitzero"`
 }
 
+// hasMessage reports whether r, which may be nil, includes the message with id.
+func (r *requestRecord) hasMessage(id identifier) bool {
+	return r != nil && (r.MessageID == id || slices.Contains(r.EarlierIDs, id))
+}
+
 func buildRequestKey(conversationID identifier, memberKey [32]byte) []byte {
 	return tableRequests.buildKey(conversationID[:], memberKey[:])
 }
@@ -65,11 +70,6 @@ func (t *requestTable) getRequest(requestID string) (*messageRecord, requestReco
 		}
 	}
 	return nil, requestRecord{}, fmt.Errorf("request %.40q %w", requestID, ErrNotFound)
-}
-
-// hasMessage reports whether r, which may be nil, includes the message with id.
-func (r *requestRecord) hasMessage(id identifier) bool {
-	return r != nil && (r.MessageID == id || slices.Contains(r.EarlierIDs, id))
 }
 
 // listRequests returns the requests of all conversations.

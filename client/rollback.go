@@ -32,6 +32,8 @@ type rollbackDetector struct {
 	replyLog replyLog
 }
 
+func (d *rollbackDetector) loadReplyLog() { d.db.LoadValue(d.replyLog.GetKey(), &d.replyLog) }
+
 func (d *rollbackDetector) recordReplyRound(round uint64) {
 	log := &d.replyLog
 	if position, isFound := slices.BinarySearch(log.Rounds, round); !isFound {
@@ -101,5 +103,3 @@ func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
 	d.settings.relogSettings(roundRange{firstRound, lastRound})
 	d.notices.addNotice(NoticeRollback, identifier{}, d.network.OpenTime(firstRound))
 }
-
-func (d *rollbackDetector) loadReplyLog() { d.db.LoadValue(d.replyLog.GetKey(), &d.replyLog) }
