@@ -26,7 +26,7 @@ func joinContacts(t *testing.T, inviteCode string) (sender, recipient *client.Cl
 
 func TestCatchUpOnRealServers(t *testing.T) {
 	const messageCount = 500
-	cluster, _, inviteCode := startNetwork(t, nodetest.Options{Parameters: directory.NewDefaultParameters()})
+	cluster, _, inviteCode := startNetwork(t, nodetest.Options{Parameters: directory.NewDefaultParameters(), IsExclusive: true})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	sender, recipient, id := joinContacts(t, inviteCode)
@@ -42,7 +42,7 @@ func TestCatchUpOnRealServers(t *testing.T) {
 	go func() { _ = recipient.Run(ctx) }()
 	testutil.PanicOnError(recipient.Sync(ctx))
 	elapsed, messages := time.Since(start), testutil.RequireValue(recipient.ListMessages(id, client.Page{}))
-	if t.Logf("%d messages in %v", len(messages), elapsed); len(messages) != messageCount || elapsed > 10*time.Second {
+	if t.Logf("%d messages in %v", len(messages), elapsed); len(messages) != messageCount || elapsed > testutil.ScaleDeadline(10*time.Second) {
 		t.Errorf("expected %d messages within 10 s", messageCount)
 	}
 }

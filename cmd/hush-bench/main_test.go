@@ -26,7 +26,7 @@ func evaluateCondition(name string) (bool, error) {
 
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{Dir: "testdata", Condition: evaluateCondition, Setup: func(env *testscript.Env) error {
-		env.Defer(testutil.AcquireClusterSlot())
+		env.Defer(testutil.AcquireClusterSlots(testutil.ClusterLarge))
 		workloads, err := filepath.Abs("../../workloads")
 		env.Setenv("WORKLOADS", workloads)
 		return err

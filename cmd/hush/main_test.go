@@ -45,12 +45,12 @@ func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
 
 // acquireClusterSlot implements "acquire-cluster-slot", which precedes the start of a cluster with the default shape.
 func acquireClusterSlot(script *testscript.TestScript, _ bool, _ []string) {
-	deferClusterStop(script, testutil.AcquireClusterSlot())
+	deferClusterStop(script, testutil.AcquireClusterSlots(testutil.ClusterLarge))
 }
 
 // startUnreplicatedCluster implements "start-unreplicated-cluster", for scripts that test only members' and moderators' commands.
 func startUnreplicatedCluster(script *testscript.TestScript, _ bool, _ []string) {
-	deferClusterStop(script, testutil.AcquireUnreplicatedClusterSlot())
+	deferClusterStop(script, testutil.AcquireClusterSlots(testutil.ClusterSmall))
 	script.Check(script.Exec("hush", "cluster", "up", "--dir", "network", "--detach", "--control-replicas", "1", "--round-interval-ms", "250"))
 }
 

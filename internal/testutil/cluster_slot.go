@@ -10,27 +10,32 @@ import (
 	"github.com/gofrs/flock"
 )
 
+// ClusterSize is the number of slots that a test network takes. A machine has one for each core, and at least ClusterLarge.
+type ClusterSize int
+
+// An idle network of 21 nodes uses half a core in one process, and a whole core as 21 processes.
 const (
-	// A machine has a slot for each core. A network of 21 or more nodes takes replicatedSlotCount of them.
-	replicatedSlotCount = 4
+	// ClusterSmall has one node for each operator.
+	ClusterSmall ClusterSize = 1
+	// ClusterMedium is replicated, and runs in one process.
+	ClusterMedium ClusterSize = 2
+	// ClusterLarge has a process for each replica, carries load, or must meet a deadline. It has 2 cores to itself.
+	ClusterLarge ClusterSize = 4
+)
+
+const (
 	// maxSlotCount applies however many cores there are, because all nodes sync to one disk.
-	maxSlotCount     = 6 * replicatedSlotCount
+	maxSlotCount     = 6 * int(ClusterLarge)
 	slotPollInterval = 20 * time.Millisecond
 )
 
-// AcquireClusterSlot blocks until the machine has capacity for another test network of 21 or more
-// nodes. "go test ./..." runs a process per core, each with a parallel test per core, and so many
-// networks cannot finish rounds in real time. The slots are therefore file locks, which all test
-// processes share and a crash releases.
+// AcquireClusterSlots blocks until the machine has capacity for another test network. "go test ./..."
+// runs a process per core, each with a parallel test per core, and so many networks cannot finish
+// rounds in real time. The slots are therefore file locks, which all test processes share and a
+// crash releases.
 //
 // Call it after t.Parallel and before starting a timeout. A test must not call it twice.
-func AcquireClusterSlot() (release func()) { return acquireSlots(replicatedSlotCount) }
-
-// AcquireUnreplicatedClusterSlot is AcquireClusterSlot for a network with one node for each operator.
-// Several of those run at once even on 2 cores.
-func AcquireUnreplicatedClusterSlot() (release func()) { return acquireSlots(1) }
-
-func acquireSlots(count int) (release func()) {
+func AcquireClusterSlots(size ClusterSize) (release func()) {
 	newLock := func(name any) *flock.Flock {
 		return flock.New(filepath.Join(os.TempDir(), fmt.Sprintf("hush-test-%d-core-%v.lock", os.Getuid(), name)))
 	}
@@ -40,8 +45,8 @@ func acquireSlots(count int) (release func()) {
 	PanicOnError(queue.Lock())
 	defer func() { PanicOnError(queue.Unlock()) }()
 	var held []*flock.Flock
-	slotCount := min(max(runtime.GOMAXPROCS(0), replicatedSlotCount), maxSlotCount)
-	for index := 0; len(held) < count; index++ {
+	slotCount := min(max(runtime.GOMAXPROCS(0), int(ClusterLarge)), maxSlotCount)
+	for index := 0; len(held) < int(size); index++ {
 		if slot := newLock(index % slotCount); RequireValue(slot.TryLock()) {
 			held = append(held, slot)
 		} else if (index+1)%slotCount == 0 {
@@ -54,3 +59,6 @@ func acquireSlots(count int) (release func()) {
 		}
 	}
 }
+
+// AcquireClusterSlot is AcquireClusterSlots(ClusterLarge).
+func AcquireClusterSlot() (release func()) { return AcquireClusterSlots(ClusterLarge) }

@@ -2,8 +2,6 @@
 package testutil
 
 import (
-	"runtime/debug"
-	"slices"
 	"time"
 )
 
@@ -55,10 +53,4 @@ func ReceiveValue[T any](t Reporter, values <-chan T) (value T) {
 		t.Fatalf("no %T arrived within %v", value, receiveTimeout)
 	}
 	return value
-}
-
-// IsRaceEnabled reports whether the binary was built with the race detector.
-func IsRaceEnabled() bool {
-	info, ok := debug.ReadBuildInfo()
-	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }

@@ -25,7 +25,7 @@ const waitTimeout = 2 * time.Minute
 type Options struct {
 	// BuildRoles is called for each start of each node. It may give an operator fake roles, or none.
 	BuildRoles func(*role.Environment) ([]role.Role, error)
-	// Parameters defaults to the production parameters with 250 ms rounds.
+	// Parameters defaults to the production parameters with 250 ms rounds. The race detector lengthens short rounds.
 	Parameters *hushpb.Parameters
 	// ShardCount (for the entry and the mailbox tier) and PartitionCount default to 1.
 	ShardCount     int
@@ -33,6 +33,8 @@ type Options struct {
 	// IsUnreplicated gives each operator one node, which needs less than half of the CPU time. It is for
 	// tests of members and moderators that do not depend on replication.
 	IsUnreplicated bool
+	// IsExclusive keeps other networks off this one's cores, for a test that applies load or asserts a deadline.
+	IsExclusive bool
 	// ActiveMemberCount sets the number of buckets.
 	ActiveMemberCount uint64
 	// ShareWorkerCount and FrontCount are those of provision.Shape.
@@ -69,11 +71,12 @@ type runningNode struct {
 // Start creates a network and starts its nodes, without waiting for them. The test's cleanup stops them.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	t.Cleanup(acquireCapacity(options.IsUnreplicated))
+	t.Cleanup(options.acquireSlots())
 	if options.Parameters == nil {
 		options.Parameters = directory.NewDefaultParameters()
 		options.Parameters.RoundIntervalMs = 250
 	}
+	options.scaleRoundInterval()
 	c := &Cluster{
 		IdentityKeys:  map[directory.Operator]ed25519.PrivateKey{},
 		t:             t,
@@ -116,25 +119,6 @@ func Start(t testing.TB, options Options) *Cluster {
 		}
 	}
 	return c
-}
-
-// raceMutex is held by the one replicated network that a process runs at a time under the race detector. The
-// detector's cost for each goroutine grows with their number, so the nodes of two networks never become ready.
-var raceMutex sync.Mutex
-
-func acquireCapacity(isUnreplicated bool) (release func()) {
-	if isUnreplicated {
-		return testutil.AcquireUnreplicatedClusterSlot()
-	}
-	if !testutil.IsRaceEnabled() {
-		return testutil.AcquireClusterSlot()
-	}
-	raceMutex.Lock()
-	releaseSlot := testutil.AcquireClusterSlot()
-	return func() {
-		releaseSlot()
-		raceMutex.Unlock()
-	}
 }
 
 // AddNodes appends count nodes to topology, and returns their names. PublishTopology gives them addresses.

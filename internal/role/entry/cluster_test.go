@@ -28,14 +28,6 @@ var (
 	secondShard = []string{"hop1-4", "hop1-5", "hop1-6"}
 )
 
-// markParallel does nothing under the race detector. With several clusters in one process, that slows
-// nodes so much that they never become ready.
-func markParallel(t *testing.T) {
-	if !testutil.IsRaceEnabled() {
-		t.Parallel()
-	}
-}
-
 func startCluster(t testing.TB, shardCount int, roundInterval time.Duration) *nodetest.Cluster {
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundIntervalMs = uint32(roundInterval.Milliseconds())
@@ -62,7 +54,7 @@ func changeTopology(cluster *nodetest.Cluster, change func(*hushpb.Topology)) {
 }
 
 func TestHealthyCluster(t *testing.T) {
-	markParallel(t)
+	t.Parallel()
 	cluster := startCluster(t, 1, 250*time.Millisecond)
 	var running sync.WaitGroup
 	for name, check := range map[string]func(*testing.T, *testMember){
@@ -217,7 +209,7 @@ func checkIndexes(t *testing.T, member *testMember) {
 }
 
 func TestStoppingTheAdmittingReplicaAbortsNoRound(t *testing.T) {
-	markParallel(t)
+	t.Parallel()
 	cluster := startCluster(t, 1, 500*time.Millisecond)
 	for index, nodeName := range firstShard {
 		member := newMember(t, cluster, 1)
@@ -234,7 +226,7 @@ func TestStoppingTheAdmittingReplicaAbortsNoRound(t *testing.T) {
 }
 
 func TestSealedRoundSurvivesRestartOfItsShard(t *testing.T) {
-	markParallel(t)
+	t.Parallel()
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundTimeoutMs = 60_000
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ShardCount: 2, Parameters: parameters})
@@ -263,7 +255,7 @@ func TestSealedRoundSurvivesRestartOfItsShard(t *testing.T) {
 }
 
 func TestRestartOfAWholeHopAbortsRoundsBeforeTheirTimeout(t *testing.T) {
-	markParallel(t)
+	t.Parallel()
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundIntervalMs, parameters.RoundTimeoutMs = 500, 600_000
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: parameters})
@@ -278,7 +270,7 @@ func TestRestartOfAWholeHopAbortsRoundsBeforeTheirTimeout(t *testing.T) {
 }
 
 func TestRollbackOfTheEntryAbortsTheLostRound(t *testing.T) {
-	markParallel(t)
+	t.Parallel()
 	// The entry must stop before the round closes. A machine that is too slow for one interval gets a longer one.
 	for roundInterval := 2 * time.Second; roundInterval < time.Minute; roundInterval *= 2 {
 		var isChecked bool
@@ -319,7 +311,7 @@ func checkEntryRollback(t *testing.T, roundInterval time.Duration) bool {
 }
 
 func TestRoundsContinueWithoutAFailedShard(t *testing.T) {
-	markParallel(t)
+	t.Parallel()
 	cluster := startCluster(t, 2, 500*time.Millisecond)
 	unaffected, affected := newMember(t, cluster, 1).connectNode("hop1-1"), newMember(t, cluster, 2)
 	affected.connectNode("hop1-4").deliverWrite()
@@ -333,7 +325,7 @@ func TestRoundsContinueWithoutAFailedShard(t *testing.T) {
 }
 
 func TestMembersLeaveADrainingShard(t *testing.T) {
-	markParallel(t)
+	t.Parallel()
 	cluster := startCluster(t, 2, 500*time.Millisecond)
 	member := newMember(t, cluster, 2)
 	if link, answer := member.sendHello("hop1-1"); answer.Refusal.GetReason() != hushpb.Refusal_REASON_WRONG_SHARD || link.store.Topology(directory.Entry).Version != 1 {
@@ -361,7 +353,7 @@ func (m *fakeModeration) WatchSuspensions(_ *hushpb.WatchSuspensionsRequest, str
 }
 
 func TestSuspensionEndsConnectionsAndSurvivesRestart(t *testing.T) {
-	markParallel(t)
+	t.Parallel()
 	moderation := new(fakeModeration)
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 		if env.Operator == directory.Entry {

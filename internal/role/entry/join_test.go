@@ -17,7 +17,7 @@ import (
 )
 
 func TestBatchedJoins(t *testing.T) {
-	markParallel(t)
+	t.Parallel()
 	cluster := startCluster(t, 1, time.Second)
 	admin, err := modclient.New(modclient.NewCredential(cluster.Store, modclient.DeriveAdminToken(cluster.IdentityKeys[directory.Moderation])))
 	testutil.RequireNoError(t, err)

@@ -113,7 +113,7 @@ func (r *reader) requireNoGap() {
 }
 
 func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
-	n := startNetwork(t, 2)
+	n := startNetworkWithOptions(t, nodetest.Options{ShardCount: 2, IsExclusive: true}, nil)
 	group := newMailbox(onion.BucketBroadcast)
 	countAcknowledged := n.startWriter(group)
 	nodetest.WaitUntil(t, "rounds commit", func() bool { return countAcknowledged() >= 4 })
@@ -142,10 +142,7 @@ func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
 }
 
 func TestLosingOneNodeDelaysRowsByAtMostTwoSeconds(t *testing.T) {
-	if testutil.IsRaceEnabled() {
-		t.Skip("the race detector makes every node slow")
-	}
-	n := startNetwork(t, 1)
+	n := startNetworkWithOptions(t, nodetest.Options{IsExclusive: true}, nil)
 	r, _ := n.startConversation(t, 0)
 	for hop := directory.Entry; hop <= live.LastShareHop; hop++ {
 		for _, isPause := range []bool{false, true} {
@@ -175,7 +172,7 @@ func TestLosingOneNodeDelaysRowsByAtMostTwoSeconds(t *testing.T) {
 				longestGap = max(longestGap, times[index+1].Sub(times[index]))
 			}
 			cost := longestGap - n.Network.RoundInterval
-			if t.Logf("%s, paused %t: %v", nodeName, isPause, cost); cost > 2*time.Second {
+			if t.Logf("%s, paused %t: %v", nodeName, isPause, cost); cost > testutil.ScaleDeadline(2*time.Second) {
 				t.Errorf("losing %s delayed rows by %v, expected at most 2 s", nodeName, cost)
 			}
 			if n.pauser.SetPausedNode(nil); !isPause {

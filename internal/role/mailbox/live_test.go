@@ -159,7 +159,7 @@ func TestLossOfAnyNodeDelaysSegmentsUnderTwoSeconds(t *testing.T) {
 		// The next round's rows also need the new leaders to have applied this one.
 		h.runRounds(1)
 		nextDelay := testutil.RequireValue(h.waitForSegments()).arrivalTime.Sub(stopTime)
-		if t.Logf("%s (%v): %v, and %v for the next round", name, role.ListGroups(h.Store.Topology(directory.Mailbox), name), delay, nextDelay); nextDelay > 2*time.Second {
+		if t.Logf("%s (%v): %v, and %v for the next round", name, role.ListGroups(h.Store.Topology(directory.Mailbox), name), delay, nextDelay); nextDelay > testutil.ScaleDeadline(2*time.Second) {
 			t.Errorf("after the loss of %s, the next round's segments arrived in %v, expected at most 2s", name, nextDelay)
 		}
 		h.pauser.SetPausedNode(nil)
