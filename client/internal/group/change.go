@@ -30,10 +30,12 @@ func (s *State) BuildChange(updated []Member, removedKeys [][32]byte, isAnnounce
 	if err != nil {
 		return nil, err
 	}
-	if change.Guard = generateGuard(roster); len(removedKeys) > 0 {
+	plan := s.planSubgroups(roster, change.RemovedMemberKeys)
+	if change.Guard, change.Subgroups = generateGuard(roster), createSubgroups(plan); len(removedKeys) > 0 {
+		subgroups, _ := mergeSubgroups(plan, change.Subgroups, [32]byte{})
 		secret := make([]byte, secretSize)
 		rand.Read(secret)
-		change.EphemeralKey, change.WrappedSecrets = wrapSecret(secret, roster)
+		change.EphemeralKey, change.WrappedSecrets = wrapSecret(secret, listRecipients(roster, subgroups))
 	}
 	return change, nil
 }
@@ -45,8 +47,12 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 		return nil, ErrInvalid
 	}
 	roster, err := updateRoster(s.Roster, change.Roster, change.RemovedMemberKeys)
-	hasRemoval := len(change.RemovedMemberKeys) > 0
-	if err != nil || hasRemoval && (len(change.EphemeralKey) != 32 || len(change.WrappedSecrets) != len(roster)*secretSize) {
+	if err != nil {
+		return nil, ErrInvalid
+	}
+	subgroups, ok := mergeSubgroups(s.planSubgroups(roster, change.RemovedMemberKeys), change.Subgroups, author.AuthorKey)
+	hasRemoval, recipients := len(change.RemovedMemberKeys) > 0, listRecipients(roster, subgroups)
+	if !ok || hasRemoval && (len(change.EphemeralKey) != 32 || len(change.WrappedSecrets) != len(recipients)*secretSize) {
 		return nil, ErrInvalid
 	}
 	if (s.IsGuarded() || len(change.Guard) > 0) && !isGuardValid(change.Guard, roster) {
@@ -58,10 +64,11 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 	}
 	secret := make([]byte, secretSize)
 	if hasRemoval {
-		secret = unwrapSecret(change.EphemeralKey, change.WrappedSecrets, roster, ownIndex, authorSeed)
+		index, seed := findRecipient(roster, subgroups, ownIndex, authorSeed)
+		secret = unwrapSecret(change.EphemeralKey, change.WrappedSecrets, recipients, index, seed)
 	}
 	key := symmetric.ComputeMAC(s.Key[:], []byte(labelNextKey), secret, envelope)
-	return &State{Version: s.Version + 1, Key: key, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster, guard: change.Guard}, nil
+	return &State{Version: s.Version + 1, Key: key, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster, guard: change.Guard, subgroups: subgroups}, nil
 }
 
 // wrapSecret encrypts secret for each of recipients.
@@ -92,17 +99,21 @@ func maskSecret(secret []byte, sharedKey [32]byte, ephemeralKey []byte, member M
 	return mask[:secretSize]
 }
 
+func buildRemovalFilter(removedKeys [][]byte) func(Member) bool {
+	isRemoved := map[string]bool{}
+	for _, memberKey := range removedKeys {
+		isRemoved[string(memberKey)] = true
+	}
+	return func(member Member) bool { return isRemoved[string(member.MemberKey[:])] }
+}
+
 // updateRoster returns roster without removedKeys, and then with the encoded entries added or updated.
 // An entry cannot replace an author key, whose holder would keep the group key: that takes a removal.
 func updateRoster(roster []Member, entries []byte, removedKeys [][]byte) ([]Member, error) {
 	if len(entries)%rosterEntrySize != 0 || len(entries) > MaxSize*rosterEntrySize {
 		return nil, ErrInvalid
 	}
-	isRemoved := map[string]bool{}
-	for _, memberKey := range removedKeys {
-		isRemoved[string(memberKey)] = true
-	}
-	roster = slices.DeleteFunc(slices.Clone(roster), func(member Member) bool { return isRemoved[string(member.MemberKey[:])] })
+	roster = slices.DeleteFunc(slices.Clone(roster), buildRemovalFilter(removedKeys))
 	for entry := range slices.Chunk(entries, rosterEntrySize) {
 		member := Member{MemberKey: [32]byte(entry), AuthorKey: [32]byte(entry[32:]), IsAdmin: entry[64] != 0}
 		switch index := findIndex(roster, member.MemberKey); {

@@ -57,16 +57,19 @@ type State struct {
 	Roster []Member
 
 	guard         []byte
+	subgroups     []*hushpb.Subgroup
 	changeKeyOnce sync.Once
 	changeKey     channel.Key
 	audienceOnce  sync.Once
 	audience      *deniable.Audience
 }
 
-// NewState returns the first version of a group.
+// NewState returns the first version of a group, whose creator is the first of roster.
 func NewState(roster ...Member) *State {
 	state := &State{Roster: roster, guard: generateGuard(roster)}
 	rand.Read(state.Key[:])
+	plan := state.planSubgroups(roster, nil)
+	state.subgroups, _ = mergeSubgroups(plan, createSubgroups(plan), roster[0].AuthorKey)
 	return state
 }
 
@@ -111,6 +114,7 @@ func encodePostStatement(groupID []byte, memberKey [32]byte, payload []byte) []b
 func (s *State) EncodeSnapshot() []byte {
 	return hushpb.Marshal(&hushpb.GroupSnapshot{
 		Version: s.Version, Key: s.Key[:], IsAnnouncementOnly: s.IsAnnouncementOnly, Roster: encodeRoster(s.Roster), Guard: s.guard,
+		Subgroups: s.subgroups,
 	})
 }
 
@@ -126,10 +130,13 @@ func ParseSnapshot(encoded []byte) (*State, error) {
 		return nil, ErrInvalid
 	}
 	roster, err := updateRoster(nil, snapshot.Roster, nil)
-	if err != nil || len(snapshot.Guard) > 0 && !isGuardValid(snapshot.Guard, roster) {
+	if err != nil || len(snapshot.Guard) > 0 && !isGuardValid(snapshot.Guard, roster) || !areSubgroupsValid(snapshot.Subgroups, len(roster)) {
 		return nil, ErrInvalid
 	}
-	return &State{Version: snapshot.Version, Key: channel.Key(snapshot.Key), IsAnnouncementOnly: snapshot.IsAnnouncementOnly, Roster: roster, guard: snapshot.Guard}, nil
+	return &State{
+		Version: snapshot.Version, Key: channel.Key(snapshot.Key), IsAnnouncementOnly: snapshot.IsAnnouncementOnly, Roster: roster,
+		guard: snapshot.Guard, subgroups: snapshot.Subgroups,
+	}, nil
 }
 
 func encodeRoster(roster []Member) []byte {

@@ -1,8 +1,10 @@
 package group
 
 import (
+	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 
 	"hushmarket.example/hush/franking"
@@ -46,6 +48,7 @@ func FuzzSnapshotAndChange(f *testing.F) {
 	change, _ := state.BuildChange(state.Roster[:1], [][32]byte{{1}}, true)
 	f.Add(state.EncodeSnapshot())
 	f.Add(hushpb.Marshal(change))
+	f.Add(newStateOfSize(maxUngroupedCount + 1).EncodeSnapshot())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if _, _, ok := state.VerifyPost(nil, encoded); ok {
 			t.Fatal("an unsigned post verified")
@@ -57,7 +60,7 @@ func FuzzSnapshotAndChange(f *testing.F) {
 		if next == nil {
 			return
 		}
-		if parsed, err := ParseSnapshot(next.EncodeSnapshot()); !reflect.DeepEqual(parsed, next) {
+		if parsed, err := ParseSnapshot(next.EncodeSnapshot()); err != nil || !bytes.Equal(parsed.EncodeSnapshot(), next.EncodeSnapshot()) || !slices.Equal(parsed.Roster, next.Roster) {
 			t.Fatalf("an accepted state does not survive a snapshot: %v", err)
 		}
 	})

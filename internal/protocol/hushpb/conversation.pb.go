@@ -776,7 +776,9 @@ type GroupSnapshot struct {
 	Roster []byte `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The commitment to the secret of the change channel (16 bytes), an X25519 key (32), and the secret wrapped for each admin (16).
 	// Without it, the version's changes are on the channel of its posts.
-	Guard         []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
+	Guard []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
+	// They cover the first entries of roster, in order.
+	Subgroups     []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +848,85 @@ func (x *GroupSnapshot) GetGuard() []byte {
 	return nil
 }
 
+func (x *GroupSnapshot) GetSubgroups() []*Subgroup {
+	if x != nil {
+		return x.Subgroups
+	}
+	return nil
+}
+
+// Subgroup is a key pair that 16 to 32 consecutive members of a roster share.
+type Subgroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An Ed25519 key, whose seed is derived from the secret.
+	PublicKey []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// An X25519 key, and the secret wrapped for each member.
+	EphemeralKey   []byte `protobuf:"bytes,2,opt,name=ephemeral_key,json=ephemeralKey,proto3" json:"ephemeral_key,omitempty"`
+	WrappedSecrets []byte `protobuf:"bytes,3,opt,name=wrapped_secrets,json=wrappedSecrets,proto3" json:"wrapped_secrets,omitempty"`
+	// The author key of the admin who chose the secret. A GroupChange omits it.
+	CreatorKey    []byte `protobuf:"bytes,4,opt,name=creator_key,json=creatorKey,proto3" json:"creator_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subgroup) Reset() {
+	*x = Subgroup{}
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subgroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subgroup) ProtoMessage() {}
+
+func (x *Subgroup) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subgroup.ProtoReflect.Descriptor instead.
+func (*Subgroup) Descriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Subgroup) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Subgroup) GetEphemeralKey() []byte {
+	if x != nil {
+		return x.EphemeralKey
+	}
+	return nil
+}
+
+func (x *Subgroup) GetWrappedSecrets() []byte {
+	if x != nil {
+		return x.WrappedSecrets
+	}
+	return nil
+}
+
+func (x *Subgroup) GetCreatorKey() []byte {
+	if x != nil {
+		return x.CreatorKey
+	}
+	return nil
+}
+
 // GroupChange takes a group from base_version to the next version.
 type GroupChange struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -854,18 +935,20 @@ type GroupChange struct {
 	// Entries to add or replace, encoded as in GroupSnapshot.
 	Roster            []byte   `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	RemovedMemberKeys [][]byte `protobuf:"bytes,4,rep,name=removed_member_keys,json=removedMemberKeys,proto3" json:"removed_member_keys,omitempty"`
-	// Set if a member is removed: an X25519 key, and a new secret wrapped for each member of the new roster.
+	// Set if a member is removed: an X25519 key, and a new secret wrapped for each subgroup of the new roster, and each member without one.
 	EphemeralKey   []byte `protobuf:"bytes,5,opt,name=ephemeral_key,json=ephemeralKey,proto3" json:"ephemeral_key,omitempty"`
 	WrappedSecrets []byte `protobuf:"bytes,6,opt,name=wrapped_secrets,json=wrappedSecrets,proto3" json:"wrapped_secrets,omitempty"`
 	// The guard of the next version. Required if base_version has one.
-	Guard         []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
+	Guard []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
+	// Those of the next version that base_version lacks.
+	Subgroups     []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +960,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +973,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupChange) GetBaseVersion() uint64 {
@@ -938,6 +1021,13 @@ func (x *GroupChange) GetWrappedSecrets() []byte {
 func (x *GroupChange) GetGuard() []byte {
 	if x != nil {
 		return x.Guard
+	}
+	return nil
+}
+
+func (x *GroupChange) GetSubgroups() []*Subgroup {
+	if x != nil {
+		return x.Subgroups
 	}
 	return nil
 }
@@ -1006,14 +1096,22 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"@\n" +
 	"\x0eGroupApprovals\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\fR\aentries\"\x9b\x01\n" +
+	"\aentries\x18\x02 \x01(\fR\aentries\"\xcc\x01\n" +
 	"\rGroupSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
 	"\x14is_announcement_only\x18\x03 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
 	"\x06roster\x18\x04 \x01(\fR\x06roster\x12\x14\n" +
 	"\x05guard\x18\n" +
-	" \x01(\fR\x05guard\"\x8e\x02\n" +
+	" \x01(\fR\x05guard\x12/\n" +
+	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups\"\x98\x01\n" +
+	"\bSubgroup\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12#\n" +
+	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
+	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
+	"\vcreator_key\x18\x04 \x01(\fR\n" +
+	"creatorKey\"\xbf\x02\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1022,7 +1120,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rephemeral_key\x18\x05 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x06 \x01(\fR\x0ewrappedSecrets\x12\x14\n" +
 	"\x05guard\x18\n" +
-	" \x01(\fR\x05guard*~\n" +
+	" \x01(\fR\x05guard\x12/\n" +
+	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups*~\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +
@@ -1042,7 +1141,7 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_conversation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_hush_v1_conversation_proto_goTypes = []any{
 	(GroupRefusal)(0),      // 0: hush.v1.GroupRefusal
 	(*Payload)(nil),        // 1: hush.v1.Payload
@@ -1052,20 +1151,23 @@ var file_hush_v1_conversation_proto_goTypes = []any{
 	(*GroupWelcome)(nil),   // 5: hush.v1.GroupWelcome
 	(*GroupApprovals)(nil), // 6: hush.v1.GroupApprovals
 	(*GroupSnapshot)(nil),  // 7: hush.v1.GroupSnapshot
-	(*GroupChange)(nil),    // 8: hush.v1.GroupChange
+	(*Subgroup)(nil),       // 8: hush.v1.Subgroup
+	(*GroupChange)(nil),    // 9: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
 	2, // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
 	4, // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
 	5, // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	8, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	9, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
 	3, // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
 	0, // 5: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 6: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
+	8, // 7: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_conversation_proto_init() }
@@ -1093,7 +1195,7 @@ func file_hush_v1_conversation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

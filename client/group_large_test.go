@@ -1,0 +1,35 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestRemovalEndsAFloodOfAFullGroup(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t)
+	admin, author, reader := s.addMember("Admin"), s.addMember("Author"), s.addMember("Reader")
+	flooders := []*member{s.addMember("Flooder 1"), s.addMember("Flooder 2"), s.addMember("Flooder 3")}
+	// Each flooder is in another subgroup.
+	others := append(s.addOfflineClients(MaxGroupSize-len(s.members)), author.Client, reader.Client)
+	for index, m := range flooders {
+		others = slices.Insert(others, 100+300*index, m.Client)
+	}
+	f := &floodedGroup{s, admin, author, reader, flooders, testutil.RequireValue(introduceGroup("Full", admin.Client, others)), s.connectContacts(author, reader)}
+	s.useDefaultSchedule()
+	f.startTextFlood()
+	f.runFor(20 * time.Second)
+	for _, m := range flooders {
+		testutil.PanicOnError(admin.RemoveGroupMember(f.groupID, m.GetProfile().Member))
+	}
+	direct := author.sendText(f.contactID, "direct").Text
+	measureDuration(t, s, "a direct text", time.Second, func() bool { return slices.Contains(reader.listTexts(f.contactID), direct) })
+	measureDuration(t, s, "the removal, after that", 9*time.Second, func() bool {
+		return !slices.ContainsFunc(s.members[:3], func(m *member) bool { return m.findConversation(f.groupID).MemberCount != MaxGroupSize-3 })
+	})
+	post := author.sendText(f.groupID, "after the removal").Text
+	measureDuration(t, s, "a post", 1500*time.Millisecond, func() bool { return slices.Contains(reader.listTexts(f.groupID), post) })
+}
