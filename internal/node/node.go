@@ -47,6 +47,8 @@ type Config struct {
 	// ListenAddress and PublicListenAddress default to the node's addresses in the topology.
 	ListenAddress       string
 	PublicListenAddress string
+	// Listen defaults to net.Listen.
+	Listen func(network, address string) (net.Listener, error)
 	// BuildRoles constructs the roles that the topology assigns to the node.
 	BuildRoles func(*role.Environment) ([]role.Role, error)
 	Logger     *slog.Logger
@@ -87,6 +89,9 @@ func New(config Config) (*Node, error) {
 	if config.Store.Topology(operator).FindNode(config.Name) == nil {
 		return nil, fmt.Errorf("node %s is not in the topology of %s", config.Name, directory.FormatOperator(operator))
 	}
+	if config.Listen == nil {
+		config.Listen = net.Listen
+	}
 	return &Node{Clock: clock.New(), config: config, operator: operator}, nil
 }
 
@@ -120,7 +125,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", cmp.Or(config.ListenAddress, self.Address))
+	listener, err := config.Listen("tcp", cmp.Or(config.ListenAddress, self.Address))
 	if err != nil {
 		return err
 	}
@@ -138,7 +143,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 			if address == "" {
 				return nil, fmt.Errorf("node %s needs a public address", config.Name)
 			}
-			return net.Listen("tcp", address)
+			return config.Listen("tcp", address)
 		},
 		Network: config.Store.Network,
 		Store:   config.Store,

@@ -48,14 +48,14 @@ type Client struct {
 }
 
 // New returns a client. It does not wait for the network.
-func New(credential Credential) (*Client, error) {
+func New(credential Credential, options ...grpc.DialOption) (*Client, error) {
 	if len(credential.Addresses) == 0 {
 		return nil, errors.New("the moderator credential lists no address")
 	}
 	replicas := &replicaSet{token: credential.Token}
 	client := &Client{hushpb.NewModerationConsoleClient(replicas), replicas}
 	for _, address := range credential.Addresses {
-		connection, err := grpc.NewClient("passthrough:///"+address,
+		connection, err := grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
 			grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))),
 			grpc.WithNoProxy(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
@@ -63,7 +63,7 @@ func New(credential Credential) (*Client, error) {
 				Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 2, MaxDelay: maxReconnectDelay},
 				MinConnectTimeout: defaultCallTimeout,
 			}),
-		)
+		}, options...)...)
 		if err != nil {
 			return nil, errors.Join(err, client.Close())
 		}

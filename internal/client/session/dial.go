@@ -96,9 +96,13 @@ func (d *dialer) offerConnection(ctx context.Context, address string, opened cha
 	}
 }
 
+// dialTCP disables TCP keepalives, because pings keep the link alive.
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+}
+
 func (d *dialer) dialAddress(ctx context.Context, address string) (*connection, error) {
-	// Pings keep the link alive, so TCP keepalives would only add traffic.
-	raw, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	raw, err := d.shared.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

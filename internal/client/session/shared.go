@@ -2,8 +2,10 @@ package session
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,9 @@ var errOtherNetwork = errors.New("this process is already connected to another n
 // Shared holds what the sessions of one process share: a directory.Store, verified documents, the
 // poller and the batches. It binds to the network of its first use, and needs no closing.
 type Shared struct {
+	// Dial opens every connection. It may be replaced before the first use.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
 	preparations, fills, sends *batcher[*draft]
 	queries                    *batcher[*pendingQuery]
 	frontChecks                *batcher[*frontConnection]
@@ -48,6 +53,7 @@ type Shared struct {
 // NewShared returns an empty Shared.
 func NewShared() *Shared {
 	return &Shared{
+		Dial:            dialTCP,
 		preparations:    newBatcher(preparationTick, prepareDrafts),
 		fills:           newBatcher(sendTick, requestFills),
 		sends:           newObservableBatcher(sendTick, sendDrafts),
