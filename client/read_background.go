@@ -27,6 +27,13 @@ func (s *readScheduler) isActiveGroup(r *reader) bool {
 	return conversation.IsPinned || heardRound != 0 && s.clock.IndexRound < heardRound+s.network.CountRounds(activeGroupDuration)
 }
 
+// isProbePostponed reports whether r reads the changes of a version that has had no notice of one, and nothing waits
+// for it. In the background, that probe would double the time in which the spare slots cover all groups.
+func (s *readScheduler) isProbePostponed(r *reader) bool {
+	return s.connection.isBackground && r.kind == channelChange && !s.groupOrder.isChangeExpected(r) && !s.hasWaitingPost(r) &&
+		s.connection.syncCount.Load() == 0 && s.clock.IndexRound < r.cursors[0].OldestRound+s.network.CountRounds(maxRepairDelay)
+}
+
 // probeGroup probes r, unless it is being read.
 func (s *readScheduler) probeGroup(r *reader, round uint64) {
 	if len(r.cursors) == 0 {
