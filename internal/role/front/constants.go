@@ -22,8 +22,10 @@ const (
 
 	// queryTimeout is how much longer than a round interval an offer accepts a query.
 	queryTimeout = 1500 * time.Millisecond
-	// gatherDelay is how long a query waits for others to share a pass over the table.
-	gatherDelay = 2 * time.Millisecond
+	// A query waits for others to share a pass over the table: for gatherDelay, or if that is longer, for the time over which
+	// the round's queries have arrived, divided by gatherSpreadDivisor. Under overload they arrive slowly, and each would take a pass.
+	gatherDelay         = 2 * time.Millisecond
+	gatherSpreadDivisor = 8
 	// requestsPerOffer is the number of requests that a view's sessions are divided into, within the limits of their size.
 	requestsPerOffer = 16
 	// sessionsPerTask is the number of writes that justifies another thread.

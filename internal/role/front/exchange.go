@@ -35,6 +35,9 @@ type exchange struct {
 	// ready holds the indexes of the ready queries that are not being answered.
 	ready        []int
 	isTimerArmed bool
+	// The queries so far have arrived over arrivalSpread, from firstArrivalTime.
+	firstArrivalTime time.Time
+	arrivalSpread    time.Duration
 }
 
 type query struct {
@@ -72,6 +75,10 @@ func (e *exchange) addQuery(index int, vectors []byte, now time.Time) bool {
 	if e.hasExpired.Load() {
 		return false
 	}
+	if e.firstArrivalTime.IsZero() {
+		e.firstArrivalTime = now
+	}
+	e.arrivalSpread = now.Sub(e.firstArrivalTime)
 	if e.queries[index].vectors, e.queries[index].arrivalTime = vectors, now; e.chunks[index/share.ChunkSessionCount].isSettled {
 		e.ready = append(e.ready, index)
 		e.scheduleLocked(share.ChunkSessionCount)
@@ -106,7 +113,7 @@ func (c *shareChunk) releaseShares() {
 	}
 }
 
-// scheduleLocked starts to answer each group of at least minCount ready queries, and the rest after gatherDelay.
+// scheduleLocked starts to answer each group of at least minCount ready queries, and the rest after a delay.
 func (e *exchange) scheduleLocked(minCount int) {
 	for len(e.ready) >= minCount {
 		count := min(len(e.ready), share.ChunkSessionCount)
@@ -115,7 +122,7 @@ func (e *exchange) scheduleLocked(minCount int) {
 	}
 	if len(e.ready) > 0 && !e.isTimerArmed {
 		e.isTimerArmed = true
-		time.AfterFunc(gatherDelay, func() {
+		time.AfterFunc(max(gatherDelay, e.arrivalSpread/gatherSpreadDivisor), func() {
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
 			e.isTimerArmed = false
