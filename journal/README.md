@@ -70,6 +70,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [client-ratchet-and-store](client-ratchet-and-store.md) | The ratchet library and the encrypted store |
 | [lost-state](lost-state.md) | Forked groups, a lost shard, a flood of several days, and invites after a restore |
 | [restores](restores.md) | Resend requests, the profile log, and detecting a second copy |
+| [client-components](client-components.md) | Splitting one type of 545 methods into layers without cycles, and what that costs |
 | [client-cpu](client-cpu.md) | The CPU time and heap that a message costs its two clients |
 | [contact-lifecycle](contact-lifecycle.md) | Blocks, deletions and timers that both ends agree on, and asking a group member for a chat |
 | [groups](groups.md) | Agreement, removal and names in groups of 1,000 |
