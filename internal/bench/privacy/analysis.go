@@ -3,6 +3,8 @@ package privacy
 import (
 	"math"
 	"slices"
+
+	"hushmarket.example/hush/internal/bench/ranktest"
 )
 
 const (
@@ -142,7 +144,7 @@ func (v *entryView) computeArrivalResiduals() series {
 // real slot. The entry knows both without any timing, so they define the strata. See journal/privacy-statistics.md.
 func compareArrivals(view, withoutCover *entryView) Separation {
 	residuals, presence := view.computeArrivalResiduals(), view.buildPresence()
-	strata := make([]stratum, 2*len(view.submissions))
+	strata := make([]ranktest.Stratum, 2*len(view.submissions))
 	for member, isReal := range withoutCover.buildPresence() {
 		if slices.Max(isReal) == 0 {
 			continue
@@ -152,9 +154,9 @@ func compareArrivals(view, withoutCover *entryView) Separation {
 				continue
 			}
 			// wasPresent is 0 if the residual includes the first submission after an absence.
-			wasPresent, class := int(presence[member][max(roundIndex-2, 0)]), int(isReal[roundIndex])
-			classes := &strata[2*roundIndex+wasPresent]
-			classes[class] = append(classes[class], float64(residual))
+			wasPresent := int(presence[member][max(roundIndex-2, 0)])
+			samples := &strata[2*roundIndex+wasPresent]
+			*samples = append(*samples, ranktest.Sample{Value: float64(residual), IsPositive: isReal[roundIndex] > 0, Cluster: member})
 		}
 	}
 	return compareClasses("arrival order", strata...)

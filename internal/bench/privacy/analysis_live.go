@@ -4,6 +4,8 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+
+	"hushmarket.example/hush/internal/bench/ranktest"
 )
 
 // reactionRounds covers the retries of a corrupted row, and then its mix read.
@@ -24,15 +26,10 @@ func (r *recording) buildLiveView(entry *entryView) *liveView {
 }
 
 // strataMap collects samples by a key of what the adversary knows anyway.
-type strataMap map[[2]int]stratum
+type strataMap map[[2]int]ranktest.Stratum
 
-func (m strataMap) addSample(key [2]int, isReal bool, value float32) {
-	classes, class := m[key], 0
-	if isReal {
-		class = 1
-	}
-	classes[class] = append(classes[class], float64(value))
-	m[key] = classes
+func (m strataMap) addSample(key [2]int, member int, isReal bool, value float32) {
+	m[key] = append(m[key], ranktest.Sample{Value: float64(value), IsPositive: isReal, Cluster: member})
 }
 
 func (m strataMap) compareSamples(name string) Separation {
@@ -51,7 +48,7 @@ func (v *liveView) rankQueries(viewIndex, measurement int) series {
 		visitQueries := func(visit func(member int, value float64)) {
 			for member, queries := range v.queries {
 				if query := queries[roundIndex]; query != nil {
-					visit(member, float64(query.views[viewIndex].measurements[measurement]))
+					visit(member, query.views[viewIndex].measurements[measurement])
 				}
 			}
 		}
@@ -63,7 +60,7 @@ func (v *liveView) rankQueries(viewIndex, measurement int) series {
 		}
 		visitQueries(func(member int, value float64) {
 			values := valuesByBucket[v.buckets[member]]
-			ranks[member][roundIndex] = float32(countDoubledWins(value, values))/float32(2*len(values)) - 0.5
+			ranks[member][roundIndex] = float32(ranktest.ComputeRank(value, values)) - 0.5
 		})
 	}
 	return ranks
@@ -84,7 +81,7 @@ func (v *liveView) compareQueries(name string, ranks series, lag int) Separation
 				if age < returnRounds {
 					key = [2]int{-1, age}
 				}
-				strata.addSample(key, queries[roundIndex-lag].isReal, ranks[member][roundIndex])
+				strata.addSample(key, member, queries[roundIndex-lag].isReal, ranks[member][roundIndex])
 			}
 		}
 	}
@@ -96,11 +93,11 @@ func (v *liveView) compareQueryMeasurements() (compared []ControlledSeparation) 
 	for measurement, name := range queryMeasurementNames {
 		actual, leaking := v.rankQueries(actualView, measurement), v.rankQueries(leakingView, measurement)
 		compared = append(compared, ControlledSeparation{v.compareQueries(name, actual, 0), v.compareQueries(name, leaking, 0)})
-		if measurement == queryDelay { // An answer is processed while the next offer arrives. The control has the leak one round later.
+		if measurement == queryTime { // An answer is processed while the next offer arrives. The control has the leak one round later.
 			for member, row := range leaking {
 				leaking[member] = append([]float32{0}, row...)
 			}
-			const name = "delay of the next query"
+			const name = "time of the next query"
 			compared = append(compared, ControlledSeparation{v.compareQueries(name, actual, 1), v.compareQueries(name, leaking, 1)})
 		}
 	}
@@ -162,12 +159,12 @@ func (v *liveView) compareReactions(withoutCover *entryView) (ControlledSeparati
 			}
 			// A member who is catching up has more real queries, and its slots are about to change. So has a round before a stall.
 			key := [2]int{start, int(slotCounts[member][start])}
-			actual.addSample(key, queries[start].isReal, changeCount)
+			actual.addSample(key, member, queries[start].isReal, changeCount)
 			if queries[start].isReal {
 				changeCount = reactionRounds
 			}
-			control.addSample(key, queries[start].isReal, changeCount)
-			mixReads.addSample(key, queries[start].isReal, computeSum(realSlots[member][start+1:][:reactionRounds]))
+			control.addSample(key, member, queries[start].isReal, changeCount)
+			mixReads.addSample(key, member, queries[start].isReal, computeSum(realSlots[member][start+1:][:reactionRounds]))
 		}
 	}
 	const name = "reaction to a corrupted answer"

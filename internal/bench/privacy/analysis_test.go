@@ -15,12 +15,9 @@ import (
 
 func TestStatisticsMatchKnownValues(t *testing.T) {
 	for name, values := range map[string][2]float64{
-		"AUC with a tie":        {computeAUC([]float64{1, 3}, []float64{2, 1}), 0.625},
 		"Wilson, 0 of 100":      {estimateRate(0, 100).High, 0.0370},
 		"Wilson, 50 of 100":     {estimateRate(50, 100).Low, 0.4038},
 		"8 or more heads of 10": {computeBinomialTail(8, 10, 0.5), 56.0 / 1024},
-		// The strata have AUCs of 1 and 0, and weights of 4 and 6.
-		"stratified AUC": {compareClasses("", stratum{{1}, {2}}, stratum{{8, 9}, {7}}, stratum{{5}, nil}).AUC.Value, 0.4},
 	} {
 		if math.Abs(values[0]-values[1]) > 1e-4 {
 			t.Errorf("%s is %f, expected %f", name, values[0], values[1])

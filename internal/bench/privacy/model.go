@@ -3,6 +3,7 @@ package privacy
 // The models replace the network by counts of writes, and draw dummies with the mailbox tier's sampler.
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -183,10 +184,12 @@ func countRequiredRounds(random *rand.Rand, sizes [2]distribution) int {
 	drawOtherSize, drawWrittenSize := newSampler(random, sizes[0]), newSampler(random, sizes[1])
 	statistics := make([]float64, simulatedTestCount)
 	for roundCount := 1; ; roundCount++ {
+		var doubledCorrectCount int // A tie counts as half.
 		for index := range statistics {
 			statistics[index] += logRatios[drawWrittenSize()] - logRatios[drawOtherSize()]
+			doubledCorrectCount += 1 + cmp.Compare(statistics[index], 0)
 		}
-		if computeAUC(statistics, []float64{0}) >= decisionAccuracy {
+		if float64(doubledCorrectCount)/(2*simulatedTestCount) >= decisionAccuracy {
 			return roundCount
 		}
 	}

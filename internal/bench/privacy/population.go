@@ -91,7 +91,7 @@ type population struct {
 // joinPopulation returns a population that must be closed, also with an error.
 func joinPopulation(ctx context.Context, cluster *localcluster.Cluster, plan *schedule) (*population, error) {
 	p := &population{plan: plan, shared: session.NewShared(), members: make([]*member, len(plan.sessions)), indexByKey: map[[32]byte]int{}}
-	p.tap.logs = map[[32]byte]*queryLog{}
+	p.tap.startTime, p.tap.logs = time.Now(), map[[32]byte]*queryLog{}
 	p.shared.SetFrontTap(&p.tap)
 	inviteCode, err := cluster.CreateInvite(ctx, uint64(len(p.members)+1))
 	if err != nil {

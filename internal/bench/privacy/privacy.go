@@ -132,7 +132,7 @@ func analyzeRecording(recorded *recording, plan *schedule, options Options) *Res
 		analysis{"arrival timing", correlateArrivals, nil},
 		analysis{"intersection", intersectPresence(entry), intersectPresence(control)},
 		analysis{"index sizes", correlateSizes(entry), correlateSizes(control)},
-		analysis{"query timing", queries.correlateQueries(actualView, queryDelay), queries.correlateQueries(leakingView, queryDelay)},
+		analysis{"query timing", queries.correlateQueries(actualView, queryTime), queries.correlateQueries(leakingView, queryTime)},
 		analysis{"query bits", queries.correlateQueries(actualView, queryWeight), queries.correlateQueries(leakingView, queryWeight)})
 	result.EntryOnGroups = rankWithControls(plan.groups,
 		analysis{"intersection", intersectPresence(entry), intersectPresence(control)},

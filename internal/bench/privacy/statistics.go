@@ -3,7 +3,8 @@ package privacy
 import (
 	"math"
 	"slices"
-	"sort"
+
+	"hushmarket.example/hush/internal/bench/ranktest"
 )
 
 const (
@@ -67,7 +68,8 @@ func rankPartners[P pair | group](name string, score scorer, pairs []P) Ranking 
 				otherScores = append(otherScores, value)
 			}
 		}
-		auc := computeAUC(scores[pair[1]:][:1], otherScores)
+		slices.Sort(otherScores)
+		auc := ranktest.ComputeRank(scores[pair[1]], otherScores)
 		if sum, squareSum = sum+auc, squareSum+auc*auc; auc == 1 {
 			hitCount++
 		}
@@ -91,20 +93,6 @@ func computeBinomialTail(successCount, trialCount int, probability float64) floa
 	return tail
 }
 
-// computeAUC returns the probability that a positive exceeds a negative. A tie counts as half.
-func computeAUC(positives, negatives []float64) float64 {
-	sorted, doubledWinCount := slices.Sorted(slices.Values(negatives)), 0
-	for _, value := range positives {
-		doubledWinCount += countDoubledWins(value, sorted)
-	}
-	return float64(doubledWinCount) / (2 * float64(len(positives)) * float64(len(negatives)))
-}
-
-// countDoubledWins counts 2 for each element of sorted below value, and 1 for each tie.
-func countDoubledWins(value float64, sorted []float64) int {
-	return sort.SearchFloat64s(sorted, value) + sort.Search(len(sorted), func(index int) bool { return sorted[index] > value })
-}
-
 // maxSeparationAUC is the most that a measurement may separate two classes that must look alike.
 const maxSeparationAUC = 0.55
 
@@ -112,10 +100,9 @@ const maxSeparationAUC = 0.55
 type Separation struct {
 	Name        string `json:"name"`
 	SampleCount int    `json:"sample_count"`
-	// AUC is the probability that a sample of class 1 exceeds one of class 0 in its stratum. Chance is 0.5.
+	// AUC is the probability that a positive sample exceeds a negative one of its stratum. Chance is 0.5.
 	AUC Estimate `json:"auc"`
 	// IsSeparated is true if AUC or 1-AUC exceeds maxSeparationAUC, and exceeds chance at significanceLevel.
-	// From about 2,400 samples, the first implies the second.
 	IsSeparated bool `json:"is_separated"`
 }
 
@@ -125,25 +112,12 @@ type ControlledSeparation struct {
 	Control Separation `json:"control"`
 }
 
-// stratum holds the samples of each class that were taken under equal conditions.
-type stratum [2][]float64
-
-// compareClasses is van Elteren's stratified rank test: it weights each stratum's AUC by the inverse of its
-// variance under chance. It ignores a stratum with an empty class, and returns a SampleCount of 0 if all have one.
-func compareClasses(name string, strata ...stratum) Separation {
-	var sampleCount int
-	var weightedSum, totalWeight float64
-	for _, classes := range strata {
-		if firstCount, secondCount := len(classes[0]), len(classes[1]); firstCount > 0 && secondCount > 0 {
-			weight := 12 * float64(firstCount) * float64(secondCount) / float64(firstCount+secondCount+1)
-			weightedSum += weight * computeAUC(classes[1], classes[0])
-			sampleCount, totalWeight = sampleCount+firstCount+secondCount, totalWeight+weight
-		}
-	}
-	if sampleCount == 0 {
+// compareClasses returns a SampleCount of 0 if no stratum has both classes.
+func compareClasses(name string, strata ...ranktest.Stratum) Separation {
+	result := ranktest.CompareClasses(strata...)
+	if result.SampleCount == 0 {
 		return Separation{Name: name}
 	}
-	auc, standardError := weightedSum/totalWeight, 1/math.Sqrt(totalWeight)
-	isSeparated := max(auc, 1-auc) > max(maxSeparationAUC, 0.5+significanceQuantile*standardError)
-	return Separation{name, sampleCount, estimateProbability(auc, standardError), isSeparated}
+	isSeparated := max(result.AUC, 1-result.AUC) > max(maxSeparationAUC, 0.5+significanceQuantile*result.StandardError)
+	return Separation{name, result.SampleCount, estimateProbability(result.AUC, result.StandardError), isSeparated}
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,18 +17,20 @@ import (
 // The indexes of a query's measurements.
 const (
 	querySize = iota
-	queryDelay
+	// queryTime is on one clock for all members, as at a front. The delay after a member's own read of the offer would
+	// not do: the members share a poller, so one member's work postpones the next one's read. See journal/send-timing.md.
+	queryTime
 	// queryWeight is the share of set bits, and queryDistance that of the bits that differ from the previous query's.
 	queryWeight
 	queryDistance
 	queryMeasurementCount
 )
 
-var queryMeasurementNames = [queryMeasurementCount]string{"query size", "query delay", "share of set bits", "distance from the previous query"}
+var queryMeasurementNames = [queryMeasurementCount]string{"query size", "query time", "share of set bits", "distance from the previous query"}
 
 // queryView is what a front sees of one query.
 type queryView struct {
-	measurements [queryMeasurementCount]float32
+	measurements [queryMeasurementCount]float64
 	// newestRows is the XOR of the slots' bits for the last 64 rows of the table, which are the newest broadcast rows.
 	newestRows uint64
 }
@@ -35,10 +38,12 @@ type queryView struct {
 // The indexes of recordedQuery.views.
 const (
 	actualView = iota
-	// leakingView is that of a faulty client. It does not mask its vectors, omits those of cover, and takes twice as long for a real query.
+	// leakingView is that of a faulty client. It does not mask its vectors, omits those of cover, and sends a real query leakingDelay late.
 	leakingView
 	viewCount
 )
+
+const leakingDelay = 20 * time.Millisecond
 
 type recordedQuery struct {
 	views  [viewCount]queryView
@@ -54,6 +59,7 @@ type queryLog struct {
 
 // frontTap records the members' live queries, and corrupts their answers as the entry or any of hops 2 to 4 can.
 type frontTap struct {
+	startTime time.Time
 	// logs does not change while a member is connected.
 	logs map[[32]byte]*queryLog
 	// isCorrupting makes every slot of every answer invalid.
@@ -69,7 +75,7 @@ func (t *frontTap) ModifyAnswer(answer *hushpb.LiveAnswer) {
 
 // RecordQuery implements session.FrontTap.
 func (t *frontTap) RecordQuery(query session.TappedQuery) {
-	log, vectors := t.logs[query.MemberKey], query.Frame.Query.Vectors
+	sentAt, log, vectors := time.Since(t.startTime), t.logs[query.MemberKey], query.Frame.Query.Vectors
 	if log == nil || len(vectors) == 0 || query.Frame.Query.IsExtra { // The analysis takes one query of each round.
 		return
 	}
@@ -81,14 +87,14 @@ func (t *frontTap) RecordQuery(query session.TappedQuery) {
 	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	size, delay := proto.Size(query.Frame), float32(query.Delay.Seconds())
+	size := proto.Size(query.Frame)
 	log.byRound[query.Frame.Query.Round] = &recordedQuery{isReal: realCount > 0, views: [viewCount]queryView{
-		log.measureQuery(actualView, vectors, size, delay),
-		log.measureQuery(leakingView, unmasked, size-(live.SlotCount-realCount)*vectorSize, delay*float32(1+min(realCount, 1))),
+		log.measureQuery(actualView, vectors, size, sentAt),
+		log.measureQuery(leakingView, unmasked, size-(live.SlotCount-realCount)*vectorSize, sentAt+leakingDelay*time.Duration(min(realCount, 1))),
 	}}
 }
 
-func (l *queryLog) measureQuery(viewIndex int, vectors []byte, size int, delay float32) (view queryView) {
+func (l *queryLog) measureQuery(viewIndex int, vectors []byte, size int, sentAt time.Duration) (view queryView) {
 	var setCount, changedCount int
 	for index, value := range vectors {
 		if setCount += bits.OnesCount8(value); index < len(l.previousVectors[viewIndex]) {
@@ -97,8 +103,8 @@ func (l *queryLog) measureQuery(viewIndex int, vectors []byte, size int, delay f
 		changedCount += bits.OnesCount8(value)
 	}
 	l.previousVectors[viewIndex] = append(l.previousVectors[viewIndex][:0], vectors...)
-	bitCount, vectorSize := float32(8*len(vectors)), len(vectors)/live.SlotCount
-	view.measurements = [queryMeasurementCount]float32{float32(size), delay, float32(setCount) / bitCount, float32(changedCount) / bitCount}
+	bitCount, vectorSize := float64(8*len(vectors)), len(vectors)/live.SlotCount
+	view.measurements = [queryMeasurementCount]float64{float64(size), sentAt.Seconds(), float64(setCount) / bitCount, float64(changedCount) / bitCount}
 	for slot := range live.SlotCount {
 		var word [8]byte
 		copy(word[:], vectors[slot*vectorSize:][max(vectorSize-len(word), 0):vectorSize])

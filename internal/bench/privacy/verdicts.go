@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/bench/ranktest"
 	"hushmarket.example/hush/internal/client/harness"
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -56,9 +57,9 @@ func measureVerdicts(ctx context.Context, cluster *localcluster.Cluster, members
 	}
 	var separations []Separation
 	for index, name := range verdictMeasurements {
-		var classes stratum
+		var classes ranktest.Stratum
 		for step, sample := range samples {
-			classes[permutation[step]%2] = append(classes[permutation[step]%2], sample[index])
+			classes = append(classes, ranktest.Sample{Value: sample[index], IsPositive: permutation[step]%2 == 1, Cluster: step % len(reporters)})
 		}
 		separations = append(separations, compareClasses(name, classes))
 	}

@@ -69,7 +69,6 @@ type pendingQuery struct {
 	tableDigest   live.Digest
 	tableRowCount int
 	keys          *live.SessionKeys
-	offeredAt     instant
 	// extra is the second query of the same offer, or nil.
 	extra *pendingQuery
 
@@ -168,7 +167,7 @@ func (f *frontConnection) scheduleQuery(offer *hushpb.LiveOffer, receivedAt inst
 	}
 	addQuery := func(isExtra bool) *pendingQuery {
 		added := &pendingQuery{
-			front: f, round: offer.Round, isExtra: isExtra, tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys, offeredAt: receivedAt,
+			front: f, round: offer.Round, isExtra: isExtra, tableDigest: live.Digest(offer.TableDigest), tableRowCount: f.table.CountRows(), keys: keys,
 		}
 		f.queries = append(slices.Delete(f.queries, 0, max(len(f.queries)+1-maxPendingQueryCount, 0)), added)
 		return added
@@ -211,7 +210,7 @@ func (q *pendingQuery) sendFrame(frame *hushpb.LiveClientFrame) {
 	}
 	q.front.sendFrames(frame)
 	if m := q.front.live.member; m.shared.frontTap != nil {
-		m.shared.frontTap.RecordQuery(TappedQuery{m.publicKey, frame, readMonotonic() - q.offeredAt, q.selection.ListPositions()})
+		m.shared.frontTap.RecordQuery(TappedQuery{m.publicKey, frame, q.selection.ListPositions()})
 	}
 }
 

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"time"
-
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
 )
@@ -19,8 +17,6 @@ type FrontTap interface {
 type TappedQuery struct {
 	MemberKey [32]byte
 	Frame     *hushpb.LiveClientFrame
-	// Delay is the time from the read of the offer to the end of the write.
-	Delay time.Duration
 	// Positions holds the row of each slot, or live.NoRow. No operator sees it.
 	Positions [live.SlotCount]int
 }
