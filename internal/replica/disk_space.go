@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,6 +18,17 @@ const (
 	// A snapshot needs its own size plus 1/stagingMarginDivisor of it, for compactions and for growth during the transfer.
 	stagingMarginDivisor = 5
 )
+
+// MinFreeBytes is the size of a log segment, without which a replica cannot append.
+const MinFreeBytes = 16 << 20
+
+// CheckFreeSpace returns an error that wraps syscall.ENOSPC if usage has less than MinFreeBytes available.
+func CheckFreeSpace(usage vfs.DiskUsage) error {
+	if usage.AvailBytes >= MinFreeBytes {
+		return nil
+	}
+	return fmt.Errorf("the disk of data_dir is full: %d bytes are free, expected at least %d: %w", usage.AvailBytes, MinFreeBytes, syscall.ENOSPC)
+}
 
 var getDiskUsage = vfs.Default.GetDiskUsage
 

@@ -110,12 +110,10 @@ func (d *daemon) getStatus() *Status {
 	return status
 }
 
-// minFreeBytes is the size of a log segment, without which a replica cannot append.
-const minFreeBytes = 16 << 20
-
 func (s *Status) setDisk(usage vfs.DiskUsage) {
-	if s.DiskFreeBytes, s.DiskSizeBytes = usage.AvailBytes, usage.TotalBytes; s.DiskFreeBytes < minFreeBytes {
-		s.Failure = fmt.Sprintf("the disk of data_dir is full: %d bytes are free, expected at least %d", s.DiskFreeBytes, minFreeBytes)
+	s.DiskFreeBytes, s.DiskSizeBytes = usage.AvailBytes, usage.TotalBytes
+	if err := replica.CheckFreeSpace(usage); err != nil {
+		s.Failure = err.Error()
 	}
 }
 

@@ -8,10 +8,11 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"hushmarket.example/hush/internal/base/health"
+	"hushmarket.example/hush/internal/replica"
 )
 
 func TestFullDiskIsTheCause(t *testing.T) {
-	for freeBytes, isFull := range map[uint64]bool{minFreeBytes - 1: true, minFreeBytes: false} {
+	for freeBytes, isFull := range map[uint64]bool{replica.MinFreeBytes - 1: true, replica.MinFreeBytes: false} {
 		var status Status
 		if status.setDisk(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: 1 << 30}); strings.Contains(status.ExplainRecovery(), "is full") != isFull {
 			t.Errorf("with %d free bytes, the cause is %q", freeBytes, status.ExplainRecovery())

@@ -111,6 +111,12 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 	if err := errors.Join(options.Validate(), durable.MkdirAll(path)); err != nil {
 		return nil, err
 	}
+	// Pebble writes its manifest soon after Open, and panics if it cannot. A process that exits cannot report its status.
+	if usage, err := options.FS.GetDiskUsage(path); err == nil {
+		if err := replica.CheckFreeSpace(usage); err != nil {
+			return nil, err
+		}
+	}
 	if db.lock, err = pebble.LockDirectory(path, vfs.Default); err != nil {
 		return nil, err
 	}
@@ -142,7 +148,7 @@ func (s *State) newOptions(db *database) *pebble.Options {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		MemTableSize:       64 << 20,
-		CacheSize:          256 << 20, // filled on demand; memtables count against it
+		CacheSize:          computeCacheSize(s.getPath(db.generation)),
 		// The manifest names the first and last key of deleted tables too. Pebble now replaces it whenever it has more
 		// changes than tables.
 		MaxManifestFileSize: 1,

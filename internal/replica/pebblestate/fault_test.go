@@ -89,6 +89,23 @@ func TestFullDiskEndsWriteStall(t *testing.T) {
 	}
 }
 
+// fullFS has no free space.
+type fullFS struct{ vfs.FS }
+
+func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30}, nil
+}
+
+func TestOpenRefusesFullDisk(t *testing.T) {
+	directory, config := t.TempDir(), setConfig
+	testutil.RequireNoError(t, openState(t, directory, setConfig, "a").Close())
+	config.ConfigureOptions = func(options *pebble.Options) { options.FS = fullFS{vfs.Default} }
+	if _, err := Open(directory, config); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, replica.ErrCorrupt) {
+		t.Fatalf("error = %v, expected ENOSPC without ErrCorrupt", err)
+	}
+	testutil.RequireNoError(t, openState(t, directory, setConfig).View(expectKeys("a")))
+}
+
 func TestFatalErrorOmitsKeys(t *testing.T) {
 	const key = "mailbox address"
 	defer func() {
