@@ -19,8 +19,8 @@ All on paper.
 
 One control replica of each hop makes the list, so no operator measures another's nodes. It needs no consensus: it lives in the handler of the entry's stream, and a wrong list costs only time.
 
-Without a spare, the plan lowers P. At P = 12, that adds 9% to each worker's bytes, where a second task adds 100% to one worker's, and so to the hop's time. A worker that is only slow lowers P
-if its excess exceeds a round interval divided by P − 1. Workers beyond P used to take turns, which made every pair of two hops' workers a connection. They now do so only in whole sets of P.
+Without a spare, the plan lowers P. At P = 12, that adds 9% to each worker's bytes, where a second task adds 100% to one worker's, and so to the hop's time. Slowness alone lowers P
+only if each partition gains a round interval divided by P − 1, and at least 50 ms. Workers beyond P used to take turns, which made every pair of two hops' workers a connection. They now do so only in whole sets of P.
 
 ## What to measure
 
@@ -28,10 +28,20 @@ if its excess exceeds a round interval divided by P − 1. Workers beyond P used
 | --- | --- |
 | From a task's last input to its end | A late source makes its consumers look fast, so the other workers look slow |
 | The time for which any input is arriving | A slow sender makes its 8 consumers look slow |
-| From the close until most input parts are processed | Chosen. A slow source delays one part, and a slow consumer all. It needs agreed clocks, hence a threshold of 8 ms |
+| From the close until most input parts are processed | Chosen. A slow source delays one part, and a slow consumer all. It needs agreed clocks, and a threshold above their error |
 
 An idle worker cannot be measured. Trying each again every minute would, with ten slow workers in the network, slow over half of all rounds. So its last excess decays, and it returns only in place
 of a worker that is slower now.
+
+## What failed
+
+At the full burst, P changed every second or two, and fell from 46 to its limit of 37, and in another run from 25 to a mean of 22.
+
+- The first rule left out every worker whose excess was above the cost of a partition. But on noisy hosts the excesses form a continuous range, and the round then waits for the next slowest worker.
+  The gain is the gap to that one, and the rule now uses it.
+- The excess was the median of 7 rounds. With a deviation of about 20 ms from round to round, that named many workers by chance, and missed those that stall in some rounds. It is now a moving mean.
+
+Most of the tail is not persistent. A Peel ended a median of 32 to 36 ms after its last source, and 94 to 115 ms at the 98th percentile, which is about what a round of 40 workers waits for. No roster removes that.
 
 ## The other causes of cascades
 

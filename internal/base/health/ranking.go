@@ -8,14 +8,14 @@ import (
 )
 
 const (
-	// minSlowExcess exceeds the error of two nodes' agreed clocks, and the noise of a median over windowSize rounds.
-	minSlowExcess = 8 * time.Millisecond
+	// minSlowExcess exceeds the error of two nodes' agreed clocks, and the cost of moving a task to new connections.
+	minSlowExcess = 15 * time.Millisecond
+	// rankedRoundCount is about the number of rounds that make up a node's excess.
+	rankedRoundCount = 16
 	// An idle node cannot be measured. Its last excess counts idleExcessFactor times, so that two equally slow nodes do
 	// not alternate, and halves in each excessHalfLife, so that it eventually replaces a node that is slow now.
 	idleExcessFactor = 2
 	excessHalfLife   = time.Minute
-	// idleRoundCount is the number of compared rounds without a node after which it is idle.
-	idleRoundCount = 2
 )
 
 // Ranking orders nodes that have equal work by how much later than the median node they finish it. A common
@@ -23,11 +23,11 @@ const (
 type Ranking struct{ nodes map[string]*rankedNode }
 
 type rankedNode struct {
-	samples                  window
-	sampleCount, missedCount int
-	// excess is the median of a full window as of measured, or 0 if that was below minSlowExcess.
-	excess   time.Duration
+	// excess is a mean, as of measured, because a node that stalls in some rounds delays each of them.
+	excess   Estimator[time.Duration]
 	measured time.Time
+	// isIdle means that the last round had no delay for the node.
+	isIdle bool
 }
 
 // SlowNode is a node that is persistently later than the median node, by Excess.
@@ -44,42 +44,54 @@ func (r *Ranking) AddRound(now time.Time, delays map[string]time.Duration) {
 	if r.nodes == nil {
 		r.nodes = map[string]*rankedNode{}
 	}
-	for _, node := range r.nodes {
-		node.missedCount++
+	for name, node := range r.nodes {
+		_, hasWorked := delays[name]
+		if node.isIdle && hasWorked {
+			node.excess.Value = node.decayExcess(now)
+		}
+		node.isIdle = !hasWorked
 	}
 	median := slices.Sorted(maps.Values(delays))[(len(delays)-1)/2]
 	for name, delay := range delays {
 		node := cmp.Or(r.nodes[name], new(rankedNode))
-		if r.nodes[name] = node; node.missedCount > idleRoundCount+1 && node.excess > 0 {
-			node.excess, node.measured, node.sampleCount = node.decayExcess(now), now, 0
-		}
-		node.samples.addValue(delay - median)
-		if node.sampleCount, node.missedCount = node.sampleCount+1, 0; node.sampleCount < windowSize {
-			continue
-		}
-		if node.excess, node.measured = node.samples.selectValue(windowSize/2), now; node.excess < minSlowExcess {
-			node.excess = 0
-		}
+		node.excess.AddSample(min(max(delay-median, -MaxLag), MaxLag), Mean(rankedRoundCount))
+		r.nodes[name], node.measured = node, now
 	}
 }
 
 func (n *rankedNode) decayExcess(now time.Time) time.Duration {
-	return max(Decay(n.excess, now.Sub(n.measured), excessHalfLife), 1)
+	return Decay(n.excess.Value, now.Sub(n.measured), excessHalfLife)
 }
 
 // ListSlowNodes returns them in any order.
 func (r *Ranking) ListSlowNodes(now time.Time) (slowNodes []SlowNode) {
 	for name, node := range r.nodes {
-		if node.excess == 0 {
-			continue
-		}
 		excess := node.decayExcess(now)
-		if node.missedCount >= idleRoundCount {
+		if node.isIdle {
 			excess *= idleExcessFactor
 		}
-		slowNodes = append(slowNodes, SlowNode{name, excess})
+		if node.excess.Value >= minSlowExcess {
+			slowNodes = append(slowNodes, SlowNode{name, excess})
+		}
 	}
 	return slowNodes
+}
+
+// CountStragglers returns how many of slowNodes, which are sorted, should be idle. The first spareCount are idle at no
+// cost, and each further one costs nodeCost. The work then waits for the next slowest node, so only the gap to that is gained.
+func CountStragglers(slowNodes []SlowNode, spareCount int, nodeCost time.Duration) (bestCount int) {
+	computeDelay := func(idleCount int) (delay time.Duration) {
+		if idleCount < len(slowNodes) {
+			delay = slowNodes[idleCount].Excess
+		}
+		return delay + time.Duration(max(idleCount-spareCount, 0))*nodeCost
+	}
+	for count := range len(slowNodes) + 1 {
+		if computeDelay(count) < computeDelay(bestCount) {
+			bestCount = count
+		}
+	}
+	return bestCount
 }
 
 // SortSlowestFirst breaks ties by name.

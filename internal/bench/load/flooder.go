@@ -142,5 +142,9 @@ func (f *flooder) HandleStatus(status session.Status) error {
 	return nil
 }
 
-func (f *flooder) HandleIndex(session.Index) error           { return nil }
+func (f *flooder) HandleIndex(index session.Index) error {
+	f.generator.recordIndex(index.LastRound)
+	return nil
+}
+
 func (f *flooder) HandleMembership(session.Membership) error { return nil }

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ func (s *sliceState) addOutcome(event history.Event) {
 
 func (s *sliceState) addDecision(event history.Event) {
 	if s.decisions[event.Round] = event; event.IsCommitted {
-		s.addSample(CloseToDecision, s.network.CloseTime(event.Round).Sub(s.origin)-s.start, event.Time)
+		s.addSample(CloseToDecision, s.network.CloseTime(event.Round).Sub(s.origin)-s.start, cmp.Or(s.indexTimes[event.Round], event.Time))
 	}
 }
 

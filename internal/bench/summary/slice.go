@@ -23,6 +23,8 @@ type sliceState struct {
 	messages  map[uint64]*message
 	reports   map[uint64]*report
 	isSampled map[string]bool // by process name
+	// indexTimes holds, by round, when the first index arrived. A decision itself arrives only with replies.
+	indexTimes map[uint64]time.Duration
 }
 
 type member struct {
@@ -37,13 +39,14 @@ type member struct {
 // StartFile implements history.Visitor.
 func (s *sliceState) StartFile(header history.Header) error {
 	*s = sliceState{
-		totals:    s.totals,
-		origin:    header.Origin,
-		start:     never,
-		members:   map[int]*member{},
-		messages:  map[uint64]*message{},
-		reports:   map[uint64]*report{},
-		isSampled: map[string]bool{},
+		indexTimes: map[uint64]time.Duration{},
+		totals:     s.totals,
+		origin:     header.Origin,
+		start:      never,
+		members:    map[int]*member{},
+		messages:   map[uint64]*message{},
+		reports:    map[uint64]*report{},
+		isSampled:  map[string]bool{},
 	}
 	return s.addHeader(header)
 }
@@ -90,6 +93,8 @@ func (s *sliceState) AddEvent(event history.Event) {
 		if isAfterSetup {
 			s.addDecision(event)
 		}
+	case history.TypeIndex:
+		s.indexTimes[event.Round] = event.Time
 	case history.TypeFault:
 		s.faults = append(s.faults, event)
 	case history.TypeUsage:

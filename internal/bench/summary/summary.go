@@ -39,7 +39,7 @@ const (
 	LiveAnswerToDisplay = "live_4_answer_to_display"
 	// CloseToOffer follows WriteToClose.
 	CloseToOffer = "close_to_offer"
-	// CloseToDecision has one sample for each committed round and slice. It ends when a member first has the decision.
+	// CloseToDecision has one sample for each committed round and slice. It ends when a member first has the decision or its index.
 	CloseToDecision = "close_to_decision"
 )
 

@@ -20,8 +20,6 @@ type drafter struct {
 	submissions *submissionTable
 	feed        *roundFeed
 	uplink      *uplink
-	// timesDecisions is Config.TimesDecisions.
-	timesDecisions bool
 
 	// isRunning is true during Session.Run. The Handler is asked for no slots outside it.
 	isRunning bool
@@ -157,7 +155,7 @@ func (r *drafter) finishDraft(d *draft, sealed *submission) {
 	}
 	r.submissions.addSubmission(sealed)
 	r.status.recordSubmission(sealed.round)
-	if r.scheduleRound(d.slots); r.draft != nil && !r.timesDecisions {
+	if r.scheduleRound(d.slots); r.draft != nil && !r.member.timesDecisions {
 		indexDelay, replyDelay := r.computeFrameDelays(sealed)
 		sealed.message.IndexDelayMs, sealed.message.ReplyDelayMs = uint32(indexDelay.Milliseconds()), uint32(replyDelay.Milliseconds())
 	}

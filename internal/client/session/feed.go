@@ -91,7 +91,7 @@ func (f *roundFeed) handleIndex(signed *hushpb.Signed) error {
 func (f *roundFeed) updateSubscription(connection *connection) *hushpb.IndexRequest {
 	held, epoch, isForeground := connection.subscription, f.member.network.EpochOf(f.nextIndexRound), !f.schedule.isBackground
 	// A background member would otherwise spend its catch-up waiting for the end of an aligned range.
-	isForeground = isForeground || f.schedule.catchUpRoundsLeft > 0
+	isForeground = isForeground || f.schedule.catchUpRoundsLeft > 0 || f.member.timesDecisions
 	if connection.subscriptionEpoch == epoch+1 && held.GetForeground() == isForeground {
 		return nil
 	}

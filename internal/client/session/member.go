@@ -18,6 +18,8 @@ type member struct {
 	publicKey   [32]byte
 	certificate *hushpb.Signed
 	bucketValue uint32
+	// timesDecisions is Config.TimesDecisions.
+	timesDecisions bool
 	// homeIndex, modulo the number of the shard's replicas, selects the one that the member prefers.
 	homeIndex int
 	traffic   trafficCounter

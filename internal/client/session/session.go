@@ -43,7 +43,7 @@ type Config struct {
 	IsBackground bool
 	// CatchUpCredit is the last result of an earlier session's GetCatchUpCredit.
 	CatchUpCredit int
-	// TimesDecisions asks the entry not to delay any index, so that a benchmark sees when each round is decided.
+	// TimesDecisions asks the entry for each round's index without delay, so that a benchmark sees when each round is decided.
 	TimesDecisions bool
 }
 
@@ -83,7 +83,8 @@ func New(config Config) (*Session, error) {
 	s := &Session{
 		member: member{
 			shared: config.Shared, store: store, network: store.Network, certificate: certificate, bucketValue: config.BucketValue,
-			privateKey: config.MemberKey, publicKey: [32]byte(config.MemberKey.Public().(ed25519.PublicKey)), homeIndex: rand.Int(),
+			timesDecisions: config.TimesDecisions,
+			privateKey:     config.MemberKey, publicKey: [32]byte(config.MemberKey.Public().(ed25519.PublicKey)), homeIndex: rand.Int(),
 		},
 		dispatcher: dispatcher{handler: config.Handler, workers: config.Shared.handlerWorkers},
 		schedule:   newSchedule(store.Network.Schedule, config.IsBackground),
@@ -104,7 +105,6 @@ func New(config Config) (*Session, error) {
 	s.drafter = drafter{
 		mutex: &s.mutex, member: &s.member, dispatcher: &s.dispatcher, status: &s.status, clock: &s.clock, schedule: &s.schedule,
 		timing: &s.timing, submissions: &s.submissions, feed: &s.feed, uplink: &s.uplink, lastFilledRound: config.LastFilledRound,
-		timesDecisions: config.TimesDecisions,
 	}
 	s.receiver = receiver{
 		mutex: &s.mutex, member: &s.member, dispatcher: &s.dispatcher, status: &s.status, clock: &s.clock, schedule: &s.schedule,

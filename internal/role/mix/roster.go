@@ -21,8 +21,12 @@ import (
 // A round waits for its slowest worker at every stage. So one control replica compares the hop's workers, and the
 // entry puts the result into each plan, where every consumer reads the same. See journal/worker-roster.md.
 
-// maxStragglerDivisor bounds the share of the workers by which slowness alone lowers a round's partition count.
-const maxStragglerDivisor = 4
+const (
+	// maxStragglerDivisor bounds the share by which slowness alone lowers a round's partition count.
+	maxStragglerDivisor = 4
+	// minPartitionCost is about a whole hop's time under load. A smaller gain would change the count with every fluctuation.
+	minPartitionCost = 50 * time.Millisecond
+)
 
 // delayService reports a worker's speed.
 type delayService struct {
@@ -54,7 +58,7 @@ type rosterService struct {
 
 // WatchRoster implements hushpb.HopRosterServer.
 func (s rosterService) WatchRoster(_ *hushpb.WatchRosterRequest, stream grpc.ServerStreamingServer[hushpb.Roster]) error {
-	monitor := &workerMonitor{env: s.env, isPolling: map[string]bool{}, delays: map[string]map[uint64]int64{}, rankings: map[string]*health.Ranking{}}
+	monitor := newWorkerMonitor(s.env)
 	defer monitor.polls.Wait()
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
@@ -91,6 +95,10 @@ type workerMonitor struct {
 	// rankings is keyed by site, because a spare replaces only a worker of its own site.
 	rankings        map[string]*health.Ranking
 	lastRankedRound uint64
+}
+
+func newWorkerMonitor(env *role.Environment) *workerMonitor {
+	return &workerMonitor{env: env, isPolling: map[string]bool{}, delays: map[string]map[uint64]int64{}, rankings: map[string]*health.Ranking{}}
 }
 
 func (m *workerMonitor) startPolls(ctx context.Context) {
@@ -164,14 +172,16 @@ func (m *workerMonitor) buildRoster() *hushpb.Roster {
 		slowNodes = append(slowNodes, ranking.ListSlowNodes(time.Now())...)
 	}
 	health.SortSlowestFirst(slowNodes)
-	// One partition fewer lengthens a forward pass, of up to a round interval, in proportion.
-	partitionCount := m.env.Store.Topology(directory.Entry).GetPartitionCount()
-	partitionCost := max(m.env.Network.RoundInterval/time.Duration(max(partitionCount, 2)-1), health.MinOutlierLag)
 	for _, slow := range slowNodes {
 		roster.SlowWorkers = append(roster.SlowWorkers, slow.Name)
-		if slow.Excess > partitionCost && roster.StragglerCount < partitionCount/maxStragglerDivisor {
-			roster.StragglerCount++
-		}
 	}
+	// One partition fewer lengthens a forward pass, of up to a round interval, in proportion.
+	partitionCount := int(m.env.Store.Topology(directory.Entry).GetPartitionCount())
+	partitionCost := max(m.env.Network.RoundInterval/time.Duration(max(partitionCount, 2)-1), minPartitionCost)
+	spareCount := max(len(workers)-len(roster.UnavailableWorkers)-partitionCount, 0)
+	if siteWorkerCount := len(workers) / len(m.env.Topology().ListSites()); siteWorkerCount >= partitionCount {
+		spareCount = min(spareCount, siteWorkerCount-partitionCount)
+	}
+	roster.StragglerCount = uint32(min(health.CountStragglers(slowNodes, spareCount, partitionCost), spareCount+partitionCount/maxStragglerDivisor))
 	return roster
 }
