@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -140,8 +141,12 @@ func TestFloodsAreCappedAndRaiseTheLevel(t *testing.T) {
 
 // The node goes silent while the entry's requests wait on it. Every node is a publisher, a stager or a standby of one.
 func TestLossOfAnyNodeDelaysSegmentsUnderTwoSeconds(t *testing.T) {
+	t.Parallel()
 	h := startHarness(t, 2)
 	for _, name := range h.ListNodes(directory.Mailbox) {
+		// The bound is for one failure. A node that has just started or resumed takes its own late probes for
+		// overload, and until this window ends, it detects another failure later by the duration of its pause.
+		time.Sleep(health.SlowAnswerWindow)
 		h.runRounds(3)
 		operations := h.generateFlood(1, 10, 1)
 		isRequested, isStopped := make(chan struct{}, 64), make(chan struct{})
