@@ -11,7 +11,7 @@ a change affected was to read all 12,000 lines. The API, the stored formats and 
 | --- | --- |
 | One package for each job | Rejected for all but two. Records and results hold the public types. Moving those leaves aliases, whose fields and constants `go doc` does not show |
 | A lock for each component | Rejected. One record changes a cursor, a ratchet, a history and the outbox in one commit |
-| Types in one package, each with a pointer to everything that it uses | 61 types with 531 pointers, up to 19 in one type. A third named the database, the clock, the profile, the network or the events |
+| Types in one package, each with a pointer to everything that it uses | 61 types with 531 pointers, up to 19 in one type. Two fifths named the database, the clock, the profile, the network or the events |
 | The same with one `environment` for those, and three types merged into their neighbours | Chosen |
 
 A throw-away `go/types` program took a list of components and their functions, printed each dependency that pointed upward, and
@@ -48,7 +48,7 @@ Three alternate runs of each, on a 32-core VM that other jobs overloaded.
 | Generator CPU per onion, 500 members | 364 to 428 µs | 351 to 458 µs |
 | Generator heap after 25 s, 500 members | 61 to 63 MB | 62 to 69 MB |
 
-The split alone made an idle round 40 to 50% slower. A quarter of it was computing the status, from seven components in each of four
+The split alone made an idle round 42 to 53% slower. A quarter of it was computing the status, from seven components in each of four
 transactions. That is now skipped unless the transaction wrote or invalidated it, and the simulation compares the published status with a fresh one in every round.
 
 Two costs remain. The pointers take 3.4 kB a member, or 85 MB for 25,000. Following them misses the cache, for about 1.4 µs in a round
