@@ -5,6 +5,7 @@ import (
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -39,5 +40,36 @@ func TestUnansweredRoundsAreOverdueAndStallTheSession(t *testing.T) {
 	submitted.link.sendFrame(&hushpb.ServerFrame{Decisions: []*hushpb.Signed{entry.signDocument(directory.Mailbox, decision)}})
 	if status := testutil.ReceiveValue(t, handler.Statuses); status.IsStalled || status.State != StateOnline {
 		t.Fatalf("the status after a commit is %+v, expected online and not stalled", status)
+	}
+}
+
+func TestDelayedRepliesAreOverdueOnlyWithTheReceiptThatTheyAwait(t *testing.T) {
+	const firstRound, deadlineRound = 10, 10 + DeadlineRounds
+	for name, test := range map[string]struct {
+		replyDelayMs           uint32
+		sendRound              uint64
+		hasReceipt, isExpected bool
+	}{
+		"undelayed, at the send":     {0, deadlineRound, false, true},
+		"delayed, at the send":       {750, deadlineRound, false, false},
+		"delayed, at the receipt":    {750, deadlineRound, true, true},
+		"delayed, at the later send": {750, deadlineRound + 1, false, true},
+	} {
+		entry := startFakeEntry(t)
+		config := entry.configureMember(NewShared(), 0)
+		config.Handler = newRecordingHandler(nil)
+		session := testutil.RequireValue(New(config))
+		table, first := &session.submissions, &submission{round: firstRound, hasReceipt: true, filledCount: 1}
+		first.message.ReplyDelayMs = test.replyDelayMs
+		table.addSubmission(first)
+		if table.checkDeadlines(test.sendRound); test.hasReceipt {
+			next := &submission{round: test.sendRound, message: hushpb.Submission{Round: test.sendRound}}
+			next.digest = memberlink.HashSubmission(session.member.publicKey, &next.message)
+			table.addSubmission(next)
+			testutil.RequireValue(table.handleReceipt(entry.signReceipt(session.member.publicKey, &next.message), 0))
+		}
+		if first.isOverdue != test.isExpected {
+			t.Errorf("%s: isOverdue is %t, expected %t", name, first.isOverdue, test.isExpected)
+		}
 	}
 }

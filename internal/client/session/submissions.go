@@ -104,8 +104,16 @@ func (t *submissionTable) recordFailover(shardNumber uint32) {
 	}
 }
 
-// checkDeadlines runs at the send time of each round, whether or not that round has slots.
+// checkDeadlines runs at the send time of each round, whether or not that round has slots. Replies that
+// the member lets wait for the round's receipt are overdue only with that, or else a round later.
 func (t *submissionTable) checkDeadlines(round uint64) {
+	if newest := t.findNewest(); newest != nil && newest.message.ReplyDelayMs > 0 {
+		round--
+	}
+	t.reportOverdueRounds(round)
+}
+
+func (t *submissionTable) reportOverdueRounds(round uint64) {
 	for _, pending := range t.pending {
 		if overdueRound := pending.round; pending.hasReceipt && pending.filledCount > 0 && !pending.isOverdue && overdueRound+DeadlineRounds <= round {
 			pending.isOverdue = true
@@ -134,6 +142,7 @@ func (t *submissionTable) handleReceipt(proof *hushpb.Receipt, submissionAge tim
 	}
 	pending.hasReceipt = true
 	t.sampleAnswerDelay(pending, submissionAge)
+	t.reportOverdueRounds(pending.round)
 	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt}
 	t.dispatcher.deferCall(func() error { return t.dispatcher.handler.HandleReceipt(receipt) })
 	if pending.filledCount > 0 {

@@ -111,8 +111,7 @@ func (c *connection) sendReplies(frame *hushpb.ServerFrame) (deadline time.Time)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.finishLocked()
-	// After two more receipts, the next would follow the member's deadline for the round, and so its retry.
-	if time.Until(c.replyDeadline) >= flushInterval && c.receiptRound < frame.Replies.Round+2 {
+	if time.Until(c.replyDeadline) >= flushInterval {
 		return c.delayLocked(frame, c.replyDeadline)
 	}
 	deadline = c.nextReceiptTime.Add(receiptJitter)

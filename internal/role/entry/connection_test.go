@@ -197,13 +197,14 @@ func TestDelayedIndexAndRepliesShareTheNextReceiptsWrite(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			conn, flushes, startTime := newPipeConnection(t), new(flushSchedule), time.Now()
 			_ = conn.startSubmission()
+			conn.receiptRound = 10 // The replies are three rounds late.
 			conn.setDeadlines(startTime.Add(allowedDelay), startTime.Add(allowedDelay))
 			flushes.scheduleFlush(conn, conn.sendReplies(replies))
 			flushes.scheduleFlush(conn, conn.sendIndex(index, time.Second))
 			time.Sleep(interval)
 			expected, expectedDelay := []*hushpb.ServerFrame{replies, index}, allowedDelay.Truncate(flushInterval)
 			if hasNextReceipt {
-				expected, expectedDelay = append(expected, &hushpb.ServerFrame{Receipt: &hushpb.Receipt{Round: 8}, SubmissionAgeMs: 15}), interval
+				expected, expectedDelay = append(expected, &hushpb.ServerFrame{Receipt: &hushpb.Receipt{Round: 11}, SubmissionAgeMs: 15}), interval
 				conn.sendReceipt(expected[2].Receipt, 15*time.Millisecond, time.Time{})
 			}
 			expectFrames(t, conn, expected...)
@@ -211,18 +212,6 @@ func TestDelayedIndexAndRepliesShareTheNextReceiptsWrite(t *testing.T) {
 				t.Errorf("%s: %d writes after %v, expected 1 after %v", name, writeCount, delay, expectedDelay)
 			}
 		})
-	}
-}
-
-func TestRepliesAreNotDelayedPastTheMembersDeadline(t *testing.T) {
-	for receiptRound, isDelayExpected := range map[uint64]bool{7: true, 8: true, 9: false} {
-		conn := newPipeConnection(t)
-		_ = conn.startSubmission()
-		conn.setDeadlines(time.Time{}, time.Now().Add(time.Hour))
-		conn.sendReceipt(&hushpb.Receipt{Round: receiptRound}, 0, time.Time{})
-		if deadline := conn.sendReplies(&hushpb.ServerFrame{Replies: &hushpb.Replies{Round: 7}}); deadline.IsZero() == isDelayExpected {
-			t.Errorf("after the receipt of round %d, round 7's replies have deadline %v, expected a delay: %t", receiptRound, deadline, isDelayExpected)
-		}
 	}
 }
 
