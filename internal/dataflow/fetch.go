@@ -60,6 +60,7 @@ func (e *Engine) fetchParts(ctx context.Context, plan *hushpb.RoundPlan, sources
 		return newUnknownTaskError(sources[invalid].task)
 	}
 	placed := newPlacement(e.store.Topology(sources[0].task.Operator), plan)
+	e.pool.WarmNodes(placed.spares[:min(len(placed.spares), maxCandidateCount)]...)
 	gates, stopGates := newStragglerGates(ctx, len(sources), e.getOverdueTimeout(), e.store.Network.RoundTimeout)
 	defer stopGates()
 	return runConcurrently(ctx, len(sources), func(ctx context.Context, index int) error {

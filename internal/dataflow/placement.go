@@ -106,7 +106,6 @@ func (p placement) listWorkers(partition uint32) []string {
 }
 
 // assignWorkers divides the available ones of workers into at most P that have a task in this round, and the spares.
-// The former keep the topology's order, so that they keep most of their peers when the roster changes.
 func (p placement) assignWorkers(workers []string) (assigned, spares []string) {
 	usable, partitionCount := removeNodes(workers, p.plan.UnavailableWorkers), int(p.plan.PartitionCount)
 	if len(usable) == 0 {
@@ -120,10 +119,25 @@ func (p placement) assignWorkers(workers []string) (assigned, spares []string) {
 	if len(usable) < partitionCount {
 		return transport.RotateNodes(usable, int(p.turn*uint64(partitionCount)%uint64(len(usable)))), nil
 	}
+	if len(usable) < 2*partitionCount {
+		return substituteWorkers(workers[:partitionCount], usable[:partitionCount]), append(usable[partitionCount:], spares...)
+	}
 	// Consecutive rounds take consecutive sets of P workers, which spreads the load if there are several such sets.
 	first := int(p.turn%uint64(len(usable)/partitionCount)) * partitionCount
 	usable = transport.RotateNodes(usable, first)
 	return usable[:partitionCount], append(usable[partitionCount:], spares...)
+}
+
+// substituteWorkers returns selected, with each of its workers that is in defaults at the same index as there. A change
+// of the roster then moves no other task, which would need connections to other peers.
+func substituteWorkers(defaults, selected []string) []string {
+	assigned, substitutes := slices.Clone(defaults), removeNodes(selected, defaults)
+	for index, name := range defaults {
+		if !slices.Contains(selected, name) {
+			assigned[index], substitutes = substitutes[0], substitutes[1:]
+		}
+	}
+	return assigned
 }
 
 // listLaneReplicas returns the candidates for peeling a lane. Each replica holds every lane, so a round

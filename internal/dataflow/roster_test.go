@@ -83,3 +83,13 @@ func TestRoundLeavesADegradedSite(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareTakesOnlyTheReplacedTask(t *testing.T) {
+	topology := buildEntryTopology(t, "")
+	workers := topology.Workers
+	plan := buildPlan(topology, 1, 10, &hushpb.Roster{UnavailableWorkers: workers[2:3], SlowWorkers: workers[5:6]})
+	expected := slices.Concat(workers[:2], workers[10:11], workers[3:5], workers[11:], workers[6:10])
+	if actual := newPlacement(topology, plan).assigned; !slices.Equal(actual, expected) {
+		t.Errorf("the tasks run on %v, expected %v", actual, expected)
+	}
+}

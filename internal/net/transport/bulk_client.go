@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"time"
 )
 
 // CallBulk sends request to the node's BulkHandler, on a connection that no other call is using.
@@ -23,10 +24,12 @@ func (a *Attempt) CallBulk(ctx context.Context, request []byte, readResponse fun
 }
 
 // CountIdleConns returns the number of concurrent calls of CallBulk that would need no handshake now.
-func (a *Attempt) CountIdleConns() int {
-	a.link.mutex.Lock()
-	defer a.link.mutex.Unlock()
-	return len(a.link.idleConns)
+func (a *Attempt) CountIdleConns() int { return a.link.countIdleConns() }
+
+func (l *link) countIdleConns() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.idleConns)
 }
 
 // callBulk closes conn or makes it idle, after which another call may own it.
@@ -40,7 +43,13 @@ func (l *link) callBulk(ctx context.Context, conn *BulkConn, request []byte, rea
 	if err == nil {
 		err = readResponse(conn)
 	}
-	isReusable := stopCancellation() && (err == nil || conn.remoteError != nil)
+	hasResponse = conn.hasReadHeader
+	l.releaseConn(conn, stopCancellation() && (err == nil || conn.remoteError != nil))
+	return hasResponse, err
+}
+
+// releaseConn makes conn idle if it isReusable, and otherwise closes it.
+func (l *link) releaseConn(conn *BulkConn, isReusable bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isReusable && !l.isClosed && len(l.idleConns) < maxIdleConnCount {
@@ -48,7 +57,23 @@ func (l *link) callBulk(ctx context.Context, conn *BulkConn, request []byte, rea
 	} else {
 		conn.conn.Close()
 	}
-	return conn.hasReadHeader, err
+}
+
+// WarmNodes opens a bulk connection in the background to each named node that has no idle one, so that a later call
+// needs no handshake. The background probes then keep its route in use.
+func (p *Pool) WarmNodes(nodeNames ...string) {
+	for _, name := range nodeNames {
+		link, err := p.getLink(name)
+		if err != nil || link.isLocal || link.countIdleConns() > 0 || link.detector.IsSuspected(time.Now()) || link.isWarming.Swap(true) {
+			continue
+		}
+		go func() {
+			defer link.isWarming.Store(false)
+			if conn, err := link.dialBulk(context.Background()); err == nil {
+				link.releaseConn(conn, true)
+			}
+		}()
+	}
 }
 
 func (l *link) dialBulk(ctx context.Context) (*BulkConn, error) {

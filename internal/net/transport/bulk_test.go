@@ -160,3 +160,16 @@ func TestRetriesWaitForAnUnreachableNode(t *testing.T) {
 		t.Errorf("got error %v after %d polls, expected a retry only after the restart at poll 20", err, pollCount)
 	}
 }
+
+func TestWarmNodeHasAnIdleConnection(t *testing.T) {
+	pool := newPool(t, startEchoNetwork(t), directory.Entry, "hop1-2")
+	nodetest.WaitUntil(t, "a bulk connection is idle", func() bool {
+		pool.WarmNodes("hop1-1")
+		idleCount, _ := transport.Hedge(t.Context(), pool, []string{"hop1-1"}, nil,
+			func(_ context.Context, attempt *transport.Attempt) (int, error) { return attempt.CountIdleConns(), nil })
+		return idleCount == 1
+	})
+	if err := callEcho(t, pool, []byte("request")); err != nil {
+		t.Errorf("the call on that connection failed: %v", err)
+	}
+}

@@ -27,6 +27,8 @@ type link struct {
 	// unresponsive is broadcast repeatedly while the node is unresponsive, or its site is down.
 	unresponsive    notify.Signal
 	hasStatusStream atomic.Bool
+	// isWarming is true while WarmNodes dials.
+	isWarming atomic.Bool
 
 	mutex     sync.Mutex
 	isClosed  bool
