@@ -36,14 +36,19 @@ it needs the other replicas to have a quorum, so the sender says whether they ha
 
 ## Measurements
 
-[The manual](../docs/mailbox.md#a-large-shard) has the runs on an idle machine. Its 79 GB of free disk could not hold a rebuild of 40,000,000 records beside their source.
+[The manual](../docs/mailbox.md#a-large-shard) has the largest runs. Neither needed a fix. That machine's 79 GB of free disk could hold neither five copies of an hour's
+15 GB (three states and two spills), nor 42 GiB twice, so the catch-up and the rebuild's senders used tmpfs. These runs had every replica on one disk, evicted from the page cache:
 
-- The rebuild of 15 GB took 62 s to its interruption and 91 s after it. At the rate limit, all of it would take 113 s, so the restart repeated less than the first half.
-- **From 4,000,000 to 40,000,000 records, uniform reads slow by 2.7 to 3.2 times and commits by 3.5 to 5.7,** which misses the goal of 2. I did not profile that.
+| Records | Case | Result |
+| --- | --- | --- |
+| 4,000,000 | An absence of 5 minutes, on 4 busy cores | 1.26 GB missed, 1.33 GB applied in 17 s |
+| 4,000,000 | A rebuild of 4.9 GB | 56 s, peak 1.13 |
+| 12,000,000 | A rebuild of 15 GB | 153 s, peak 1.08 |
+
+- The catch-up ran at the rate limit. The rebuild of 47 GB took 180 s to its interruption and 271 s after it, of which about 45 s are the comparison, on paper. The restart kept 96% of the staged bytes.
 - `BenchmarkErasure` at 40,000,000 records, evicted, had not finished its two erasures at my timeout of 80 s, so it has no figure.
-- No absence longer than 30 s was run. At the 8 MB/s that it spilled, an hour would be 30 GB, and about 4 minutes at the rate limit.
 
-The rest ran on a shared 32-core VM at load average 40 to 70. From 800,000 records, an absence of 30 s spilled 247 MB and took 2.3 s to catch up. Rebuilds of 1.2 and
+The rest of this section ran on a shared 32-core VM at load average 40 to 70. From 800,000 records, an absence of 30 s spilled 247 MB and took 2.3 s to catch up. Rebuilds of 1.2 and
 1.5 GB took 14 and 17 s, with peaks of 1.15 and 1.13. At this size, the Raft log's segments are probably most of the excess. The mechanisms were not timed separately.
 
 `BenchmarkStorage`, three runs each. In the last row, the fixture's files were evicted from the page cache about once a second.
@@ -55,6 +60,17 @@ The rest ran on a shared 32-core VM at load average 40 to 70. From 800,000 recor
 | 3,200,000, evicted | 21 to 39 | 86 to 105 | 359 to 508 |
 
 One erasure of that evicted shard took 9.8 s without its rate limit. The slowest commit of a round took 85 ms, against 44 ms before it. A later erasure rewrote 6% of the bytes.
+
+## Reads at 40,000,000 records
+
+From 4,000,000 records (28 to 36 µs) to 40,000,000, uniform reads slowed about three times. On paper the filters and index blocks then take 80 MB, and share what two memtables leave of a 256 MiB cache with the data blocks.
+A cache of 768 MiB gave 46 to 68 µs against 100 to 136, for 670 MiB more heap. The benchmark's one core also runs the compactions, which were 63% of its profile, so single figures vary by a factor of four.
+
+| Option | Verdict |
+| --- | --- |
+| A large cache everywhere | On paper: it fills with pages, in every replica of a small test network too |
+| Reserve most of a large cache, and release it as the data grows | On paper: Pebble derives its shard count from the whole size, and shards of 2 MiB cannot hold the filter blocks |
+| **Size it from the data at each start** | Chosen. A replica that has grown gains only at its next restart |
 
 ## Wrong guesses
 
