@@ -59,7 +59,7 @@ A member who has no index of a lost round can still be shown that round's record
 ## Query timing
 
 The poller schedules the query before it matches any hint, and the timer sends cover if the selection is late (`TestQueryDoesNotWaitForTheSelection`).
-What remains is microseconds: a frame that follows a real answer on the socket is read after a 1 KB copy and a goroutine's wake-up. Queries leave on a 2 ms grid. This residue was not measured.
+What remains is microseconds: a frame that follows a real answer on the socket is read after a 1 KB copy and a goroutine's wake-up. That guess missed [a leak through the timer](send-timing.md).
 
 ## Failover
 
