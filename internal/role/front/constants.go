@@ -27,7 +27,7 @@ const (
 	gatherDelay         = 2 * time.Millisecond
 	gatherSpreadDivisor = 8
 	// requestsPerOffer is the number of requests that a view's sessions are divided into, within the limits of their size.
-	requestsPerOffer = 16
+	requestsPerOffer = 32
 	// sessionsPerTask is the number of writes that justifies another thread.
 	sessionsPerTask = 128
 

@@ -1,7 +1,7 @@
 // Package front implements the entry's side of live reads, on each shard replica or on dedicated nodes.
 //
 // A front fetches each round's segments (fetch.go, relay.go), and orders them into windows (feed.go). For each
-// new view of the windows (view.go) it requests the later hops' shares (requests.go, throttle.go), and sends an offer
+// new view of the windows (view.go) it requests the later hops' shares (throttle.go, requests.go, dispatcher.go), and sends an offer
 // (publisher.go) to every session (session.go). It answers the queries in batches (exchange.go).
 //
 // A front is a cache: it writes nothing to disk, and no round waits for it. docs/live-reads.md has the protocol.

@@ -10,8 +10,9 @@ import (
 // A publisher sends everything but answers, for one period in which a front has sessions. One goroutine owns it.
 type publisher struct {
 	*Front
-	view     *view
-	throttle *throttle
+	view       *view
+	throttle   *throttle
+	dispatcher dispatcher
 	// held holds the view's exchanges while their answers wait for its round's outcome, so that the two share a write.
 	held []*exchange
 	// outcomeCount is the publisher's position in the outcomeLog.
@@ -24,7 +25,7 @@ func (p *publisher) publishViews(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer, interval := time.NewTimer(0), p.env.Network.RoundInterval
-	p.throttle = newThrottle(interval)
+	p.throttle, p.dispatcher.roundInterval = newThrottle(interval), interval
 	defer p.metrics.queryRate.Set(1)
 	for lastSession := time.Now(); ctx.Err() == nil; {
 		changed, now := p.changed.Changed(), time.Now()
@@ -99,7 +100,7 @@ func (p *publisher) offerUpdate(ctx context.Context, update *update) {
 
 // requestShares starts the exchanges of the view, whose round is roundCount after the previous view's.
 // Only where live reads compete with rounds does it yield to late rounds.
-func (p *publisher) requestShares(ctx context.Context, sessions []*session, roundCount int) (exchanges []*exchange) {
+func (p *publisher) requestShares(ctx context.Context, sessions []*session, roundCount int) []*exchange {
 	var roundDelay time.Duration
 	if p.competesWithRounds() {
 		roundDelay = p.measureViewAge()
@@ -123,10 +124,7 @@ func (p *publisher) requestShares(ctx context.Context, sessions []*session, roun
 		}
 	}
 	p.metrics.extraQueries.Add(float64(len(queried[1])))
-	for index, group := range queried {
-		exchanges = append(exchanges, p.startExchanges(ctx, group, encapsulations, index > 0)...)
-	}
-	return exchanges
+	return p.startExchanges(ctx, queried, encapsulations)
 }
 
 // measureViewAge returns the time since the close of the view's round.

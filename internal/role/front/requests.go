@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -61,34 +62,52 @@ func splitRequests(exchanges []*exchange) (requests []shareRequest) {
 	return requests
 }
 
-// startExchanges requests the shares of one query for each of sessions.
-func (p *publisher) startExchanges(ctx context.Context, sessions []*session, encapsulations map[*session][]byte, isExtra bool) []*exchange {
-	current, exchanges := p.view, p.groupQueries(p.view, sessions, isExtra)
-	for _, request := range splitRequests(exchanges) {
-		requested := request.exchange
-		batch := &share.Batch{
-			Round: current.round, DirectorySerial: current.directorySerial, IsExtra: isExtra, Windows: requested.windows,
-			Position: share.FindPosition(p.env.Topology(), p.env.NodeName, request.middle),
-		}
-		p.throttle.startQueries(request.queryCount)
-		requested.fetches.Go(func() {
-			var held [][]byte
-			for index := range request.queryCount {
-				held = append(held, encapsulations[requested.queries[request.firstIndex+index].session])
-			}
-			batch.Encapsulations = groupByHop(held)
-			p.fetchShares(ctx, request, batch)
-			p.metrics.shareDelay.Observe(time.Since(current.createTime).Seconds())
-		})
+// startExchanges requests the shares of each session's query, and then of the extra queries.
+func (p *publisher) startExchanges(ctx context.Context, queried [live.MaxOfferQueryCount][]*session, encapsulations map[*session][]byte) (exchanges []*exchange) {
+	current := p.view
+	var requests []shareRequest
+	for index, sessions := range queried {
+		grouped := p.groupQueries(current, sessions, index > 0)
+		added := splitRequests(grouped)
+		// A random order uses all of this front's workers at once, and makes no session always last.
+		rand.Shuffle(len(added), func(a, b int) { added[a], added[b] = added[b], added[a] })
+		exchanges, requests = append(exchanges, grouped...), append(requests, added...)
 	}
+	for _, request := range requests {
+		p.throttle.startQueries(request.queryCount)
+		request.exchange.fetches.Add(1)
+	}
+	p.workers.Go(func() {
+		p.dispatcher.dispatchRequests(ctx, requests, func(request shareRequest, spillIndex int) bool {
+			defer request.exchange.fetches.Done()
+			defer func() { p.metrics.shareDelay.Observe(time.Since(current.createTime).Seconds()) }()
+			return p.fetchShares(ctx, request, p.buildBatch(current, request, encapsulations, spillIndex))
+		})
+	})
 	for _, started := range exchanges {
 		p.workers.Go(func() { started.expireAfter(ctx, p.env.Network.RoundInterval+queryTimeout) })
 	}
 	return exchanges
 }
 
+func (f *Front) buildBatch(current *view, request shareRequest, encapsulations map[*session][]byte, spillIndex int) *share.Batch {
+	held := make([][]byte, request.queryCount)
+	for index := range held {
+		held[index] = encapsulations[request.exchange.queries[request.firstIndex+index].session]
+	}
+	position := share.FindPosition(f.env.Topology(), f.env.NodeName, request.middle)
+	if spillIndex > 0 {
+		f.metrics.spilledRequests.Inc()
+		position = share.ShiftPosition(f.env.Store.Topology(live.FirstShareHop), f.env.Store.FindSite(f.env.NodeName), position, spillIndex)
+	}
+	return &share.Batch{
+		Round: current.round, DirectorySerial: current.directorySerial, IsExtra: request.exchange.isExtra,
+		Position: position, Windows: request.exchange.windows, Encapsulations: groupByHop(held),
+	}
+}
+
 // fetchShares settles the chunks of request. A query whose shares fail is owed again.
-func (p *publisher) fetchShares(ctx context.Context, request shareRequest, batch *share.Batch) {
+func (p *publisher) fetchShares(ctx context.Context, request shareRequest, batch *share.Batch) (isDelivered bool) {
 	requested, index, end := request.exchange, request.firstIndex, request.firstIndex+request.queryCount
 	start := time.Now()
 	settleChunk := func(shares *share.Chunk) {
@@ -96,7 +115,7 @@ func (p *publisher) fetchShares(ctx context.Context, request shareRequest, batch
 		requested.settleChunk(index/share.ChunkSessionCount, shares)
 		index = min(index+share.ChunkSessionCount, end)
 	}
-	_ = p.shares.FetchShares(ctx, batch, func(_ int, shares *share.Chunk) error { // After an error, index is below end.
+	err := p.shares.FetchShares(ctx, batch, func(_ int, shares *share.Chunk) error {
 		settleChunk(shares)
 		return nil
 	})
@@ -106,6 +125,7 @@ func (p *publisher) fetchShares(ctx context.Context, request shareRequest, batch
 	for index < end {
 		settleChunk(nil)
 	}
+	return err == nil
 }
 
 // groupByHop transposes the sessions' encapsulations.

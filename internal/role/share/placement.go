@@ -16,6 +16,22 @@ func FindPosition(entry *directory.Topology, frontName string, fraction float64)
 	return uint32((float64(max(slices.Index(fronts, frontName), 0)) + fraction) / float64(max(len(fronts), 1)) * (1 << 32))
 }
 
+// ShiftPosition moves position to one of the four nearest workers of hop that a caller in callerSite uses, and so to other workers
+// at the later hops too. The caller then need not know which hop is slow. Consecutive values of turn choose different ones.
+func ShiftPosition(hop *directory.Topology, callerSite string, position uint32, turn int) uint32 {
+	near, _ := splitWorkers(hop, callerSite)
+	offsets := []int64{1, -1, 2, -2}[:min(max(len(near)-1, 1), 4)]
+	return position + uint32(offsets[turn%len(offsets)]<<32/int64(len(near)))
+}
+
+// splitWorkers is splitBySite, but counts every worker as near if callerSite has none.
+func splitWorkers(hop *directory.Topology, callerSite string) (near, far []string) {
+	if near, far = splitBySite(hop, callerSite); len(near) == 0 {
+		return far, nil
+	}
+	return near, far
+}
+
 // splitBySite returns the live nodes of topology that are in site, and the others.
 func splitBySite(topology *directory.Topology, site string) (near, far []string) {
 	for _, name := range topology.ListLiveNodes() {
@@ -31,10 +47,7 @@ func splitBySite(topology *directory.Topology, site string) (near, far []string)
 // listCandidates returns the worker whose range has position, its neighbours, and then workers of other sites.
 // Each part of the range starts with another neighbour, so that they share the load of a lost or slow worker.
 func listCandidates(topology *directory.Topology, callerSite string, position uint32) []string {
-	near, far := splitBySite(topology, callerSite)
-	if len(near) == 0 {
-		near, far = far, nil
-	}
+	near, far := splitWorkers(topology, callerSite)
 	index, offset := scalePosition(position, len(near))
 	neighbours := transport.RotateNodes(near, index)[1:]
 	if len(neighbours) > maxNeighbourCount {

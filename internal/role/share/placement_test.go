@@ -61,3 +61,17 @@ func TestRequestsSpreadEvenlyWithAndWithoutALostWorker(t *testing.T) {
 		}
 	}
 }
+
+func TestShiftedPositionsPreferOtherWorkers(t *testing.T) {
+	for _, workerCount := range []int{2, 3, 5, 27} {
+		hop := buildTopology(provision.Shape{ShareWorkerCount: workerCount}, live.FirstShareHop, []string{""}, 0)
+		const position = 1 << 20
+		preferred := map[string]bool{listCandidates(hop, "", position)[0]: true}
+		for turn := range 8 {
+			preferred[listCandidates(hop, "", ShiftPosition(hop, "", position, turn))[0]] = true
+		}
+		if len(preferred) != min(workerCount, 5) {
+			t.Errorf("of %d workers, a position and its shifts prefer %v, expected %d", workerCount, preferred, min(workerCount, 5))
+		}
+	}
+}
