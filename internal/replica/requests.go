@@ -42,6 +42,14 @@ func (g *Group) Propose(ctx context.Context, command []byte) (result []byte, err
 	return result, err
 }
 
+// ListUnappliedCommands returns the commands that the local log has received and not yet applied. They may never commit,
+// but those that do precede every later proposal. The caller must not modify them.
+func (g *Group) ListUnappliedCommands() [][]byte {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.node.ListUnappliedCommands()
+}
+
 // ReadBarrier returns once the local state includes every command that was committed before the call. It works on
 // any replica and relies on no clock. Concurrent calls share one round trip to a quorum.
 func (g *Group) ReadBarrier(ctx context.Context) (err error) {

@@ -99,6 +99,8 @@ type Node struct {
 	writeProgressTick int
 	durableMembership *hushpb.ReplicaMembership
 	applied           position // the last completed Task
+	// unapplied holds the commands that this process has appended after applied, ascending.
+	unapplied []Command
 
 	election
 	recovery

@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"cmp"
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -94,7 +97,13 @@ func (n *Node) appendToLog(message *raftpb.Message) {
 	if hasSnapshot {
 		n.acceptSnapshot(message.Snapshot)
 	}
+	if len(entries) > 0 {
+		n.unapplied = slices.Delete(n.unapplied, n.countUnappliedBefore(entries[0].GetIndex()), len(n.unapplied))
+	}
 	for _, entry := range entries {
+		if command, isCommand := n.decodeCommand(entry); isCommand {
+			n.unapplied = append(n.unapplied, command)
+		}
 		n.last = position{entry.GetTerm(), entry.GetIndex()}
 		n.markAppended(entry)
 	}
@@ -162,6 +171,20 @@ func (n *Node) emitTask(message *raftpb.Message) {
 	n.output.Tasks = append(n.output.Tasks, task)
 }
 
+// ListUnappliedCommands returns the commands that this process has appended to its log, and not yet applied.
+func (n *Node) ListUnappliedCommands() [][]byte {
+	commands := make([][]byte, len(n.unapplied))
+	for index, command := range n.unapplied {
+		commands[index] = command.Data
+	}
+	return commands
+}
+
+func (n *Node) countUnappliedBefore(index uint64) int {
+	count, _ := slices.BinarySearchFunc(n.unapplied, index, func(command Command, index uint64) int { return cmp.Compare(command.Index, index) })
+	return count
+}
+
 // CompleteTask reports that the state machine has run task.
 func (n *Node) CompleteTask(task Task) {
 	for _, command := range task.Commands {
@@ -173,6 +196,9 @@ func (n *Node) CompleteTask(task Task) {
 	}
 	previousTerm := n.getServingTerm()
 	n.applied = position{task.lastTerm, task.LastIndex}
+	appliedCount := n.countUnappliedBefore(task.LastIndex + 1)
+	clear(n.unapplied[:appliedCount])
+	n.unapplied = n.unapplied[appliedCount:]
 	if n.getServingTerm() != previousTerm {
 		n.submitProposals()
 	}

@@ -72,6 +72,8 @@ type sealTimer struct {
 	env           *role.Environment
 	log           *shardLog
 	slotAllowance *atomic.Uint32
+	// listUnappliedCommands is that of log.group.
+	listUnappliedCommands func() [][]byte
 
 	// commitDelay is the time.Duration that the last admission took to commit.
 	commitDelay atomic.Int64
@@ -98,6 +100,11 @@ func (t *sealTimer) computeAdmissionLimit() time.Duration {
 	return sealDelay + min(maxSealExtension, t.env.Network.RoundInterval/2)
 }
 
+// countDeficit does not wait for the admissions to commit, because the seal follows them in the log.
+func (t *sealTimer) countDeficit(round uint64) (deficit, expectedCount int) {
+	return t.log.state.CountDeficit(round, t.listUnappliedCommands())
+}
+
 // waitForLateAdmissions returns when the leader should seal round, which closed lateness after its close time.
 func (t *sealTimer) waitForLateAdmissions(ctx context.Context, round uint64, lateness time.Duration) {
 	if t.isThrottled() {
@@ -111,9 +118,9 @@ func (t *sealTimer) waitForLateAdmissions(ctx context.Context, round uint64, lat
 	if timeout <= 0 {
 		return // This replica is catching up.
 	}
-	deficit, expectedCount := t.log.state.CountDeficit(round)
+	deficit, expectedCount := t.countDeficit(round)
 	for t.tolerance.isExceededBy(deficit) && time.Since(start) < timeout && notify.Sleep(ctx, sealPollInterval) == nil {
-		deficit, expectedCount = t.log.state.CountDeficit(round)
+		deficit, expectedCount = t.countDeficit(round)
 	}
 	t.tolerance.observeWait(time.Since(start), deficit, expectedCount)
 }

@@ -143,3 +143,25 @@ func TestClockStepDoesNotLengthenTheSealExtension(t *testing.T) {
 		}
 	})
 }
+
+func TestSealDoesNotWaitForAdmissionsToCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newUnstartedShard(t)
+		measureSealExtension(t, s, roundLoad{timelyCount: 100})
+		for _, test := range []struct {
+			distinctCount int
+			expected      time.Duration
+		}{{50, 0}, {1, maxSealExtension}} {
+			submissions := make([]*entrystate.Submission, 50)
+			for index := range submissions {
+				member := entrystate.MemberKey{byte(index % test.distinctCount)}
+				submissions[index] = &entrystate.Submission{Member: member, Round: s.env.CurrentRound() + 1, SlotCount: 1, Slots: make([]byte, s.log.slotSize)}
+			}
+			command := entrystate.EncodeAdmission(submissions, 0, s.log.slotSize)
+			s.timer.listUnappliedCommands = func() [][]byte { return [][]byte{command} }
+			if actual := measureSealExtension(t, s, roundLoad{timelyCount: 50}); actual != test.expected {
+				t.Errorf("with %d distinct members in the log, the seal waited %v, expected %v", test.distinctCount, actual, test.expected)
+			}
+		}
+	})
+}

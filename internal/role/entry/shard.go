@@ -66,7 +66,7 @@ func assembleShard(env *role.Environment, log *shardLog) *Shard {
 		members: memberTable{byKey: map[entrystate.MemberKey][]*connection{}},
 	}
 	s.registry.slotAllowance.Store(directory.MaxSlotAllowance)
-	s.timer = &sealTimer{env: env, log: log, slotAllowance: &s.registry.slotAllowance}
+	s.timer = &sealTimer{env: env, log: log, slotAllowance: &s.registry.slotAllowance, listUnappliedCommands: log.group.ListUnappliedCommands}
 	s.runner = &roundRunner{
 		env: env, log: log, decisions: s.decisions, timer: s.timer, flushes: flushes, load: load, metrics: metrics, workers: &s.workers,
 		rounds: map[uint64]*liveRound{},

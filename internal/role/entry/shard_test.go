@@ -40,7 +40,7 @@ func newUnstartedShard(t *testing.T) *Shard {
 	}
 	slotSize := memberlink.GetSlotSize(network)
 	s := assembleShard(env, &shardLog{env: env, number: 1, slotSize: slotSize, state: entrystate.NewShard(slotSize, network.Schedule)})
-	s.admitter.queue = newAdmissionQueue(1)
+	s.admitter.queue, s.timer.listUnappliedCommands = newAdmissionQueue(1), func() [][]byte { return nil }
 	t.Cleanup(s.port.workers.Wait)
 	t.Cleanup(s.workers.Wait)
 	return s

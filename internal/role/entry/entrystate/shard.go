@@ -313,14 +313,31 @@ func (s *Shard) FindOutcome(c *Submission) (Admission, *memberlink.Refusal) {
 
 // CountDeficit returns by how many members the numbered round falls short of expectedCount, that of a recent
 // round, or 0 unless it is open. It does not count submissions, because one member may send several.
-func (s *Shard) CountDeficit(number uint64) (deficit, expectedCount int) {
+// The admissions among unappliedCommands count too, also if some have been applied meanwhile.
+func (s *Shard) CountDeficit(number uint64, unappliedCommands [][]byte) (deficit, expectedCount int) {
+	pendingMembers := s.collectMembers(number, unappliedCommands)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	expectedCount = s.getExpectedCount()
 	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
-		deficit = expectedCount - len(round.slotCounts)
+		maps.DeleteFunc(pendingMembers, func(member MemberKey, _ bool) bool { return round.slotCounts[member] > 0 })
+		deficit = expectedCount - len(round.slotCounts) - len(pendingMembers)
 	}
 	return deficit, expectedCount
+}
+
+// collectMembers returns the members that commands admit to the numbered round. Apply reports a malformed command.
+func (s *Shard) collectMembers(number uint64, commands [][]byte) map[MemberKey]bool {
+	members := map[MemberKey]bool{}
+	for _, command := range commands {
+		var header hushpb.EntryShardCommand
+		if elements, err := decodeRecord(command, &header); err == nil && header.GetAdmit().GetRound() == number {
+			for ; len(elements) >= s.elementSize; elements = elements[s.elementSize:] {
+				members[MemberKey(elements)] = true
+			}
+		}
+	}
+	return members
 }
 
 // RoundView is an immutable view of a round. Only phase is set for a round that is not held.
