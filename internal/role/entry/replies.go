@@ -14,6 +14,9 @@ import (
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
+// errLateResubmission is the member's delay, and no failure of the network.
+var errLateResubmission = errors.New("the resubmission arrived after the reply pass")
+
 // liveRound is one replica's unreplicated state of a round.
 type liveRound struct {
 	plan *hushpb.RoundPlan
@@ -128,7 +131,7 @@ func (r *roundRunner) waitForResult(ctx context.Context, round *liveRound, lane 
 	result := &laneResult{round: round.plan.Round, decisionDelay: r.log.measureAge(round.plan.Round), decisions: []*hushpb.Signed{settled.signed}}
 	if settled.commitsRound(result.round) {
 		defer time.AfterFunc(replyTimeout, cancel).Stop()
-		if err := <-fetched; err != nil && ctx.Err() == nil {
+		if err := <-fetched; err != nil && !errors.Is(err, errLateResubmission) && ctx.Err() == nil {
 			r.metrics.lostLanes.Inc()
 			r.env.Logger.Warn("committed round has no replies", "round", result.round, "lane", lane, "error", err)
 		}
@@ -143,7 +146,7 @@ func (r *roundRunner) fetchReplies(ctx context.Context, round *liveRound, lane u
 		return nil, err
 	}
 	if round.hasReplyPassEnded() {
-		return nil, errors.New("the resubmission arrived after the reply pass")
+		return nil, errLateResubmission
 	}
 	order := computeSealedOrder(view.Lanes[lane])
 	partition, _ := dataflow.FindEntryPartition(round.plan, r.log.number, lane)
