@@ -62,11 +62,8 @@ func (g Group) ListMembers(topology *directory.Topology) []string {
 	return topology.FindShard(g.Shard).GetReplicas()
 }
 
-// listSuccessors returns the group's replicas in the order of their sites, or nil if the operator has only one site.
+// listSuccessors returns the group's replicas in the order of their sites.
 func (g Group) listSuccessors(topology *directory.Topology) []string {
-	if len(topology.ListSites()) < 2 {
-		return nil
-	}
 	return slices.SortedStableFunc(slices.Values(g.ListMembers(topology)), func(a, b string) int {
 		return strings.Compare(topology.FindNode(a).Site, topology.FindNode(b).Site)
 	})
