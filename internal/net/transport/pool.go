@@ -123,7 +123,10 @@ type healthRank int
 
 const (
 	rankHealthy healthRank = iota
-	rankDeprioritized
+	// rankReturned is the caller's inference from a silence. A caller that was itself cut off draws it for all nodes
+	// but those of its own site, which have to catch up. So it weighs less than their requests to be avoided.
+	rankReturned
+	rankAvoided
 	rankSuspected
 )
 
@@ -132,14 +135,16 @@ func (p *Pool) rankNode(nodeName string, work Work) healthRank {
 	switch link, err := p.getLink(nodeName); {
 	case err != nil || link.detector.IsSuspected(time.Now()) && link.probe() || p.isSiteDown(link):
 		return rankSuspected
-	case link.detector.WasUnavailable(time.Now().Add(-work.Age)), link.detector.IsAvoided() && !work.IsAssigned:
-		return rankDeprioritized
+	case link.detector.IsAvoided() && !work.IsAssigned:
+		return rankAvoided
+	case link.detector.WasUnavailable(time.Now().Add(-work.Age)):
+		return rankReturned
 	default:
 		return rankHealthy
 	}
 }
 
-// sortByHealth returns nodeNames with the deprioritized nodes after the healthy ones, and the suspected nodes last.
+// sortByHealth returns nodeNames in the order of their ranks.
 func (p *Pool) sortByHealth(nodeNames []string) []string {
 	var byRank [rankSuspected + 1][]string
 	for _, name := range nodeNames {
