@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/nodetest"
@@ -14,7 +15,7 @@ import (
 
 func TestReplaceShardsUnderLoad(t *testing.T) {
 	f := newFixture(t)
-	cluster, _ := f.startCluster()
+	cluster, _ := f.startClusterWithInterval(directory.DefaultRoundInterval) // With shorter rounds, 27 nodes overload 2 cores.
 	f.runUnderLoad(f.createInvite(cluster), func() {
 		for _, operator := range []directory.Operator{directory.Entry, directory.Mailbox} {
 			testutil.PanicOnError(cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) {
@@ -29,7 +30,10 @@ func TestReplaceShardsUnderLoad(t *testing.T) {
 		if err := removeShard(directory.Mailbox); !errors.Is(err, provision.ErrNotDrained) {
 			t.Fatalf("removing a mailbox shard that holds addresses returned %v", err)
 		}
-		nodetest.WaitUntil(t, "mailbox shard 1 has drained", func() bool { return removeShard(directory.Mailbox) == nil })
+		nodetest.WaitUntil(t, "mailbox shard 1 has drained", func() bool {
+			time.Sleep(cluster.Network.RoundInterval) // Each attempt signs and syncs a topology.
+			return removeShard(directory.Mailbox) == nil
+		})
 		testutil.PanicOnError(cluster.WaitReady(f.ctx))
 		testutil.PanicOnError(removeShard(directory.Entry))
 		testutil.PanicOnError(cluster.WaitReady(f.ctx))

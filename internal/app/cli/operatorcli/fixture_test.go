@@ -60,10 +60,14 @@ func (f fixture) expectFailure(expected string, arguments ...string) {
 	}
 }
 
-// startCluster runs the nodes attached, so that a crash of the test leaves none.
 func (f fixture) startCluster() (cluster *localcluster.Cluster, directoryFlag string) {
+	return f.startClusterWithInterval(250 * time.Millisecond)
+}
+
+// startClusterWithInterval runs the nodes attached, so that a crash of the test leaves none.
+func (f fixture) startClusterWithInterval(roundInterval time.Duration) (cluster *localcluster.Cluster, directoryFlag string) {
 	network := provision.TestNetwork{Parameters: directory.NewDefaultParameters()}
-	network.Parameters.RoundIntervalMs = 250
+	network.Parameters.RoundIntervalMs = uint32(roundInterval.Milliseconds())
 	cluster = testutil.RequireValue(localcluster.Create(f.TempDir(), network, localcluster.Options{Attached: true}))
 	f.Cleanup(func() { testutil.PanicOnError(cluster.Stop()) })
 	testutil.PanicOnError(cluster.Start())
