@@ -207,7 +207,17 @@ func (a *admitter) batchSubmissions(ctx context.Context) {
 // that they share syncs and packets. A round's last follows its close by readDelay.
 func (a *admitter) computeBatchDelay() time.Duration {
 	network, now := a.env.Network, a.env.Clock.Now().Add(-readDelay)
-	return network.CloseTime(network.RoundAt(now)).Sub(now) % batchInterval
+	untilLastBatch := network.CloseTime(network.RoundAt(now)).Sub(now)
+	return untilLastBatch % selectBatchInterval(untilLastBatch, network.RoundInterval, time.Duration(a.timer.commitDelay.Load()))
+}
+
+// selectBatchInterval makes fewer batches, and so fewer Raft messages, while commits are slow. Those around
+// the round's close stay small and frequent, because the seal follows them.
+func selectBatchInterval(untilLastBatch, roundInterval, commitDelay time.Duration) time.Duration {
+	if untilLastBatch <= maxBatchInterval || untilLastBatch > roundInterval/2 {
+		return batchInterval
+	}
+	return min(max((commitDelay*2/3).Truncate(batchInterval), batchInterval), maxBatchInterval)
 }
 
 // refuseIfLate refuses a submission that would follow the seal in the log, and reports whether it did.

@@ -53,8 +53,9 @@ const (
 
 // Admission.
 const (
-	// batchInterval is the time between two batches that are not full.
-	batchInterval = 10 * time.Millisecond
+	// The time between two batches that are not full is a multiple of batchInterval, up to maxBatchInterval.
+	batchInterval    = 10 * time.Millisecond
+	maxBatchInterval = 3 * batchInterval
 	// readDelay is how long a submission may take from its arrival to the queue.
 	readDelay = 5 * time.Millisecond
 	// maxBatchSlots is the size at which a batch is full.
