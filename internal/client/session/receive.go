@@ -69,6 +69,7 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 			return err
 		} else if isNew {
 			r.uplink.recordReceipt()
+			r.uplink.timing.replicaLead = time.Duration(frame.SendLeadMs) * time.Millisecond
 		}
 	}
 	for _, signed := range frame.Decisions {

@@ -29,6 +29,8 @@ type timing struct {
 	spreadPosition float64
 	// answerDelay runs from plan.sendAt to the receipt or the refusal, and transitDelay leaves out the time within the entry.
 	answerDelay, transitDelay delayEstimate
+	// replicaLead is the last hushpb.ServerFrame.SendLeadMs.
+	replicaLead time.Duration
 	// queueDelay runs from plan.fillAt to the call of FillSlots.
 	queueDelay delayEstimate
 	// fillDuration is the running time of the FillSlots calls that returned slots. Until the first, it
@@ -47,7 +49,7 @@ func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) ti
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
 	spreadOffset := time.Duration(t.spreadPosition * sendSpread * float64(t.roundInterval))
 	loadDelay := t.transitDelay.Value - roundTrip
-	return minSendAllowance + roundTrip + min(max(spreadOffset, loadDelay), t.roundInterval)
+	return minSendAllowance + roundTrip + min(max(spreadOffset, loadDelay)+min(t.replicaLead, t.roundInterval/4), t.roundInterval)
 }
 
 // computeIndexDelay returns how long after reading a submission the entry may delay an index. Under load,

@@ -52,3 +52,16 @@ func TestIndexDelayLeavesTimeForQueues(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaMovesTheWholeSpreadByAtMostAQuarterRound(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		spreadPosition        float64
+		replicaLead, expected time.Duration
+	}{{0, 40 * ms, 45 * ms}, {1, 40 * ms, 220 * ms}, {0, time.Hour, 130 * ms}} {
+		steps := timing{roundInterval: 500 * ms, spreadPosition: test.spreadPosition, replicaLead: test.replicaLead}
+		if actual := steps.computeSendLead(0); actual != test.expected {
+			t.Errorf("%+v: send lead is %v", test, actual)
+		}
+	}
+}

@@ -50,6 +50,7 @@ type admitter struct {
 	workers       *sync.WaitGroup
 
 	queue *admissionQueue
+	lead  leadEstimator
 }
 
 func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, request *hushpb.Submission) {
@@ -126,7 +127,7 @@ func (a *admitter) answerFromState(ctx context.Context, sub *submission) bool {
 
 func (a *admitter) sendReceipt(sub *submission, saved entrystate.Admission) {
 	receipt, now := saved.SignReceipt(a.env.Network, a.env.IdentityKey), time.Now()
-	sub.conn.sendReceipt(receipt, now.Sub(sub.received), now.Add(a.env.Network.RoundInterval))
+	sub.conn.sendReceipt(receipt, now.Sub(sub.received), a.lead.getLead(), now.Add(a.env.Network.RoundInterval))
 	a.metrics.receiptedOnions.Add(float64(sub.SlotCount))
 	a.metrics.receiptLatency.Observe((now.Sub(sub.received) - sub.heldDuration).Seconds())
 }
@@ -292,6 +293,7 @@ func (a *admitter) commitBatch(ctx context.Context, batch []*submission) {
 	start := time.Now()
 	_ = proposeCommand(ctx, a.log.group, command) // After an error, the state has no answer.
 	a.timer.commitDelay.Store(int64(time.Since(start)))
+	a.observeBatch(batch, time.Since(start))
 	sendToEach(batch, func(sub *submission) {
 		if !a.answerFromState(ctx, sub) {
 			a.refuseSubmission(sub, entrystate.ErrOutcomeUnknown)

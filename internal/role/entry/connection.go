@@ -98,11 +98,11 @@ func (c *connection) sendIndex(frame *hushpb.ServerFrame, roundInterval time.Dur
 }
 
 // sendReceipt writes receipt at once, after any delayed frames. Its submission arrived submissionAge ago.
-func (c *connection) sendReceipt(receipt *hushpb.Receipt, submissionAge time.Duration, nextReceiptTime time.Time) {
+func (c *connection) sendReceipt(receipt *hushpb.Receipt, submissionAge, sendLead time.Duration, nextReceiptTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.receiptRound, c.nextReceiptTime = receipt.Round, nextReceiptTime
-	c.writeLocked(&hushpb.ServerFrame{Receipt: receipt, SubmissionAgeMs: uint32(submissionAge.Milliseconds())})
+	c.writeLocked(&hushpb.ServerFrame{Receipt: receipt, SubmissionAgeMs: uint32(submissionAge.Milliseconds()), SendLeadMs: uint32(sendLead.Milliseconds())})
 }
 
 // sendReplies is finishSubmission, but leaves frame to the next write if the member allows the delay, or if the next

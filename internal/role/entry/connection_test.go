@@ -169,7 +169,7 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			conn, expected := newPipeConnection(t), []*hushpb.ServerFrame{{Receipt: &hushpb.Receipt{Round: test.receiptRound}}}
 			_ = conn.startSubmission()
-			conn.sendReceipt(expected[0].Receipt, 0, time.Now().Add(test.untilNextReceipt))
+			conn.sendReceipt(expected[0].Receipt, 0, 0, time.Now().Add(test.untilNextReceipt))
 			if test.hasIndex {
 				expected = append(expected, &hushpb.ServerFrame{Indexes: []*hushpb.Signed{{}}})
 				conn.setDeadlines(time.Now().Add(time.Second), time.Time{})
@@ -177,7 +177,7 @@ func TestRepliesWaitOnlyForAnImminentReceipt(t *testing.T) {
 			}
 			deadline := conn.sendReplies(replies)
 			next := &hushpb.ServerFrame{Receipt: &hushpb.Receipt{Round: test.receiptRound + 1}}
-			conn.sendReceipt(next.Receipt, 0, time.Time{})
+			conn.sendReceipt(next.Receipt, 0, 0, time.Time{})
 			expectedWriteCount := 3
 			if test.isDelayed {
 				expectedWriteCount = 2
@@ -205,7 +205,7 @@ func TestDelayedIndexAndRepliesShareTheNextReceiptsWrite(t *testing.T) {
 			expected, expectedDelay := []*hushpb.ServerFrame{replies, index}, allowedDelay.Truncate(flushInterval)
 			if hasNextReceipt {
 				expected, expectedDelay = append(expected, &hushpb.ServerFrame{Receipt: &hushpb.Receipt{Round: 11}, SubmissionAgeMs: 15}), interval
-				conn.sendReceipt(expected[2].Receipt, 15*time.Millisecond, time.Time{})
+				conn.sendReceipt(expected[2].Receipt, 15*time.Millisecond, 0, time.Time{})
 			}
 			expectFrames(t, conn, expected...)
 			if delay, writeCount := time.Since(startTime), conn.link.(*pipeLink).writeCount; delay != expectedDelay || writeCount != 1 {
