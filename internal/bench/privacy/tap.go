@@ -26,7 +26,9 @@ const (
 	queryMeasurementCount
 )
 
-var queryMeasurementNames = [queryMeasurementCount]string{"query size", "query time", "share of set bits", "distance from the previous query"}
+var queryMeasurementNames = [queryMeasurementCount]string{
+	querySize: "query size", queryTime: "query time", queryWeight: "share of set bits", queryDistance: "distance from the previous query",
+}
 
 // queryView is what a front sees of one query.
 type queryView struct {

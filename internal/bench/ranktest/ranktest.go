@@ -62,7 +62,8 @@ func CompareClasses(strata ...Stratum) (result Result) {
 	}
 	var residualSquareSum float64
 	for _, cluster := range clusters {
-		residualSquareSum += math.Pow(cluster.score-cluster.weight*total.score/total.weight, 2)
+		residual := cluster.score - cluster.weight*total.score/total.weight
+		residualSquareSum += residual * residual
 	}
 	result.AUC, result.StandardError = 0.5+total.score/total.weight, math.Sqrt(max(total.weight, residualSquareSum))/total.weight
 	return result
