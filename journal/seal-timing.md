@@ -93,3 +93,16 @@ It falls below 760 ms at about 23 cores. The generator's real clients use 12 of 
 Serving a backlog's newest messages first would lower the p99 on paper, but only by making the oldest wait for a whole busy period. That helps no member.
 
 A receipt's p99 is 36 to 56 ms in rounds on a fast host. On a slow one, all cores are busy while members submit, and it was already 200 ms or more before receipts waited for replies. Where the two conflict, send-to-read latency ranks first.
+
+## A lead for each replica
+
+On real machines with 15 entry replicas, the median lane was sealed 26 ms after the close and the last after 76, and one replica was last in 29 of 40 rounds. With 111 replicas, the figures were 41 and 106.
+
+| Option | Result |
+| --- | --- |
+| Every member sends earlier | On paper: the seal moves, and every message waits as much longer before it |
+| Each member adds its own time within the entry | It failed above: the last senders move to the front of the queue, and the spread collapses |
+| Tolerate more missing members | On paper: 5% of a shard arrive in 9 to 26 ms, so refusing them gains only that |
+| The replica moves all of its members by one lead | Chosen. Its queue stays the same, so there is no feedback, and the other replicas' members pay nothing |
+
+The lead leaves out the round's least commit delay, because distance delays every replica alike. A first guess was that any lead only moves the wait. That holds for equal replicas, but a round waits for the slowest.

@@ -39,7 +39,7 @@ At the full burst, P changed every second or two, and fell from 46 to its limit 
 
 - The first rule left out every worker whose excess was above the cost of a partition. But on noisy hosts the excesses form a continuous range, and the round then waits for the next slowest worker.
   The gain is the gap to that one, and the rule now uses it.
-- Leaving out a worker shifted the tasks of all later ones, so 30 to 45% of the Peel tasks had another source than a round earlier. Those were up to 13 ms later at the 90th percentile.
+- Leaving out a worker shifted the tasks of all later ones, so 30 to 50% of the Peel tasks had another source than a round earlier. Those were up to 13 ms later at the 90th percentile.
   A spare now takes only the replaced task, and consumers connect to the spares in advance.
 - The excess was the median of 7 rounds. With a deviation of about 20 ms from round to round, that named many workers by chance, and missed those that stall in some rounds. It is now a moving mean.
 
