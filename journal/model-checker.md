@@ -59,3 +59,7 @@ Kills without `Close` and the check of each author's order found nothing in eith
 [lost-state](lost-state.md) closes the failures that more seeds found.
 
 Files that were copied during the last run cannot be told from current ones, so such a profile does not say that it lacks its own later messages. The oracle does not require that.
+
+## Limits of the model
+
+After a rollback, admins who missed an erased departure list that member until they remove it.

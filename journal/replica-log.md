@@ -38,3 +38,17 @@ and that message was lost. Resending it on a new stream brought the worst case t
 
 The simulation first took 300 s for 20,000 schedules on 12 cores. Its heap is tiny, so the garbage collector ran constantly, and each probe
 response decoded every membership change in the log. With both fixed, 50,000 take 135 s.
+
+## Commit and failover times
+
+`go test ./internal/replica -run '^$' -bench Propose -benchtime 6s`, and `-bench Failover -benchtime 40x`. Three load runs and 80 failovers of each kind, with three replicas in one
+process and on one ext4 disk, loopback without TLS, on a shared 32-core AMD EPYC VM. Load is open-loop, and spread over all replicas.
+
+| Case | p50 | p99 | Maximum |
+| --- | --- | --- | --- |
+| 200 commands/s of 100 bytes | 2.9 to 3.2 ms | 8 to 34 ms | 59 ms |
+| 52 MB/s in commands of 64 KiB | 2.2 to 2.6 ms | 6 to 29 ms | 61 ms |
+| 52 MB/s in commands of 1 MiB | 8.9 to 10.1 ms | 18 to 19 ms | 23 ms |
+| 105 MB/s in commands of 1 MiB | 8.4 to 10.1 ms | 17 to 38 ms | 63 ms |
+| Leader killed, to the next commit | 411 ms | | 815 ms |
+| Leader closed, to the next commit | 7 ms | | 16 ms |

@@ -95,3 +95,22 @@ The leader now decides a genuine report in 103 µs. Each replica's apply gorouti
 bounds a replica with its own cores near 23,000/s (computed, not measured). Under the flood, deciding takes 54 µs a report and applying
 21 µs over three replicas: 0.15 cores, before garbage collection and transport. A cache of verdicts for replays could save at most
 0.05 cores of that, and was not built.
+
+## Floods, joins and the console
+
+These figures are from a busy 32-core AMD EPYC VM with AVX-512 IFMA. [Another entry](superseded-figures.md#moderation-without-priority-credentials) has the runs of 3 million joins.
+In the intake benchmarks, all three replicas share one process, and `commitment_batch` is 1.
+
+| Measure | Result | Command |
+| --- | --- | --- |
+| Intake of replayed, forged and altered reports (one run) | 31,000/s, 77,000/s and 92,000/s | `taskset -c 0-7 go test ./internal/role/moderation -run '^$' -bench Intake -benchtime 40000x` |
+| CPU under 2,000/s of those three kinds, with 18 idle nodes | 0.3 cores | `taskset -c 0-1 go test ./internal/role/moderation -run '^$' -bench Flood -benchtime 12000x` |
+| Issuing a join's priority credential | 0.6 ms of CPU | `go test ./internal/crypto/ratelimit -run '^$' -bench .` |
+| At 600,000 cases: a page of the queue, of one sender, of all cases | 1.6 ms, 0.6 ms, 0.1 ms | `go test ./internal/role/moderation/state -run '^$' -bench Console` |
+| The summary, if all 600,000 are overdue | 0.4 s | The same |
+| The chart of a moderator who is a member, if all 600,000 are in its period | 1.3 s | The same |
+| A search that reads all 600,000 | 1.9 s | The same |
+| Storing new cases, on the one goroutine that applies commands | 15,900/s | The same |
+
+The [manual's figures](../docs/reports.md#performance) for reports that open cases were taken at a load average of 120. An invalid token costs 0.3 ms, and only on a report that opens or joins a case.
+A replay costs a full verification, and one row of about 150 bytes until the resolution is written.

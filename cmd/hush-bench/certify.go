@@ -31,7 +31,9 @@ func newCertifyCommand() *cobra.Command {
 		Short: "Certify fresh member keys through the entry and verify every certificate",
 		Long: `Certify fresh member keys through the entry and verify every certificate.
 
-The keys are random and are discarded, so any number of hosts can run this at once.`,
+The keys are random and are discarded, so any number of hosts can run this at once.
+It retries through failures, and consumes exactly --count uses of its invite. The keys get no
+priority credential, so they cost moderation less CPU time than real joins.`,
 		Example: `  hush-bench certify --dir network --count 3000000
   hush-bench certify --invite CODE --count 10000 --connections 256 --keys-per-connection 1`,
 		Args: cobra.NoArgs,

@@ -27,7 +27,7 @@ func newRoundCommand() *cobra.Command {
 
 It starts a cluster of local processes in a temporary directory, and also prints the servers' CPU
 time per onion and their peak memory. It exits non-zero if any receipt or reply is wrong or missing.
-It needs one file descriptor for every 16 onions. See docs/performance.md.`,
+It needs one file descriptor for every 16 onions.`,
 		Example: `  taskset -c 0-15 hush-bench round
   hush-bench round --onions 32000 --writes 1000 --partitions 3 --json`,
 		Args: cobra.NoArgs,

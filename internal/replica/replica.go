@@ -4,6 +4,33 @@
 // command. That holds across crashes, power loss of the whole group, and a minority of replicas returning with an
 // old, empty or corrupt disk: a starting replica neither votes nor answers until it has heard from enough peers
 // to intersect every quorum that it could have been in. docs/replication.md describes the protocol.
+//
+// # Files
+//
+// A group's Directory holds:
+//
+//	log/*.wal             segments of about 16 MiB, in the format of package wal
+//	log/*.spare           released segments, which are overwritten
+//	snapshots/*.snapshot  see snapshot_file.go. A DurableStateMachine has one only while it installs a peer's
+//	spill/                entries that another replica still needs (spill.go). A damaged file is deleted
+//	state/                the state machine's own files, and a partly received snapshot
+//	erased                the time and checkpoint of the last erasure (erasure.go)
+//	trusted               a request of TrustDisk
+//	corrupt               a marker with which the next start deletes everything
+//
+// # Limits
+//
+//   - A group has at most 16,384 pending proposals, of 128 MiB in all, and 65,536 pending read barriers.
+//   - The log after the snapshot index is also held in memory, so a state machine must keep advancing that index.
+//   - A follower catches up from a snapshot of any size, if it receives and restores it faster than the group commits
+//     that many bytes. Only a StagingStateMachine resumes an interrupted transfer.
+//   - Scrubbing reads through the operating system's cache. It skips the open log segment and Pebble's manifest, which a
+//     start verifies. A read error is not corruption: it clears Status.Scrubbed, and the pass is repeated.
+//   - Erasure covers only what the replica has applied. It waits for a snapshot transfer, and a replica that was stopped
+//     for over a day runs it as it starts.
+//   - If Pebble cannot write its manifest, the process exits. If a Pebble write has stalled, Close waits until the disk
+//     is writable. A start opens no database with less than MinFreeBytes free.
+//   - A replaced replica is removed once its successor votes, or after 5 s of silence.
 package replica
 
 import (

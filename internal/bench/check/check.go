@@ -4,6 +4,40 @@
 // It makes one pass over each file. Its memory grows with the number of members, reports and rounds,
 // and with the messages that are unfinished at one time, but not with the finished ones, unless
 // the workload sets keep_histories.
+//
+// # Violations
+//
+//   - partial_round: a write with a receipt is missing from a committed round; or a round that did not commit stored or
+//     answered one; or a client was told that a committed round aborted.
+//   - conflicting_decisions: a round has two decisions, or their chain forks.
+//   - late_decision: receipts continued for over 3 s, the propagation allowance, with more than three rounds undecided.
+//   - wrong_round, false_refusal: a write was stored in a round that it was not submitted to, or that refused it; or a
+//     refusal followed a receipt.
+//   - missing_outcome: a client was never told that its round had ended.
+//   - second_copy, second_tag: acknowledgements and reads disagree on the stored round or the tag.
+//   - duplicate_read, unread_message: a delivered message was not read exactly once by each entitled recipient. Only a
+//     restore or a rollback after the send, with a notice, excuses a loss.
+//   - vanished_message, wrong_order: a final history lacks a message that was read, or has one author's messages out of
+//     order.
+//   - forbidden_read: a member read what was sent while it blocked the author, or was not in the group.
+//   - missed_deadline: three rounds after a receipt, and 3 s more, a fragment was not acknowledged and its message was
+//     not retrying.
+//   - false_online, false_warning: a sender was online and not stalled after 15 s without a committed round; or a notice
+//     told of a loss that had no cause.
+//   - wrong_text, wrong_author, wrong_recipient, unknown_message: a client showed something other than what was sent to
+//     it.
+//   - false_saved, false_delivered, state_changed: a state lacks its receipts or acknowledgements, or a final state
+//     changed.
+//   - false_failure: a failed message was read, or all of its fragments were stored.
+//   - unfinished_message, failed_message: a message had no final state after the drain; or it failed, without
+//     allow_failed_messages.
+//   - wrong_verdict, unanswered_report, unknown_report: a genuine report was not verified, or another was not rejected.
+//   - missing_case, wrong_case: a verified report has no case; or a case is repeated, has another text, or has no genuine
+//     report.
+//   - error, interrupted: a client call failed, a node exited by itself or did not recover from a random fault within a
+//     minute, or a history has no end.
+//
+// A receipt covers its member's attempts in that round, except those that precede a refusal or a restart.
 package check
 
 import (

@@ -47,7 +47,20 @@ var (
 	resumeNode = wrapMethod((*localcluster.Cluster).ResumeNode)
 )
 
-// kinds holds the values of fault.kind. docs/guarantees.md describes them.
+// kinds holds the values of fault.kind.
+//
+//   - kill, pause and restart are SIGKILL, SIGSTOP and an orderly stop. A kill drops no unsynced writes:
+//     consensus.TestSimulation covers that.
+//   - clock_skew moves the wall clock: in a random schedule by 3 s, 5 hours or 31 days, either way.
+//   - corrupt_file truncates one file, or gives it a zeroed sector or a flipped bit.
+//   - rebootstrap is empty_disk with a new incarnation, for whole groups.
+//   - site_outage drops every packet between the target's site and other sites or members. It needs emulated links.
+//   - The partitions stall connections with other nodes. Members still reach the node.
+//   - slow_disk delays each sync of a Raft log, and slow_link each read and write on a connection with another node.
+//   - full_disk makes file writes fail through RLIMIT_FSIZE, so the error is EFBIG and not ENOSPC.
+//
+// "all" draws neither rebootstrap nor site_outage. A replica set gets its next random fault only once all of its nodes
+// are ready and scrubbed, and none after it has failed to recover.
 var kinds = map[string]kind{
 	"kill":         {steps: []step{killNode, waitForDuration, startNode}},
 	"pause":        {steps: []step{pauseNode, waitForDuration, resumeNode}},

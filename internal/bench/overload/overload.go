@@ -1,5 +1,20 @@
-// Package overload measures a cluster's peak goodput, and then its goodput under three times that
-// load and its recovery. docs/benchmarking.md defines the figures.
+// Package overload measures a cluster's peak goodput, and then its goodput under three times that load and its recovery.
+//
+// It ramps the load to find the peak, and repeats that with another member count until the members' own slots are 38% to
+// 60% of the peak. Then enough members boost to offer 3 times the peak for 30 s, and all send 0.3 messages/s instead of
+// 0.1.
+//
+//   - The peak is the highest rate of onions with replies over any 6 s of the ramp. It varies by about 10% between runs.
+//   - The goodput is the rate of onions whose replies arrived within the 30 s, onset included.
+//   - The bottleneck's speed is in X25519 operations per second. The goodput at equal CPU speed is the goodput times the
+//     speed at the peak over that in the overload. The target applies to the uncorrected figure.
+//   - The recovery is the number of rounds until the messages of each of 10 consecutive rounds are within 1.25 times the
+//     earlier send-to-read percentile.
+//   - The count of onions with a receipt and no reply is exact for aborted rounds, and otherwise extrapolated from the
+//     submissions with real slots.
+//
+// On a shared host, a MaxSpeed limits each of the bottleneck's CPUs with a thread that consumes the excess. That needs
+// real-time priority (ulimit -r 1).
 package overload
 
 import (

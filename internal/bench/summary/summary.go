@@ -12,19 +12,30 @@ import (
 // Version is the version of the JSON encoding of a Summary.
 const Version = 1
 
-// The keys of Summary.Latencies. docs/benchmarking.md defines them.
+// The keys of Summary.Latencies. Each runs from the scheduled time, and is infinite for a request without an answer. The
+// stages omit messages that were never read, or were read over 64 rounds after their index.
 const (
+	// SendToRead ends when the recipient's client shows the verified message. It has every delivery between two online
+	// members.
 	SendToRead            = "send_to_read"
 	SendToReadOneFragment = "send_to_read_one_fragment"
-	SendToReadIsolated    = "send_to_read_isolated"
-	ConnectToRead         = "connect_to_read"
-	SendToAttempt         = "send_to_attempt"
-	SendToDelivered       = "send_to_delivered"
-	Receipt               = "receipt"
-	Verdict               = "verdict"
-	FloodVerdict          = "flood_verdict"
+	// SendToReadIsolated has the one-fragment messages whose sender and recipient have no other within 4 s.
+	SendToReadIsolated = "send_to_read_isolated"
+	// ConnectToRead starts when an offline recipient connects.
+	ConnectToRead = "connect_to_read"
+	// SendToAttempt ends when the first fragment gets a slot.
+	SendToAttempt = "send_to_attempt"
+	// SendToDelivered ends when the sender has verified the mailbox's acknowledgement.
+	SendToDelivered = "send_to_delivered"
+	// Receipt runs from the first sending of a submission, cover included. Refused submissions are left out.
+	Receipt = "receipt"
+	// Verdict and FloodVerdict end when the reporter has verified the verdict.
+	Verdict      = "verdict"
+	FloodVerdict = "flood_verdict"
 
 	// These four add up to SendToReadOneFragment, for a read through the mix.
+	// Their boundaries are the first attempt, the recipient's index of the round that stored it, and the slot of the
+	// successful read.
 	StageSlotWait      = "stage_1_slot_wait"
 	StageWriteToIndex  = "stage_2_write_to_index"
 	StageIndexToRead   = "stage_3_index_to_read"
@@ -34,6 +45,7 @@ const (
 	CloseToIndex = "close_to_index"
 
 	// For a live read, these three follow StageSlotWait.
+	// The second includes the wait for a free live slot, and the third that for the round's key and for earlier records.
 	LiveWriteToOffer    = "live_2_write_to_offer"
 	LiveOfferToAnswer   = "live_3_offer_to_answer"
 	LiveAnswerToDisplay = "live_4_answer_to_display"
@@ -60,6 +72,7 @@ type Summary struct {
 	IncludedSlices int `json:"included_slices"`
 	TotalSlices    int `json:"total_slices"`
 	// StartSkewSeconds is the time between the starts of the first and the last slice, by their wall clocks.
+	// Rates count that time, less the warm-up, as part of the measured period.
 	StartSkewSeconds float64 `json:"start_skew_seconds"`
 
 	// Members is keyed by presence.

@@ -9,14 +9,22 @@ import (
 // ActionKind is something that a member does during the load, and undoes later.
 type ActionKind string
 
-// docs/benchmarking.md describes the kinds.
+// An action hits the conversation of a random message. Its member first reads what is waiting, and has one action at a
+// time. A message that an action keeps from being sent waits in the generator, and one that it hides has an infinite
+// latency.
 const (
-	ActionBlock         ActionKind = "block"
-	ActionDeleteChat    ActionKind = "delete_chat"
-	ActionLeave         ActionKind = "leave"
-	ActionRemove        ActionKind = "remove"
+	// ActionBlock blocks a contact, who may share its groups, and then unblocks it.
+	ActionBlock ActionKind = "block"
+	// ActionDeleteChat deletes a direct chat, and then accepts the contact's request or adds the contact again.
+	ActionDeleteChat ActionKind = "delete_chat"
+	// ActionLeave leaves a group, and then joins through a link.
+	ActionLeave ActionKind = "leave"
+	// ActionRemove is ActionLeave, except that the admin removes the member.
+	ActionRemove ActionKind = "remove"
+	// ActionRestoreBackup writes a backup, and then restores it over the newer profile.
 	ActionRestoreBackup ActionKind = "restore_backup"
-	ActionRestoreFiles  ActionKind = "restore_files"
+	// ActionRestoreFiles copies the profile directory, and then puts that copy back.
+	ActionRestoreFiles ActionKind = "restore_files"
 )
 
 var actionKinds = []ActionKind{ActionBlock, ActionDeleteChat, ActionLeave, ActionRemove, ActionRestoreBackup, ActionRestoreFiles}

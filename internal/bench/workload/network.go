@@ -9,6 +9,10 @@ import (
 const bitsPerMegabit = 1e6
 
 // Network describes the emulated links of the cluster that a run starts for itself. Without sites, there are none.
+//
+// Sites are named a, b and so on. RoundTrip is between sites, MemberRoundTrip from a member to any site, and
+// LocalRoundTrip within a site. Outside a site, a round trip is up to Jitter longer, and LossShare of the packets are
+// lost each way. NodeMegabits limits each node, each way, and SiteMegabits what one site sends to another.
 type Network struct {
 	Sites           int      `toml:"sites"`
 	RoundTrip       Duration `toml:"round_trip"`

@@ -1,5 +1,7 @@
-// Package workload reads workload files, and expands them into a plan: who sends what to whom, and
-// when. A plan is a pure function of the workload and the slice. docs/benchmarking.md describes the keys.
+// Package workload reads workload files, and expands them into a plan: who sends what to whom, and when. A plan is a pure
+// function of the workload and the slice.
+//
+// The fields of [Workload] are the keys of a file. A key's default is zero unless [Parse] sets another.
 package workload
 
 import (
@@ -38,12 +40,16 @@ func (d *Duration) UnmarshalText(text []byte) error {
 type Workload struct {
 	Version int    `toml:"version"`
 	Name    string `toml:"name"`
-	Seed    uint64 `toml:"seed"`
+	// Seed determines contacts, times, sizes, texts and fault targets. Keys are always fresh.
+	Seed uint64 `toml:"seed"`
 	// Warmup precedes the first phase, at its rate. Its answers are checked but not timed.
-	Warmup              Duration `toml:"warmup"`
-	DrainTimeout        Duration `toml:"drain_timeout"`
-	AllowFailedMessages bool     `toml:"allow_failed_messages"`
-	// KeepHistories makes members delete no message, and list their conversations at the end.
+	Warmup Duration `toml:"warmup"`
+	// An answer that is still missing after DrainTimeout is a violation.
+	DrainTimeout Duration `toml:"drain_timeout"`
+	// AllowFailedMessages permits telling a sender that a message failed.
+	AllowFailedMessages bool `toml:"allow_failed_messages"`
+	// KeepHistories makes members delete no message, and list their conversations at the end. Actions, a rollback of every
+	// server, and the check of each author's order need it.
 	KeepHistories bool `toml:"keep_histories"`
 
 	Cluster Cluster `toml:"cluster"`
@@ -63,7 +69,9 @@ type Workload struct {
 	RandomFaults RandomFaults `toml:"random_faults"`
 }
 
-// Cluster describes the cluster that a run starts for itself. A zero value means the default.
+// Cluster describes the cluster that a run starts for itself. A zero value means the default: one shard of each kind, one
+// partition, and the production network parameters. Every Raft group has 3 replicas. ExtraWorkers only mix. Fronts, at
+// hop 1, and ShareWorkers, at each of hops 2 to 4, only serve live reads.
 type Cluster struct {
 	EntryShards      int      `toml:"entry_shards"`
 	MailboxShards    int      `toml:"mailbox_shards"`
@@ -85,18 +93,23 @@ type Cluster struct {
 
 // Members describes the population.
 type Members struct {
-	Count       int     `toml:"count"`
+	// Count excludes the members who flood.
+	Count int `toml:"count"`
+	// OnlineShare is the share that is connected during the phases.
 	OnlineShare float64 `toml:"online_share"`
 	// BackgroundShare is the share of the online members who are idle on the background schedule.
 	BackgroundShare float64 `toml:"background_share"`
 	// IsLowData puts every member on client.DataLow, so that the servers' CPU time includes no live reads.
 	IsLowData bool `toml:"low_data"`
 	// Contacts is the number of members to whom an average sender writes. Busier senders have more.
-	Contacts              int     `toml:"contacts"`
-	SenderSkew            float64 `toml:"sender_skew"`
-	RecipientSkew         float64 `toml:"recipient_skew"`
+	Contacts int `toml:"contacts"`
+	// SenderSkew and RecipientSkew are Zipf exponents s: the member of rank k has weight 1/k^s. The rankings are independent.
+	SenderSkew    float64 `toml:"sender_skew"`
+	RecipientSkew float64 `toml:"recipient_skew"`
+	// OfflineRecipientShare is the share of direct messages that goes to offline members.
 	OfflineRecipientShare float64 `toml:"offline_recipient_share"`
-	// MaxSendRate bounds each member's mean rate of messages and posts per second. Nothing bounds what it receives.
+	// MaxSendRate bounds each member's mean rate of messages and posts per second. The others send its excess, and if a phase
+	// needs more from everyone, all share that equally. Nothing bounds what a member receives.
 	MaxSendRate float64 `toml:"max_send_rate"`
 }
 
@@ -106,7 +119,7 @@ type Groups struct {
 	Size  int `toml:"size"`
 	// Posters, if not 0, is the number of each group's members who post.
 	Posters int `toml:"posters"`
-	// DeliveryShare is the share of all deliveries that come from group posts.
+	// DeliveryShare is the share of all deliveries that come from group posts. A post is Size-1 deliveries.
 	DeliveryShare float64 `toml:"delivery_share"`
 }
 
@@ -136,25 +149,34 @@ type Size struct {
 
 // Reports describes the reports that recipients file.
 type Reports struct {
+	// Share is the share of messages that their recipients report through the client.
 	Share float64 `toml:"share"`
 }
 
-// Flood describes the reports from additional members. The last four fields are weights.
+// Flood describes the reports from additional members, with Rate in reports per second. Each member uses a boost, and
+// sustains about 5 reports per second until its slot budget is spent. The last four fields are weights.
 type Flood struct {
-	Members  int     `toml:"members"`
-	Rate     float64 `toml:"rate"`
-	Genuine  float64 `toml:"genuine"`
-	Forged   float64 `toml:"forged"`
-	Altered  float64 `toml:"altered"`
+	Members int     `toml:"members"`
+	Rate    float64 `toml:"rate"`
+	// Genuine is a real message's first report.
+	Genuine float64 `toml:"genuine"`
+	// Forged is a well-formed report of another text, with a genuine or a random chain.
+	Forged float64 `toml:"forged"`
+	// Altered is a genuine report with a flipped bit, truncated or extended.
+	Altered float64 `toml:"altered"`
+	// Replayed is a genuine report that was sent before.
 	Replayed float64 `toml:"replayed"`
 }
 
 // Fault is one element of the fault schedule. Package fault validates Kind and Target.
 type Fault struct {
 	// At is measured from the start of the first phase.
-	At       Duration `toml:"at"`
-	Kind     string   `toml:"kind"`
-	Target   string   `toml:"target"`
+	At   Duration `toml:"at"`
+	Kind string   `toml:"kind"`
+	// Target is a node ("hop1-2"), a pattern ("hop3-*"), a site ("site:a"), "all", or one random node: of an operator
+	// ("mailbox"), or "any".
+	Target string `toml:"target"`
+	// Duration is the time until the fault is undone.
 	Duration Duration `toml:"duration"`
 	// Peers is a pattern of the nodes from which a partial_partition cuts the target off. It defaults to a random half.
 	Peers string `toml:"peers"`
@@ -180,7 +202,8 @@ type RandomFaults struct {
 	Gap Duration `toml:"gap"`
 	// OutageInterval, if not 0, is the mean time between faults of a whole replica set, operator or cluster.
 	OutageInterval Duration `toml:"outage_interval"`
-	// RestartingMembers keep their profiles on disk, and lose their memory again and again.
+	// RestartingMembers, at most 64, keep their profiles on disk and restart about every 10 s. Two times in three, a client
+	// is killed between two transactions, without Close.
 	RestartingMembers int `toml:"restarting_members"`
 }
 

@@ -1,5 +1,15 @@
 // Package invite holds the two formats with which a member joins: the invite code, and the join
 // request that redeems it. The entry forwards a request but cannot read or redirect its secret.
+//
+// A code is a text code of kind "invite" and version 1. In the notation of docs/protocol.md and docs/reports.md:
+//
+//	code's payload = network ID (32) || the entry's identity key (32) || secret (16) || 1 to 4 addresses, separated by spaces
+//	context        = label("join-request") || network
+//	fields         = secret || member_key || [priority_key]
+//	request        = Box(moderation_key, random, context, fields || Sign(member_key, context || fields))
+//
+// Moderation stores only a hash of each secret. It commits requests in order, so a use limit is exact, and joining again
+// with the same member key consumes no further use. A code stops working once all of its addresses have changed.
 package invite
 
 import (

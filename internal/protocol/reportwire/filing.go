@@ -8,6 +8,10 @@
 //
 // Sealing is deterministic, so a third party who is given a Filing can repeat steps 1 and 4.
 // The package does no I/O and reads no clock. docs/reports.md specifies the formats.
+//
+// The mailbox acknowledges only the first count records of a report's address, which are those that it streams. So a full
+// set of acknowledgements, less than 30 days apart, implies that moderation was sent the report. A report that cannot be
+// decrypted names no answer address, and is only counted.
 package reportwire
 
 import (

@@ -4,6 +4,11 @@
 // first 4 bytes of SHA-256 over the kind, version and payload. Decoding finds a code anywhere in a text,
 // and ignores letter case and all characters but ASCII letters and digits. The checksum determines where
 // the code ends. No error contains the payload, which is often secret.
+//
+//	checksum = SHA-256(kind || 0x00 || version || payload)[:4]
+//
+// The base32 is unpadded. Package invite defines the payload of invites, client that of contact and group links, and
+// modclient that of credentials. The payload of a key backup is an encoded hushpb.Keyring.
 package textcode
 
 import (

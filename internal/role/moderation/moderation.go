@@ -5,6 +5,25 @@
 // expires old state; each of those steps is idempotent, so a new leader repeats them safely. A
 // replica that lacks a key or a directory answers unavailable or waits, and never guesses.
 // docs/reports.md describes the behavior.
+//
+// # Missing directories
+//
+// A rollback can lose a directory, and the hops then publish other keys for its epoch. So a chain that is valid under no
+// held directory is rejected only in these cases, and is otherwise unavailable:
+//
+//   - Moderation holds the keys that the reporter names in keys_id, of any epoch.
+//   - The report names none, and moderation holds a directory of its epoch that was issued before the message's round, or
+//     is of epoch 0.
+//   - The message's round is over an hour in the future, or the report names no keys and was stored before that round.
+//
+// An exported file of version 1 names no keys and holds no directory, so its invalid chain is unavailable. The verdict
+// entry_fault requires the envelope keys of every directory of the epoch.
+//
+// # Revocations after a restart
+//
+// A starting replica refuses moderators' credentials until one entry shard has returned its copy of the signed list. If
+// that shard is behind, a revoked credential works until another shard connects. The administrator's credential always
+// works.
 package moderation
 
 import (
