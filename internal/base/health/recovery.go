@@ -11,16 +11,19 @@ type Recovery struct {
 	IsBehind bool
 	// HoldEnd is origin plus a multiple of period, so that the nodes of a site resume with the same round.
 	HoldEnd time.Time
+	// LeadStart is when the node may lead again: just after the seal of the first round that opens after HoldEnd. An earlier
+	// transfer would slow the rounds that still run in another site, and delay members' submissions past their seal.
+	LeadStart time.Time
 
-	origin time.Time
-	period time.Duration
+	origin                time.Time
+	period, roundInterval time.Duration
 	// A node that has not reached a peer yet has only started.
 	hasReachedPeer bool
 }
 
 // NewRecovery takes the open time of any round. A hold ends halfway between two open times.
 func NewRecovery(openTime time.Time, roundInterval time.Duration) *Recovery {
-	return &Recovery{origin: openTime.Add(roundInterval / 2), period: (recoveryHold + roundInterval - 1).Truncate(roundInterval)}
+	return &Recovery{roundInterval: roundInterval, origin: openTime.Add(roundInterval / 2), period: (recoveryHold + roundInterval - 1).Truncate(roundInterval)}
 }
 
 // AddSample updates the state.
@@ -30,6 +33,7 @@ func (r *Recovery) AddSample(now time.Time, isIsolated, isCurrent bool) {
 		r.IsBehind = r.hasReachedPeer
 	case r.IsBehind && isCurrent:
 		r.IsBehind, r.HoldEnd = false, now.Add(2*r.period-now.Sub(r.origin)%r.period)
+		r.LeadStart = r.HoldEnd.Add(r.roundInterval*3/2 + r.roundInterval/5)
 	default:
 		r.hasReachedPeer = true
 	}
@@ -37,3 +41,6 @@ func (r *Recovery) AddSample(now time.Time, isIsolated, isCurrent bool) {
 
 // IsActive reports whether the node must be avoided.
 func (r *Recovery) IsActive(now time.Time) bool { return r.IsBehind || now.Before(r.HoldEnd) }
+
+// MayLead reports whether the node may ask for a leadership.
+func (r *Recovery) MayLead(now time.Time) bool { return !r.IsBehind && !now.Before(r.LeadStart) }

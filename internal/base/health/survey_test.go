@@ -95,6 +95,9 @@ func TestNodesRecoverTogetherAfterCatchingUp(t *testing.T) {
 		end := start.Add(2*recoveryHold + roundInterval/2)
 		expectActive(end.Add(-1), false, true, true)
 		expectActive(end, false, true, false)
+		if firstClose := end.Add(roundInterval * 3 / 2); node.MayLead(firstClose) || !node.MayLead(firstClose.Add(roundInterval/2)) {
+			t.Errorf("the node may lead from %v after the close of its first round, expected 0 to %v", node.LeadStart.Sub(firstClose), roundInterval/2)
+		}
 	}
 }
 

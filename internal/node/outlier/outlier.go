@@ -122,8 +122,10 @@ func (d *Detector) Run(ctx context.Context) error {
 	deadline := time.Now()
 	for intervalIndex := 0; ; intervalIndex++ {
 		deadline = drawDeadline(deadline)
-		if holdEnd := state.recovery.HoldEnd; time.Now().Before(holdEnd) && holdEnd.Sub(deadline) < sampleInterval {
-			deadline = holdEnd // No sample may be in progress then.
+		for _, event := range []time.Time{state.recovery.LeadStart, state.recovery.HoldEnd} {
+			if time.Now().Before(event) && event.Sub(deadline) < sampleInterval {
+				deadline = event // No sample may be in progress then.
+			}
 		}
 		if notify.Sleep(ctx, time.Until(deadline)) != nil {
 			return nil
@@ -163,7 +165,7 @@ func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) 
 		level = min(level, health.LevelAvoided) // Without a label, a replica that is merely far from both peers has a link lag too.
 	}
 	level = max(level, s.response.AddSample(now, responseSample, peerResponseLag), s.apply.AddSample(now, applySample, peerApplyLag))
-	s.isLagging = max(applySample, s.apply.ComputeLag()) > health.MinOutlierLag || level == health.LevelEjected || s.recovery.IsActive(now)
+	s.isLagging = max(applySample, s.apply.ComputeLag()) > health.MinOutlierLag || level == health.LevelEjected || !s.recovery.MayLead(start)
 	d.responseLag.Store(int64(s.response.ComputeLag()))
 	d.applyLag.Store(int64(s.apply.ComputeLag()))
 	d.linkLag.Store(int64(s.link.ComputeLag()))
@@ -175,7 +177,7 @@ func (d *Detector) takeSample(ctx context.Context, start time.Time, s *sampler) 
 	d.updateAvoidance(s)
 	if level != health.LevelNormal {
 		d.config.Replicas.TransferLeaderships()
-	} else if !s.isAvoided && isCurrent { // A leader drops proposals until its successor has caught up.
+	} else if s.recovery.MayLead(start) && isCurrent { // A leader drops proposals until its successor has caught up.
 		d.claimLeaderships(now, s.backoffs)
 	}
 }
