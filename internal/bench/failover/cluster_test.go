@@ -1,0 +1,115 @@
+package failover
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"hushmarket.example/hush/internal/app/modclient"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/node"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/node/server"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+const (
+	memberHost = "member"
+	// localRoundTrip is long, because it also stands for transfer and compute times.
+	localRoundTrip  = 8 * time.Millisecond
+	remoteRoundTrip = 40 * time.Millisecond
+)
+
+// cluster is a network with the production parameters. It stops when the test's context ends.
+type cluster struct {
+	network    *network
+	store      *directory.Store
+	nodes      map[string]*node.Node
+	inviteCode string
+}
+
+func startCluster(t *testing.T, shape provision.Shape, sites []string) *cluster {
+	identityKeys, publicKeys := map[directory.Operator]ed25519.PrivateKey{}, []ed25519.PublicKey{}
+	for _, operator := range directory.Operators {
+		publicKey, privateKey, err := ed25519.GenerateKey(nil)
+		testutil.RequireNoError(t, err)
+		publicKeys, identityKeys[operator] = append(publicKeys, publicKey), privateKey
+	}
+	genesis := testutil.RequireValue(directory.NewNetwork(time.Now(), publicKeys, directory.NewDefaultParameters()))
+	c := &cluster{store: directory.NewStore(genesis), nodes: map[string]*node.Node{}}
+	c.network = &network{listeners: map[string]*listener{}, getRoundTrip: func(firstHost, secondHost string) time.Duration {
+		if c.store.FindSite(firstHost) == c.store.FindSite(secondHost) {
+			return localRoundTrip
+		}
+		return remoteRoundTrip
+	}}
+	for _, operator := range directory.Operators {
+		topology := shape.BuildTopology(operator)
+		testutil.RequireNoError(t, provision.AssignAddresses(topology, provision.NewLoopbackAllocator(sites)))
+		testutil.RequireNoError(t, c.store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{genesis.Sign(identityKeys[operator], topology)}}))
+	}
+	rootDirectory := t.TempDir()
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, operator := range directory.Operators {
+		for _, listed := range c.store.Topology(operator).Nodes {
+			started := c.newNode(t, operator, listed.Name, identityKeys[operator], filepath.Join(rootDirectory, listed.Name))
+			c.nodes[listed.Name] = started
+			running.Go(func() { started.Run(transport.WithDialer(t.Context(), c.network.newDialer(listed.Name))) })
+		}
+	}
+	for name, started := range c.nodes {
+		nodetest.WaitUntil(t, "node "+name+" is ready", func() bool { return started.GetStatus().Ready })
+	}
+	credential := modclient.NewCredential(c.store, modclient.DeriveAdminToken(identityKeys[directory.Moderation]))
+	moderator := testutil.RequireValue(modclient.New(credential, grpc.WithContextDialer(c.network.newDialer(memberHost))))
+	defer moderator.Close()
+	c.inviteCode = testutil.RequireValue(moderator.CreateInvite(context.Background(), &hushpb.CreateInviteRequest{UseLimit: 1000})).Code
+	return c
+}
+
+func (c *cluster) newNode(t *testing.T, operator directory.Operator, name string, identityKey ed25519.PrivateKey, dataDirectory string) *node.Node {
+	topology, store := c.store.Topology(operator), directory.NewStore(c.store.Network)
+	for _, group := range role.ListGroups(topology, name) {
+		testutil.RequireNoError(t, group.Bootstrap(topology, name, dataDirectory, 1))
+	}
+	testutil.RequireNoError(t, store.Merge(c.store.Export(nil)))
+	return testutil.RequireValue(node.New(node.Config{
+		Name: name, Store: store, IdentityKey: identityKey, Certificate: testutil.RequireValue(transport.IssueCertificate(identityKey, name)),
+		DataDirectory: dataDirectory, BuildRoles: server.BuildRoles,
+		Listen: func(_, address string) (net.Listener, error) { return c.network.listen(name, address), nil },
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
+	}))
+}
+
+// findReplica returns the leader of an operator's Raft group, or else its first follower.
+func (c *cluster) findReplica(operator directory.Operator, group role.Group, isLeader bool) string {
+	for _, name := range group.ListMembers(c.store.Topology(operator)) {
+		for _, status := range c.nodes[name].GetStatus().Groups {
+			if status.Name == group.Name && status.IsLeader == isLeader {
+				return name
+			}
+		}
+	}
+	panic(fmt.Sprintf("group %s of %s has no replica with IsLeader %t", group.Name, operator, isLeader))
+}
+
+func (c *cluster) listSiteNodes(site string) (names []string) {
+	for name := range c.nodes {
+		names = append(names, name)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return c.store.FindSite(name) != site })
+}
