@@ -26,7 +26,7 @@ func joinContacts(t *testing.T, inviteCode string) (sender, recipient *client.Cl
 
 func TestCatchUpOnRealServers(t *testing.T) {
 	const messageCount = 500
-	cluster, _, inviteCode := startNetwork(t, nodetest.Options{Parameters: directory.NewDefaultParameters(), IsExclusive: true})
+	cluster, _, inviteCode := startNetwork(t, nodetest.Options{Parameters: directory.NewDefaultParameters(), IsExclusive: true, IsUnreplicated: testutil.IsRaceEnabled()})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	sender, recipient, id := joinContacts(t, inviteCode)

@@ -17,7 +17,7 @@ import (
 // TestLiveReadsSurviveEachEntryReplica stops each replica in turn, so one of them is the reader's front.
 func TestLiveReadsSurviveEachEntryReplica(t *testing.T) {
 	t.Parallel()
-	cluster, _, inviteCode := startNetwork(t, nodetest.Options{})
+	cluster, _, inviteCode := startNetwork(t, nodetest.Options{ReplicatedOperators: nodetest.ReplicateUnderRace(directory.Entry)})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	var liveCount atomic.Int64

@@ -20,7 +20,7 @@ import (
 // TestEveryServerIsRestoredFromOneBackup has the sender online when the servers resume, and the reader offline.
 func TestEveryServerIsRestoredFromOneBackup(t *testing.T) {
 	t.Parallel()
-	cluster, _, inviteCode := startNetwork(t, nodetest.Options{})
+	cluster, _, inviteCode := startNetwork(t, nodetest.Options{ReplicatedOperators: nodetest.ReplicateUnderRace(directory.Mailbox)})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	sender := testutil.RequireValue(client.Join(ctx, client.Options{}, inviteCode, "Sender"))

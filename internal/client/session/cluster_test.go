@@ -20,7 +20,7 @@ import (
 
 // With the real roles: a member joins, writes, sees its hint, loses its replica and reads the record.
 func TestWriteAndReadOnCluster(t *testing.T) {
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ShardCount: 2, PartitionCount: 2})
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ReplicatedOperators: nodetest.ReplicateUnderRace(directory.Entry), ShardCount: 2, PartitionCount: 2})
 	cluster.WaitReady()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()

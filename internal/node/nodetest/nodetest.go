@@ -33,6 +33,8 @@ type Options struct {
 	// IsUnreplicated gives each operator one node, which needs less than half of the CPU time. It is for
 	// tests of members and moderators that do not depend on replication.
 	IsUnreplicated bool
+	// ReplicatedOperators, if not empty, gives the other operators one node each.
+	ReplicatedOperators []directory.Operator
 	// IsExclusive keeps other networks off this one's cores, for a test that applies load or asserts a deadline.
 	IsExclusive bool
 	// ActiveMemberCount sets the number of buckets.
@@ -96,10 +98,8 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.Store = directory.NewStore(c.Network)
 	shape := provision.Shape{EntryShardCount: options.ShardCount, MailboxShardCount: options.ShardCount, PartitionCount: options.PartitionCount}
 	shape.ActiveMemberCount, shape.ShareWorkerCount, shape.FrontCount = options.ActiveMemberCount, options.ShareWorkerCount, options.FrontCount
-	if options.IsUnreplicated {
-		shape.ControlCount = 1
-	}
 	for _, operator := range directory.Operators {
+		shape.ControlCount = options.countControlReplicas(operator)
 		c.PublishTopology(shape.BuildTopology(operator))
 	}
 	t.Cleanup(func() {

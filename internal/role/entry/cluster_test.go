@@ -32,7 +32,7 @@ func startCluster(t testing.TB, shardCount int, roundInterval time.Duration) *no
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundIntervalMs = uint32(roundInterval.Milliseconds())
 	parameters.RoundTimeoutMs = max(parameters.RoundTimeoutMs, 5*parameters.RoundIntervalMs)
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ShardCount: shardCount, Parameters: parameters})
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ReplicatedOperators: nodetest.ReplicateUnderRace(directory.Entry), ShardCount: shardCount, Parameters: parameters})
 	cluster.WaitReady()
 	return cluster
 }
@@ -229,7 +229,7 @@ func TestSealedRoundSurvivesRestartOfItsShard(t *testing.T) {
 	t.Parallel()
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundTimeoutMs = 60_000
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ShardCount: 2, Parameters: parameters})
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ReplicatedOperators: nodetest.ReplicateUnderRace(directory.Entry), ShardCount: 2, Parameters: parameters})
 	cluster.WaitReady()
 	member := newMember(t, cluster, 2)
 	link := member.connectNode("hop1-4")
@@ -258,7 +258,7 @@ func TestRestartOfAWholeHopAbortsRoundsBeforeTheirTimeout(t *testing.T) {
 	t.Parallel()
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundIntervalMs, parameters.RoundTimeoutMs = 500, 600_000
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: parameters})
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: server.BuildRoles, ReplicatedOperators: nodetest.ReplicateUnderRace(directory.Entry), Parameters: parameters})
 	cluster.WaitReady()
 	link, hop3 := newMember(t, cluster, 1).connectNode("hop1-1"), cluster.ListNodes(directory.Entry+2)
 	link.deliverWrite()

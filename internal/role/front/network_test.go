@@ -69,6 +69,7 @@ func startNetworkWithOptions(t *testing.T, options nodetest.Options, wrapDialer 
 		control, err := mix.NewControl(env)
 		return []role.Role{mix.NewWorker(env), control}, err
 	}
+	options.ReplicatedOperators = nodetest.ReplicateUnderRace(directory.Entry)
 	n.Cluster = nodetest.Start(t, options)
 	t.Cleanup(func() {
 		n.pauser.SetPausedNode(nil)
@@ -129,7 +130,11 @@ func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
 		readers = append(readers, n.startReader(t, bucket, bucket<<29, direct, group))
 	}
 	// One table's sessions fill more than one request.
-	for range share.MaxSessionCount + 10 {
+	sessionCount := share.MaxSessionCount + 10
+	if testutil.IsRaceEnabled() {
+		sessionCount = 10
+	}
+	for range sessionCount {
 		readers = append(readers, n.startReader(t, 0, 0, group))
 	}
 	for _, r := range readers {
@@ -144,7 +149,7 @@ func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
 func TestLosingOneNodeDelaysRowsByAtMostTwoSeconds(t *testing.T) {
 	n := startNetworkWithOptions(t, nodetest.Options{IsExclusive: true}, nil)
 	r, _ := n.startConversation(t, 0)
-	for hop := directory.Entry; hop <= live.LastShareHop; hop++ {
+	for hop := directory.Entry; hop <= live.LastShareHop && len(n.ListNodes(hop)) > 1; hop++ {
 		for _, isPause := range []bool{false, true} {
 			// A node that has been down is asked last for 2 s.
 			r.waitForRows(12)

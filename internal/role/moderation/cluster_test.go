@@ -29,6 +29,7 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB, options nodetest.Options) *testCluster {
+	options.ReplicatedOperators = nodetest.ReplicateUnderRace(directory.Moderation)
 	cluster := nodetest.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
