@@ -18,7 +18,7 @@ import (
 	"hushmarket.example/hush/internal/bench/wan"
 	"hushmarket.example/hush/internal/bench/workload"
 	"hushmarket.example/hush/internal/deploy/localcluster"
-	"hushmarket.example/hush/internal/node/gctune"
+	"hushmarket.example/hush/internal/node/hugepages"
 )
 
 const (
@@ -186,7 +186,7 @@ func (o *runOptions) runSlice(ctx context.Context, load *workload.Workload, prog
 		}
 	}
 
-	gctune.AdviseHugePages()
+	hugepages.AdviseHeap()
 	// Beside a local cluster, the slices divide the cores, so that their bursts do not
 	// displace the servers' serial steps.
 	if o.isChild && o.inviteCode == "" && os.Getenv("GOMAXPROCS") == "" {

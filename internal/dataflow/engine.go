@@ -15,7 +15,6 @@ import (
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/transport"
-	"hushmarket.example/hush/internal/node/gctune"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -117,15 +116,10 @@ func (e *Engine) RegisterStage(stage hushpb.Stage, handler Handler) {
 func (e *Engine) Run(ctx context.Context) error {
 	for notify.WaitForTick(ctx, sweepInterval) == nil {
 		e.mutex.Lock()
-		roundCount := len(e.rounds)
 		e.releaseRounds(func(round *roundState) bool {
 			return round.ctx.Err() != nil || round.hasReplied && round.runningCount == 0 && time.Since(round.lastUsed) > ReleaseDelay
 		})
-		hasReleasedMost := roundCount > 0 && 2*len(e.rounds) <= roundCount
 		e.mutex.Unlock()
-		if hasReleasedMost {
-			gctune.CollectBuffers()
-		}
 	}
 	e.mutex.Lock()
 	e.releaseRounds(func(*roundState) bool { return true })

@@ -17,7 +17,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/deploy/provision"
 	"hushmarket.example/hush/internal/node/daemon"
-	"hushmarket.example/hush/internal/node/gctune"
+	"hushmarket.example/hush/internal/node/hugepages"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
 )
@@ -66,9 +66,8 @@ func newNodeRunCommand() *cobra.Command {
 		options.LogOutput = command.ErrOrStderr()
 		// Only the entry accesses much memory at random. Elsewhere, huge pages delay the rounds in which a heap grows.
 		if operator, _ := directory.ParseNodeOperator(config.Name); operator == directory.Entry {
-			gctune.AdviseHugePages()
+			hugepages.AdviseHeap()
 		}
-		gctune.FollowPeakHeap()
 		return daemon.Run(ctx, config, options)
 	})
 }

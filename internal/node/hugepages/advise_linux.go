@@ -1,4 +1,4 @@
-package gctune
+package hugepages
 
 import (
 	"math"
@@ -15,10 +15,10 @@ const (
 	blockSize = 16 << 20
 )
 
-// AdviseHugePages asks for transparent huge pages in the heap, up to 8 GiB or a quarter of the memory. It
+// AdviseHeap asks for transparent huge pages in the heap, up to 8 GiB or a quarter of the memory. It
 // allocates that range without touching it, marks it and frees it. The allocator then reuses the range,
 // because it prefers low addresses. Call it when the process starts.
-func AdviseHugePages() {
+func AdviseHeap() {
 	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
 	overcommitPolicy, _ := os.ReadFile("/proc/sys/vm/overcommit_memory")
 	var system unix.Sysinfo_t
