@@ -33,7 +33,21 @@ Dedicated workers remain for operators whose mix workers have no spare bandwidth
 | A front also follows the buckets of four neighbours, instead of two | Not built. The publishers would send two thirds more, on every round's critical path |
 | A bucket's members use all three fronts that follow it | Chosen. No more is fetched, and a lost front's members go to four others, a quarter each. A table has a third of the sessions |
 
+## Starting the requests
+
+At the full burst (f61bee1, 54 fronts, 27 share workers a hop), a worker had about 50 requests at once, each on its own connection. Hop 4's workers sent 44 MB/s, of which hop 3's received 33:
+the rest was lost and sent again. All requests ended together, so offer to answer took 220 ms. Two workers timed out 344 requests while they answered every probe, so nothing was hedged.
+
+| Option | Verdict |
+| --- | --- |
+| Fewer, larger requests | On paper. Each connection's initial window is 600 KB at that packet size, so even nine overflow the queue |
+| A fixed window | On paper. With 120 ms of round trips between operators, 2.2 MB would stretch an offer's shares over 450 ms |
+| A window that grows with the least latency | Chosen. It is tested in a model only |
+| Hedge a slow request | On paper. Every hop would see the delay and send a copy, and an overload would double |
+| Send what the window has held back for half an interval to neighbouring positions | Chosen. It copies nothing, and changes all three workers, so the front need not know which is slow |
+| On shared workers, shares wait for the forward pass | On paper. A share needs three hops, so it would wait for three passes in turn |
+
 ## The full burst, computed
 
 With 48 fronts, 64 buckets and 48 workers a hop, a bucket's segment has about 87 rows and the broadcast segment 78. In each round, each of 12 publishers sends 1.9 MB, and each of 7 relays 0.6 MB.
-A worker receives about 0.7 MB of rows and 9 MB of shares. So shares stay the bottleneck, and their time depends only on the sessions of a front or a worker.
+A worker receives about 0.7 MB of rows and 9 MB of shares. So shares stay the bottleneck. The calculation missed the losses above, because it counted bytes and not connections.

@@ -47,4 +47,6 @@ One machine at a load average of 130, which varied more than small effects do. O
 | `live-failover.toml`, which stops every round for 2 s | First | 99% | 0.60 s, 2.7 s, 3.8 s |
 | | Window | 100% | 0.53 s, 2.3 s, 2.6 s |
 
+Seven more runs with limited links, at load averages of 110 to 400, refused 70 to 100% of submissions with every build, and six did not finish their backlog. They show nothing.
+
 The price on the limited links was later rounds: offers followed their close by a median of 0.88 s instead of 0.51 s. [Real machines](live-reads-nodes.md) reached a p99 of 2.28 s at 15,000 members.
