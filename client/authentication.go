@@ -16,6 +16,17 @@ import (
 
 // A hop can change a trailer's sender binding, and a link or a request can claim any member key. So
 // a peer proves its member key with a pairwise MAC before anything is shown as from that member.
+//
+//   - A contact request, and direct messages until the other side has answered, have a MAC between the member keys, with
+//     both identity keys as the context.
+//   - A group request and a version check have a MAC by the author key and one by the member key, with the link's
+//     encryption key and the group ID as the context.
+//   - A welcome and a refusal have a MAC, with their channel's key as the context.
+//   - An announcement, a change and a departure have an author proof for their channel's version.
+//
+// A profile or backup of release 1 has no proofs, and is migrated when it is first opened. It trusts its contacts and
+// rosters, and the requests, posts and awaited welcomes that were stored until then. Such a request cannot rename or
+// replace a group's member.
 
 const (
 	labelOwnSeed  = "hush/v1/resend/own-seed\x00"

@@ -15,6 +15,10 @@ import (
 // A member who was not reading when a change was stored, and lost or expired, stays on a channel that
 // looks quiet. So it sends a few admins a version check: a request that names its key. An admin answers
 // only if that key is superseded, and then welcomes the member again.
+//
+// A member checks on posting after a time offline, after quietCheckInterval, after 30 days offline, after a rollback, and
+// after being offline during or since an interruption of minInterruption. The answer is a refusal if the member was
+// removed, or names a key that the admin never had.
 
 const (
 	// minCheckInterval is the least time between the checks of a member who posts.

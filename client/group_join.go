@@ -18,6 +18,9 @@ import (
 // Joining takes four envelopes: the request on the link's channel, the admin's change on the group's
 // channel, a welcome for each new member, and one snapshot for them all. This file is the requester's
 // side, and group_request.go the admin's.
+//
+// A member can request again, through any link. Its requests share one author key, so any one approval admits it. An
+// admin who loses its role or leaves sends each waiting requester a GroupRefusal. Declining sends nothing.
 
 const (
 	labelWelcomeKey = "hush/v1/group/welcome-key\x00"

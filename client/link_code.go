@@ -10,6 +10,16 @@ import (
 	"hushmarket.example/hush/internal/protocol/textcode"
 )
 
+// A link is a text code of version 1, with one of these payloads:
+//
+//	header  = network ID[:4] || member key (32) || bucket value (4) || encryption key (32)
+//	contact = header || identity key (32) || prekey (32)
+//	group   = header || group ID (8)
+//
+// The encryption key and the prekey are X25519 keys of that link alone. A request is encrypted with HPKE (X25519,
+// HKDF-SHA256, AES-128-GCM, info "link/request"). A contact request is identity key || ratchet ciphertext, and its owner
+// answers with a ContactState. The first valid request revokes a single-use link.
+
 const (
 	linkVersion      = 1
 	labelLinkChannel = "hush/v1/link/channel\x00"

@@ -9,6 +9,9 @@ import (
 // A member who cannot decrypt a contact's envelope keeps its head, and asks for its payload. The payload
 // is verified against that head, so the text has its original ID, round and tag. Requests and answers
 // bypass the ratchet, so they work whichever side lost its state, and never cause further requests.
+//
+//	request = 3 || ResendRequest
+//	answer  = 4 || HPKE(the request's one-time key, info "resend/answer", ResendAnswer)
 
 const (
 	// The first byte of an envelope on a contact's channel. The ratchet uses 1 and 2.

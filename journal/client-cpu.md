@@ -145,3 +145,19 @@ libsignal 0.2.1, the newest release, formats its debug messages before it calls 
 | A memory store of typed values | It would make the generator cheaper than a real client |
 
 `goccy/go-json` (f358186) was reverted afterwards. The history is the checker's evidence, and 0.09 cores did not justify an encoder that is built on `unsafe`.
+
+## The client's other benchmarks
+
+Single runs on a 32-core AMD EPYC VM that other jobs saturated. The `Network` rows use real servers and clients in one process.
+Run `go test ./client -run '^$' -bench NAME`, with `-benchtime 1x` for those. [Another entry](catch-up.md#the-rate) has the times of catch-ups.
+
+| Measure | Result | `NAME` |
+| --- | --- | --- |
+| With three boosted flooders: removing them; leaving; a real request through a flooded link | 1.3 s; 0.8 s; 14 s | `NetworkFlood` |
+| Approving 39 requests, until all have the roster | 9.3 s | `NetworkApproval` |
+| Matching a day of hints, 20 per round, against 100 contacts | 0.20 s | `DayOfHints` |
+| Joining, and removal from, a group of 1,000, in a model of the network at 2 slots per round | 142 and 37 rounds | `FullGroup` |
+| Opening a profile of 100,000 messages and listing a page; listing all; searching all | 0.18 s; 1.2 s; 1.0 s | `LargeHistory` |
+| An idle round, without the session, with 4 and with 100 contacts | 1.2 µs and 2.1 µs | `IdleRound` |
+| A direct message, at both ends: one of a series, and an answer, which steps the ratchet | 1.2 ms and 1.4 ms | `Message` |
+| Heap of an unconnected in-memory client with 4 contacts | 26 kB | `Memory` |

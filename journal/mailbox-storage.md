@@ -100,7 +100,7 @@ Alternating with the last row, the first layout took 3.31 to 3.42 cores, 45 to 5
 | The same with two index levels and no filters in level 5 (rejected) | 28 to 34; 52 to 62 | 12 to 14; 23 to 28 | 6 to 8; 20 to 22 |
 | 32 MiB files, records read in log order (chosen) | 23 to 27; 35 to 50 | 12 to 14; 17 to 18 | 7; 9 to 11 |
 
-Reads, restart and memory now [meet their goal](../docs/mailbox.md#measurements). **The three goals of the burst are
+Reads, restart and memory now [meet their goal](#a-round-and-a-restart). **The three goals of the burst are
 missed.** A median round of the third row took, in ms: fetch 7.5, sort 6, stage 30, decision and indexes 7, apply 37,
 results 24, transfer 7. Of the apply step, 21 ms were the three replicas' parallel lookups on the same 8 cores. The
 profile is now flat: a mailbox lookup costs about 4.5 µs, spread over Pebble's levels, and doubles as the shard grows.
@@ -177,3 +177,29 @@ That test is now part of the [round simulation](round-simulation.md).
 
 On 32 cores at 8,000 messages/s, with the size switched every 6 s, tasks of 128 items took 99 ms from the decision to the results, against 159 ms with 512. On a fast host it was 53 against 95 ms. So tasks now have 128.
 The windows with 512 came first, and were busier, so that overstates the gain.
+
+## A round and a restart
+
+Measured on a 32-core AMD EPYC VM that other jobs kept busy. Ranges cover
+three alternating runs. Each command is `CGO_ENABLED=0 go test ./internal/role/mailbox -run '^$' -bench NAME -benchtime Nx`.
+
+`Burst` (24x) sends 8,000 messages and 2,000 reports a second to one shard: 8,000 records and 6,000 reads in each 500 ms round. Three replicas, control and
+a stand-in for the exit share one process and one disk, and all 32 cores at a load average of 50 to 90. The figures are each run's median.
+
+| From the exit's output | An eighth of the burst (`-bucket-bits 5`) | The whole burst, through one publisher |
+| --- | --- | --- |
+| To the segments at the entry | 13 to 33 ms, for 1.3 MB | 62 to 104 ms, for 10.5 MB |
+| To the signed indexes | 19 to 40 ms | 77 to 128 ms |
+
+`Storage` (16x) runs one replica's state machine on one reserved core, with a mailbox per record and the files in the page cache.
+Of the realistic reads, 85% are of the last three rounds, 10% of any round and 5% of empty mailboxes. `Restart` (6x) kills
+a node of an idle network of processes on 2 cores, and times it from its start until it is ready.
+
+| Records | 400,000 | 4,000,000 | Ratio |
+| --- | --- | --- | --- |
+| Restart, median | 252 to 359 ms | 288 to 377 ms | 1.0 to 1.1 |
+| Heap, with a 256 MiB block cache full | 328 MiB | 282 to 347 MiB | 0.9 to 1.1 |
+| Disk | 0.4 GiB | 4.2 GiB | 10 |
+
+Opening reads each file's metadata, and no records. Under load, a restart also replays more of the Raft log, whose
+length does not depend on the record count.

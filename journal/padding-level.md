@@ -59,3 +59,8 @@ because segments leave before the decision. It gives no second sample of a round
 | Also drops all other onions | 200 | 200 |
 
 An aborted round does not update the load. An entry that aborts every round from a burst's start therefore keeps the level low, but gains less than by isolation.
+
+## Why more padding does not stop an active entry
+
+Each hint per round costs every client 0.69 MB a day, and doubling the noise only doubles the rounds that the entry needs. In the model, whose writes are independent, an isolating entry needs 37 rounds
+for a member who writes once a second, and 430,000 for one in 100 s. [The threat model](../docs/threat-model.md#index-sizes-and-isolation) has the other rates.

@@ -36,7 +36,7 @@ it needs the other replicas to have a quorum, so the sender says whether they ha
 
 ## Measurements
 
-[The manual](../docs/mailbox.md#a-large-shard) has the largest runs. Neither needed a fix. That machine's 79 GB of free disk could hold neither five copies of an hour's
+[The last section](#a-large-shard) has the largest runs. Neither needed a fix. That machine's 79 GB of free disk could hold neither five copies of an hour's
 15 GB (three states and two spills), nor 42 GiB twice, so the catch-up and the rebuild's senders used tmpfs. These runs had every replica on one disk, evicted from the page cache:
 
 | Records | Case | Result |
@@ -77,3 +77,25 @@ A cache of 768 MiB gave 46 to 68 µs against 100 to 136, for 670 MiB more heap. 
 - I took the state's size from Pebble's `BlobFiles.Local.LiveSize`. It omits the files that existed at `Open`: a shard of 1.2 GB reported 0.46 GB.
 - The spill budget first followed the flushed size alone, which is 0 before the first flush. The test's absent replica lost its history at the first checkpoint.
 - Spill files that survive a restart outlived the erasure that a long-stopped replica runs as it starts. An overdue erasure now keeps nothing.
+
+## A large shard
+
+These ran on a 32-core AMD EPYC VM with 125 GB of memory, and default records. `-evict` drops every file older than 10 s from the page cache each second.
+`Storage` with `-records '[40000000]'` (42 GiB), three runs, in µs of wall time for each operation:
+
+| Flags | Block cache | Realistic read | Uniformly random read | Commit of a write |
+| --- | --- | --- | --- | --- |
+| 30x, on one core that also compacts | 768 MiB, as after a restart | 13 to 48 | 46 to 68 | 9 to 40 |
+| | 256 MiB, as after growing from empty | 21 to 56 | 100 to 136 | 8 to 12 |
+| 10x, `-cores 8 -evict` | 768 MiB | 15 to 17 | 73 to 80 | 6 to 7 |
+| | 256 MiB | 19 to 21 | 92 | 10 |
+
+**The burst fits.** One of 4 shards has up to 1,500 reads and 2,000 writes in each 500 ms round. By the last row those take 52 ms, or 160 ms if every read is uniform. No larger shard has been measured.
+
+`CatchUp` and `Rebuild` (1x, one run each) have three replicas in one process, with those 2,000 writes in each round. Both compare every key and value of the
+[returned replica](../docs/replication.md#catch-up-and-rebuild) with the leader's.
+
+| Case | Storage | Result | A round meanwhile, p50 and maximum |
+| --- | --- | --- | --- |
+| `CatchUp -absence 1h`, from 4,000,000 records. The hour's rounds were written in 147 s | tmpfs | 15.1 GB missed. It applied 15.5 GB in 116 s, without a snapshot | 18 and 35 ms |
+| `Rebuild -evict` of 40,000,000 records, restarted halfway | The rebuilt replica on disk, its peers on tmpfs | 47 GB in 452 s. Its disk peaked at 1.003 times the data | 24 and 109 ms, against 20 and 88 before |

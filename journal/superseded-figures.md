@@ -103,7 +103,7 @@ On reserved cores of a shared 32-core AMD EPYC machine with AVX-512 IFMA, at a l
 
 ## A shard of 400,000 and of 4,000,000 records
 
-`go test ./internal/role/mailbox -run '^$' -bench Storage -benchtime 16x`, in three runs on one reserved core of a busy 32-core AMD EPYC VM. [The manual](../docs/mailbox.md#measurements) has later runs, up to 40,000,000 records.
+`go test ./internal/role/mailbox -run '^$' -bench Storage -benchtime 16x`, in three runs on one reserved core of a busy 32-core AMD EPYC VM. [Another entry](replica-rejoin.md#a-large-shard) has later runs, up to 40,000,000 records.
 
 | Records | 400,000 | 4,000,000 | Ratio |
 | --- | --- | --- | --- |

@@ -1,6 +1,45 @@
 // Package channel turns a shared key into a sequence of mailboxes: their addresses, the hints that
 // announce writes to them, the sealed fragments that they hold, and a reader's cursors.
 // It does no I/O and reads no clock.
+//
+// docs/conversations.md gives the notation, and the derivations of addresses, record keys and hints. A write goes to the
+// period that contains its round, and readers ignore any other record.
+//
+// # Fragments
+//
+//	fragment = flags (1) || generation (1) || data length (2) || [next (16)] || data || zeros
+//	flags    = version 1 << 3 | channel-bound << 2 | last << 1 | head
+//	digest   = SHA-256("channel/fragment" || flags || next || data)[:16]
+//
+// next is the digest of the following fragment. Every fragment but the last is full. A channel-bound envelope is
+// assembled from one channel, and only a group's posts other than changes are unbound. An envelope's ID is
+// SHA-256("identifier" || envelope)[:8].
+//
+// # Guards
+//
+// The salt of a guarded mailbox is the first 16 bytes of its unguarded address. The secret for a group's posts is
+// HMAC(key, "channel/guard-secret" || first || last)[:16]. That for its changes is random, and only admins have it.
+//
+// # The channels of package client
+//
+// Every period is a day, except on an accepted contact's channel.
+//
+//	Channel        Key                                                      Index            Envelope
+//	contact        HMAC(X25519(identity keys), "contact/channel" ||         reader's bucket  ratchet ciphertext
+//	               network || writer || reader)
+//	link           SHA-256("link/channel" || encryption key)                owner's bucket   HPKE ciphertext
+//	reminders      HMAC(link's key, "link/reminder-channel")                none             HPKE ciphertext
+//	approvals      HMAC(link's key, "link/approval-channel")                broadcast        GroupApprovals
+//	welcome        HMAC(author seed, "group/welcome-key" || encryption key) joiner's bucket  Payload
+//	version check  a link's, with an admin's author key as encryption key   broadcast        HPKE ciphertext
+//	fork           HMAC(group key, "group/fork-channel")                    broadcast        fork claim
+//	snapshot       SHA-256("group/snapshot" || snapshot)                    broadcast        GroupSnapshot
+//	posts          the group key                                            broadcast        signed post
+//	changes        HMAC(group key, "group/change-key")                      broadcast        signed post
+//	profile log    HMAC(identity private key, "log/channel" || network)     own bucket       log entry
+//
+// The writer and the reader are each a member key || identity key. A direct conversation's ID is the ID of the smaller of
+// its two channel keys.
 package channel
 
 import (

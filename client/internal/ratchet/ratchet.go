@@ -4,6 +4,12 @@
 // A message decrypts once, in any order, unless it is more than 2,000 messages ahead in its chain or
 // the gaps since then exceed maxIncompleteChains or maxEndedChainKeys. Operations return new state and
 // never modify their receiver, so a caller can discard the effect of a message that it rejects.
+//
+//	ciphertext = 1 || message   or, until answered,   2 || prekey[0] || base key (32) || message
+//	message    = ratchet key (32) || varint counter || varint previous chain length || AES-CBC blocks || MAC (8)
+//
+// A client keeps four sessions for each contact, and sends in that of the contact's newest message. After a restore, or
+// an undecryptable message, it starts a session with the contact's identity key as the prekey.
 package ratchet
 
 import (

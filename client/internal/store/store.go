@@ -1,5 +1,15 @@
 // Package store is the client's transactional, ordered key-value store. It has two backends: an
 // encrypted SQLite file, and memory. Neither is safe for concurrent use.
+//
+// A profile's directory holds:
+//
+//	profile.key         version 1 || salt (16) || the database key, encrypted under Argon2id of the NFC passphrase
+//	profile.db          SQLite, with every page checksummed and encrypted with Adiantum. client/tables.go lists the keys
+//	profile.lock        admits one process at a time
+//	profile.unfinished  an empty marker, with which a join or a restore replaces the store
+//	profile.damaged     an empty marker, with which a restore moves the store to damaged-*/
+//
+// Values are CBOR. Two copies of profile.db show which pages changed between them.
 package store
 
 import (

@@ -7,6 +7,18 @@
 //
 // This package holds the clocks, sockets and goroutines. The replicated logic is in controlstate
 // and shardstate. docs/mailbox.md describes the tier.
+//
+// # Migration
+//
+// When the active shards change, Control assigns the address partitions evenly with the fewest moves. Each new owner
+// copies its partitions' records and reports in round order, and a topology change restarts that copy. When all have
+// caught up, the next round to open uses the new owners, and the previous owners later unlink the moved mailboxes.
+// Moderation receives the moved reports a second time.
+//
+// # Accepted loss
+//
+// The operator sets accepted_loss_round to the current round. A later value would also accept future losses. Control then
+// adopts the other groups' last decisions, and rebuilds the partition map from the shards, all of which must be running.
 package mailbox
 
 import "time"

@@ -6,6 +6,20 @@
 // every replica and at every later time.
 //
 // The package uses no clock, socket or randomness. Applying a command again, at any later time, is harmless.
+//
+// # Layout
+//
+//	round, batch, page number                  up to 8 records, in a blob file that no compaction rewrites
+//	address                                    the mailbox's index range, and links to its last 8 records
+//	address and index; address and write ID    each older link of a longer mailbox
+//	intake round, address, round               a complete report
+//
+// So most writes add one small key, and most reads take two lookups. The bytes of a duplicate write or of a restarted
+// import stay on disk until they expire.
+//
+// A record's index never changes. Indexes start at 0 and are consecutive, except that for two days after an accepted loss
+// of round L, a shard adds L << 24 to those of new records. A mailbox whose records have all expired has a record count
+// of 0, and may start again at index 0.
 package shardstate
 
 import (
