@@ -1,6 +1,7 @@
 package front_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"slices"
@@ -146,6 +147,19 @@ func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
 	}
 }
 
+// findActiveWorker returns the worker of hop that computes the shares of r, which must be the only reader.
+func (n *testNetwork) findActiveWorker(hop directory.Operator, r *reader) string {
+	counts := map[string]float64{}
+	for _, nodeName := range n.ListNodes(hop) {
+		counts[nodeName] = n.GetMetric(nodeName, "hush_live_shares_total", "")
+	}
+	r.waitForRows(3)
+	for nodeName := range counts {
+		counts[nodeName] = n.GetMetric(nodeName, "hush_live_shares_total", "") - counts[nodeName]
+	}
+	return slices.MaxFunc(n.ListNodes(hop), func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
+}
+
 func TestLosingOneNodeDelaysRowsByAtMostTwoSeconds(t *testing.T) {
 	n := startNetworkWithOptions(t, nodetest.Options{IsExclusive: true}, nil)
 	r, _ := n.startConversation(t, 0)
@@ -155,8 +169,7 @@ func TestLosingOneNodeDelaysRowsByAtMostTwoSeconds(t *testing.T) {
 			r.waitForRows(12)
 			nodeName, _ := r.getState()
 			if hop != directory.Entry {
-				// The front's only request has the middle of its range, and so goes to the workers with its own index.
-				nodeName = n.ListNodes(hop)[slices.Index(n.ListNodes(directory.Entry), nodeName)]
+				nodeName = n.findActiveWorker(hop, r)
 			}
 			start := time.Now()
 			if isPause {
