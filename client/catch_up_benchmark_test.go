@@ -34,7 +34,6 @@ func BenchmarkNetworkGroupBacklog(b *testing.B) {
 	}
 	cluster.SetClockOffset(7 * 24 * time.Hour)
 	time.Sleep(burstDuration)
-	testutil.PanicOnError(authors[0].Sync(b.Context()))
 
 	start := time.Now()
 	runClients(b, member)
