@@ -114,6 +114,7 @@ func (e *Engine) RegisterStage(stage hushpb.Stage, handler Handler) {
 
 // Run releases finished rounds until ctx ends. It then cancels the running tasks and waits for them.
 func (e *Engine) Run(ctx context.Context) error {
+	e.workers.Go(func() { e.warmStandbySite(ctx) })
 	for notify.WaitForTick(ctx, sweepInterval) == nil {
 		e.mutex.Lock()
 		e.releaseRounds(func(round *roundState) bool {
