@@ -1,0 +1,51 @@
+# The time that a failure costs
+
+## Problem
+
+On 138 machines in three sites, with 15,000 members, cutting off the first site stopped delivery for 4.4 s. The target is 3 s. The elections took 0.5 s.
+Then three of hop 1's five Shuffle tasks waited for 2 s, and later one of hop 4's Unshuffle tasks did. Smaller runs on one machine had shown gaps of under 2 s.
+
+## Reproducing it
+
+| Option | Result |
+| --- | --- |
+| The emulator, with 108 processes and 600 members | Useless on a machine with a load average of 260: 18 of 123 rounds committed |
+| All nodes and 32 clients in one `testing/synctest` bubble, on an in-memory network | Chosen. The load of the machine has no effect, and 30 virtual seconds take about 40 s of one core |
+
+It shows timeouts and round trips, and neither bandwidth nor CPU. Runs still differ by up to 0.3 s, with the random choices of members and nodes.
+
+At first the old code passed there too. It failed once a host's first connection to another took 120 ms longer, as it does on the machines' overlay network.
+
+## Causes
+
+The figures are what the slowest text or the longest gap lost against a run without a fault, from one run of each build of `internal/bench/failover`.
+
+| Cause | Change | Before | After |
+| --- | --- | --- | --- |
+| A standby worker dials many peers at once. Three slow first answers meant overload, which switched off background probes and site detection for 5 s. So its fetches from the dead site waited for the straggler gate's 2 s | Overload only lengthens timeouts, a first answer is no evidence of it, and every node hears from each other site every 200 ms | Gap +2.73 s | +1.16 s |
+| The standby site set up its routes and connections one stage after another | Its nodes connect to each other in advance | Gap +1.16 s | +0.78 s |
+| A returned site took the leaderships two rounds before its workers got rounds, while members were submitting. Each hop of those rounds took 112 ms instead of 62 | It takes them just after the seal of its first round | Latency +0.73 s | +0.11 s |
+| Within one site, the successors of a hop's leader split the vote | They campaign in a fixed order, as between sites | Latency +0.75 s | +0.35 s |
+| A returned front had seen both other sites fall silent, and ranked them no higher than its own site's replicas, which were behind. On the machines its segments were up to 1.7 s late | A node's request to be avoided outweighs the caller's inference | Not reproduced | |
+| The seal waited until the last admissions had committed, although it follows them in the log | It counts those that the log has received | On paper: one commit, 40 ms between sites | |
+
+The pause of background probes had halved the extra fetches under [severe overload](failure-detection.md#overload), before overload also lengthened the timeouts. That comparison was not repeated.
+
+## One silent machine
+
+One run with P = 5 and 8 ms round trips. The slowest text without a fault took 0.78 s.
+
+| Machine | Latency, s | Gap, s |
+| --- | --- | --- |
+| A worker that also serves shares | +0.50 | +0.56 |
+| An entry shard's leader, and a follower | +0.51, +0.38 | +0.53, +0.37 |
+| The control leader of the entry, of hop 3 and of the mailbox tier | +0.07, +0.35, +0.53 | 0, +0.40, +0.63 |
+| A mailbox shard's leader | +0.37 | +0.25 |
+| A front that is also a relay | +0.92 | +0.32 |
+
+Each is one detection or one election. A front's members wait for 1.05 s of silence, because a front sends only once a round.
+
+## Not changed
+
+- After a site's loss, the next site mixes up to four rounds at once. On the machines, the first needed 1.2 s from hop 1 to its segments, against 0.53 s alone. Sending the oldest round first could recover part of that, but the simulation cannot show it.
+- Between sites, staging 600 writes took 147 ms, against a round trip of 40 ms. That build sent them as one command, and the pipelined one has not been measured there.
