@@ -25,6 +25,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [worker-roster](worker-roster.md) | Giving a failed or slow worker's task to a spare, without a cascade |
 | [late-rounds](late-rounds.md) | Opening a round after its close time instead of skipping it |
 | [health-rules](health-rules.md) | Every place that judges a node slow or dead, and the governor's untested rules |
+| [failover-cost](failover-cost.md) | The time that a lost site or machine costs, measured in virtual time |
 | [failure-detection](failure-detection.md) | Detecting simultaneous failures in parallel, and replicas that lag |
 | [slow-replica](slow-replica.md) | Moving work off a slow node, and where a failover's time goes |
 | [standby-connection](standby-connection.md) | A failover without handshakes |
