@@ -47,7 +47,8 @@ func startNetworkOfSize(t *testing.T, elementCount int, beforeTask func(context.
 	for index := range elementCount {
 		network.expected = append(network.expected, bytes.Repeat([]byte{byte(index)}, index%7))
 	}
-	network.Cluster = nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+	// The handshakes of 21 starting nodes overload 2 cores, which lengthens the suspicion timeouts under test.
+	network.Cluster = nodetest.Start(t, nodetest.Options{ReplicatedOperators: directory.Hops[1:3], BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 		network.engines.Store(env.NodeName, env.Dataflow)
 		network.pools.Store(env.NodeName, env.Pool)
 		env.Dataflow.RegisterStage(testTask.Stage, func(ctx context.Context, _ *hushpb.RoundPlan, _ uint32) (output dataflow.Output, err error) {

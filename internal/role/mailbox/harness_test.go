@@ -52,7 +52,7 @@ func startHarnessWithBuckets(t testing.TB, shardCount int, bucketBits uint32) *h
 	parameters.RoundIntervalMs, parameters.RoundTimeoutMs = 50, 600_000
 	chain := &fakeChain{environments: map[directory.Operator]*role.Environment{}}
 	pauser := new(nodetest.Pauser)
-	cluster := nodetest.Start(t, nodetest.Options{NewDialer: pauser.NewDialer, BuildRoles: chain.buildRoles, Parameters: parameters, ShardCount: shardCount, ReplicatedOperators: nodetest.ReplicateUnderRace(directory.Mailbox)})
+	cluster := nodetest.Start(t, nodetest.Options{NewDialer: pauser.NewDialer, BuildRoles: chain.buildRoles, Parameters: parameters, ShardCount: shardCount, ReplicatedOperators: []directory.Operator{directory.Mailbox}})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	h := &harness{Cluster: cluster, tb: t, ctx: ctx, chain: chain, pauser: pauser, random: rand.New(rand.NewPCG(1, 2)), committedRounds: map[uint64][]mailboxtest.Operation{}}
