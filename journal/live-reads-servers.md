@@ -81,3 +81,10 @@ the slot rate, and over 1% of the deliveries missed that drain.
 
 Live reads keep their rate under overload, and the entry's controller takes their CPU time from the mix, mostly from the flood's extra slots. A front could instead offer every second round while the slot rate is reduced.
 That would halve its cost and its capacity, and was not tried.
+
+## Failover times and capacity
+
+In `TestLosingOneNodeDelaysRowsByAtMostTwoSeconds`, with 250 ms rounds, rows are up to 0.1 s late if a worker or a front stops, 0.4 s if a worker is paused, and 0.8 s if a front is. When one mailbox node goes silent,
+the next round's segments arrive within 0.8 s (`TestLossOfAnyNodeDelaysSegmentsUnderTwoSeconds`, with two shards and 50 ms rounds). With six shards, that took up to 1.7 s.
+
+By its profile, a saturated core with GFNI would carry about 8,000 sessions as a front, and 24,000 as a worker.

@@ -5,6 +5,24 @@
 // task when it is first asked for it. Because every task is deterministic (invariant I5), any node of the
 // operator can stand in for another: a fetch that stalls starts a copy elsewhere, and takes each
 // chunk from whichever has it first. That one mechanism covers crashes, pauses and slow machines.
+//
+// # Stages
+//
+//	Stage      Runs at        Input                                        Output element                          Fetched by
+//	Sealed     entry shard    its lanes, from its Raft log                 member key, tag, signature, onion       the same operator
+//	Peel       hops 1 to 4    Sealed, or slices of the previous Shuffle    sort key (16), inner onion, trailer     the same operator
+//	Shuffle    hops 1 to 4    one part of every Peel task                  inner onion, trailer                    the next hop
+//	Peel       hop 5          slices of hop 4's Shuffle tasks              input index (4), operation, [trailer]   mailbox shards
+//	Results    mailbox shard  one part of every exit Peel, and a decision  input index (4), result                 hop 5
+//	Rows       mailbox shard  the same parts, and the previous decision    bucket, rank, hint, row                 the same operator
+//	Segments   any shard      one part of every Rows task                  LiveSegment                             the entry
+//	Wrap       hop 5          one part of every Results task               reply                                   hop 4
+//	Unshuffle  hops 1 to 4    slices of the next hop's Wrap tasks          reply                                   the same operator
+//	Wrap       hops 1 to 4    one part of every Unshuffle task             reply                                   the previous hop, or a shard
+//
+// Hop 1 has one Peel task for each lane, and every other mix stage has P tasks. A Shuffle task divides its output into
+// min(P, 8) consecutive slices of equal size. Peel task p of the next hop takes slice s of Shuffle task (p + s) mod P, in
+// the order of s. Replies retrace the slices. If the reply pass fails, the entry sends no reply, and clients ask again.
 package dataflow
 
 import (

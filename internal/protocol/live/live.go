@@ -6,6 +6,11 @@
 // seeds (share.go), and the member's query completes them to the rows that it chose (query.go).
 //
 // The package does no I/O and reads no clock.
+//
+// These writes get no row: a duplicate, one that a full disk refuses, one that names no bucket or the report bucket, an
+// address's records after its first MaxAddressRowCount of a round, and the first ones to a mailbox whose records have all
+// expired but are not yet erased. Past a segment's cap, a secret random subset of its rows and dummies survives, so
+// ordinals may have gaps.
 package live
 
 import (

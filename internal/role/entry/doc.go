@@ -17,4 +17,7 @@
 // liveRound.mutex and indexSubscription.mutex, and never the reverse. Under indexSubscription.mutex it may
 // also take those of indexCache, decisionFeed and flushSchedule, and under Control.governorMutex
 // that of decisionFeed. No other mutexes of this package nest.
+//
+// Members can lengthen the wait for a seal (seal_timing.go) by staying away: a few can add a mean of about 50 ms to a
+// shard's rounds, and over 5% of them, if that is over 64, can add 200 ms.
 package entry

@@ -8,6 +8,10 @@
 //
 // A stage releases nothing until its input is bound (invariant I4), and its output is a pure
 // function of the hop's keys and that input (invariant I5). Workers write nothing to disk.
+//
+// An onion's sort key is the AES-256 CBC-MAC of its layer's enc, under a key that HKDF-SHA256 derives from the onion key
+// and the round. Its top 64 bits select the output partition. Sort keys never leave the operator. The exit commits to
+// every input, cover included, or a sender's leaf indexes would count the other writes.
 package mix
 
 import (

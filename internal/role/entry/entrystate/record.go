@@ -2,6 +2,10 @@
 // [Shard], which admits submissions and seals them.
 //
 // They use no clock, socket or randomness. Applying a command again, at any later time, is harmless.
+//
+//	command or snapshot = 0x01 || header length (varint) || header || body
+//
+// Only an admission has a body: member key || slot for each slot, which is the element of the Sealed stage.
 package entrystate
 
 import (
