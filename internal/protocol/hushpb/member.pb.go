@@ -247,7 +247,7 @@ type ServerFrame struct {
 	SubmissionAgeMs uint32 `protobuf:"varint,12,opt,name=submission_age_ms,json=submissionAgeMs,proto3" json:"submission_age_ms,omitempty"`
 	// With a receipt: how much earlier than otherwise the member should send, because this replica is slow to admit.
 	SendLeadMs uint32 `protobuf:"varint,13,opt,name=send_lead_ms,json=sendLeadMs,proto3" json:"send_lead_ms,omitempty"`
-	// With Welcome, and with the refusal of a submission: the member's slot budget, as docs/entry.md defines it. 0 is full.
+	// With Welcome, and with the refusal of a submission: the member's directory.SlotBudget. 0 is full.
 	SlotBudget uint64 `protobuf:"varint,40,opt,name=slot_budget,json=slotBudget,proto3" json:"slot_budget,omitempty"`
 	// With warned_unix_ms.
 	Warning *Sanction `protobuf:"bytes,30,opt,name=warning,proto3" json:"warning,omitempty"`
@@ -402,7 +402,7 @@ func (x *ServerFrame) GetPriorityCredentials() [][]byte {
 // JoinRequest without sealed_requests asks for Welcome (with the genesis) and the public state.
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Opaque to the entry, which forwards them to moderation. docs/entry.md limits their number.
+	// Opaque to the entry, which forwards them to moderation. answerJoin in package entry limits their number.
 	SealedRequests [][]byte `protobuf:"bytes,1,rep,name=sealed_requests,json=sealedRequests,proto3" json:"sealed_requests,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -4,9 +4,6 @@
 //
 // Frames may follow Hello without waiting for Welcome. The entry pushes new topologies, directories, warnings and slot
 // allowances. A member's delay is its time to a receipt minus ServerFrame.submission_age_ms.
-//
-// ServerFrame.slot_budget is the total refill since round 0 at which the member's token bucket is full again, multiplied
-// by the rounds in a day. A member who moves to another shard starts with a full one.
 package memberlink
 
 import (
