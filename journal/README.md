@@ -79,7 +79,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [group-outcomes](group-outcomes.md) | Which posts and changes a group accepts, and finding a lost change |
 | [live-reads-client](live-reads-client.md) | Which rows get a live slot, what the mix still reads, and the window against upload bytes |
 | [floods](floods.md) | Changes, departures and requests that no flooder can delay, and approving many requests |
-| [send-timing](send-timing.md) | An AUC of 0.515 from a shared poller, and a real leak through Go's millisecond timers |
+| [send-timing](send-timing.md) | An AUC of 0.515, the part that a shared poller explains, and a real leak through Go's millisecond timers |
 | [session-timing](session-timing.md) | When a client submits, and when it fails over |
 | [web-pages](web-pages.md) | Two live pages without a framework |
 | [console-safety](console-safety.md) | Keeping the console on the right member and the right text |

@@ -28,7 +28,7 @@ Survivors of a full segment are ranked by a secret stream. A live record never s
 
 - Comparing real and cover queries within a round and bucket gave a delay AUC of 0.558 (0.526 to 0.590) with 128 members. A session keeps its position in its front's writes, so its samples are not independent.
   Ranks within the round and bucket are now compared within one session. Three runs still gave 0.53 to 0.54. Timing from a common origin, in case the shared poller was the cause, gave 0.523 in four.
-  A new session is last in its front's order and has more real queries. Comparing its first rounds separately gave 0.502 to 0.534 in five runs, with a mean of 0.515. [The rest](send-timing.md) was the shared poller after all, and chance.
+  A new session is last in its front's order and has more real queries. Comparing its first rounds separately gave 0.502 to 0.534 in five runs, with a mean of 0.515. [The rest](send-timing.md) was partly the shared poller after all.
 - Reactions to corrupted answers, pooled over rounds, gave 0.70 on a starved machine that skipped 117 of 197 rounds. Real queries gather in the rounds before a stall, so the test now compares within a round.
 - The count of real slots was first the control for those reactions. It gives 0.94 among 4,000 members, and only 0.60 to 0.84 among 128, who all converse. The run now requires that corruption stops live records,
   and that a simulated faulty client is detected.

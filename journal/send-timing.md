@@ -5,7 +5,7 @@
 With 128 members, five runs of `hush-bench privacy` told a real live query from cover by its delay, with an AUC of 0.515 (0.503 to 0.527).
 That could be a leak, an effect of members sharing a process, or chance. Two experiments were fixed before any data, on a VM at load average 50 to 200.
 
-## The shared process: an artefact
+## The shared process: partly an artefact
 
 One run of 1,400 rounds has 76,321 samples. Labels of later rounds are a placebo: they cannot cause a delay.
 
@@ -17,8 +17,12 @@ One run of 1,400 rounds has 76,321 samples. Labels of later rounds are a placebo
 The standard error is 0.0028, and up to 0.0034 if it allows for each member's samples being dependent. So 0.515 did not recur, and a smaller excess did.
 
 The members share a poller, and the time from one member's read of its offer to the next member's is 21 µs after a real query, and 19 µs after cover (AUC 0.63).
-A busy member thus gives its successors a later origin for the same send, and so shorter delays than its own. No front can see that origin, and the excess disappears without it.
+A busy member thus gives its successors a later origin for the same send, and so shorter delays than its own. No front can see that origin.
 The tool now ranks queries on one clock, and its standard errors are cluster-robust.
+
+**That did not remove all of the excess.** Two further runs on one clock, of 1,400 and 1,050 rounds after the fix below, each gave 0.508: together 0.504 to 0.512, in 129,296 samples. Their recordings were not kept, so they have no placebo.
+The randomized test below gives 0.499 and 0.502 for the same scenario's delay, together 0.496 to 0.505, which points to the shared process or to confounding. It does not cover the whole client.
+One untested cause: a query that leaves before its selection is cover, so in a starved process the time can decide the label.
 
 ## One member in each process: a leak
 
@@ -29,8 +33,8 @@ Each run has 28,800 samples and a standard error of 0.0034. Of 18 tests, one mus
 | Scenario | Before | After |
 | --- | --- | --- |
 | Submission | 0.491, **0.487** | 0.509, 0.493, 0.506 |
-| Query, honest front | 0.505 | 0.504 |
-| Query, after the front has sent the previous answer together with the offer | **0.466, 0.465** | 0.509, 0.503 |
+| Query, honest front | 0.505 | 0.504, 0.497 |
+| Query, after the front has sent the previous answer together with the offer | **0.466, 0.465** | 0.509, 0.503, 0.494 |
 | The same with `GOMAXPROCS=1` | **0.544** | **0.519** |
 
 On Linux, an idle Go runtime waits in `epoll_wait`, for whole milliseconds. A timer therefore fires a whole number of milliseconds after a thread last went idle, and
@@ -43,7 +47,7 @@ its lateness shows when the handler's work ended. Scheduling the send before tha
 | Open rows only after the query has left | On paper: the front sends its answer a little earlier |
 | **A `timerfd`, at a random instant of the tick** | Chosen. It costs a descriptor for up to 4 ms in each batch, and about 0.5 ms of mean delay on paper |
 
-With one core, the handler's work still delays the read of the offer and the timer. That remains, and [the threat model](../docs/threat-model.md#live-reads) says so. macOS and Windows were not measured.
+With one core, the handler's work still delays the read of the offer and the timer. That remains, and [the threat model](../docs/threat-model.md#real-or-cover) says so. macOS and Windows were not measured.
 
 ## Wrong guesses
 
