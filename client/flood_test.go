@@ -291,7 +291,7 @@ func TestOneMemberStoresFewRequests(t *testing.T) {
 }
 
 func TestApprovingManyRequests(t *testing.T) {
-	for name, limit := range map[string]time.Duration{"quiet": 10 * time.Second, "flooded": 40 * time.Second} {
+	for name, limit := range map[string]time.Duration{"quiet": 9500 * time.Millisecond, "flooded": 40 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(t)

@@ -41,7 +41,7 @@ func (s *writeScheduler) appendWriteFlows(flows []schedule.Flow) []schedule.Flow
 	}
 	queues, isUrgent := map[flowKey]*[]*outboxEntry{}, s.readPolicy.isCatchingUp()
 	for _, entry := range s.outbox.entries {
-		key := flowKey{entry.ConversationID, slices.Contains([]routeKind{routeWelcome, routeSnapshot, routeCheck, routeFork, routeReminder}, entry.Route.Kind)}
+		key := flowKey{entry.ConversationID, s.isBulkEntry(entry)}
 		if queues[key] == nil {
 			queue, conversation := new([]*outboxEntry), s.conversations.byID[entry.ConversationID]
 			queues[key] = queue
@@ -52,6 +52,17 @@ func (s *writeScheduler) appendWriteFlows(flows []schedule.Flow) []schedule.Flow
 		*queues[key] = append(*queues[key], entry)
 	}
 	return flows
+}
+
+// isBulkEntry reports whether entry yields to what a member waits for. An admin's announcement follows its snapshot,
+// without which the new members cannot read it, unless a text or a change of that admin waits for it.
+func (s *writeScheduler) isBulkEntry(entry *outboxEntry) bool {
+	if entry.Route.Kind != routeAnnouncement {
+		return slices.Contains([]routeKind{routeWelcome, routeSnapshot, routeCheck, routeFork, routeReminder}, entry.Route.Kind)
+	}
+	conversation := s.conversations.byID[entry.ConversationID]
+	return s.outbox.hasEntry(conversation, routeSnapshot) && len(conversation.Group.Intents) == 0 &&
+		!slices.ContainsFunc(s.outbox.listEntries(conversation, routePost), (*outboxEntry).isGroupText)
 }
 
 // startNextFragment returns a write or a query for the first fragment of entries that needs one.
