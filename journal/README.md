@@ -35,6 +35,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [mailbox-storage](mailbox-storage.md) | The layout of records in Pebble |
 | [live-reads-design](live-reads-design.md) | Reading new records by private information retrieval, and what a review of that design found |
 | [live-reads-servers](live-reads-servers.md) | Streaming shares along the chain, what a session costs, and running out of file descriptors |
+| [share-routes](share-routes.md) | Why shares were limited by pairs of machines, and spreading them over eight workers |
 | [pir-kernel](pir-kernel.md) | Multiplying bit vectors by a table, in constant time |
 | [live-reads-shedding](live-reads-shedding.md) | Why pacing and shedding by halves failed, the window that replaced them, and catching up |
 | [live-reads-nodes](live-reads-nodes.md) | Dedicated fronts and share workers, and spreading their load |

@@ -27,7 +27,7 @@ type ShareRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Round           uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	DirectorySerial uint64                 `protobuf:"varint,2,opt,name=directory_serial,json=directorySerial,proto3" json:"directory_serial,omitempty"`
-	// At every hop, the preferred worker has the index position * worker count / 2^32, among those in the caller's site.
+	// It selects the preferred worker of each hop. Equal ranges of positions give equal loads.
 	Position uint32 `protobuf:"fixed32,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The windows, oldest first.
 	BucketSegments    []*SegmentReference `protobuf:"bytes,4,rep,name=bucket_segments,json=bucketSegments,proto3" json:"bucket_segments,omitempty"`

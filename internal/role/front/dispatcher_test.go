@@ -19,7 +19,7 @@ func TestDispatcherFillsTheLinkWithAShortQueueAndSpillsFromASlowOne(t *testing.T
 		maxDuration       time.Duration
 		isSpilling        bool
 	}{
-		"one site":         {5 * millisecond, 15 * millisecond, 8, 180 * millisecond, false},
+		"one site":         {5 * millisecond, 15 * millisecond, 7, 180 * millisecond, false},
 		"distant hops":     {millisecond, 120 * millisecond, requestCount, 160 * millisecond, false},
 		"a slow worker":    {30 * millisecond, 15 * millisecond, 8, 500 * millisecond, true},
 		"a stalled worker": {time.Second, 15 * millisecond, 8, 8100 * millisecond, true},
@@ -53,4 +53,26 @@ func TestDispatcherFillsTheLinkWithAShortQueueAndSpillsFromASlowOne(t *testing.T
 			}
 		})
 	}
+}
+
+func TestStalledRouteDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requests []shareRequest
+		for index := range 32 {
+			requests = append(requests, shareRequest{queryCount: share.ChunkSessionCount, route: index % 4})
+		}
+		var fetches sync.WaitGroup
+		fetches.Add(len(requests))
+		start := time.Now()
+		(&dispatcher{roundInterval: testInterval}).dispatchRequests(t.Context(), requests, func(request shareRequest, spillIndex int) bool {
+			defer fetches.Done()
+			if request.route == 0 {
+				time.Sleep(time.Second)
+			} else if spillIndex > 0 || time.Since(start) > 0 {
+				t.Errorf("a request on route %d started after %v with spill index %d, expected 0 for both", request.route, time.Since(start), spillIndex)
+			}
+			return true
+		})
+		fetches.Wait()
+	})
 }

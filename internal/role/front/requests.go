@@ -19,6 +19,9 @@ type shareRequest struct {
 	firstIndex, queryCount int
 	// middle is the fraction of the front's queries that precede the request's middle one.
 	middle float64
+	// position is that of share.Batch, and route that of share.FindRoute.
+	position uint32
+	route    int
 }
 
 // groupQueries returns an exchange for each bucket of sessions, ascending, and gives each session its ticket.
@@ -55,7 +58,7 @@ func splitRequests(exchanges []*exchange) (requests []shareRequest) {
 	for _, split := range exchanges {
 		for first := 0; first < len(split.queries); first += maxCount {
 			count := min(maxCount, len(split.queries)-first)
-			requests = append(requests, shareRequest{split, first, count, (float64(startCount) + float64(count)/2) / float64(totalCount)})
+			requests = append(requests, shareRequest{exchange: split, firstIndex: first, queryCount: count, middle: (float64(startCount) + float64(count)/2) / float64(totalCount)})
 			startCount += count
 		}
 	}
@@ -69,11 +72,14 @@ func (p *publisher) startExchanges(ctx context.Context, queried [live.MaxOfferQu
 	for index, sessions := range queried {
 		grouped := p.groupQueries(current, sessions, index > 0)
 		added := splitRequests(grouped)
-		// A random order uses all of this front's workers at once, and makes no session always last.
+		// A random order makes no session always last.
 		rand.Shuffle(len(added), func(a, b int) { added[a], added[b] = added[b], added[a] })
 		exchanges, requests = append(exchanges, grouped...), append(requests, added...)
 	}
-	for _, request := range requests {
+	for index := range requests {
+		request := &requests[index]
+		request.position = share.FindPosition(p.env.Topology(), p.env.NodeName, request.middle)
+		request.route = share.FindRoute(p.env.Store.Topology(live.FirstShareHop), p.env.Store.FindSite(p.env.NodeName), request.position)
 		p.throttle.startQueries(request.queryCount)
 		request.exchange.fetches.Add(1)
 	}
@@ -95,7 +101,7 @@ func (f *Front) buildBatch(current *view, request shareRequest, encapsulations m
 	for index := range held {
 		held[index] = encapsulations[request.exchange.queries[request.firstIndex+index].session]
 	}
-	position := share.FindPosition(f.env.Topology(), f.env.NodeName, request.middle)
+	position := request.position
 	if spillIndex > 0 {
 		f.metrics.spilledRequests.Inc()
 		position = share.ShiftPosition(f.env.Store.Topology(live.FirstShareHop), f.env.Store.FindSite(f.env.NodeName), position, spillIndex)

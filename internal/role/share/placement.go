@@ -5,10 +5,21 @@ import (
 
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/live"
 )
 
 // A request has a 32-bit position. The fronts of a site divide the positions evenly, and so do that site's workers
 // at each hop. So loads are even for any numbers of them, and a node calls only those whose ranges are near its own.
+//
+// One pair of machines can carry much less than one machine. So a range is divided into routes, and at every second
+// hop, the ith route goes to the ith next worker. Each worker then has routeCount callers and as many callees.
+
+// FindRoute returns the number of the route that has position. Requests on one route use the same worker of hop.
+func FindRoute(hop *directory.Topology, callerSite string, position uint32) int {
+	near, _ := splitWorkers(hop, callerSite)
+	route, _ := scalePosition(position, len(near)*min(len(near), routeCount))
+	return route
+}
 
 // FindPosition returns the position at fraction, which is below 1, of the named front's range.
 func FindPosition(entry *directory.Topology, frontName string, fraction float64) uint32 {
@@ -44,11 +55,15 @@ func splitBySite(topology *directory.Topology, site string) (near, far []string)
 	return near, far
 }
 
-// listCandidates returns the worker whose range has position, its neighbours, and then workers of other sites.
-// Each part of the range starts with another neighbour, so that they share the load of a lost or slow worker.
+// listCandidates returns the worker of position's route, its neighbours, and then workers of other sites.
+// Each part of a range starts with another neighbour, so that they share the load of a lost or slow worker.
 func listCandidates(topology *directory.Topology, callerSite string, position uint32) []string {
 	near, far := splitWorkers(topology, callerSite)
 	index, offset := scalePosition(position, len(near))
+	if (topology.Operator-live.FirstShareHop)%2 == 0 {
+		route, _ := scalePosition(offset, min(len(near), routeCount))
+		index = (index + route) % len(near)
+	}
 	neighbours := transport.RotateNodes(near, index)[1:]
 	if len(neighbours) > maxNeighbourCount {
 		neighbours = slices.Delete(neighbours, maxNeighbourCount/2, len(neighbours)-maxNeighbourCount/2)

@@ -55,7 +55,7 @@ func TestRequestsSpreadEvenlyWithAndWithoutALostWorker(t *testing.T) {
 			if highest := slices.Max(slices.Collect(maps.Values(loads))); highest > limit {
 				t.Errorf("%+v without %q: a worker has %.2f times the mean load, expected at most %.2f", test, lostName, highest, limit)
 			}
-			if maxCount := test.frontCount*(2+maxNeighbourCount+maxFarCount) + 3*test.workerCount; len(pairs) > maxCount {
+			if maxCount := test.frontCount*(2+routeCount+maxNeighbourCount+maxFarCount) + 3*test.workerCount; len(pairs) > maxCount {
 				t.Errorf("%+v: there are %d pairs of a caller and a candidate, expected at most %d", test, len(pairs), maxCount)
 			}
 		}
@@ -72,6 +72,33 @@ func TestShiftedPositionsPreferOtherWorkers(t *testing.T) {
 		}
 		if len(preferred) != min(workerCount, 5) {
 			t.Errorf("of %d workers, a position and its shifts prefer %v, expected %d", workerCount, preferred, min(workerCount, 5))
+		}
+	}
+}
+
+func TestNoPairOfWorkersCarriesMoreThanARoute(t *testing.T) {
+	const positionCount = 1 << 13
+	for _, workerCount := range []int{3, 8, 27} {
+		var hops []*directory.Topology
+		for hop := live.FirstShareHop; hop <= live.LastShareHop; hop++ {
+			hops = append(hops, buildTopology(provision.Shape{ShareWorkerCount: workerCount}, hop, []string{""}, 0))
+		}
+		loads, firstWorkers := map[[2]string]float64{}, map[int]string{}
+		for index := range uint32(positionCount) {
+			position := index * (1 << 32 / positionCount)
+			caller, route := listCandidates(hops[0], "", position)[0], FindRoute(hops[0], "", position)
+			if other, isKnown := firstWorkers[route]; isKnown && other != caller {
+				t.Fatalf("route %d uses both %s and %s", route, other, caller)
+			}
+			firstWorkers[route] = caller
+			for _, hop := range hops[1:] {
+				callee := listCandidates(hop, "", position)[0]
+				loads[[2]string{caller, callee}] += float64(workerCount) / positionCount
+				caller = callee
+			}
+		}
+		if highest, limit := slices.Max(slices.Collect(maps.Values(loads))), 1.05/float64(min(workerCount, routeCount)); highest > limit {
+			t.Errorf("of %d workers, a pair carries %.2f of a worker's load, expected at most %.2f", workerCount, highest, limit)
 		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 const (
 	// maxAttemptCount bounds the workers that one request is sent to, and so its copies down the chain.
 	maxAttemptCount = 3
+	// routeCount is the number of peers over which a worker's traffic spreads in each direction. Each is sent its own rows.
+	routeCount = 8
 	// A request's candidates are few, because the pool keeps a connection to each.
 	maxNeighbourCount = 6
 	maxFarCount       = 2
