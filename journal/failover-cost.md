@@ -33,19 +33,23 @@ The pause of background probes had halved the extra fetches under [severe overlo
 
 ## One silent machine
 
-One run with P = 5 and 8 ms round trips. The slowest text without a fault took 0.78 s.
+Two runs with P = 5 and 8 ms round trips. The first had no delay for new routes. The slowest text without a fault took 0.78 and 0.85 s.
 
-| Machine | Latency, s | Gap, s |
+| Machine | Added latency, s | Added gap, s |
 | --- | --- | --- |
-| A worker that also serves shares | +0.50 | +0.56 |
-| An entry shard's leader, and a follower | +0.51, +0.38 | +0.53, +0.37 |
-| The control leader of the entry, of hop 3 and of the mailbox tier | +0.07, +0.35, +0.53 | 0, +0.40, +0.63 |
-| A mailbox shard's leader | +0.37 | +0.25 |
-| A front that is also a relay | +0.92 | +0.32 |
+| A worker that also serves shares | 0.50, 0.54 | 0.56, 0.71 |
+| An entry shard's leader | 0.51, 0.46 | 0.53, 0.58 |
+| An entry shard's follower | 0.38, 0.35 | 0.37, 0.38 |
+| The entry's control leader | 0.07, 0 | 0, 0 |
+| Hop 3's control leader | 0.35, 0.20 | 0.40, 0.35 |
+| The mailbox control leader | 0.53, 0.21 | 0.63, 0.34 |
+| A mailbox shard's leader | 0.37, 0.53 | 0.25, 0.53 |
+| A front that is also a relay | 0.92, 0.81 | 0.32, 0.15 |
 
 Each is one detection or one election. A front's members wait for 1.05 s of silence, because a front sends only once a round.
 
 ## Not changed
 
+- The loss of a site 400 ms after a close added 1.5 s to the slowest text, and 0.4 s to the gap. Presumably its front failed with an answer pending.
 - After a site's loss, the next site mixes up to four rounds at once. On the machines, the first needed 1.2 s from hop 1 to its segments, against 0.53 s alone. Sending the oldest round first could recover part of that, but the simulation cannot show it.
 - Between sites, staging 600 writes took 147 ms, against a round trip of 40 ms. That build sent them as one command, and the pipelined one has not been measured there.
