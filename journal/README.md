@@ -79,6 +79,8 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [author-authentication](author-authentication.md) | Deniable proofs of a member key, to a contact and to a roster |
 | [group-outcomes](group-outcomes.md) | Which posts and changes a group accepts, and finding a lost change |
 | [live-reads-client](live-reads-client.md) | Which rows get a live slot, what the mix still reads, and the window against upload bytes |
+| [paired-names](paired-names.md) | A first post and its author's name in one record, with separate reports |
+| [sender-slots](sender-slots.md) | What the slowest hundredth of the deliveries waits for, and the order of a sender's queue |
 | [floods](floods.md) | Changes, departures and requests that no flooder can delay, and approving many requests |
 | [send-timing](send-timing.md) | An AUC of 0.515, the part that a shared poller explains, and a real leak through Go's millisecond timers |
 | [session-timing](session-timing.md) | When a client submits, and when it fails over |

@@ -27,8 +27,19 @@ These ran through the CLI with on-disk profiles and 21 local node processes, on 
 | 1,000 posts and 60 direct messages, after 7 days | | 9.4 s |
 | Meanwhile, in the same group: a new post; the member's own | | **7.6 s; 7.9 s** |
 
-The target for a new message is 3 s, which the last row misses. A contact's new mailbox can overtake, because the ratchet and the history already tolerate reordering. A post
-cannot: it may depend on an unread proof or departure of its author. The last row predates the separate channel for changes, with which the member's own post takes under 2 s in the model. Overtaking at first put the member's own text in the middle of the backlog, so a late text now precedes those too.
+The target for a new message is 3 s, which the last row missed. A contact's new mailbox can overtake, because the ratchet and the history already tolerate reordering.
+The last row predates the separate channel for changes, with which the member's own post takes under 2 s in the model. Overtaking at first put the member's own text in the middle of the backlog, so a late text now precedes those too.
+
+### A new post
+
+We first held that a post cannot overtake. But a text depends on the backlog in only two ways. A change may have removed its author, which one probe of the channel of changes rules out.
+And its author's proof may be unread, so each post now has that proof in place of padding. Live reads already fetched such a post, and left it in a buffer. It is now shown, and read again in its turn as a duplicate.
+
+The history was the harder part. A late text moves back only among its author's, and by at most 256 messages, so the backlog would have followed the new post for good.
+Moving each early post when the cursor reaches it would rewrite its keys. Instead, early posts take positions 2^32 ahead. A first version acted only on a backlog of over 64 records,
+and missed the posts of the first second, when no probe has been answered. It was found because a test still passed with the check for changes removed.
+
+On real servers (`BenchmarkNetworkGroupBacklog`), a post that is sent a second into a catch-up of 1,060 took 0.45 s in each of three runs, and the backlog 9.5 to 9.6 s. A post still waits if an unapplied change precedes it, because its channel is then unknown, and with the low-data setting, which has no live reads.
 
 ## A week of indexes
 
@@ -74,6 +85,30 @@ Groups were probed every 10 to 20 minutes, and a waiting post made the client pr
 
 Three active groups use every slot, and stay within 3 minutes in the model. More share the slots, and a quiet group then waits up to half an hour. The padding follows the load, so a
 one-bucket network whose only sender boosted cost a background member 19 to 21 MB a day while that lasted. The low-data setting measured 19.4 MB an hour, and the default 55.8.
+
+Half of the spare slots went to the channels of changes, which need no probe without a notice. These are the slowest of 24 posts in the model (`TestDataSaverReadsQuietGroupsInTurn`):
+
+| Quiet groups | Before | Now | The member's own post |
+| --- | --- | --- | --- |
+| 1 | 73 s | 39 s | 80 s, now 120 s |
+| 4 | 288 s | 153 s | 120 s |
+| 10 | 796 s | 411 s | 120 s |
+
+**Three minutes for more than four groups is not met.** A probe covers one mailbox, so each group costs 40 s. The alternatives are on paper, in MB a day at the mean load, against the limit of 15:
+
+| Option | MB | Result |
+| --- | --- | --- |
+| Today: 9 for the bucket's index, and 4.5 for slots | 13.5 | Four groups |
+| A slot in 18 s | 19 | Ten groups |
+| Several addresses in one probe | 13.5 | The exit would link a member's groups |
+| Stream the broadcast index, which has 8 hints a round | 15.3 before any slot | Any number |
+| Both indexes with hints cut to 24 bits and Golomb-coded, and a slot in 60 s | 13.8, and 15.4 with an hour of burst | Any number, but direct messages are slower |
+| One index for 64 rounds, padded once, with hints that the shards derive from addresses | About 9 | Any number. It needs new replicated state in the mailbox tier, and its own analysis of sizes. Not built |
+
+The last is the way forward: seven eighths of today's index are dummies, because each round is padded. They cannot simply be left out, since the entry holds both forms and would compare them.
+
+The 17.4 MB of a busy run is that run's rate, kept up for a day. The excess is the padding that [hides a bucket's load](padding-level.md). A day with an hour of the full burst, which is half of a day's messages,
+has 13.2 hints a round instead of 12, and so computes to 14.3 MB. A day whose messages all come in bursts computes to 15.2.
 
 ## A full disk
 

@@ -154,9 +154,9 @@ Run `go test ./client -run '^$' -bench NAME`, with `-benchtime 1x` for those. [A
 | Measure | Result | `NAME` |
 | --- | --- | --- |
 | With three boosted flooders: removing them; leaving; a real request through a flooded link | 1.3 s; 0.8 s; 14 s | `NetworkFlood` |
-| Approving 39 requests, until all have the roster | 9.3 s | `NetworkApproval` |
+| Approving 39 requests, until all have the roster | 9.0 to 9.2 s in three runs | `NetworkApproval` |
 | Matching a day of hints, 20 per round, against 100 contacts | 0.20 s | `DayOfHints` |
-| Joining, and removal from, a group of 1,000, in a model of the network at 2 slots per round | 142 and 37 rounds | `FullGroup` |
+| Joining, and removal from, a group of 1,000, in a model of the network at 2 slots per round | 182 and 5 rounds | `FullGroup` |
 | Opening a profile of 100,000 messages and listing a page; listing all; searching all | 0.18 s; 1.2 s; 1.0 s | `LargeHistory` |
 | An idle round, without the session, with 4 and with 100 contacts | 1.2 µs and 2.1 µs | `IdleRound` |
 | A direct message, at both ends: one of a series, and an answer, which steps the ratchet | 1.2 ms and 1.4 ms | `Message` |

@@ -55,6 +55,9 @@ The admin has 2 slots a second. These are single runs of `BenchmarkNetworkApprov
 | The welcomes are first written together, each sealed, in 7 records | 10.3 s | 3.4 s |
 | Each is a masked key and a MAC, in 4 records | 9.3 s | 3.0 s |
 
+That had no margin: on an overloaded machine, three runs took 12.4, 9.95 and 10.7 s. The admin's announcement and the group's name preceded the snapshot, without which the new members cannot read them.
+With the snapshot first, three runs under somewhat less load took 9.2, 9.1 and 9.0 s. The group's name follows the roster: in the model it arrives after 9.5 s instead of 10.
+
 While a holder of the link floods that channel, the separate welcomes arrive in 32.5 s (simulated). An automatic boost would tell the entry about the approval.
 
 ## On real servers

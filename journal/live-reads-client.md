@@ -81,7 +81,7 @@ Whole networks on one machine, texts of 60 bytes, `send_to_read` in seconds. Eac
 | The same, another run | 6 | 2.2 | 5.7 | **6.2** | 88% |
 
 Both misses come from names. A member's first post in a large group brings a second record, its franked name. When nearly every post is a first one,
-5 posts a second are 9 records, of the 10 that a member can read. Sending names only when the channel is idle would show fingerprints throughout a meeting, so it was not built.
+5 posts a second are 9 records, of the 10 that a member can read. [The post now carries the name](paired-names.md).
 
 A member uses 55 to 56 MB an hour in these runs, and 61.5 with the full windows of 2,000 members. Without live reads it uses 22.5. Answers are 31 of that, so 50 needs shorter rows or shorter mix replies.
 

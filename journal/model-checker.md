@@ -17,7 +17,11 @@ The rule to check: a message marked delivered is shown to each running recipient
 | Finds | Timing, the session, disks, moderation | Nearly all faults of logic |
 
 The model's oracle reads the exported API only. Every action is valid in every state, so a failing schedule is minimized by deleting spans of it, usually
-to under 8 actions. We did not use `rapid`: keys and retry delays are not seeded, so a failure may not repeat, and CI should draw the same schedules each time.
+to under 8 actions. We did not use `rapid`, because CI should draw the same schedules each time.
+
+At first only the schedule was seeded, and five failures never recurred. `testing/cryptotest` now seeds the keys, and the client draws its other choices from `crypto/rand` too.
+That seeds a whole process and forbids parallel tests, so each run has its own process. Seeding was not enough: map order changed the sequence of the draws, and a
+test that compares every record of two runs found the last such loop, over resend requests. The five failures remain undiagnosed.
 
 ## On the released code
 

@@ -28,4 +28,10 @@ A text that was queued before a change has a proof for the wrong version, so it 
 
 ## Measurements
 
-MEASURE
+A first post is one write, and is shown with its name in the round that stores it (`TestFirstPostCarriesItsAuthorsNameInTheSameRecord`).
+These runs shared 20 cores with other work, at a load average of up to 380. None had a violation.
+
+| Workload | Target | Runs |
+| --- | --- | --- |
+| `simultaneous-answers`, the slowest | 6 s | 4.6, 4.0 and 4.5 s. The floor is 3.7 s of reads. One run of the earlier code took 4.0 s |
+| `large-group`, p99 | 2.5 s | 1.42, 1.37 and 1.23 s. Three earlier runs, in which the overloaded machine made offers 1.0 to 6.7 s late (p99), gave 40.6, 2.9 and 4.1 s |

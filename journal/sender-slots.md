@@ -30,7 +30,19 @@ The p99 moves one to one with the servers' time, and meets 2.5 s up to 0.79 s.
 
 `burst.toml` at 2,000 members for 90 s, with 40 quiet groups, one of 4 posts a second, and the flood in proportion. Each round from a send to its last attempt was classified from the history.
 
-MEASURE
+These are single runs with one seed and 24,126 deliveries, on a quiet machine, before and after first posts carried their names. The servers changed between them too.
+Three runs on an overloaded machine gave a p99 of 4.1 to 39.6 s, with offers that were seconds late.
+
+| | Before | After |
+| --- | --- | --- |
+| p50; p99 | 0.63 s; 2.00 s | 0.50 s; 1.88 s |
+| Deliveries over 1.8 s | 332 | 273 |
+| Of those: four fragments, and nothing else | 191 | 186 |
+| Behind another text of the sender | 72 | 69 |
+| Behind another text and a record that was no text, such as a name | 26 | 1 |
+| A refused round, and a retry | 26 | 0 |
+| At the reader only: over 0.85 s from the last write | 17 | 17 |
+| Slots with other work while a text waited, of about 12,700 | 23 | 11 |
 
 `TestLiveMemberSpendsEverySlotOnAWaitingText` holds the result: a member who receives 4 messages a second sends 1,500 bytes in 4 rounds, and in 5 after a refusal, without a read through the mix.
 A report without a verdict still takes every other slot, for its own deadline.
