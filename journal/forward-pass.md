@@ -118,7 +118,7 @@ A trace of 15,000 members with live reads, on 2-core machines at P = 8, gave the
 | --- | --- | --- |
 | The median lane sealed at 36 ms, and the last at 72 | 61 ms of that was common to a shard's replicas: the seal waited for the admissions of a replica without spare CPU, or of a stalled generator | [That replica's members send earlier](seal-timing.md#a-lead-for-each-replica) |
 | The last Peel of a hop ended 12 to 26 ms after the median, mostly on one machine | A slow host | [Slow workers become spares](worker-roster.md) |
-| Staging 600 writes took 53 ms | One command of 700 KB was sent, synced and applied in series, beside the rows of live reads | Up to 8 commands, of at least 100 KB |
+| Staging 600 writes took 53 ms | One command of 700 KB was sent, synced and applied in series, beside the rows of live reads | Up to 8 commands, of at least 100 KB. Later runs with as many writes for each shard took 33, 43 and 44 ms, on other machines. At the full burst, on busier hosts, it still took 56 |
 
 A hop took about 60 ms, against 40 for its bytes at 100 MB/s. A later probe showed that limit to be for each pair of machines, and a profile that the two cores, shared with the tunnel, bind about as much. These were rejected on paper:
 

@@ -106,3 +106,6 @@ On real machines with 15 entry replicas, the median lane was sealed 26 ms after 
 | The replica moves all of its members by one lead | Chosen. Its queue stays the same, so there is no feedback, and the other replicas' members pay nothing |
 
 The lead leaves out the round's least commit delay, because distance delays every replica alike. A first guess was that any lead only moves the wait. That holds for equal replicas, but a round waits for the slowest.
+
+With the same load and layout of the entry, the last lane was then sealed after 32, 33 and 42 ms in three runs, against 76 and 44 in two before. The median time from a write to the close rose by about 10 ms.
+Those runs had other machines, and a seal that no longer waits for its admissions to commit, so the gain is not this change's alone.

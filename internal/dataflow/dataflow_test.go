@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"hushmarket.example/hush/internal/dataflow"
-	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -32,7 +31,7 @@ var (
 type testNetwork struct {
 	*nodetest.Cluster
 	engines  sync.Map
-	pools    sync.Map
+	plan     *hushpb.RoundPlan
 	runCount atomic.Int32
 	expected [][]byte
 }
@@ -43,14 +42,13 @@ func startNetwork(t *testing.T, beforeTask func(context.Context) error) *testNet
 }
 
 func startNetworkOfSize(t *testing.T, elementCount int, beforeTask func(context.Context) error) *testNetwork {
-	network := new(testNetwork)
+	network := &testNetwork{plan: testPlan}
 	for index := range elementCount {
 		network.expected = append(network.expected, bytes.Repeat([]byte{byte(index)}, index%7))
 	}
 	// The handshakes of 21 starting nodes overload 2 cores, which lengthens the suspicion timeouts under test.
 	network.Cluster = nodetest.Start(t, nodetest.Options{ReplicatedOperators: directory.Hops[1:3], BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 		network.engines.Store(env.NodeName, env.Dataflow)
-		network.pools.Store(env.NodeName, env.Pool)
 		env.Dataflow.RegisterStage(testTask.Stage, func(ctx context.Context, _ *hushpb.RoundPlan, _ uint32) (output dataflow.Output, err error) {
 			network.runCount.Add(1)
 			if env.NodeName == "hop2-1" {
@@ -70,7 +68,7 @@ func (n *testNetwork) fetchAs(t *testing.T, nodeName string) error {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	engine, _ := n.engines.Load(nodeName)
-	part, err := engine.(*dataflow.Engine).Fetch(ctx, testPlan, testTask, nil)
+	part, err := engine.(*dataflow.Engine).Fetch(ctx, n.plan, testTask, nil)
 	if err == nil && !slices.EqualFunc(part.Elements, n.expected, bytes.Equal) {
 		t.Fatal("the fetched part differs from the task's output")
 	}
@@ -88,15 +86,21 @@ func TestFetchStartsACopyOnlyWhenNeeded(t *testing.T) {
 		"slow task":   {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, codes.OK, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			network := startNetwork(t, test.beforeTask)
-			pool, _ := network.pools.Load("hop3-1")
-			nodetest.WaitUntil(t, "hop2-1 is neither suspected nor deprioritized after its start", func() bool {
-				firstName, _ := transport.Hedge(t.Context(), pool.(*transport.Pool), network.ListNodes(testTask.Operator), nil,
-					func(_ context.Context, attempt *transport.Attempt) (string, error) { return attempt.NodeName, nil })
-				return firstName == "hop2-1"
+			var hasRunPreferred atomic.Bool
+			network := startNetwork(t, func(ctx context.Context) error {
+				hasRunPreferred.Store(true)
+				return test.beforeTask(ctx)
+			})
+			// A fetch passes over a node that has just started, or that load has silenced. Each plan has its own tasks.
+			var err error
+			nodetest.WaitUntil(t, "a fetch asks hop2-1", func() bool {
+				network.plan = &hushpb.RoundPlan{PartitionCount: 1, EntryShards: []uint32{1}, DirectorySerial: network.plan.DirectorySerial + 1}
+				network.runCount.Store(0)
+				err = network.fetchAs(t, "hop3-1")
+				return hasRunPreferred.Load()
 			})
 			// On a loaded machine, a false suspicion can add a copy.
-			if err := network.fetchAs(t, "hop3-1"); status.Code(err) != test.expectedCode || network.runCount.Load() < test.expectedRunCount {
+			if status.Code(err) != test.expectedCode || network.runCount.Load() < test.expectedRunCount {
 				t.Fatalf("got error %v after %d runs, expected %v after %d", err, network.runCount.Load(), test.expectedCode, test.expectedRunCount)
 			}
 		})

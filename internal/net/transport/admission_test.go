@@ -39,11 +39,6 @@ func TestRemovedNodeIsRefusedBeforeItsRequest(t *testing.T) {
 func TestRemovedNodeCannotAllocateBulkRequests(t *testing.T) {
 	const connectionCount = 16
 	cluster := startEchoNetwork(t)
-	for _, name := range cluster.ListNodes(directory.Operators...) {
-		if name != "hop1-1" {
-			cluster.StopNode(name) // Its allocations would count too.
-		}
-	}
 	config := transport.NewClientTLSConfig(cluster.Network.IdentityKey(directory.Entry), "")
 	config.NextProtos = []string{"hush-bulk/1"}
 	config.Certificates = []tls.Certificate{testutil.RequireValue(transport.IssueCertificate(cluster.IdentityKeys[directory.Entry], "hop1-removed"))}

@@ -20,7 +20,7 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-// startEchoNetwork starts nodes that return each request of their own operator, and refuse an empty one.
+// startEchoNetwork starts hop1-1, which returns each request of its own operator, and refuses an empty one.
 func startEchoNetwork(t *testing.T) *nodetest.Cluster {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 		env.Server.RegisterBulkHandler(func(_ context.Context, request []byte, response *transport.BulkConn) error {
@@ -32,6 +32,11 @@ func startEchoNetwork(t *testing.T) *nodetest.Cluster {
 		return nil, nil
 	}})
 	nodetest.WaitUntil(t, "hop1-1 serves", cluster.GetNode("hop1-1").Clock.IsAgreed)
+	for _, name := range cluster.ListNodes(directory.Operators...) {
+		if name != "hop1-1" {
+			cluster.StopNode(name) // Under the race detector, its CPU use causes timeouts, and its allocations look like hop1-1's.
+		}
+	}
 	return cluster
 }
 

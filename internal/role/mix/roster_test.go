@@ -2,6 +2,7 @@ package mix
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -14,18 +15,20 @@ import (
 
 // checkSlowWorkerIsRanked polls the delays of a real round, and then ranks made-up ones.
 func checkSlowWorkerIsRanked(t *testing.T, chain *testChain) {
-	chain.runRound(3, 10)
 	monitor := newWorkerMonitor(chain.getEnvironment("hop3-1"))
-	monitor.startPolls(t.Context())
-	monitor.polls.Wait()
+	// A false suspicion gives workers a second task, and they then report no delay.
+	nodetest.WaitUntil(t, "a worker reports its delay", func() bool {
+		chain.runRound(1, 10)
+		monitor.startPolls(t.Context())
+		monitor.polls.Wait()
+		return slices.ContainsFunc(slices.Collect(maps.Values(monitor.delays)), func(delays map[uint64]int64) bool { return len(delays) > 0 })
+	})
 	const roundCount = 2 * directory.MaxUndecidedRounds
 	nodetest.WaitUntil(t, "the rounds have begun", func() bool { return monitor.env.CurrentRound() >= roundCount })
-	reportCount := 0
 	for name, delays := range monitor.delays {
-		// A false suspicion can move a task, so only some workers need to have a delay.
 		for _, delay := range delays {
 			// The fake entry does not wait for the close, so both stages can precede it.
-			if reportCount++; delay < -int64(2*clockTolerance) || delay > int64(time.Minute) {
+			if delay < -int64(2*clockTolerance) || delay > int64(time.Minute) {
 				t.Errorf("%s reports a delay of %v", name, time.Duration(delay))
 			}
 		}
@@ -35,8 +38,8 @@ func checkSlowWorkerIsRanked(t *testing.T, chain *testChain) {
 		}
 	}
 	monitor.rankFinishedRounds()
-	if slow := monitor.buildRoster().SlowWorkers; reportCount == 0 || !slices.Equal(slow, []string{"hop3-2"}) {
-		t.Errorf("%d workers report the round, and the slow ones are %v, expected hop3-2", reportCount, slow)
+	if slow := monitor.buildRoster().SlowWorkers; !slices.Equal(slow, []string{"hop3-2"}) {
+		t.Errorf("the slow workers are %v, expected hop3-2", slow)
 	}
 }
 
