@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,8 +21,8 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
-// startEchoNetwork starts hop1-1, which returns each request of its own operator, and refuses an empty one.
-func startEchoNetwork(t *testing.T) *nodetest.Cluster {
+// startEchoNetwork starts hop1-1 and otherNames, which return each request of their own operator, and refuse an empty one.
+func startEchoNetwork(t *testing.T, otherNames ...string) *nodetest.Cluster {
 	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 		env.Server.RegisterBulkHandler(func(_ context.Context, request []byte, response *transport.BulkConn) error {
 			if len(request) == 0 {
@@ -33,7 +34,7 @@ func startEchoNetwork(t *testing.T) *nodetest.Cluster {
 	}})
 	nodetest.WaitUntil(t, "hop1-1 serves", cluster.GetNode("hop1-1").Clock.IsAgreed)
 	for _, name := range cluster.ListNodes(directory.Operators...) {
-		if name != "hop1-1" {
+		if name != "hop1-1" && !slices.Contains(otherNames, name) {
 			cluster.StopNode(name) // Under the race detector, its CPU use causes timeouts, and its allocations look like hop1-1's.
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestGatedCallLeavesASilentNode(t *testing.T) {
-	cluster := startEchoNetwork(t)
+	cluster := startEchoNetwork(t, "hop1-3")
 	pool := newPool(t, cluster, directory.Entry, "hop1-2")
 	var isDropping atomic.Bool
 	pool.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
