@@ -118,6 +118,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [full-burst](full-burst.md) | Carrying 8,000 messages/s on 360 machines, and why the p99 is 4 s |
 | [round-simulation](round-simulation.md) | Seeded simulation of a round across operators |
 | [fault-testing](fault-testing.md) | Checking the promises in real processes, under load and faults |
+| [test-networks](test-networks.md) | What a test network costs on 2 cores and under the race detector |
 
 ## Reviews
 

@@ -115,6 +115,9 @@ func (r *reader) requireNoGap() {
 }
 
 func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
+	if testutil.IsRaceEnabled() {
+		t.Skip("instrumented nodes cannot serve this many readers without aborting rounds")
+	}
 	n := startNetworkWithOptions(t, nodetest.Options{ShardCount: 2, IsExclusive: true}, nil)
 	group := newMailbox(onion.BucketBroadcast)
 	countAcknowledged := n.startWriter(group)
@@ -131,11 +134,7 @@ func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
 		readers = append(readers, n.startReader(t, bucket, bucket<<29, direct, group))
 	}
 	// One table's sessions fill more than one request.
-	sessionCount := share.MaxSessionCount + 10
-	if testutil.IsRaceEnabled() {
-		sessionCount = 10
-	}
-	for range sessionCount {
+	for range share.MaxSessionCount + 10 {
 		readers = append(readers, n.startReader(t, 0, 0, group))
 	}
 	for _, r := range readers {

@@ -90,6 +90,7 @@ func TestReportDialogOfLongMessageFitsScreen(t *testing.T) {
 	testutil.RequireValue(tenant.Send(conversationID, strings.Repeat("A line.\n", 200)))
 	page := openMemberTab(t, t.TempDir(), steward)
 	page.openChat("Tenant")
+	page.waitForText(".message", "A line.") // Until then, the label below matches only "Reports".
 	page.clickControls("Report")
 	page.waitForText("dialog .evidence", "A line.")
 	page.checkScreen("long-report")
