@@ -23,7 +23,7 @@ import (
 
 // startEchoNetwork starts hop1-1 and otherNames, which return each request of their own operator, and refuse an empty one.
 func startEchoNetwork(t *testing.T, otherNames ...string) *nodetest.Cluster {
-	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+	cluster := nodetest.Start(t, nodetest.Options{ReplicatedOperators: nodetest.ReplicateUnderRace(directory.Entry), BuildRoles: func(env *role.Environment) ([]role.Role, error) {
 		env.Server.RegisterBulkHandler(func(_ context.Context, request []byte, response *transport.BulkConn) error {
 			if len(request) == 0 {
 				return status.Error(codes.Aborted, "the request is empty")
