@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -104,7 +106,10 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	t.Cleanup(func() {
 		var stopping sync.WaitGroup
-		for _, name := range c.ListNodes(directory.Operators...) {
+		c.mutex.Lock()
+		nodeNames := slices.Collect(maps.Keys(c.running)) // It includes the nodes that have left their topology.
+		c.mutex.Unlock()
+		for _, name := range nodeNames {
 			stopping.Go(func() { c.StopNode(name) })
 		}
 		stopping.Wait()
