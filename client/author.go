@@ -16,6 +16,8 @@ type authorRecord struct {
 	NameID                     identifier
 	// FirstName is set once the author has changed its name.
 	FirstName string `cbor:",omitzero"`
+	// ProvisionalName is the name of the author's posts ahead of a backlog, if one of them carried it.
+	ProvisionalName string `cbor:",omitzero"`
 	// In a group, NeedsProof limits the author keys whose posts are shown to ProvenKeys. It is unset for
 	// a roster that did not come from the network. WithheldKey is the newest with a HistoryWithheld event.
 	NeedsProof  bool       `cbor:",omitzero"`

@@ -83,7 +83,10 @@ func (c *recordConsumer) showNewPosts(r *reader) {
 		r.newPosts = newPosts{}
 		return
 	}
-	if conversation.AheadRound != 0 && c.groupOrder.hasReadChannel(conversation, r.key, conversation.AheadRound-1) { // The section is from an earlier catch-up.
+	if conversation.AheadRound != 0 && conversation.AheadRound <= c.connection.status.SyncRound { // The section is from an earlier catch-up.
+		if !c.groupOrder.hasReadChannel(conversation, r.key, conversation.AheadRound-1) {
+			return // The posts of the absence since then belong between the section and the new ones.
+		}
 		conversation.mergeAheadSection()
 	}
 	for _, envelope := range r.newPosts.takeEnvelopes(min(c.groupOrder.findUnreadRound(conversation, g.state.GetChangeKey()), c.clock.IndexRound+1)) {

@@ -113,7 +113,7 @@ func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post re
 		return false // These fragments may be copies of ones that precede the change of role.
 	case message.Content.Kind == franking.KindText:
 		if name := message.pairedName; name != nil && name.Author != p.profile.MemberKey {
-			p.messages.insertName(conversation, name, name.Content.Text)
+			p.messages.insertPairedName(conversation, name)
 		}
 		p.messages.insertText(conversation, message)
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.profile.MemberKey:

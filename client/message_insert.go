@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"iter"
 
 	"hushmarket.example/hush/client/internal/database"
@@ -15,7 +16,10 @@ const maxReorderDistance = 256
 func (t *messageTable) insertText(conversation *conversationRecord, message *messageRecord) {
 	t.selectSection(conversation, message)
 	author := t.authors.loadAuthor(conversation.ID, message.Author)
-	if message.AuthorName = author.Name; message.Sequence < author.TextSequence {
+	if message.AuthorName = author.Name; message.IsProvisional {
+		message.AuthorName = cmp.Or(author.ProvisionalName, author.Name)
+	}
+	if message.Sequence < author.TextSequence {
 		message.Position = t.findOvertakingPosition(conversation, message)
 	} else {
 		author.TextSequence = message.Sequence
@@ -85,13 +89,18 @@ func (t *messageTable) scanNewestTexts(conversation *conversationRecord, inserte
 	}
 }
 
-// insertName records an author's display name. Earlier names stay reportable. Of a repeated name,
-// the copy with the later round stays, because its reporting window ends later.
+// insertName records an author's display name.
 func (t *messageTable) insertName(conversation *conversationRecord, message *messageRecord, name string) {
+	t.insertMessage(conversation, message)
+	t.applyName(conversation, message, name)
+}
+
+// applyName takes a stored message. Earlier names stay reportable. Of a repeated name, the copy with the
+// later round stays, because its reporting window ends later.
+func (t *messageTable) applyName(conversation *conversationRecord, message *messageRecord, name string) {
 	author := t.authors.loadAuthor(conversation.ID, message.Author)
 	previous := t.findMessage(author.NameID)
 	isRepeated := previous != nil && previous.Content == message.Content
-	t.insertMessage(conversation, message)
 	if isRepeated && message.Round < previous.Round || !isRepeated && message.Sequence < author.NameSequence {
 		return
 	}

@@ -36,6 +36,8 @@ type messageRecord struct {
 	IsCancelling bool   `cbor:",omitzero"`
 	TimerSeconds uint32 `cbor:",omitzero"`
 	ExpiryMs     int64  `cbor:",omitzero"`
+	// IsProvisional is set on a post and its name from showNewPosts until confirmPost.
+	IsProvisional bool `cbor:",omitzero"`
 
 	// evidence and announcementRound are set on a new incoming message.
 	evidence          []byte

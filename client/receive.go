@@ -95,7 +95,11 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 	if r.kind == channelContact || r.kind == channelGroup {
 		envelope.announcementRound = max(round, conversation.OpenedRound)
 	}
-	if len(data) == 0 || a.messages.isDuplicate(r.ownerID, envelope) || !a.dispatcher.receiveEnvelope(r, envelope) {
+	isDuplicate := a.messages.isDuplicate(r.ownerID, envelope)
+	if isDuplicate && r.kind == channelGroup {
+		a.messages.confirmPost(conversation, envelope.id)
+	}
+	if len(data) == 0 || isDuplicate || !a.dispatcher.receiveEnvelope(r, envelope) {
 		return
 	}
 	a.messages.markReceived(envelope.id)

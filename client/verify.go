@@ -35,7 +35,7 @@ func (v *contentVerifier) verifyContent(envelope *receivedEnvelope, payload *hus
 		return &messageRecord{
 			ID: id, Sequence: payload.Sequence, Author: author, Content: content, State: MessageDelivered,
 			TimeMs: v.network.CloseTime(round).UnixMilli(), Round: round, Tag: tag[:], evidence: evidence, announcementRound: envelope.announcementRound,
-			isAhead: envelope.isAhead,
+			isAhead: envelope.isAhead, IsProvisional: envelope.isAhead,
 		}
 	}
 	message := buildMessage(envelope.id, pairIndexText)
