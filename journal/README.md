@@ -99,6 +99,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [mix-data-path](mix-data-path.md) | Bulk connections, page faults, slices and early bindings |
 | [forward-pass](forward-pass.md) | A round's roofline, early requests, socket options, and two collapses |
 | [entry-link](entry-link.md) | What a member connection costs the entry, and why the kernel sets the limit |
+| [member-cost](member-cost.md) | The CPU and packet budget of a member, one write a round, and which runtime tuning still pays |
 | [resident-heap](resident-heap.md) | Page faults, huge pages and the host's speed |
 | [saturated-machine](saturated-machine.md) | Sharded pollers, delayed replies and the limits of one machine |
 | [one-machine](one-machine.md) | What live reads gain and cost at 12,500 and 25,000 members, and the figures before them |
