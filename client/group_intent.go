@@ -35,6 +35,8 @@ type intent struct {
 	IsAnnouncementOnly bool
 	WelcomeRoute       route
 	ApprovalKey        channel.Key `cbor:",omitzero"`
+	// RequestRound stored the request that an intentWelcome answers.
+	RequestRound uint64 `cbor:",omitzero"`
 	// IsProposed means that the change with groupRecord.ProposalID covers the intent.
 	IsProposed bool
 	// Name is the group's new name, and PostID identifies the envelope that carries it.
@@ -212,12 +214,15 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 }
 
 // sendRepeatedWelcomes waits until this admin knows the current roster, and has sent its previous snapshot and answers.
+// It must have read the changes before each request: a requester who adopted an older version would discard them as duplicates.
 func (gi *groupIntents) sendRepeatedWelcomes(conversation *conversationRecord) {
 	g := conversation.Group
 	if !g.hasIntent(intentWelcome) || g.hasIntent(intentRemove) || !gi.groupOrder.isVersionRecent(conversation, max(gi.clock.getCurrentRound(), gi.clock.FilledRound)) ||
 		gi.outbox.hasEntry(conversation, routeSnapshot) || gi.outbox.hasEntry(conversation, routeWelcome) {
 		return
 	}
-	gi.welcomer.sendWelcomes(conversation, func(i intent) bool { return i.Kind == intentWelcome && g.state.FindRole(i.Member) != group.RoleNone })
-	gi.outcomes.finishIntents(conversation, "", func(i intent) bool { return i.Kind == intentWelcome })
+	unreadRound := gi.groupOrder.findUnreadChangeRound(conversation)
+	isDue := func(i intent) bool { return i.Kind == intentWelcome && i.RequestRound <= unreadRound }
+	gi.welcomer.sendWelcomes(conversation, func(i intent) bool { return isDue(i) && g.state.FindRole(i.Member) != group.RoleNone })
+	gi.outcomes.finishIntents(conversation, "", isDue)
 }

@@ -57,7 +57,7 @@ func (a *groupAdmissions) receiveGroupRequest(link *linkRecord, envelope *receiv
 			return true // The requester awaits the welcome for its earlier request too.
 		}
 		if g.state.FindRole(request.member) != group.RoleNone {
-			a.welcomeAgain(conversation, request)
+			a.welcomeAgain(conversation, request, envelope.completionRound)
 			return true
 		}
 		if len(request.KeyId) == 0 && a.authors.loadAuthor(conversation.ID, request.member.MemberKey).RemovedKey == request.member.AuthorKey {
@@ -119,7 +119,7 @@ func (a *groupAdmissions) receiveCheck(conversation *conversationRecord, envelop
 	switch state, keyID := conversation.Group.state, identifier(request.KeyId); {
 	case a.isLagging(conversation, request):
 	case a.db.HasKey(buildVersionKey(conversation, keyID)):
-		a.welcomeAgain(conversation, request)
+		a.welcomeAgain(conversation, request, envelope.completionRound)
 	case keyID != deriveIdentifier(state.Key[:]) && state.FindRole(request.member) != group.RoleNone:
 		// The two have applied different changes, or this admin lacks one, so only the admins can say which version the group continues with.
 		a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
@@ -133,13 +133,13 @@ func (a *groupAdmissions) isLagging(conversation *conversationRecord, request *g
 	return len(request.KeyId) == len(identifier{}) && a.db.LoadValue(buildVersionKey(conversation, identifier(request.KeyId)), &changeRound) && request.ReadRound < changeRound
 }
 
-// welcomeAgain sends the current version to an authenticated requester, unless it has that.
-func (a *groupAdmissions) welcomeAgain(conversation *conversationRecord, request *groupRequest) {
+// welcomeAgain sends the current version to an authenticated requester, unless it has that. round stored the request.
+func (a *groupAdmissions) welcomeAgain(conversation *conversationRecord, request *groupRequest, round uint64) {
 	g := conversation.Group
 	switch keyID := deriveIdentifier(g.state.Key[:]); {
 	case string(request.KeyId) == string(keyID[:]):
 	case g.state.FindRole(request.member) != group.RoleNone:
-		a.intents.addIntent(conversation, intent{Kind: intentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute})
+		a.intents.addIntent(conversation, intent{Kind: intentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute, RequestRound: round})
 	default:
 		a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED)
 	}
