@@ -22,8 +22,9 @@ func (s *contactSync) dismissContact(conversation *conversationRecord) {
 // isKnownToContact reports whether a request or an acceptance of this member may have reached the contact.
 func (s *contactSync) isKnownToContact(conversation *conversationRecord) bool {
 	contact, requests := conversation.Contact, s.outbox.listEntries(conversation, routeRequest)
-	// Each request starts a session, so a second session shows an earlier request.
-	isUnsent := conversation.State == ConversationPending && len(contact.Sessions) == 1 && len(requests) == 1 &&
+	// Each request starts a session, so a second session shows an earlier request. A request that an earlier process
+	// queued may have been sent after these files were copied.
+	isUnsent := conversation.State == ConversationPending && len(contact.Sessions) == 1 && len(requests) == 1 && requests[0] == contact.requestEntry &&
 		!slices.ContainsFunc(requests[0].Fragments, func(fragment *outboxFragment) bool { return fragment.AttemptRound != 0 })
 	return contact.IsFormerContact || conversation.isListed() && !isUnsent
 }

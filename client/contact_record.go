@@ -48,8 +48,8 @@ type contactRecord struct {
 	OwesName bool `cbor:",omitzero"`
 	timerHistory
 
-	// stateEntry carries the newest ContactState that this process has queued.
-	stateEntry *outboxEntry
+	// stateEntry and requestEntry carry the newest ContactState and the newest request that this process has queued.
+	stateEntry, requestEntry *outboxEntry
 }
 
 // newContactConversation derives a conversation, and does not add it. It fails for an identityKey of small order.

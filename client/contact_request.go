@@ -92,7 +92,8 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 		}
 	}
 	h.readers.addConversation(conversation)
-	h.outbox.enqueueEnvelope(conversation, header.getRoute(), envelope, payload).SealingKey = header.SealingKey[:]
+	conversation.Contact.requestEntry = h.outbox.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
+	conversation.Contact.requestEntry.SealingKey = header.SealingKey[:]
 	h.timeline.insertNote(conversation, h.network.RoundAt(h.clock.getNetworkTime()), h.profile.MemberKey, note, identifier{})
 	return conversation, nil
 }

@@ -101,6 +101,9 @@ func (s *settingImporter) applyContactSetting(value contactSetting, firstRound u
 	} else if conversation.State != ConversationActive {
 		conversation.State = value.State
 	}
+	if conversation.State == ConversationPending && contact.FirstRound == 0 { // The other copy's request may never be read.
+		contact.FirstRound = max(firstRound, 1)
+	}
 	if name, err := s.conversations.normalizeLocalName(value.Name, conversation.ID); err == nil {
 		conversation.Name = name
 	}

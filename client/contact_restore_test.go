@@ -1,0 +1,59 @@
+package client
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestDeletingARequestThatOldFilesShowAsUnsentKeepsTheChannel(t *testing.T) {
+	s := newSimulation(t)
+	alice, bob := s.addMember("Alice"), s.addMember("Bob")
+	id := testutil.RequireValue(alice.AddContact(bob.createContactLink().Code, "", "")).ID
+	items := alice.takeBackup()
+	s.runUntilIdle()
+	alice.isOffline = true
+	restored := s.openFileCopy(items)
+	testutil.PanicOnError(restored.DeleteConversation(id))
+	s.runUntilIdle()
+	s.acceptRequests(bob)
+	bob.sendText(id, "after the acceptance")
+	s.runUntilIdle()
+	s.acceptRequests(restored)
+	s.expectTexts(restored, id, "after the acceptance")
+}
+
+func TestTextToARecoveredPendingContactIsShownAfterItsOwnRequest(t *testing.T) {
+	s := newSimulation(t)
+	alice, bob := s.addMember("Alice"), s.addMember("Bob")
+	items := alice.takeBackup()
+	bob.setMemberBlocked(alice, true)
+	id := testutil.RequireValue(alice.AddContact(bob.createContactLink().Code, "", "")).ID
+	s.runUntilIdle()
+	alice.isOffline = true
+	restored := s.restoreItems(items)
+	s.runUntilIdle()
+	bob.setMemberBlocked(restored, false)
+	restored.sendText(id, "while pending")
+	s.runUntilIdle()
+	testutil.RequireValue(bob.AddContact(restored.createContactLink().Code, "", ""))
+	s.runUntilIdle()
+	s.expectTexts(bob, id, "while pending")
+}
+
+func TestDeletedTextThroughARevokedLinkIsAGapWithoutANotice(t *testing.T) {
+	s := newSimulation(t)
+	alice, bob := s.addMember("Alice"), s.addMember("Bob")
+	bobsLink := bob.createContactLink()
+	id := testutil.RequireValue(bob.AddContact(alice.createContactLink().Code, "", "")).ID
+	testutil.RequireValue(alice.AddContact(bobsLink.Code, "", ""))
+	testutil.PanicOnError(bob.RevokeLink(bobsLink.ID))
+	bob.isOffline = true
+	alice.sendText(id, "deleted")
+	s.runUntilIdle()
+	testutil.PanicOnError(alice.DeleteConversation(id))
+	bob.isOffline = false
+	s.runUntilIdle()
+	expectEqual(t, "gap count", len(testutil.RequireValue(bob.ListGaps(id))), 1)
+	s.expectNoNotices()
+}
