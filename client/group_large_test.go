@@ -33,3 +33,37 @@ func TestRemovalEndsAFloodOfAFullGroup(t *testing.T) {
 	post := author.sendText(f.groupID, "after the removal").Text
 	measureDuration(t, s, "a post", 1500*time.Millisecond, func() bool { return slices.Contains(reader.listTexts(f.groupID), post) })
 }
+
+func TestConcurrentRemovalsFromSubgroupsReachOfflineAndRestoredMembers(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t)
+	creator, first, second, absent := s.addMember("Creator"), s.addMember("First"), s.addMember("Second"), s.addMember("Absent")
+	neighbor, stranger := s.addMember("Neighbor"), s.addMember("Stranger")
+	others := slices.Concat([]*Client{first.Client}, s.addOfflineClients(80), []*Client{absent.Client, neighbor.Client, second.Client}, s.addOfflineClients(80), []*Client{stranger.Client})
+	id := testutil.RequireValue(introduceGroup("Large", creator.Client, others))
+	for _, m := range []*member{first, second} {
+		testutil.PanicOnError(creator.SetGroupAdmin(id, m.GetProfile().Member, true))
+	}
+	s.runUntilIdle()
+	items := second.takeBackup()
+	absent.isOffline = true
+	testutil.PanicOnError(first.RemoveGroupMember(id, neighbor.GetProfile().Member))
+	testutil.PanicOnError(second.RemoveGroupMember(id, stranger.GetProfile().Member))
+	s.runUntilIdle()
+
+	// The creator knows the keys of all the other subgroups.
+	second.isOffline = true
+	restored := s.restoreItems(items)
+	testutil.PanicOnError(restored.RemoveGroupMember(id, creator.GetProfile().Member))
+	s.runUntilIdle()
+	post := first.sendText(id, "after the removals")
+	absent.isOffline = false
+	s.runUntilIdle()
+	for _, m := range []*member{restored, absent} {
+		s.expectTexts(m, id, post.Text)
+		expectEqual(t, "MemberCount", m.findConversation(id).MemberCount, len(others)-2)
+	}
+	for _, m := range []*member{creator, neighbor, stranger} {
+		expectEqual(t, "state of a removed member", m.findConversation(id).State, ConversationRemoved)
+	}
+}

@@ -1,11 +1,12 @@
 package group
 
 import (
-	"bytes"
 	"errors"
 	"reflect"
 	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -60,8 +61,15 @@ func FuzzSnapshotAndChange(f *testing.F) {
 		if next == nil {
 			return
 		}
-		if parsed, err := ParseSnapshot(next.EncodeSnapshot()); err != nil || !bytes.Equal(parsed.EncodeSnapshot(), next.EncodeSnapshot()) || !slices.Equal(parsed.Roster, next.Roster) {
+		if parsed, err := ParseSnapshot(next.EncodeSnapshot()); err != nil || !areStatesEqual(parsed, next) {
 			t.Fatalf("an accepted state does not survive a snapshot: %v", err)
 		}
 	})
+}
+
+// areStatesEqual compares every field, and clears the subgroups, whose messages hold caches that reflect.DeepEqual would see.
+func areStatesEqual(a, b *State) bool {
+	areSubgroupsEqual := slices.EqualFunc(a.subgroups, b.subgroups, func(x, y *hushpb.Subgroup) bool { return proto.Equal(x, y) })
+	a.subgroups, b.subgroups = nil, nil
+	return areSubgroupsEqual && reflect.DeepEqual(a, b)
 }
