@@ -183,3 +183,19 @@ func FuzzDocuments(f *testing.F) {
 		}
 	})
 }
+
+// Other operators' nodes look up every listed name, whether or not the list applies to the topology's operator.
+func TestTopologyWithAnUnknownNodeInAnyListIsRefused(t *testing.T) {
+	network := newTestNetwork(t, 1)
+	for listName, lists := range map[string]*hushpb.Topology{
+		"workers":       {Workers: []string{"mailbox-9"}},
+		"share_workers": {ShareWorkers: []string{"mailbox-9"}},
+		"fronts":        {Fronts: []string{"mailbox-9"}},
+	} {
+		topology := newTestTopology(1, 1)
+		topology.Workers, topology.ShareWorkers, topology.Fronts = lists.Workers, lists.ShareWorkers, lists.Fronts
+		if _, err := network.ParseTopology(network.Sign(getIdentityKey(Mailbox), topology)); err == nil {
+			t.Errorf("%s names an unknown node, expected an error", listName)
+		}
+	}
+}

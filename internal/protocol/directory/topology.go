@@ -72,7 +72,7 @@ func (t *Topology) validate() error {
 		}
 	}
 	problems := []error{t.validateGroup("control", t.Control)}
-	if t.Operator <= Exit {
+	if t.Operator <= Exit || len(t.Workers) > 0 {
 		problems = append(problems, t.validateGroup("workers", t.Workers))
 	}
 	if len(t.ShareWorkers) > 0 {
