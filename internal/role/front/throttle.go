@@ -45,7 +45,7 @@ func (q *queryQuota) takeQueries(rate float64) int {
 	q.phase += rate
 	allowedCount := int(q.phase)
 	q.phase -= float64(allowedCount)
-	count := min(allowedCount, q.owedCount)
+	count := min(allowedCount, q.owedCount, maxRate) // phase + maxRate may round up.
 	q.owedCount -= count
 	return count
 }

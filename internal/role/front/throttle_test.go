@@ -1,6 +1,7 @@
 package front
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -113,5 +114,12 @@ func TestSessionMakesUpForSkippedRounds(t *testing.T) {
 	}
 	if expected := []int{1, 2, 2, 2, 1, 2, 2, 2, 2, 1}; !slices.Equal(counts, expected) {
 		t.Errorf("the offers have %v queries, expected %v", counts, expected)
+	}
+}
+
+func TestRoundingNeverExceedsTheQueriesOfAnOffer(t *testing.T) {
+	quota := queryQuota{owedCount: maxOwedCount, phase: math.Nextafter(1, 0)}
+	if count := quota.takeQueries(maxRate); count != maxRate {
+		t.Errorf("the offer has %d queries, expected %d", count, maxRate)
 	}
 }

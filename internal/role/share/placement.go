@@ -32,7 +32,7 @@ func FindPosition(entry *directory.Topology, frontName string, fraction float64)
 func ShiftPosition(hop *directory.Topology, callerSite string, position uint32, turn int) uint32 {
 	near, _ := splitWorkers(hop, callerSite)
 	offsets := []int64{1, -1, 2, -2}[:min(max(len(near)-1, 1), 4)]
-	return position + uint32(offsets[turn%len(offsets)]<<32/int64(len(near)))
+	return position + uint32(offsets[turn%len(offsets)]<<32/int64(max(len(near), 1)))
 }
 
 // splitWorkers is splitBySite, but counts every worker as near if callerSite has none.
@@ -59,6 +59,9 @@ func splitBySite(topology *directory.Topology, site string) (near, far []string)
 // Each part of a range starts with another neighbour, so that they share the load of a lost or slow worker.
 func listCandidates(topology *directory.Topology, callerSite string, position uint32) []string {
 	near, far := splitWorkers(topology, callerSite)
+	if len(near) == 0 {
+		return nil // The topology is not known yet.
+	}
 	index, offset := scalePosition(position, len(near))
 	if (topology.Operator-live.FirstShareHop)%2 == 0 {
 		route, _ := scalePosition(offset, min(len(near), routeCount))

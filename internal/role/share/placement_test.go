@@ -102,3 +102,10 @@ func TestNoPairOfWorkersCarriesMoreThanARoute(t *testing.T) {
 		}
 	}
 }
+
+func TestHopWithoutAKnownTopologyHasNoCandidates(t *testing.T) {
+	unknown := directory.NewStore(nil).Topology(live.FirstShareHop)
+	if candidates := listCandidates(unknown, "", ShiftPosition(unknown, "", 1<<31, 1)); len(candidates) > 0 {
+		t.Errorf("the candidates are %v, expected none", candidates)
+	}
+}
