@@ -48,7 +48,7 @@ type Detector struct {
 	// longestSilence follows the longest that the node has kept a probe waiting, as of longestSilenceEnd.
 	longestSilence    time.Duration
 	longestSilenceEnd time.Time
-	// slowSilence is the last silence of ProbeInterval or more, and slowSilenceEnd its end.
+	// slowSilence follows the silences of ProbeInterval or more, the last of which ended at slowSilenceEnd.
 	slowSilence    time.Duration
 	slowSilenceEnd time.Time
 	// overloadMargin is that of the last Survey.
@@ -74,7 +74,8 @@ func (d *Detector) RecordRead(now time.Time) {
 		d.longestSilence, d.longestSilenceEnd = min(silence, recalled+ProbeInterval), now
 	}
 	if silence >= ProbeInterval && !d.probeFailed {
-		d.slowSilence, d.slowSilenceEnd = silence, now
+		// A caller that was itself paused or cut off gets one slow answer from every node.
+		d.slowSilence, d.slowSilenceEnd = min(silence, d.recallSlowSilence(now)+ConfirmationTimeout), now
 	}
 	d.lastRead = now
 }
@@ -90,6 +91,14 @@ func (d *Detector) measureSilence(now time.Time) time.Duration {
 // recallSilence returns longestSilence, halved for each silenceHalfLife of its age.
 func (d *Detector) recallSilence(now time.Time) time.Duration {
 	return Decay(d.longestSilence, now.Sub(d.longestSilenceEnd).Truncate(silenceHalfLife), silenceHalfLife)
+}
+
+// recallSlowSilence returns slowSilence, or 0 from slowAnswerWindow after its end.
+func (d *Detector) recallSlowSilence(now time.Time) time.Duration {
+	if now.Sub(d.slowSilenceEnd) >= slowAnswerWindow {
+		return 0
+	}
+	return d.slowSilence
 }
 
 // StartProbe reports whether a probe is due. If so, the caller sends one, and calls FinishProbe within ProbeTimeout.

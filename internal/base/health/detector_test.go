@@ -98,7 +98,7 @@ func TestOverloadNeedsSlowAnswersFromSeveralNodes(t *testing.T) {
 		}
 		detectors[answerCount].RecordRead(now)
 	}
-	if computeOverloadMargin(detectors, now.Add(SlowAnswerWindow)) != 0 {
-		t.Error("expected no overload after SlowAnswerWindow")
+	if computeOverloadMargin(detectors, now.Add(slowAnswerWindow)) != 0 {
+		t.Error("expected no overload after slowAnswerWindow")
 	}
 }

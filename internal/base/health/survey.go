@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// SlowAnswerWindow is how long a slow answer to a probe counts as evidence of overload.
-const SlowAnswerWindow = 5 * time.Second
+// slowAnswerWindow is how long a slow answer to a probe counts as evidence of overload.
+const slowAnswerWindow = 5 * time.Second
 
 // Survey is what the detectors of one caller show together.
 //
@@ -75,8 +75,8 @@ func computeOverloadMargin(detectors []*Detector, now time.Time) time.Duration {
 	var silences []time.Duration
 	for _, d := range detectors {
 		d.mutex.Lock()
-		if now.Sub(d.slowSilenceEnd) < SlowAnswerWindow {
-			silences = append(silences, d.slowSilence)
+		if silence := d.recallSlowSilence(now); silence > 0 {
+			silences = append(silences, silence)
 		}
 		d.mutex.Unlock()
 	}

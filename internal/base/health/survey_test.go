@@ -113,3 +113,21 @@ func TestEstimatorAppliesEachGain(t *testing.T) {
 		}
 	}
 }
+
+// A caller that resumes from a pause gets one late answer from every node. Overload causes them repeatedly.
+func TestOnlyRepeatedSlowAnswersMakeALongOverloadMargin(t *testing.T) {
+	const silence = 900 * time.Millisecond
+	now, detectors := time.Now(), []*Detector{{}, {}, {}, {}}
+	for _, detector := range detectors {
+		detector.isProbing, detector.probeStart, detector.lastRead = true, now, now
+	}
+	for index, expected := range []time.Duration{ConfirmationTimeout, 2 * ConfirmationTimeout, silence, silence} {
+		now = now.Add(silence)
+		for _, detector := range detectors {
+			detector.RecordRead(now)
+		}
+		if margin := TakeSurvey(detectors, "", now).OverloadMargin; margin != expected {
+			t.Errorf("after %d slow answers from each node, OverloadMargin is %v, expected %v", index+1, margin, expected)
+		}
+	}
+}

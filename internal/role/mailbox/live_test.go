@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -144,9 +143,6 @@ func TestLossOfAnyNodeDelaysSegmentsUnderTwoSeconds(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 2)
 	for _, name := range h.ListNodes(directory.Mailbox) {
-		// The bound is for one failure. A node that has just started or resumed takes its own late probes for
-		// overload, and until this window ends, it detects another failure later by the duration of its pause.
-		time.Sleep(health.SlowAnswerWindow)
 		h.runRounds(3)
 		operations := h.generateFlood(1, 10, 1)
 		isRequested, isStopped := make(chan struct{}, 64), make(chan struct{})
