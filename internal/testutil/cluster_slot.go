@@ -59,6 +59,3 @@ func AcquireClusterSlots(size ClusterSize) (release func()) {
 		}
 	}
 }
-
-// AcquireClusterSlot is AcquireClusterSlots(ClusterLarge).
-func AcquireClusterSlot() (release func()) { return AcquireClusterSlots(ClusterLarge) }

@@ -44,7 +44,6 @@ type admitter struct {
 	timer         *sealTimer
 	runner        *roundRunner
 	slotAllowance *atomic.Uint32
-	flushes       *flushSchedule
 	load          *loadMeter
 	metrics       *shardMetrics
 	workers       *sync.WaitGroup

@@ -82,7 +82,7 @@ func (p *memberPort) acceptConnections(ctx context.Context, listener net.Listene
 
 func newMemberSocket(raw net.Conn) *netpoll.Socket {
 	if tcpConn, isTCP := raw.(*net.TCPConn); isTCP {
-		// idleTimeout detects a dead peer. Keepalive probes would wake each background member every 15 p.
+		// idleTimeout detects a dead peer. Keepalive probes would wake each background member every 15 s.
 		_ = tcpConn.SetKeepAlive(false)
 	}
 	return netpoll.NewSocket(raw, maxWriteBacklogSize, writeTimeout)

@@ -73,7 +73,7 @@ func assembleShard(env *role.Environment, log *shardLog) *Shard {
 	}
 	s.admitter = &admitter{
 		env: env, log: log, decisions: s.decisions, timer: s.timer, runner: s.runner, slotAllowance: &s.registry.slotAllowance,
-		flushes: flushes, load: load, metrics: metrics, workers: &s.workers, queue: newAdmissionQueue(maxBufferedSlots),
+		load: load, metrics: metrics, workers: &s.workers, queue: newAdmissionQueue(maxBufferedSlots),
 	}
 	s.indexes = &indexPublisher{env: env, decisions: s.decisions, members: &s.registry.members, flushes: flushes, workers: &s.workers, cache: newIndexCache(env)}
 	s.server = &memberServer{env: env, registry: s.registry, admitter: s.admitter, indexes: s.indexes, joins: newJoinForwarder(env)}
