@@ -86,17 +86,15 @@ func (v *groupVersions) loadGroupState(conversation *conversationRecord) (err er
 	return err
 }
 
-// releaseRetiredChannels erases the keys of the retired channels that have been read to their end.
+// releaseRetiredChannels erases the keys of the retired channels that have been read to their end, oldest first:
+// a post that starts on one channel is judged by the later channel of its last fragment.
 func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord) {
 	g := conversation.Group
 	previousCount := len(g.Retired)
-	g.Retired = slices.DeleteFunc(g.Retired, func(retired retiredChannel) bool {
-		isFinished := v.groupOrder.hasReadChannel(conversation, retired.Key, retired.LastRound)
-		if isFinished {
-			v.db.Delete(buildRetiredKey(conversation, retired.Key))
-		}
-		return isFinished
-	})
+	for len(g.Retired) > 0 && v.groupOrder.hasReadChannel(conversation, g.Retired[0].Key, g.Retired[0].LastRound) {
+		v.db.Delete(buildRetiredKey(conversation, g.Retired[0].Key))
+		g.Retired = slices.Delete(g.Retired, 0, 1)
+	}
 	if len(g.Retired) < previousCount {
 		v.db.SaveRecord(conversation)
 		v.readers.updateReaders(conversation)

@@ -175,3 +175,32 @@ func TestMemberOfAnAbandonedVersionIsTold(t *testing.T) {
 	s.runUntilIdle()
 	expectEqual(t, "MayBeStale", m.findConversation(id).MayBeStale, true)
 }
+
+func TestPostIsJudgedByItsNewestChannelAfterThatIsFullyRead(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Lagging")
+	admin, author, lagging := s.members[0], s.members[1], s.members[2]
+	// The backlog lets both changes, and the whole second channel, overtake the head.
+	lagging.isOffline = true
+	s.startGarbageFlood(2*maxCatchUpBacklogCount, s.buildPostGarbage(admin.findPostReader(id)))
+	s.runRound()
+	s.listForeignWrites = nil
+	s.runUntilIdle()
+	author.slotCount = 1
+	author.sendText(id, strings.Repeat("x", 500))
+	fragments := author.outbox.listEntries(author.conversations.byID[parseIdentifier(id)], routePost)[0].Fragments
+	expectEqual(t, "fragment count", len(fragments), 2)
+	s.runUntil(func() bool { return fragments[0].IsStored })
+	author.isOffline = true
+	testutil.PanicOnError(admin.SetGroupAdmin(id, lagging.GetProfile().Member, true))
+	s.runUntilIdle()
+	secondChannel := admin.findPostReader(id)
+	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
+	s.runUntilIdle()
+	s.copyFragment(secondChannel, fragments[1].Fragment)
+	s.skipTime(2 * maxGroupLag)
+	lagging.isOffline = false
+	s.runUntilIdle()
+	for _, m := range []*member{admin, lagging} {
+		expectEqual(t, "text count of "+m.profile.Name, len(m.listTexts(id)), 0)
+	}
+}
