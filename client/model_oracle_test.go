@@ -79,8 +79,8 @@ type modelOracle struct {
 	messages   []*modelMessage
 	runNumbers map[*member]int
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
-	// and hasChanged all who ever had one.
-	isChanging, hasChanged map[*member]bool
+	// and hasChanged all who ever had one. hasDeparted omits the admissions.
+	isChanging, hasChanged, hasDeparted map[*member]bool
 	// removals holds each admin and the member whom it was allowed to remove, until either outcome is seen.
 	removals                     map[modelPair]bool
 	hasGroupChanged, hasLostData bool
@@ -92,6 +92,7 @@ func newModelOracle(network *simulation) *modelOracle {
 	return &modelOracle{
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
 		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
+		hasDeparted: map[*member]bool{},
 	}
 }
 
@@ -170,7 +171,7 @@ func (o *modelOracle) recordDeletion(m *member, conversationID string) {
 
 // recordRemoval keeps the removed member's entitlement to the posts that are already delivered.
 func (o *modelOracle) recordRemoval(admin, removed *member) {
-	o.hasChanged[removed] = true
+	o.hasChanged[removed], o.hasDeparted[removed] = true, true
 	o.isChanging[removed], o.removals[modelPair{admin, removed}], o.hasGroupChanged = true, true, true
 	for _, message := range o.messages {
 		if delivery := message.deliveries[removed]; delivery != nil && message.conversationID == o.groupID && message.state != MessageDelivered {
@@ -422,7 +423,7 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 		}
 		// While its author has it and answers, only a loss of data may turn a message into a gap.
 		// An author who has left after a rollback may have posted on a version that the recipient had superseded.
-		isAuthorUnreachable := o.hasBlocked[modelPair{message.author, m}] || isPost && o.hasRolledBack && o.hasChanged[message.author]
+		isAuthorUnreachable := o.hasBlocked[modelPair{message.author, m}] || isPost && o.hasRolledBack && o.hasDeparted[message.author]
 		if !message.isExposed && !message.isAbandoned && !isAuthorUnreachable || !o.hasGap(m, message) {
 			reportModelViolation("silent_loss", "%s from %s to %s is delivered, but %s does not see it, and neither was told",
 				message.label, getModelName(message.author), o.describeConversation(message.author, message.conversationID), getModelName(m))
