@@ -131,6 +131,7 @@ Language models that wrote none of the code made these. None is an audit.
 | [review-forgery](review-forgery.md) | Forged identities and ignored reports, as each dishonest role |
 | [review-libraries](review-libraries.md) | What the code assumes about its libraries |
 | [review-design](review-design.md) | Structure, duplicated logic, names and documentation |
+| [review-rosters-and-fronts](review-rosters-and-fronts.md) | Worker rosters, dedicated fronts, late rounds, and the tests that changed with them |
 | [model-checker](model-checker.md) | What members see, against a model and against workloads with their actions |
 | [final-check](final-check.md) | Each promise, against new fault runs and the command line |
 | [upgrade-rehearsal](upgrade-rehearsal.md) | The order of an upgrade, and what mixed replicas and mixed clients do |

@@ -2,6 +2,7 @@ package operatorcli_test
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +16,11 @@ import (
 
 func TestReplaceShardsUnderLoad(t *testing.T) {
 	f := newFixture(t)
-	cluster, _ := f.startClusterWithInterval(directory.DefaultRoundInterval) // With shorter rounds, 27 nodes overload 2 cores.
+	roundInterval := 250 * time.Millisecond
+	if runtime.GOMAXPROCS(0) < int(testutil.ClusterLarge) {
+		roundInterval = directory.DefaultRoundInterval // With shorter rounds, 27 nodes overload 2 cores.
+	}
+	cluster, _ := f.startClusterWithInterval(roundInterval)
 	f.runUnderLoad(f.createInvite(cluster), func() {
 		for _, operator := range []directory.Operator{directory.Entry, directory.Mailbox} {
 			testutil.PanicOnError(cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) {
