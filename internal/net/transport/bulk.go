@@ -18,7 +18,9 @@ import (
 //
 //	frame = status code (1 byte) || body size (4 bytes) || body
 //
-// A frame whose code is not OK holds an error message, and ends the response.
+// A frame whose code is not OK holds an error message, and ends the response. If it follows another frame of that
+// response, it also ends the connection: only the caller knows whether the response was already complete, and an unread
+// frame would shift every later response to the next call.
 const (
 	// bulkProtocol is the ALPN identifier.
 	bulkProtocol    = "hush-bulk/1"
@@ -31,9 +33,9 @@ type BulkConn struct {
 	// unsent is nil if every frame has been flushed.
 	unsent *[]byte
 	header [frameHeaderSize]byte
-	// These describe the current response.
-	hasReadHeader bool
-	remoteError   error
+	// These describe the current call. They count the frames that have been started.
+	readFrameCount, writtenFrameCount int
+	remoteError                       error
 }
 
 // WriteFrame buffers a frame whose body is prefix, followed by the concatenation of parts.
@@ -63,6 +65,7 @@ func (c *BulkConn) appendFrame(code codes.Code, prefix []byte, parts [][]byte) {
 
 // appendHeader appends a frame up to the end of prefix.
 func (c *BulkConn) appendHeader(code codes.Code, prefix []byte, parts [][]byte) {
+	c.writtenFrameCount++
 	size := len(prefix)
 	for _, part := range parts {
 		size += len(part)
@@ -104,7 +107,7 @@ func (c *BulkConn) ReadUrgentFrame(allocate func(size int) []byte, inspect func(
 	if _, err := io.ReadFull(c.conn, c.header[:]); err != nil {
 		return nil, err
 	}
-	c.hasReadHeader = true
+	c.readFrameCount++
 	code, size := codes.Code(c.header[0]), binary.BigEndian.Uint32(c.header[1:])
 	if size > maxMessageSize {
 		return nil, fmt.Errorf("bulk frame has %d bytes, the limit is %d", size, maxMessageSize)

@@ -35,7 +35,7 @@ func (l *link) countIdleConns() int {
 // callBulk closes conn or makes it idle, after which another call may own it.
 func (l *link) callBulk(ctx context.Context, conn *BulkConn, request []byte, readResponse func(*BulkConn) error) (hasResponse bool, err error) {
 	stopCancellation := context.AfterFunc(ctx, func() { conn.conn.Close() })
-	conn.hasReadHeader, conn.remoteError = false, nil
+	conn.readFrameCount, conn.remoteError = 0, nil
 	err = conn.WriteFrame(request)
 	if err == nil {
 		err = conn.Flush()
@@ -43,8 +43,8 @@ func (l *link) callBulk(ctx context.Context, conn *BulkConn, request []byte, rea
 	if err == nil {
 		err = readResponse(conn)
 	}
-	hasResponse = conn.hasReadHeader
-	l.releaseConn(conn, stopCancellation() && (err == nil || conn.remoteError != nil))
+	hasResponse = conn.readFrameCount > 0
+	l.releaseConn(conn, stopCancellation() && (err == nil || conn.remoteError != nil && conn.readFrameCount == 1))
 	return hasResponse, err
 }
 

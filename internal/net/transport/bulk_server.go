@@ -83,7 +83,7 @@ func (c dispatchingCredentials) ServerHandshake(socket net.Conn) (net.Conn, cred
 	return nil, nil, credentials.ErrConnDispatched
 }
 
-// serveBulk answers calls until conn fails or ctx ends.
+// serveBulk answers calls until conn fails, ctx ends, or a handler fails after it has written a frame.
 func (s *Server) serveBulk(ctx context.Context, conn net.Conn, authInfo credentials.AuthInfo) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -94,12 +94,16 @@ func (s *Server) serveBulk(ctx context.Context, conn net.Conn, authInfo credenti
 		if err != nil {
 			return
 		}
+		bulk.writtenFrameCount = 0
 		if err = refusal; err == nil {
 			err = s.routeBulkRequest(ctx, request, bulk)
 		}
 		if err != nil {
 			failure := status.Convert(err)
-			bulk.appendFrame(failure.Code(), []byte(failure.Message()), nil)
+			if bulk.appendFrame(failure.Code(), []byte(failure.Message()), nil); bulk.writtenFrameCount > 1 {
+				_ = bulk.Flush() // The connection ends either way.
+				return
+			}
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (c *Client) IsIsolated() bool {
 }
 
 // FetchShares passes each chunk of the later hops' XORed shares to consume, once and in order. consume must
-// release the chunk, and an error from it ends the call.
+// release the chunk, and an error from it ends the call. The call succeeds if consume has accepted every chunk.
 //
 // Only silence of the called worker itself starts a hedge, so a failure further down the chain is repaired there alone.
 func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chunkIndex int, chunk *Chunk) error) error {
@@ -147,6 +147,9 @@ func (c *Client) FetchShares(ctx context.Context, batch *Batch, consume func(chu
 			}
 			return struct{}{}, err
 		})
+	if batch.countChunkSessions(nextIndex) == 0 {
+		return nil // Hedge has waited for every attempt, and may have been canceled during the last chunk.
+	}
 	if err != nil && ctx.Err() != nil && !errors.Is(context.Cause(ctx), ctx.Err()) {
 		return context.Cause(ctx)
 	}
