@@ -57,3 +57,20 @@ func TestDeletedTextThroughARevokedLinkIsAGapWithoutANotice(t *testing.T) {
 	expectEqual(t, "gap count", len(testutil.RequireValue(bob.ListGaps(id))), 1)
 	s.expectNoNotices()
 }
+
+func TestUnreadableRequestForTheContactsStateIsRepeated(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	items := bob.takeBackup()
+	s.exchangeTexts(id, "lost ", 4, alice, bob)
+	bob.isOffline = true
+	alice.setMemberBlocked(bob, true)
+	restored := s.openFileCopy(items)
+	s.runUntilIdle()
+	// A new session would carry the timer, but the unreadable texts have started one within minResetInterval.
+	restored.conversations.byID[parseIdentifier(id)].Contact.NextResetRound = s.round + s.network.CountRounds(minResetInterval)
+	testutil.PanicOnError(restored.SetTimer(id, MaxTimer))
+	s.runUntilIdle()
+	alice.setMemberBlocked(bob, false)
+	s.runFor(10 * firstResendTimeout)
+	expectEqual(t, "PeerTimerSeconds", alice.findConversation(id).PeerTimerSeconds, uint32(MaxTimer.Seconds()))
+}

@@ -31,9 +31,9 @@ func (re *resender) answerResendRequest(conversation *conversationRecord, envelo
 	if request.LastRound != 0 {
 		re.answerHistory(conversation, &builder, request)
 	}
-	// The contact may have missed a name, a timer or an acceptance.
+	// The contact may have missed a name, a timer, an acceptance or this member's request for its state.
 	if conversation.isListed() && (len(builder.answer.EmptyIds) > 0 || request.LastRound != 0 && request.FirstSequence == 0) {
-		builder.answer.State = re.contacts.newContactState(conversation, !re.profile.isNameHeld(), false)
+		builder.answer.State = re.contacts.newContactState(conversation, !re.profile.isNameHeld(), conversation.Contact.IsPeerTimerStale)
 		re.composer.encodePayload(conversation, builder.answer.State)
 		re.db.SaveRecord(conversation)
 	}
