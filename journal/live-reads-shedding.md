@@ -50,3 +50,11 @@ One machine at a load average of 130, which varied more than small effects do. O
 Seven more runs with limited links, at load averages of 110 to 400, refused 70 to 100% of submissions with every build, and six did not finish their backlog. They show nothing.
 
 The price on the limited links was later rounds: offers followed their close by a median of 0.88 s instead of 0.51 s. [Real machines](live-reads-nodes.md) reached a p99 of 2.28 s at 15,000 members.
+
+## One controller for both loads
+
+A network of 84 one-core machines, whose entry replicas were also fronts, collapsed at 6,000 members: it carried 356 onions/s of 12,000. The governor had cut each member to 4 slots in 64 rounds,
+and the fronts still answered every query, because shares took 151 ms and the rule above waited for 250. The queries' packets kept the replicas saturated, so smaller rounds were no faster, and the governor kept cutting.
+
+Two controllers with separate signals cannot divide one resource. Queries now follow the slot allowance wherever they share a node with rounds: a member that may write in every fourth round also queries in every fourth.
+That replaced both delay limits, the floor of one half and the recovery step. A distant network that is slow but not throttled still sheds nothing.

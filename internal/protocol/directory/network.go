@@ -38,16 +38,6 @@ const (
 // DefaultRoundInterval is the production round interval. See journal/slot-schedule.md.
 const DefaultRoundInterval = 500 * time.Millisecond
 
-// MinCongestionInterval is the least round interval from which congestion controllers derive their delay limits.
-// Shorter rounds do not shorten a failover or the scheduler's delays.
-const MinCongestionInterval = 500 * time.Millisecond
-
-// ComputeDelayBudget returns the time from a round's close to its decision at which congestion controllers act.
-// From half a round more, MaxUndecidedRounds skips rounds.
-func ComputeDelayBudget(roundInterval time.Duration) time.Duration {
-	return max(roundInterval, MinCongestionInterval) * (2*MaxUndecidedRounds - 1) / 2
-}
-
 // NewDefaultParameters returns the production parameters. The key periods are left for NewNetwork
 // to derive, so that they follow a change of the round interval.
 func NewDefaultParameters() *hushpb.Parameters {

@@ -54,7 +54,7 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 	})
 	workers.Go(func() {
 		followPlans(ctx, d.env, func(response *hushpb.WatchPlansResponse) error {
-			d.port.front.AddPlan(response.Plan)
+			d.port.front.AddPlan(response.Plan, response.SlotAllowance)
 			d.planCount.Add(1)
 			return nil
 		})

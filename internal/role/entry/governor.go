@@ -11,6 +11,9 @@ import (
 const (
 	// minCapacity keeps the governor from throttling rounds whose cost hardly depends on their size.
 	minCapacity = 512
+	// minCongestionInterval is the least round interval from which the governor derives its delay limits.
+	// Shorter rounds do not shorten a failover or the scheduler's delays.
+	minCongestionInterval = 500 * time.Millisecond
 	// failoverRoundCount is the most rounds that a failover delays: those in flight, and the next one.
 	failoverRoundCount = directory.MaxUndecidedRounds + 1
 	// idleCongestion is the congestion up to which a delay is noise.
@@ -64,8 +67,9 @@ type governor struct {
 }
 
 func newGovernor(schedule directory.Schedule, roundInterval, roundTimeout time.Duration) *governor {
-	roundInterval = max(roundInterval, directory.MinCongestionInterval)
-	delayBudget := directory.ComputeDelayBudget(roundInterval)
+	roundInterval = max(roundInterval, minCongestionInterval)
+	// From half a round more, MaxUndecidedRounds skips rounds.
+	delayBudget := roundInterval * (2*directory.MaxUndecidedRounds - 1) / 2
 	return &governor{schedule: schedule, baseDelay: roundTimeout / 3, delayBudget: delayBudget, roundInterval: roundInterval, roundTimeout: roundTimeout}
 }
 

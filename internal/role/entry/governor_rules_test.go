@@ -182,7 +182,7 @@ func TestAllowanceChangesInSteps(t *testing.T) {
 }
 
 func TestShortRoundsCountAsMinCongestionInterval(t *testing.T) {
-	short, least := newGovernor(modelSchedule, directory.MinCongestionInterval/2, modelTimeout), newGovernor(modelSchedule, directory.MinCongestionInterval, modelTimeout)
+	short, least := newGovernor(modelSchedule, minCongestionInterval/2, modelTimeout), newGovernor(modelSchedule, minCongestionInterval, modelTimeout)
 	if *short != *least {
 		t.Errorf("the governor is %+v, expected %+v", *short, *least)
 	}

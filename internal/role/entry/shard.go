@@ -115,7 +115,7 @@ func (s *Shard) publishDecision(ctx context.Context, next decision, response *hu
 func (s *Shard) followPlans(ctx context.Context) {
 	followPlans(ctx, s.env, func(response *hushpb.WatchPlansResponse) error {
 		plan := response.Plan
-		s.port.front.AddPlan(plan)
+		s.port.front.AddPlan(plan, response.SlotAllowance)
 		s.registry.publishSlotAllowance(response.SlotAllowance)
 		if slices.Contains(plan.EntryShards, s.log.number) && s.log.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
 			return s.log.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}})

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/netpoll"
@@ -34,6 +35,8 @@ type Front struct {
 	outcomes    outcomeLog
 	sessions    *sessionTable
 	poller      netpoll.Poller
+	// slotAllowance is that of the newest plan.
+	slotAllowance atomic.Uint32
 	// cores bounds the goroutines that multiply and write. It leaves one core in four to other roles, if there are any.
 	cores chan struct{}
 	// changed is broadcast when Run may have work.
@@ -63,8 +66,9 @@ func New(env *role.Environment, checkMember func(member [32]byte) *memberlink.Re
 	return f
 }
 
-// AddPlan tells the front of an opened round. It does not block.
-func (f *Front) AddPlan(plan *hushpb.RoundPlan) {
+// AddPlan tells the front of an opened round, and its WatchPlansResponse.SlotAllowance. It does not block.
+func (f *Front) AddPlan(plan *hushpb.RoundPlan, slotAllowance uint32) {
+	f.slotAllowance.Store(slotAllowance)
 	f.feed.addPlan(plan)
 	f.changed.Broadcast()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/live"
 )
 
@@ -25,7 +26,7 @@ func (p *publisher) publishViews(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer, interval := time.NewTimer(0), p.env.Network.RoundInterval
-	p.throttle, p.dispatcher.roundInterval = newThrottle(interval), interval
+	p.throttle, p.dispatcher.roundInterval = newThrottle(), interval
 	defer p.metrics.queryRate.Set(1)
 	for lastSession := time.Now(); ctx.Err() == nil; {
 		changed, now := p.changed.Changed(), time.Now()
@@ -95,15 +96,14 @@ func (p *publisher) offerUpdate(ctx context.Context, update *update) {
 	}
 	p.sendToSessions(sessions, func(session *session) { session.sendOffer(p.view) })
 	p.metrics.offerDuration.Observe(time.Since(p.view.createTime).Seconds())
-	p.metrics.offerLatency.Observe(p.measureViewAge().Seconds())
+	p.metrics.offerLatency.Observe(p.env.Clock.Now().Sub(p.env.Network.CloseTime(p.view.round)).Seconds())
 }
 
 // requestShares starts the exchanges of the view, whose round is roundCount after the previous view's.
-// Only where live reads compete with rounds does it yield to late rounds.
 func (p *publisher) requestShares(ctx context.Context, sessions []*session, roundCount int) []*exchange {
-	var roundDelay time.Duration
-	if p.competesWithRounds() {
-		roundDelay = p.measureViewAge()
+	slotRate := float64(maxRate)
+	if allowance := p.slotAllowance.Load(); allowance > 0 && p.competesWithRounds() {
+		slotRate = float64(allowance) / float64(directory.AllowanceRounds*p.env.Network.Parameters.ForegroundSlots)
 	}
 	encapsulations, period := make(map[*session][]byte, len(sessions)), p.view.round/p.env.Network.Parameters.OnionKeyRounds
 	for _, session := range sessions {
@@ -112,7 +112,7 @@ func (p *publisher) requestShares(ctx context.Context, sessions []*session, roun
 			encapsulations[session] = found
 		}
 	}
-	rate := p.throttle.updateRate(len(encapsulations), roundDelay)
+	rate := p.throttle.updateRate(len(encapsulations), slotRate)
 	p.metrics.queryRate.Set(min(rate, 1))
 
 	var queried [live.MaxOfferQueryCount][]*session
@@ -125,9 +125,4 @@ func (p *publisher) requestShares(ctx context.Context, sessions []*session, roun
 	}
 	p.metrics.extraQueries.Add(float64(len(queried[1])))
 	return p.startExchanges(ctx, queried, encapsulations)
-}
-
-// measureViewAge returns the time since the close of the view's round.
-func (p *publisher) measureViewAge() time.Duration {
-	return p.env.Clock.Now().Sub(p.env.Network.CloseTime(p.view.round))
 }

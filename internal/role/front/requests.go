@@ -115,9 +115,8 @@ func (f *Front) buildBatch(current *view, request shareRequest, encapsulations m
 // fetchShares settles the chunks of request. A query whose shares fail is owed again.
 func (p *publisher) fetchShares(ctx context.Context, request shareRequest, batch *share.Batch) (isDelivered bool) {
 	requested, index, end := request.exchange, request.firstIndex, request.firstIndex+request.queryCount
-	start := time.Now()
 	settleChunk := func(shares *share.Chunk) {
-		p.throttle.finishQueries(min(end-index, share.ChunkSessionCount), shares != nil, time.Since(start))
+		p.throttle.finishQueries(min(end-index, share.ChunkSessionCount), shares != nil)
 		requested.settleChunk(index/share.ChunkSessionCount, shares)
 		index = min(index+share.ChunkSessionCount, end)
 	}

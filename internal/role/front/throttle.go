@@ -3,7 +3,6 @@ package front
 import (
 	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/live"
@@ -13,15 +12,11 @@ import (
 const (
 	// The window is windowGain times the shares that arrived between two offers, so a request takes at most that many intervals.
 	windowGain = 2
-	minWindow  = 1.0 / live.MaxQueryPeriod * windowGain
 	maxWindow  = directory.MaxUndecidedRounds
+	minRate    = 1.0 / live.MaxQueryPeriod
 	maxRate    = live.MaxOfferQueryCount
-	// minYieldingRate is the least rate that late rounds cause, because live reads may not be why they are late.
-	minYieldingRate = 0.5
-	// decayFactor bounds how far one offer lowers the window or the yielding rate. A failover then sheds nothing.
+	// decayFactor bounds how far one offer lowers the window. A failover then sheds nothing.
 	decayFactor = 0.8
-	// recoveryStep is what a timely offer adds to the yielding rate.
-	recoveryStep = 0.25
 	// maxOwedCount bounds the queries that a session can make up for. It covers a failover, and the current round.
 	maxOwedCount = directory.MaxUndecidedRounds + 2
 	// initialOwedCount makes up for the rounds that a member misses while it changes fronts.
@@ -54,44 +49,30 @@ func (q *queryQuota) takeQueries(rate float64) int {
 // Its rate is usually maxRate, at which sessions get the queries that they are owed. Below 1, it sheds load.
 // It reads no clock, and no input depends on a query's content.
 type throttle struct {
-	// yieldingRate falls while the time from a round's close to its offer exceeds delayBudget, and share requests
-	// exceed contendedDuration. Faster shares show that their links and cores are not what delays rounds.
-	delayBudget, contendedDuration time.Duration
-	window, yieldingRate           float64
+	window float64
 	// pendingCount queries have shares in flight, and deliveredCount have had them since the last offer.
 	pendingCount, deliveredCount atomic.Int64
-	// lastDuration is the time.Duration of the shares that arrived or failed last.
-	lastDuration atomic.Int64
 }
 
-func newThrottle(roundInterval time.Duration) *throttle {
-	return &throttle{
-		delayBudget: directory.ComputeDelayBudget(roundInterval), contendedDuration: max(roundInterval, directory.MinCongestionInterval) / 2,
-		window: maxWindow, yieldingRate: maxRate,
-	}
-}
+func newThrottle() *throttle { return &throttle{window: maxWindow} }
 
-// updateRate returns the rate of the next offer. roundDelay is that offer's delay since its round's close,
-// or 0 if live reads share no node with rounds. Only one goroutine may call it.
-func (t *throttle) updateRate(sessionCount int, roundDelay time.Duration) float64 {
+// updateRate returns the rate of the next offer. slotRate is the share of its slots that the entry allows a foreground
+// member, or maxRate if live reads share no node with rounds. Only one goroutine may call it.
+//
+// Queries follow slotRate, so that the entry's governor controls both loads. It would otherwise throttle the rounds
+// to nothing, while the queries kept the same nodes saturated.
+func (t *throttle) updateRate(sessionCount int, slotRate float64) float64 {
 	if sessionCount == 0 {
 		return maxRate
 	}
 	delivered, pending := float64(t.deliveredCount.Swap(0))/float64(sessionCount), float64(t.pendingCount.Load())/float64(sessionCount)
-	t.window = min(max(windowGain*delivered, decayFactor*t.window, minWindow), maxWindow)
-	if roundDelay > t.delayBudget && time.Duration(t.lastDuration.Load()) > t.contendedDuration {
-		t.yieldingRate = max(decayFactor*t.yieldingRate, minYieldingRate)
-	} else {
-		t.yieldingRate = min(t.yieldingRate+recoveryStep, maxRate)
-	}
-	return max(min(t.window-pending, t.yieldingRate), 0)
+	t.window = min(max(windowGain*delivered, decayFactor*t.window, windowGain*minRate), maxWindow)
+	return max(min(t.window-pending, max(slotRate, minRate), maxRate), 0)
 }
 
 func (t *throttle) startQueries(count int) { t.pendingCount.Add(int64(count)) }
 
-// finishQueries takes the time since the start of the queries' request.
-func (t *throttle) finishQueries(count int, isDelivered bool, duration time.Duration) {
-	t.lastDuration.Store(int64(duration))
+func (t *throttle) finishQueries(count int, isDelivered bool) {
 	if t.pendingCount.Add(-int64(count)); isDelivered {
 		t.deliveredCount.Add(int64(count))
 	}

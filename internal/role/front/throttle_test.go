@@ -31,7 +31,7 @@ type modelRequest struct {
 }
 
 func newThrottleModel() *throttleModel {
-	m := &throttleModel{throttle: newThrottle(testInterval)}
+	m := &throttleModel{throttle: newThrottle()}
 	for index := range testSessionCount {
 		m.quotas = append(m.quotas, queryQuota{phase: float64(index) / testSessionCount})
 	}
@@ -39,13 +39,13 @@ func newThrottleModel() *throttleModel {
 }
 
 // runRounds returns the queries for each session and round, and the longest request.
-func (m *throttleModel) runRounds(count int, capacity float64, roundDelay time.Duration) (rate float64, maxDuration time.Duration) {
+func (m *throttleModel) runRounds(count int, capacity, slotRate float64) (rate float64, maxDuration time.Duration) {
 	m.queryCounts = make([]int, testSessionCount)
 	for range count {
 		for m.now += testInterval; len(m.queue) > 0 && m.queue[0].end <= m.now; m.queue = m.queue[1:] {
-			m.finishQueries(m.queue[0].queryCount, true, m.queue[0].end-m.queue[0].start)
+			m.finishQueries(m.queue[0].queryCount, true)
 		}
-		offerRate, queryCount := m.updateRate(testSessionCount, roundDelay), 0
+		offerRate, queryCount := m.updateRate(testSessionCount, slotRate), 0
 		for index := range m.quotas {
 			m.quotas[index].addQueries(1)
 			takenCount := m.quotas[index].takeQueries(offerRate)
@@ -69,38 +69,38 @@ func (m *throttleModel) runRounds(count int, capacity float64, roundDelay time.D
 func TestThrottleUsesTheCapacityFairlyAndRecoversInAFewRounds(t *testing.T) {
 	for _, capacity := range []float64{4, 1.1, 0.9, 0.6, 0.3} {
 		m := newThrottleModel()
-		m.runRounds(40, capacity, 0)
-		rate, maxDuration := m.runRounds(200, capacity, 0)
+		m.runRounds(40, capacity, maxRate)
+		rate, maxDuration := m.runRounds(200, capacity, maxRate)
 		if t.Logf("capacity %v: rate %.2f, longest request %v", capacity, rate, maxDuration); rate < 0.9*min(capacity, 1) || maxDuration > queryTimeout {
 			t.Errorf("capacity %v: the rate is %.2f and the longest request %v, expected 90%% of the capacity within %v", capacity, rate, maxDuration, queryTimeout)
 		}
 		if least, most := slices.Min(m.queryCounts), slices.Max(m.queryCounts); most-least > maxOwedCount {
 			t.Errorf("capacity %v: sessions have %d to %d queries", capacity, least, most)
 		}
-		m.runRounds(5, 4, 0)
-		if rate, _ := m.runRounds(1, 4, 0); rate < 1 {
+		m.runRounds(5, 4, maxRate)
+		if rate, _ := m.runRounds(1, 4, maxRate); rate < 1 {
 			t.Errorf("capacity %v: 5 rounds after the overload, the rate is %.2f, expected at least 1", capacity, rate)
 		}
 	}
 }
 
-func TestLateRoundsShedHalfAtMostAndOnlyWhileSharesAreSlow(t *testing.T) {
-	for _, test := range []struct {
-		name                  string
-		warmupCount           int
-		capacity, least, most float64
-	}{{"a failover", 0, 1, 1, 1}, {"fast shares", 20, 4, 1, 1}, {"slow shares", 20, 1.2, minYieldingRate, 0.7}, {"very slow shares", 20, 0.7, minYieldingRate, minYieldingRate}} {
+func TestQueriesFollowTheSlotsThatTheEntryAllows(t *testing.T) {
+	for slotRate, expected := range map[float64]float64{16: 1, 1: 1, 0.75: 0.75, 0.25: 0.25, 0.01: minRate} {
 		m := newThrottleModel()
-		m.runRounds(test.warmupCount, test.capacity, time.Minute)
-		if rate, _ := m.runRounds(directory.MaxUndecidedRounds+test.warmupCount, test.capacity, time.Minute); rate < test.least-0.01 || rate > test.most+0.01 {
-			t.Errorf("late rounds and %s: the rate is %.2f, expected %v to %v", test.name, rate, test.least, test.most)
+		m.runRounds(20, 4, slotRate)
+		if rate, _ := m.runRounds(40, 4, slotRate); math.Abs(rate-expected) > 0.01 {
+			t.Errorf("slot rate %v: the query rate is %.2f, expected %v", slotRate, rate, expected)
+		}
+		m.runRounds(3, 4, maxRate)
+		if rate, _ := m.runRounds(1, 4, maxRate); rate < 1 {
+			t.Errorf("3 rounds after a slot rate of %v, the query rate is %.2f, expected at least 1", slotRate, rate)
 		}
 	}
 }
 
 func TestStalledSharesBoundTheQueriesInFlight(t *testing.T) {
 	m := newThrottleModel()
-	if m.runRounds(20, 0.001, 0); m.pendingCount.Load() > directory.MaxUndecidedRounds*testSessionCount {
+	if m.runRounds(20, 0.001, maxRate); m.pendingCount.Load() > directory.MaxUndecidedRounds*testSessionCount {
 		t.Errorf("%d queries are in flight, expected at most %d for each of %d sessions", m.pendingCount.Load(), directory.MaxUndecidedRounds, testSessionCount)
 	}
 }
