@@ -28,12 +28,17 @@ func TestDataSaverReadsQuietGroupsInTurn(t *testing.T) {
 				s.expectWithin(description, limit, condition)
 				return s.network.CloseTime(s.round).Sub(s.network.CloseTime(start))
 			}
+			repairRound := s.round + s.network.CountRounds(maxRepairDelay-limit)
 			// The steps have no common period with the slots or the probes of all channels.
 			for step := range 24 {
 				s.runRounds(1201 + 37*step)
 				id, text := groupIDs[step%groupCount], fmt.Sprint("post ", step)
 				admin.sendText(id, text)
-				longest = max(longest, measureStep(text, limit, func() bool { return slices.Contains(saver.listTexts(id), text) }))
+				postLimit := limit
+				if s.round >= repairRound { // The postponed probes then take one slot for each group.
+					postLimit += time.Duration(groupCount) * 40 * time.Second
+				}
+				longest = max(longest, measureStep(text, postLimit, func() bool { return slices.Contains(saver.listTexts(id), text) }))
 				saver.getGroup(id).HeardRound = 0 // The group is quiet again.
 				if step%4 == 0 {
 					own := saver.sendText(groupIDs[(step+1)%groupCount], "own")
