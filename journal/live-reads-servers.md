@@ -52,6 +52,10 @@ The wait mostly moves from before the answer to after it, and no difference in d
 
 **Every answer was empty at first.** One assignment read a slice element and deleted it, and Go evaluated the call first.
 
+**Sessions got other sessions' shares under overload.** A worker could write its last chunk and then fail, from a timeout or the loss of the next hop. Its caller never read the error frame, so each later call on that connection
+got the previous call's response: 19 of the next 20 in a reproduction. Members reject such rows by their signatures, and shares are pseudorandom without the seeds, so it cost only delay and reads through the mix.
+An error after any frame of a response now ends the bulk connection. Call numbers in the frames would have kept it open, but needed a new version of the format.
+
 **25,000 members collapsed the network in 9 of 9 runs** on an idle 32-core machine: rounds had no replies, and at most 3,900 onions a second passed. The first guess was a storm of reconnections under CPU overload. The cause was file descriptors.
 A primary, a standby and a live connection for each member made 25,700 on each of three replicas, against a limit of 20,000, and a replica that cannot open a file restarts its roles.
 Refusing standbys near the limit did not help, because the earlier ones stayed. A replica now evicts standbys, and then live connections, for those that it needs, and stops accepting before the limit.

@@ -115,9 +115,6 @@ func (r *reader) requireNoGap() {
 }
 
 func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
-	if testutil.IsRaceEnabled() {
-		t.Skip("instrumented nodes cannot serve this many readers without aborting rounds")
-	}
 	n := startNetworkWithOptions(t, nodetest.Options{ShardCount: 2, IsExclusive: true}, nil)
 	group := newMailbox(onion.BucketBroadcast)
 	countAcknowledged := n.startWriter(group)
@@ -134,7 +131,12 @@ func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {
 		readers = append(readers, n.startReader(t, bucket, bucket<<29, direct, group))
 	}
 	// One table's sessions fill more than one request.
-	for range share.MaxSessionCount + 10 {
+	requestSessionCount := share.MaxSessionCount
+	if testutil.IsRaceEnabled() {
+		// More instrumented readers stall rounds, and fronts then skip segments. A front with so few sessions requests one chunk at a time.
+		requestSessionCount = share.ChunkSessionCount
+	}
+	for range requestSessionCount + 10 {
 		readers = append(readers, n.startReader(t, 0, 0, group))
 	}
 	for _, r := range readers {
