@@ -74,3 +74,22 @@ func TestUnreadableRequestForTheContactsStateIsRepeated(t *testing.T) {
 	s.runFor(10 * firstResendTimeout)
 	expectEqual(t, "PeerTimerSeconds", alice.findConversation(id).PeerTimerSeconds, uint32(MaxTimer.Seconds()))
 }
+
+func TestDeletingAnUnsentRequestKeepsTheChannelOfAnotherCopysRequest(t *testing.T) {
+	s := newSimulation(t)
+	alice, bob := s.addMember("Alice"), s.addMember("Bob")
+	items, link := alice.takeBackup(), bob.createContactLink()
+	id := testutil.RequireValue(alice.AddContact(link.Code, "", "")).ID
+	s.runUntilIdle()
+	alice.isOffline = true
+	restored := s.openFileCopy(items)
+	testutil.RequireValue(restored.AddContact(link.Code, "", ""))
+	testutil.PanicOnError(restored.DeleteConversation(id))
+	s.runUntilIdle()
+	expectError(t, getError(restored.FindConversation(id)), ErrNotFound)
+	s.acceptRequests(bob)
+	bob.sendText(id, "after the acceptance")
+	s.runUntilIdle()
+	s.acceptRequests(restored)
+	s.expectTexts(restored, id, "after the acceptance")
+}

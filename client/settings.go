@@ -147,6 +147,9 @@ func (t *settingTable) refreshSettings() {
 func (t *settingTable) mergeSettings(others []setting) {
 	for _, other := range others {
 		own := t.byKey[other.Key]
+		if own != nil && own.Setting.IsDeleted && own.Setting.ChangedMs > other.ChangedMs {
+			other = convertToFormerContact(other, own.Setting.ChangedMs)
+		}
 		if other.Key == "" || own != nil && own.Setting.ChangedMs > other.ChangedMs {
 			continue
 		}

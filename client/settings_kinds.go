@@ -35,6 +35,17 @@ type contactSetting struct {
 	AwaitsProof            bool
 }
 
+// convertToFormerContact takes another copy's setting that this copy deleted at deletedMs. Only a contact's is changed:
+// this copy erased it as unaware of any request, but the other copy may have sent one.
+func convertToFormerContact(other setting, deletedMs int64) setting {
+	var value contactSetting
+	if settingKind(other.Key[0]) == settingContact && !other.IsDeleted && store.Decode(other.Value, &value) == nil {
+		value.State, value.Name = conversationDismissed, ""
+		other.Value, other.ChangedMs = store.Encode(value), deletedMs
+	}
+	return other
+}
+
 // groupSetting is how a membership began. The mailboxes hold what followed.
 type groupSetting struct {
 	AuthorSeed        [32]byte
