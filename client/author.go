@@ -16,6 +16,8 @@ type authorRecord struct {
 	NameID                     identifier
 	// FirstName is set once the author has changed its name.
 	FirstName string `cbor:",omitzero"`
+	// Names is empty until the author is known to have had two names.
+	Names nameHistory `cbor:",omitempty"`
 	// ProvisionalName is the name of the author's posts ahead of a backlog, if one of them carried it.
 	ProvisionalName string `cbor:",omitzero"`
 	// In a group, NeedsProof limits the author keys whose posts are shown to ProvenKeys. It is unset for

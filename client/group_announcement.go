@@ -33,6 +33,8 @@ type announcementRecord struct {
 	AnnouncementID identifier
 	// OwesName is set if the newest announcement lacked the name, which a restore holds back.
 	OwesName bool
+	// IsRenamePending is set from a rename until this member has read its announcement on the current channel.
+	IsRenamePending bool `cbor:",omitzero"`
 	// HasSentProof is false if release 1 sent the newest announcement, which then had no author proof.
 	HasSentProof bool
 }
@@ -53,7 +55,7 @@ func (a *groupAnnouncer) invalidateAnnouncement(conversation *conversationRecord
 	g.NextAnnouncementRound, g.AwaitsAnnouncement = 0, true
 	a.withdrawAnnouncements(conversation)
 	a.db.SaveRecord(conversation)
-	if g.state != nil && (a.isEagerAnnouncer(conversation) || a.outbox.hasEntry(conversation, routePost)) {
+	if g.state != nil && (g.IsRenamePending && conversation.State == ConversationActive || a.isEagerAnnouncer(conversation) || a.outbox.hasEntry(conversation, routePost)) {
 		a.announceName(conversation)
 	}
 }
@@ -71,9 +73,8 @@ func (a *groupAnnouncer) isEagerAnnouncer(conversation *conversationRecord) bool
 
 // announceRename tells the group of this member's new name now, whatever its size.
 func (a *groupAnnouncer) announceRename(conversation *conversationRecord) {
-	if a.invalidateAnnouncement(conversation); conversation.State == ConversationActive {
-		a.announceName(conversation)
-	}
+	conversation.Group.IsRenamePending = conversation.State == ConversationActive
+	a.invalidateAnnouncement(conversation)
 }
 
 // announceName sends an announcement if one is due. It repeats in time for the name to stay reportable.

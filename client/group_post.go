@@ -92,7 +92,7 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 	switch {
 	case !post.isCurrent:
 	case post.id == g.AnnouncementID:
-		g.AnnouncementID = identifier{}
+		g.AnnouncementID, g.IsRenamePending = identifier{}, false
 		p.db.SaveRecord(conversation)
 	case post.author.MemberKey != p.profile.MemberKey:
 		g.HeardRound = max(g.HeardRound, post.completionRound)

@@ -16,7 +16,7 @@ const maxReorderDistance = 256
 func (t *messageTable) insertText(conversation *conversationRecord, message *messageRecord) {
 	t.selectSection(conversation, message)
 	author := t.authors.loadAuthor(conversation.ID, message.Author)
-	if message.AuthorName = author.Name; message.IsProvisional {
+	if message.AuthorName = author.findName(message.Round); message.IsProvisional {
 		message.AuthorName = cmp.Or(author.ProvisionalName, author.Name)
 	}
 	if message.Sequence < author.TextSequence {
@@ -101,7 +101,17 @@ func (t *messageTable) applyName(conversation *conversationRecord, message *mess
 	author := t.authors.loadAuthor(conversation.ID, message.Author)
 	previous := t.findMessage(author.NameID)
 	isRepeated := previous != nil && previous.Content == message.Content
-	if isRepeated && message.Round < previous.Round || !isRepeated && message.Sequence < author.NameSequence {
+	var previousRound uint64
+	if previous != nil {
+		previousRound = previous.Round
+	} else if len(author.Names) > 0 {
+		previousRound = author.Names[len(author.Names)-1].Round
+	}
+	if isRepeated && message.Round < previousRound || !isRepeated && message.Sequence < author.NameSequence {
+		if message.Round < previousRound { // A later round would rename the author without an event.
+			author.recordName(previousRound, message.Round, name)
+			t.authors.putAuthor(conversation.ID, message.Author, author)
+		}
 		return
 	}
 	if isRepeated && message.Content.Kind != franking.KindContactRequest { // Events and requestRecord refer to each request.
@@ -109,6 +119,7 @@ func (t *messageTable) applyName(conversation *conversationRecord, message *mess
 	}
 	if author.Name != "" && author.Name != name {
 		author.FirstName = author.getFirstName()
+		author.recordName(previousRound, max(previousRound, message.Round), name)
 		if g := conversation.Group; g == nil || g.hasMember(message.Author) {
 			t.timeline.insertEvent(conversation, message.Round, historyEventRecord{Kind: HistoryRenamed, Actor: t.authors.describeMember(conversation, message.Author), Text: name})
 		}

@@ -18,7 +18,7 @@ type messageRecord struct {
 	// author's Sequence. A late message takes the Position of the first message that overtook it.
 	Position, Sequence uint64
 	Author             [32]byte
-	// AuthorName is the author's display name when a text arrived, if one was known.
+	// AuthorName is the author's display name in a text's round, if one was known when it arrived.
 	AuthorName string `cbor:",omitzero"`
 	Content    franking.Content
 	State      MessageState

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestUnsentRenameOutlivesAChangeOfALargeGroup(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t)
+	admin, author, removed, joiner := s.addMember("Admin"), s.addMember("Author"), s.addMember("Removed"), s.addMember("Joiner")
+	id := testutil.RequireValue(introduceGroup("Large", admin.Client, append(s.addOfflineClients(maxEagerGroupSize), author.Client, removed.Client)))
+	author.isOffline = true
+	testutil.PanicOnError(author.SetDisplayName("Renamed"))
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runUntilIdle()
+	s.skipTime(2 * maxGroupLag)
+	s.restartMember(author)
+	s.reconnectMember(author)
+	s.runUntilIdle()
+	expectEqual(t, "DisplayName", admin.findGroupMember(id, author).DisplayName, "Renamed")
+
+	s.joinGroup(id, admin, joiner)
+	expectEqual(t, "DisplayName after a later change, without a post", joiner.findGroupMember(id, author).DisplayName, "")
+}
+
+func TestOvertakenPostKeepsTheNameOfItsRound(t *testing.T) {
+	for _, renamesInBacklog := range []bool{false, true} {
+		t.Run(fmt.Sprint("renamesInBacklog=", renamesInBacklog), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(t)
+			admin, author, reader, removed := s.addMember("Admin"), s.addMember("First"), s.addMember("Reader"), s.addMember("Removed")
+			id := s.createGroup(admin, author, reader, removed)
+			reader.isOffline = true
+			s.sendBacklog(admin, id, 10*maxBacklogCount)
+			expectedNames := map[string]string{}
+			sendPost := func(name string) {
+				testutil.PanicOnError(author.SetDisplayName(name))
+				s.runUntilIdle()
+				expectedNames[author.sendText(id, "as "+name).ID] = name
+				s.runUntilIdle()
+			}
+			if sendPost("First"); renamesInBacklog {
+				sendPost("Second")
+				sendPost("First")
+			}
+			testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+			s.runUntilIdle()
+			sendPost("Third")
+			sendPost("Fourth")
+			reader.isOffline = false
+			s.runUntil(func() bool { return reader.findGroupMember(id, author).DisplayName == "Fourth" })
+			if count := len(reader.listTexts(id)); count >= 10*maxBacklogCount {
+				t.Fatalf("%d posts were read before the last rename, expected it to overtake the backlog", count)
+			}
+			s.runUntilIdle()
+			for postID, name := range expectedNames {
+				expectEqual(t, "SenderName", testutil.RequireValue(reader.GetMessage(postID)).SenderName, name)
+			}
+			expectEqual(t, "DisplayName", reader.findGroupMember(id, author).DisplayName, "Fourth")
+		})
+	}
+}
+
+func TestNameHistoryIsIndependentOfTheOrderOfReading(t *testing.T) {
+	var history nameHistory
+	for _, entry := range []datedName{{20, "B"}, {30, "C"}, {10, "A"}, {15, "B"}, {17, "B"}} {
+		history.insertName(entry.Round, entry.Name)
+	}
+	for round, expected := range map[uint64]string{5: "A", 14: "A", 15: "B", 29: "B", 30: "current", 99: "current"} {
+		expectEqual(t, fmt.Sprint("name in round ", round), authorRecord{Name: "current", Names: history}.findName(round), expected)
+	}
+	for round := range uint64(3 * maxNameHistorySize) {
+		history.insertName(100+round, fmt.Sprint(round))
+	}
+	expectEqual(t, "size", len(history), maxNameHistorySize)
+}
