@@ -291,3 +291,49 @@ A flipped bit in `keys_id` or in the attached directory leaves the report itself
 All 122 violations were unfinished or unread messages, and none was a wrong answer. Starvation is the probable cause; that cluster was stopped before the load fell, so its recovery was not observed.
 
 Not repeated: the 30-day window, power loss, several machines, the privacy runs and the pages. The recorder relies on the client's signature verification.
+
+# Sixth check, with rosters, pairs and subgroups
+
+A model that wrote none of the code wrote a new recorder on the `client` package and the `hush` commands, and a new checker. Neither is committed, or shares code with `hush-bench check`.
+The five promises held. Two faults in display names were found, and fixed in `8e50ee1`, on which every run was then repeated.
+
+The recorder runs 140 members with profiles on disk, and one on the command line. Some use the low-data setting, reopen their profiles, return to a backlog, or stay offline until the end.
+They send direct texts and posts of 20 to 8,192 bytes, cancel some, and rename themselves. The groups have 6, 20, 24 and 140 members, so the largest has subgroups, and admins remove 8 members.
+The cluster has 2 entry shards, 2 mailbox shards, P = 3 and spare workers. Each operator has its own sequence of kills, pauses and restarts, and a few hit all of its nodes. Every node is then killed, and more reports follow.
+
+The checker has the fifth check's requirements, with an allowance of 1 s instead of 3 s. It needed none: no decision or notice came after its deadline. It also requires these:
+
+| Promise | What the checker requires |
+| --- | --- |
+| A name and a text in one record are reported separately | Neither report, nor its case, holds the other. A changed opening, a changed pair index and a conversion to version 1 are rejected |
+| Exported files and proofs | `hush mod verify` gives the right sender and text, or `rejected` with no sender. `check-proof` agrees with the verdict |
+| Groups agree | Every final roster, state and group name is the expected one. Nobody outside the author's roster reads a post |
+| Names | A message has its author's name of that time. Every roster has the current name of each member who has posted or renamed |
+
+It detected each of 17 planted errors in each history. The disks held no name or text, apart from the reported ones at moderation.
+
+| Commit | Dedicated fronts and share workers | Faults, reopened profiles | Messages, reads | Genuine, other reports | Aborted rounds | Send to read p50, p99, s | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `443aeda` | Yes | 84, 170 | 1,612, 11,996 | 167, 272 | 1 | 1.1, 13 | **138**, all of names |
+| `443aeda` | No | 90, 186 | 1,662, 13,422 | 201, 292 | 1 | 1.1, 13 | **142**, all of names |
+| `8e50ee1` | Yes | 98, 224 | 2,071, 16,035 | 180, 346 | 3 | 0.7, 14 | 0 |
+| `8e50ee1` | No | 103, 221 | 1,994, 15,850 | 171, 338 | 8 | 1.0, 7.9 | 0 |
+
+The latencies are between members who stayed online with live reads. Every abort followed a kill or restart of all nodes of a hop.
+
+**A change of a large group dropped a rename.** A new version withdraws unsent announcements, and in a group of over 16 the next one waited for a post. So 135 members never learned a name
+that was set just after a removal began. A rename is now repeated until its author reads it on the current channel.
+
+**Older posts were shown under a later name.** A change overtakes a backlog, and so does a rename that follows the change. Low-data and returning members then showed the backlog under the new name.
+A text now takes the name of its round, from the author's last 8 names. Sequence numbers would order them too, but the author chooses those. A first fix kept only the names that had been
+current, which misses a name that is itself in the backlog.
+
+**Two of the checker's first requirements were wrong.** It expected old messages to take a new name, which they should not. It also gave `hush mod verify` altered reports without the file's header,
+and got `unavailable` for those that parse, as the changelog says of version 1. The last two runs alter the report inside an exported file, and require `rejected`.
+
+## Workloads of the sixth check
+
+Each had seed 60817, and 8 or 10 cores of a shared machine. `failover.toml` ran for 90 s. `mixed-faults.toml` had 250 members, 20 to 70 deliveries/s, and 15 members who flood 20 reports/s.
+`live-failover.toml`, `member-actions.toml`, `rollback.toml` and `partitions.toml` were unchanged. All six ran before `8e50ee1` and on it, with no violation. [Guarantees](../docs/guarantees.md#measurements) has the later figures.
+
+Not repeated: the 30-day window, power loss, several machines, the privacy runs and the pages. The recorder closes profiles cleanly, so only the workloads kill clients or damage disks. It relies on the client's signature verification.
