@@ -103,6 +103,7 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [resident-heap](resident-heap.md) | Page faults, huge pages and the host's speed |
 | [saturated-machine](saturated-machine.md) | Sharded pollers, delayed replies and the limits of one machine |
 | [one-machine](one-machine.md) | What live reads gain and cost at 12,500 and 25,000 members, and the figures before them |
+| [three-versions](three-versions.md) | The first version, the first release and the current code, timed alternately; busy conversations; CPU without live reads |
 | [superseded-figures](superseded-figures.md) | Fault, failover, overload and throughput runs from before live reads, with their methods |
 | [slot-schedule](slot-schedule.md) | Why slot queueing sets the p99, the parameters that trade it for bytes, and the verdict's tail |
 | [catch-up](catch-up.md) | The credit of a returning member, the daily slot budget, Data saver, and a full mailbox disk |
