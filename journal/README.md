@@ -116,7 +116,8 @@ Its figures are those of its time. [docs/](../docs) describes the current system
 | [local-processes](local-processes.md) | Supervising the nodes of a local network |
 | [load-generator](load-generator.md) | Running tens of thousands of real clients, and recording their history |
 | [real-machines](real-machines.md) | What broke on up to 1,000 machines, and what limits throughput there |
-| [quarter-burst](quarter-burst.md) | Live reads on 108 machines, and why they miss the target there |
+| [quarter-burst](quarter-burst.md) | The first runs of live reads on 108 machines, and why they missed the target |
+| [live-burst](live-burst.md) | The layouts that led to a p99 of 2.52 s at the full burst; sites, scaling and overload |
 | [full-burst](full-burst.md) | Carrying 8,000 messages/s on 360 machines, and why the p99 is 4 s |
 | [round-simulation](round-simulation.md) | Seeded simulation of a round across operators |
 | [fault-testing](fault-testing.md) | Checking the promises in real processes, under load and faults |
