@@ -75,3 +75,12 @@ taskset -c 20-31 ./hush-bench run workloads/quarter-burst.toml --slices 2 --set 
 
 In one run at 443aeda, the servers took 287 µs for each of 19,710 onions a second. That is 4.7 X, with an X of 61.2 µs, and **misses** the target of 2.5 X.
 Send to read had a p50 of 1.34 s, a p99 of 8.99 s and a maximum of 22.3 s. A client used 23.1 MB an hour.
+
+## The README on 2 cores
+
+These ran under `taskset -c 18,19`, in a fresh clone of 443aeda. `go vet ./...` and `go test -run '^$' ./...` first filled an empty build cache on other cores, so the times leave out most compilation.
+
+| Command | Result |
+| --- | --- |
+| `go run ./cmd/hush demo --exit` | A verified report, in 16.5 s |
+| `go test -count=1 -timeout 30m ./...` | All 84 packages passed in one run, in 26 min 17 s. The slowest were `client` (579 s) and `moderation` (401 s) |
