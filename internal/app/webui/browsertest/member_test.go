@@ -88,7 +88,7 @@ func TestGroupAdministrationAndUnreadMessages(t *testing.T) {
 	tenant.Boost(stepTimeout)
 	steward.Boost(stepTimeout)
 	for index := range postCount {
-		testutil.RequireValue(tenant.Send(groupID, fmt.Sprint("Post ", index)))
+		testutil.RequireValue(tenant.Send(groupID, fmt.Sprintf("Post %d.", index))) // Without the period, "Post 3" and the time "9:00" would match "Post 39".
 	}
 	page := openMemberTab(t, t.TempDir(), steward)
 	page.waitUntil("document.title === '(%d) Hush'", postCount)
@@ -104,10 +104,10 @@ func TestGroupAdministrationAndUnreadMessages(t *testing.T) {
 	page.waitUntil("document.title === 'Hush'")
 
 	page.fillField("Search", "Post 39")
-	page.waitForText(".search-results", "Post 39")
+	page.waitForText(".search-results", "Post 39.")
 	page.clickControls("Reply", "Delete for me")
 	page.submitDialog("Delete for me")
-	page.waitUntil("!hasText('.application', 'Post 39')")
+	page.waitUntil("!hasText('.application', 'Post 39.')")
 
 	page.openDetails()
 	page.clickControls("Announcements only")
