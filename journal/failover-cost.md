@@ -53,3 +53,8 @@ Each is one detection or one election. A front's members wait for 1.05 s of sile
 - The loss of a site 400 ms after a close added 1.5 s to the slowest text, and 0.4 s to the gap. Presumably its front failed with an answer pending.
 - After a site's loss, the next site mixes up to four rounds at once. On the machines, the first needed 1.2 s from hop 1 to its segments, against 0.53 s alone. Sending the oldest round first could recover part of that, but the simulation cannot show it.
 - Between sites, staging 600 writes took 147 ms, against a round trip of 40 ms. That build sent them as one command, and the pipelined one has not been measured there.
+
+## A leader that is also a publisher
+
+The test failed once, with 1.025 s for a mailbox shard's leader. That leader had also published a range of buckets. The fronts detected its silence and asked another replica, which then fetched rows from it and detected the same silence again,
+although its Raft group had already elected a successor. A replica now probes the leader that it has lost. With that node as the leader, the gap grew by 0.67 to 1.00 s in four runs before, and by 0.55 to 0.65 s in six after.

@@ -35,8 +35,9 @@ type Group struct {
 	logger  *slog.Logger
 	storage *storage
 	// wireName is the group name of messages. It includes the version.
-	wireName    string
-	listMembers func() []string
+	wireName     string
+	listMembers  func() []string
+	onLeaderLost func(nodeName string)
 
 	ctx     context.Context // canceled, under mutex, when the group stops
 	cancel  context.CancelFunc
@@ -93,7 +94,7 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 	}
 	g := &Group{
 		host: host, name: config.Name, logger: logger, storage: storage, node: node,
-		wireName: formatWireName(config.Name, max(config.Version, 1)), listMembers: config.Members,
+		wireName: formatWireName(config.Name, max(config.Version, 1)), listMembers: config.Members, onLeaderLost: config.OnLeaderLost,
 		incompatiblePeers: map[string]bool{},
 		writes:            newQueue[logWrite](),
 		applyTasks:        newQueue[func() error](),
@@ -150,6 +151,9 @@ func (g *Group) publishStatus(status consensus.Status) {
 	}
 	if status.Leader != previous.Leader {
 		g.logger.Info("leader changed", "leader", status.Leader, "term", status.Term)
+		if previous.Leader != "" && g.onLeaderLost != nil {
+			g.onLeaderLost(previous.Leader)
+		}
 	}
 	if status.IsReady != previous.IsReady || status.Leader != previous.Leader || status.LeaderTerm != previous.LeaderTerm ||
 		status.IsStopComplete != previous.IsStopComplete {

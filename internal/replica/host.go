@@ -42,6 +42,8 @@ type GroupConfig struct {
 	Members func() []string
 	// Successors is optional, and as in consensus.Config. The same rules apply as to Members.
 	Successors func() []string
+	// OnLeaderLost, if not nil, is called with each node that this replica stops regarding as the leader. It must not block.
+	OnLeaderLost func(nodeName string)
 	// Open opens the state machine. If the error wraps ErrCorrupt, StartGroup discards Directory and calls Open again.
 	Open func(stateDirectory string) (StateMachine, error)
 }

@@ -69,6 +69,8 @@ func (e *Environment) StartGroup(group Group, version int, open func(stateDirect
 		Directory:  filepath.Join(e.DataDirectory, group.Name),
 		Members:    func() []string { return group.ListMembers(e.Topology()) },
 		Successors: func() []string { return group.listSuccessors(e.Topology()) },
-		Open:       open,
+		// Otherwise this node's next fetch from a silent leader would detect the failure again.
+		OnLeaderLost: e.Pool.ProbeNode,
+		Open:         open,
 	})
 }
