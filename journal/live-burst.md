@@ -51,9 +51,13 @@ The verdict's p99 of 5.64 s was not traced. Letting replies [wait for the next r
 | 406b21c | 25,000; 108 | 4; 12, 11, across sites | 3.7 s, and 5% refused | 12.5 s | 3.6 s |
 | 406b21c | 25,000; 168 | 4; 24, 7 | 2.8 s | 7.9 s | 1.6 s |
 | 8e50ee1 | 25,000; 195 | 7; 27, 8 | 2.7 s | 5.7 s | 3.6 s |
+| 49ad5bb | The same, on other machines | The same | 2.4 s | 5.1 s | 3.1 s |
 
 [The gap of 4.4 s](failover-cost.md) was a detector that overload switched off. In the fourth row the surviving entry replicas saturated, and sealed 300 to 650 ms late for the whole outage.
-In the last, every group had a new leader within 0.35 s of the first, but one round still took 3.9 s. That run had no trace, so the cause is unknown.
+In the fifth, every group had a new leader within 0.35 s of the first, but one round still took 3.9 s.
+
+The last run's trace shows a likely cause. The new site mixed six rounds at once, and four of them had already published their rows: they lacked only their replies, whose state had been in the lost site.
+The first round that members were waiting for left the exit after 3.1 s. Mixing undecided rounds first, or giving up those replies, should shorten that. Neither is built.
 
 ## One-core machines
 
