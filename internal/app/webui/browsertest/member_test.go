@@ -95,7 +95,7 @@ func TestGroupAdministrationAndUnreadMessages(t *testing.T) {
 
 	// Only the messages on the screen count as read.
 	page.openChat(groupName)
-	page.waitUntil("isMessageInView('Post 0') && document.title !== '(%d) Hush'", postCount)
+	page.waitUntil("isMessageInView('Post 0.') && document.title !== '(%d) Hush'", postCount)
 	if unreadCount := testutil.RequireValue(steward.FindConversation(groupID)).UnreadCount; unreadCount < postCount/2 {
 		t.Errorf("%d messages are unread, expected at least %d", unreadCount, postCount/2)
 	}
