@@ -662,7 +662,9 @@ type GroupWelcome struct {
 	// The hash of the snapshot, and the key of its channel.
 	SnapshotKey []byte `protobuf:"bytes,1,opt,name=snapshot_key,json=snapshotKey,proto3" json:"snapshot_key,omitempty"`
 	// The round of the change that created the snapshot's version.
-	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// An earlier version added the member, who cannot read that version's posts with this snapshot.
+	SkipsVersions bool `protobuf:"varint,3,opt,name=skips_versions,json=skipsVersions,proto3" json:"skips_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,13 @@ func (x *GroupWelcome) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *GroupWelcome) GetSkipsVersions() bool {
+	if x != nil {
+		return x.SkipsVersions
+	}
+	return false
 }
 
 // GroupApprovals holds the welcomes of several members who used one link.
@@ -778,7 +787,9 @@ type GroupSnapshot struct {
 	// Without it, the version's changes are on the channel of its posts.
 	Guard []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
 	// They cover the first entries of roster, in order.
-	Subgroups     []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
+	Subgroups []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
+	// For each member whom an admin has removed, oldest first: 8 bytes of a hash of its member key.
+	RemovalTags   []byte `protobuf:"bytes,12,opt,name=removal_tags,json=removalTags,proto3" json:"removal_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +862,13 @@ func (x *GroupSnapshot) GetGuard() []byte {
 func (x *GroupSnapshot) GetSubgroups() []*Subgroup {
 	if x != nil {
 		return x.Subgroups
+	}
+	return nil
+}
+
+func (x *GroupSnapshot) GetRemovalTags() []byte {
+	if x != nil {
+		return x.RemovalTags
 	}
 	return nil
 }
@@ -941,9 +959,11 @@ type GroupChange struct {
 	// The guard of the next version. Required if base_version has one.
 	Guard []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Those of the next version that base_version lacks.
-	Subgroups     []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Subgroups []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
+	// The number of removed_member_keys, from the first, whose members asked to leave. Earlier releases omit it.
+	DepartureCount *uint32 `protobuf:"varint,12,opt,name=departure_count,json=departureCount,proto3,oneof" json:"departure_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
@@ -1032,6 +1052,13 @@ func (x *GroupChange) GetSubgroups() []*Subgroup {
 	return nil
 }
 
+func (x *GroupChange) GetDepartureCount() uint32 {
+	if x != nil && x.DepartureCount != nil {
+		return *x.DepartureCount
+	}
+	return 0
+}
+
 var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
@@ -1090,13 +1117,14 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06key_id\x18\x06 \x01(\fR\x05keyId\x12\x1d\n" +
 	"\n" +
-	"read_round\x18\a \x01(\x04R\treadRound\"G\n" +
+	"read_round\x18\a \x01(\x04R\treadRound\"n\n" +
 	"\fGroupWelcome\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\fR\vsnapshotKey\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"@\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12%\n" +
+	"\x0eskips_versions\x18\x03 \x01(\bR\rskipsVersions\"@\n" +
 	"\x0eGroupApprovals\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\fR\aentries\"\xcc\x01\n" +
+	"\aentries\x18\x02 \x01(\fR\aentries\"\xef\x01\n" +
 	"\rGroupSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x120\n" +
@@ -1104,14 +1132,15 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x06roster\x18\x04 \x01(\fR\x06roster\x12\x14\n" +
 	"\x05guard\x18\n" +
 	" \x01(\fR\x05guard\x12/\n" +
-	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups\"\x98\x01\n" +
+	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups\x12!\n" +
+	"\fremoval_tags\x18\f \x01(\fR\vremovalTags\"\x98\x01\n" +
 	"\bSubgroup\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12#\n" +
 	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
 	"\vcreator_key\x18\x04 \x01(\fR\n" +
-	"creatorKey\"\xbf\x02\n" +
+	"creatorKey\"\x81\x03\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1121,7 +1150,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x0fwrapped_secrets\x18\x06 \x01(\fR\x0ewrappedSecrets\x12\x14\n" +
 	"\x05guard\x18\n" +
 	" \x01(\fR\x05guard\x12/\n" +
-	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups*~\n" +
+	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups\x12,\n" +
+	"\x0fdeparture_count\x18\f \x01(\rH\x00R\x0edepartureCount\x88\x01\x01B\x12\n" +
+	"\x10_departure_count*~\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +
@@ -1189,6 +1220,7 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_GroupRefusal)(nil),
 		(*Payload_ChangeNotice)(nil),
 	}
+	file_hush_v1_conversation_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
