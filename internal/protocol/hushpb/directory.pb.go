@@ -690,9 +690,12 @@ type Directory struct {
 	// X25519 key to which reports and join requests are sealed.
 	ModerationKey []byte `protobuf:"bytes,4,opt,name=moderation_key,json=moderationKey,proto3" json:"moderation_key,omitempty"`
 	// The issuer key of priority credentials. Without it, reports of the epoch carry no token.
-	PriorityKey   []byte `protobuf:"bytes,5,opt,name=priority_key,json=priorityKey,proto3" json:"priority_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PriorityKey []byte `protobuf:"bytes,5,opt,name=priority_key,json=priorityKey,proto3" json:"priority_key,omitempty"`
+	// Set only after moderation has lost every disk: the chain key behind moderation_key, sealed to a
+	// moderation key of each other ratchet, so that a backup of any of them restores it.
+	SealedChainKeys [][]byte `protobuf:"bytes,20,rep,name=sealed_chain_keys,json=sealedChainKeys,proto3" json:"sealed_chain_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -756,6 +759,13 @@ func (x *Directory) GetModerationKey() []byte {
 func (x *Directory) GetPriorityKey() []byte {
 	if x != nil {
 		return x.PriorityKey
+	}
+	return nil
+}
+
+func (x *Directory) GetSealedChainKeys() [][]byte {
+	if x != nil {
+		return x.SealedChainKeys
 	}
 	return nil
 }
@@ -975,13 +985,14 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\ffranking_key\x18\x02 \x01(\fR\vfrankingKey\x12\x1d\n" +
 	"\n" +
 	"onion_keys\x18\x03 \x03(\fR\tonionKeys\x12&\n" +
-	"\x0fmax_bucket_bits\x18\x04 \x01(\rR\rmaxBucketBits\"\xaf\x01\n" +
+	"\x0fmax_bucket_bits\x18\x04 \x01(\rR\rmaxBucketBits\"\xdb\x01\n" +
 	"\tDirectory\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
 	"\bhop_keys\x18\x03 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x12%\n" +
 	"\x0emoderation_key\x18\x04 \x01(\fR\rmoderationKey\x12!\n" +
-	"\fpriority_key\x18\x05 \x01(\fR\vpriorityKey\"q\n" +
+	"\fpriority_key\x18\x05 \x01(\fR\vpriorityKey\x12*\n" +
+	"\x11sealed_chain_keys\x18\x14 \x03(\fR\x0fsealedChainKeys\"q\n" +
 	"\vPublicState\x12/\n" +
 	"\n" +
 	"topologies\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\n" +
