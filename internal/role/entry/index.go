@@ -92,6 +92,7 @@ func (p *indexPublisher) startCatchUpLocked(ctx context.Context, conn *connectio
 // catchUpIndex sends one response at a time, as fast as the member reads, until the cursor is at the head.
 func (p *indexPublisher) catchUpIndex(ctx context.Context, conn *connection) {
 	subscription := &conn.subscription
+	var remainder indexRange
 	for conn.waitUntilDrained() && ctx.Err() == nil {
 		subscription.mutex.Lock()
 		request := subscription.request
@@ -106,12 +107,13 @@ func (p *indexPublisher) catchUpIndex(ctx context.Context, conn *connection) {
 		if !found {
 			return
 		}
-		response, err := p.cache.getIndexes(ctx, missing.alignStart(p.env.Network.Parameters.EpochRounds))
-		if err == nil && response.LastRound < missing.firstRound {
-			response, err = p.cache.getIndexes(ctx, missing)
-		}
+		requested := missing.chooseRequest(remainder, p.env.Network.Parameters.EpochRounds)
+		response, err := p.cache.getIndexes(ctx, requested)
 		if err != nil {
 			_ = notify.Sleep(ctx, retryInterval)
+			continue
+		}
+		if remainder = (indexRange{requested.bucketPrefix, response.LastRound + 1, requested.lastRound}); response.LastRound < missing.firstRound {
 			continue
 		}
 		subscription.mutex.Lock()

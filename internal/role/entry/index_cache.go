@@ -59,6 +59,16 @@ func (r indexRange) alignStart(epochRounds uint64) indexRange {
 	return r
 }
 
+// chooseRequest returns the range to request for the missing rounds r. remainder is what the size limit cut from the
+// previous response, if anything. Continuing there fetches no round twice, and does not reveal the exact start.
+func (r indexRange) chooseRequest(remainder indexRange, epochRounds uint64) indexRange {
+	request := r.alignStart(epochRounds)
+	if remainder.bucketPrefix == r.bucketPrefix && remainder.firstRound <= min(remainder.lastRound, r.firstRound) {
+		request.firstRound = max(request.firstRound, remainder.firstRound)
+	}
+	return request
+}
+
 // indexCache keeps index requests off the mailbox control group, which also decides rounds. It replays
 // the newest rounds from memory, and shares one call among the members who miss the same older range.
 type indexCache struct {

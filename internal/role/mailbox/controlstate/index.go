@@ -18,8 +18,10 @@ const (
 	// NoiseSeedSize is the size of MailboxControlCommand.Open.noise_seed.
 	NoiseSeedSize = 32
 	// SegmentRounds is the length of the aligned round ranges in which a bucket's hints are stored
-	// together. An Index holds hints of one segment only, which bounds its size.
+	// together. An Index holds hints of one segment only.
 	SegmentRounds = 1024
+	// maxRangeHintBytes bounds the hints of an Index that has more than one committed round.
+	maxRangeHintBytes = 256 << 10
 
 	stagedHintSize = 4 + onion.HintSize
 )
@@ -144,13 +146,13 @@ func BuildRoundIndexes(reader *kv.Reader, head *Head, decision *hushpb.Decision)
 		if hints := reader.Get(buildIndexKey(bucket, decision.Round)); hints != nil {
 			appendHints(index, decision.Round, hints)
 		}
-		indexes = append(indexes, index)
+		indexes = append(indexes, generalizeEmptyIndex(index))
 	}
 	return indexes
 }
 
 // BuildRangeIndex returns the first Index that covers the retained, decided rounds of a range, or
-// nil if there are none. It ends with the range, at a change of directory, or with the first
+// nil if there are none. It ends with the range, at a change of directory, at maxRangeHintBytes, or with the first
 // segment that has a decision, so that a gap of any length takes one Index.
 func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRound, lastRound uint64) *hushpb.Index {
 	firstRound = max(firstRound, head.FirstRetainedRound, 1)
@@ -168,9 +170,28 @@ func BuildRangeIndex(reader *kv.Reader, head *Head, bucketPrefix uint32, firstRo
 		LastRound:       min(lastRound, lastDirectoryRound, segmentStart+SegmentRounds-1),
 		IdleRoundCount:  countIdleRounds(reader, decisions[0].PreviousRound, firstRound),
 	}
-	index.Losses = listLosses(head, firstRound, index.LastRound)
+	var rounds []directory.RoundHints
+	size := 0
 	for key, loadValue := range reader.Scan(buildIndexKey(index.Bucket, decisions[0].Round), append(buildIndexKey(index.Bucket, index.LastRound), 0)) {
-		appendHints(index, segmentStart+uint64(binary.BigEndian.Uint16(key[len(key)-2:])), loadValue())
+		next := directory.RoundHints{Round: segmentStart + uint64(binary.BigEndian.Uint16(key[len(key)-2:])), Hints: bytes.Clone(loadValue())}
+		if size += len(next.Hints); size > maxRangeHintBytes && len(rounds) > 0 {
+			index.LastRound = next.Round - 1
+			break
+		}
+		rounds = append(rounds, next)
+	}
+	for _, hints := range rounds {
+		appendHints(index, hints.Round, hints.Hints)
+	}
+	index.Losses = listLosses(head, firstRound, index.LastRound)
+	return generalizeEmptyIndex(index)
+}
+
+// generalizeEmptyIndex makes a member bucket's index valid for every member if it has no hints, and so no committed round.
+// Its bucket_bits would otherwise be those of another round, whose epoch may have more than the member's prefix.
+func generalizeEmptyIndex(index *hushpb.Index) *hushpb.Index {
+	if len(index.Hints) == 0 && index.Bucket != onion.BucketBroadcast {
+		index.Bucket, index.BucketBits = 0, 0
 	}
 	return index
 }
