@@ -26,6 +26,7 @@ import (
 	"hushmarket.example/hush/internal/node/clock"
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/node/outlier"
+	"hushmarket.example/hush/internal/node/removal"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/replica"
 	"hushmarket.example/hush/internal/role"
@@ -168,6 +169,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, env.Replicas.Close())
 	}
+	sharedRoles = append(sharedRoles, removal.NewEraser(env, roles))
 
 	// The server outlives the replicas, which transfer their leadership as they close.
 	serverContext, stopServer := context.WithCancel(context.WithoutCancel(ctx))

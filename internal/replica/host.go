@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -122,6 +123,27 @@ func (h *Host) Statuses() []Status {
 		statuses = append(statuses, group.Status())
 	}
 	return statuses
+}
+
+// ReadCommittedStatus returns the status of the named group after a Group.ReadBarrier.
+func (h *Host) ReadCommittedStatus(ctx context.Context, groupName string) (Status, error) {
+	group := h.findGroup(groupName)
+	if group == nil {
+		return Status{}, fmt.Errorf("replica: group %q is not started", groupName)
+	}
+	err := group.ReadBarrier(ctx)
+	return group.Status(), err
+}
+
+// EraseGroup deletes directory, the GroupConfig.Directory of a group that is not started. After an interruption,
+// the rest of directory is never used as a replica's state.
+func (h *Host) EraseGroup(groupName, directory string) error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	if h.findGroup(groupName) != nil {
+		return fmt.Errorf("replica: group %q is started", groupName)
+	}
+	return removeDirectory(directory)
 }
 
 // TransferLeaderships calls TransferLeadership on every group.

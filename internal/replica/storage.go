@@ -200,3 +200,11 @@ func discardDirectory(directory string) error {
 	}
 	return nil
 }
+
+// removeDirectory is discardDirectory, and also deletes directory itself.
+func removeDirectory(directory string) error {
+	if err := discardDirectory(directory); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(directory), durable.SyncDirectory(filepath.Dir(directory)))
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -28,6 +29,15 @@ var (
 // ShardGroup returns the group of an entry shard or a mailbox shard.
 func ShardGroup(number uint32) Group {
 	return Group{Name: fmt.Sprintf("shard-%d", number), Shard: number}
+}
+
+// ParseGroup returns the group whose Name is name.
+func ParseGroup(name string) (group Group, isGroup bool) {
+	if number, err := strconv.ParseUint(strings.TrimPrefix(name, "shard-"), 10, 32); err == nil && number != 0 {
+		group = ShardGroup(uint32(number))
+		return group, group.Name == name
+	}
+	return Group{Name: name}, name == ControlGroup.Name || name == RoundsGroup.Name
 }
 
 // ListGroups returns the groups that have a replica on the named node.

@@ -27,6 +27,12 @@ type Role interface {
 	Run(ctx context.Context) error
 }
 
+// ShardUser is a Role on the control replicas that knows which shards hold data.
+type ShardUser interface {
+	// NeedsShard reports whether erasing the numbered shard could lose data.
+	NeedsShard(number uint32) bool
+}
+
 // Environment holds what the roles of one node share.
 type Environment struct {
 	NodeName string
