@@ -112,6 +112,7 @@ func (n *network) proposeToControl(command *controlstate.Command) (isConfirmed b
 }
 
 func (s *mailboxShard) proposeToShard(command *shardstate.Command) (isConfirmed bool) {
+	command.Version = shardstate.Version
 	_, isConfirmed = s.proposeCommand(hushpb.Marshal(command))
 	return isConfirmed
 }

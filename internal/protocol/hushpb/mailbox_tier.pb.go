@@ -519,8 +519,9 @@ type StagedReport struct {
 	Refused bool `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The replica that reports. Control sets it.
 	NodeName string `protobuf:"bytes,7,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	// The shard's MailboxShardHead.own_loss.
-	Loss          *AcceptedLoss `protobuf:"bytes,20,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The shard's MailboxShardHead.own_loss and losses.
+	Loss          *AcceptedLoss   `protobuf:"bytes,20,opt,name=loss,proto3" json:"loss,omitempty"`
+	Losses        []*AcceptedLoss `protobuf:"bytes,21,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +608,13 @@ func (x *StagedReport) GetNodeName() string {
 func (x *StagedReport) GetLoss() *AcceptedLoss {
 	if x != nil {
 		return x.Loss
+	}
+	return nil
+}
+
+func (x *StagedReport) GetLosses() []*AcceptedLoss {
+	if x != nil {
+		return x.Losses
 	}
 	return nil
 }
@@ -855,6 +863,8 @@ type ExportRecordsResponse struct {
 	Reports       []*ReportRecord        `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	Cursor        *ExportCursor          `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	LastLossRound uint64                 `protobuf:"varint,4,opt,name=last_loss_round,json=lastLossRound,proto3" json:"last_loss_round,omitempty"`
+	// The source's MailboxShardHead.losses. After the handover, it may stage no round in which to report them.
+	Losses        []*AcceptedLoss `protobuf:"bytes,5,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +925,13 @@ func (x *ExportRecordsResponse) GetLastLossRound() uint64 {
 		return x.LastLossRound
 	}
 	return 0
+}
+
+func (x *ExportRecordsResponse) GetLosses() []*AcceptedLoss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
 }
 
 type ExportCursor struct {
@@ -1054,8 +1071,10 @@ type PartitionMap struct {
 	// Increases with every change.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The shard number of each partition.
-	Owners        []uint32            `protobuf:"varint,2,rep,packed,name=owners,proto3" json:"owners,omitempty"`
-	Migration     *PartitionMigration `protobuf:"bytes,3,opt,name=migration,proto3" json:"migration,omitempty"`
+	Owners    []uint32            `protobuf:"varint,2,rep,packed,name=owners,proto3" json:"owners,omitempty"`
+	Migration *PartitionMigration `protobuf:"bytes,3,opt,name=migration,proto3" json:"migration,omitempty"`
+	// Control has rebuilt this map or an earlier one after a loss, so an owner may never have had its partitions' records.
+	IsRecovered   bool `protobuf:"varint,4,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1128,13 @@ func (x *PartitionMap) GetMigration() *PartitionMigration {
 		return x.Migration
 	}
 	return nil
+}
+
+func (x *PartitionMap) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
 }
 
 type PartitionMigration struct {
@@ -1365,7 +1391,7 @@ type MailboxControlHead struct {
 	DecidedOpens []*MailboxControlCommand_Open `protobuf:"bytes,15,rep,name=decided_opens,json=decidedOpens,proto3" json:"decided_opens,omitempty"`
 	// By shard number: the node_name of its last StagedReport.
 	StagerNames map[uint32]string `protobuf:"bytes,16,rep,name=stager_names,json=stagerNames,proto3" json:"stager_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The shards' losses whose last_round is retained.
+	// The losses of this group and of the shards whose last_round is retained.
 	Losses        []*AcceptedLoss `protobuf:"bytes,30,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1523,7 +1549,9 @@ type MailboxShardCommand struct {
 	//	*MailboxShardCommand_PartitionMap
 	//	*MailboxShardCommand_Import_
 	//	*MailboxShardCommand_Erase_
-	Command       isMailboxShardCommand_Command `protobuf_oneof:"command"`
+	Command isMailboxShardCommand_Command `protobuf_oneof:"command"`
+	// The state machine version whose rules apply. Versions 1 and 2 wrote 0.
+	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,6 +1638,13 @@ func (x *MailboxShardCommand) GetErase() *MailboxShardCommand_Erase {
 	return nil
 }
 
+func (x *MailboxShardCommand) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type isMailboxShardCommand_Command interface {
 	isMailboxShardCommand_Command()
 }
@@ -1669,8 +1704,10 @@ type MailboxShardHead struct {
 	// The last_loss_round of the current migration's sources. It takes effect at the handover, so that an
 	// import never changes the indexes of a round whose rows have left.
 	ImportedLossRound uint64 `protobuf:"varint,13,opt,name=imported_loss_round,json=importedLossRound,proto3" json:"imported_loss_round,omitempty"`
-	// The newest run of committed rounds that this shard has skipped. Control sets announced_round.
-	OwnLoss       *AcceptedLoss `protobuf:"bytes,30,opt,name=own_loss,json=ownLoss,proto3" json:"own_loss,omitempty"`
+	// The newest run of committed rounds that this shard has skipped under version 2.
+	OwnLoss *AcceptedLoss `protobuf:"bytes,30,opt,name=own_loss,json=ownLoss,proto3" json:"own_loss,omitempty"`
+	// The disjoint ranges of rounds in which the shard's partitions may have lost records. Control sets announced_round.
+	Losses        []*AcceptedLoss `protobuf:"bytes,31,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1796,6 +1833,13 @@ func (x *MailboxShardHead) GetOwnLoss() *AcceptedLoss {
 	return nil
 }
 
+func (x *MailboxShardHead) GetLosses() []*AcceptedLoss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 type MailboxControlCommand_Open struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Plan       *RoundPlan             `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -1913,9 +1957,11 @@ func (x *MailboxControlCommand_Open) GetWriteLimits() map[uint32]WriteLimit {
 type MailboxControlCommand_Resume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// MailboxControlHead.halt_count of the halt to end.
-	HaltCount     uint64        `protobuf:"varint,1,opt,name=halt_count,json=haltCount,proto3" json:"halt_count,omitempty"`
-	Decisions     []*Decision   `protobuf:"bytes,2,rep,name=decisions,proto3" json:"decisions,omitempty"`
-	PartitionMap  *PartitionMap `protobuf:"bytes,3,opt,name=partition_map,json=partitionMap,proto3" json:"partition_map,omitempty"`
+	HaltCount    uint64        `protobuf:"varint,1,opt,name=halt_count,json=haltCount,proto3" json:"halt_count,omitempty"`
+	Decisions    []*Decision   `protobuf:"bytes,2,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	PartitionMap *PartitionMap `protobuf:"bytes,3,opt,name=partition_map,json=partitionMap,proto3" json:"partition_map,omitempty"`
+	// The last round that the group can have decided before the loss. Versions 1 and 2 wrote 0, and announced no loss.
+	LastLostRound uint64 `protobuf:"varint,4,opt,name=last_lost_round,json=lastLostRound,proto3" json:"last_lost_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1969,6 +2015,13 @@ func (x *MailboxControlCommand_Resume) GetPartitionMap() *PartitionMap {
 		return x.PartitionMap
 	}
 	return nil
+}
+
+func (x *MailboxControlCommand_Resume) GetLastLostRound() uint64 {
+	if x != nil {
+		return x.LastLostRound
+	}
+	return 0
 }
 
 type MailboxControlHead_PendingRound struct {
@@ -2509,7 +2562,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\x03 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\x124\n" +
 	"\vwrite_limit\x18\n" +
 	" \x01(\x0e2\x13.hush.v1.WriteLimitR\n" +
-	"writeLimit\"\x82\x02\n" +
+	"writeLimit\"\xb1\x02\n" +
 	"\fStagedReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
@@ -2519,7 +2572,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x05hints\x18\x05 \x01(\fR\x05hints\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x1b\n" +
 	"\tnode_name\x18\a \x01(\tR\bnodeName\x12)\n" +
-	"\x04loss\x18\x14 \x01(\v2\x15.hush.v1.AcceptedLossR\x04loss\"\x16\n" +
+	"\x04loss\x18\x14 \x01(\v2\x15.hush.v1.AcceptedLossR\x04loss\x12-\n" +
+	"\x06losses\x18\x15 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\"\x16\n" +
 	"\x14ReportStagedResponse\"I\n" +
 	"\x0eImportedReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
@@ -2532,12 +2586,13 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12-\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x15.hush.v1.ExportCursorR\x06cursor\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x04 \x01(\x04R\tlastRound\"\xd2\x01\n" +
+	"last_round\x18\x04 \x01(\x04R\tlastRound\"\x81\x02\n" +
 	"\x15ExportRecordsResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.hush.v1.ExportedRecordR\arecords\x12/\n" +
 	"\areports\x18\x02 \x03(\v2\x15.hush.v1.ReportRecordR\areports\x12-\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x15.hush.v1.ExportCursorR\x06cursor\x12&\n" +
-	"\x0flast_loss_round\x18\x04 \x01(\x04R\rlastLossRound\"s\n" +
+	"\x0flast_loss_round\x18\x04 \x01(\x04R\rlastLossRound\x12-\n" +
+	"\x06losses\x18\x05 \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\"s\n" +
 	"\fExportCursor\x12\x1d\n" +
 	"\n" +
 	"record_key\x18\x01 \x01(\fR\trecordKey\x12\x1d\n" +
@@ -2549,16 +2604,17 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"loss_round\x18\x04 \x01(\x04R\tlossRound\"{\n" +
+	"loss_round\x18\x04 \x01(\x04R\tlossRound\"\x9e\x01\n" +
 	"\fPartitionMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06owners\x18\x02 \x03(\rR\x06owners\x129\n" +
-	"\tmigration\x18\x03 \x01(\v2\x1b.hush.v1.PartitionMigrationR\tmigration\"l\n" +
+	"\tmigration\x18\x03 \x01(\v2\x1b.hush.v1.PartitionMigrationR\tmigration\x12!\n" +
+	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\"l\n" +
 	"\x12PartitionMigration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vnext_owners\x18\x02 \x03(\rR\n" +
 	"nextOwners\x12%\n" +
-	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\x84\b\n" +
+	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xac\b\n" +
 	"\x15MailboxControlCommand\x129\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenH\x00R\x04open\x12/\n" +
 	"\x06staged\x18\x02 \x01(\v2\x15.hush.v1.StagedReportH\x00R\x06staged\x12!\n" +
@@ -2582,12 +2638,13 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\fwrite_limits\x18\x14 \x03(\v24.hush.v1.MailboxControlCommand.Open.WriteLimitsEntryR\vwriteLimits\x1aS\n" +
 	"\x10WriteLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x13.hush.v1.WriteLimitR\x05value:\x028\x01\x1a\x94\x01\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x13.hush.v1.WriteLimitR\x05value:\x028\x01\x1a\xbc\x01\n" +
 	"\x06Resume\x12\x1d\n" +
 	"\n" +
 	"halt_count\x18\x01 \x01(\x04R\thaltCount\x12/\n" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
-	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMapB\t\n" +
+	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x12&\n" +
+	"\x0flast_lost_round\x18\x04 \x01(\x04R\rlastLostRoundB\t\n" +
 	"\acommand\"\xfa\v\n" +
 	"\x12MailboxControlHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
@@ -2629,13 +2686,14 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"roundCount\x1a>\n" +
 	"\x10StagerNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa1\x06\n" +
 	"\x13MailboxShardCommand\x12:\n" +
 	"\x05stage\x18\x01 \x01(\v2\".hush.v1.MailboxShardCommand.StageH\x00R\x05stage\x12=\n" +
 	"\x06decide\x18\x02 \x01(\v2#.hush.v1.MailboxShardCommand.DecideH\x00R\x06decide\x12<\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapH\x00R\fpartitionMap\x12=\n" +
 	"\x06import\x18\x04 \x01(\v2#.hush.v1.MailboxShardCommand.ImportH\x00R\x06import\x12:\n" +
-	"\x05erase\x18\x05 \x01(\v2\".hush.v1.MailboxShardCommand.EraseH\x00R\x05erase\x1ay\n" +
+	"\x05erase\x18\x05 \x01(\v2\".hush.v1.MailboxShardCommand.EraseH\x00R\x05erase\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\x1ay\n" +
 	"\x05Stage\x125\n" +
 	"\x05round\x18\x01 \x01(\v2\x1f.hush.v1.MailboxShardHead.RoundR\x05round\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
@@ -2651,7 +2709,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\vdefers_loss\x18\x04 \x01(\bR\n" +
 	"defersLoss\x1a\a\n" +
 	"\x05EraseB\t\n" +
-	"\acommand\"\xda\a\n" +
+	"\acommand\"\x89\b\n" +
 	"\x10MailboxShardHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12D\n" +
 	"\rstaged_rounds\x18\x03 \x03(\v2\x1f.hush.v1.MailboxShardHead.RoundR\fstagedRounds\x12J\n" +
@@ -2667,7 +2725,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\fimport_count\x18\f \x01(\x04R\vimportCount\x12&\n" +
 	"\x0flast_loss_round\x18\v \x01(\x04R\rlastLossRound\x12.\n" +
 	"\x13imported_loss_round\x18\r \x01(\x04R\x11importedLossRound\x120\n" +
-	"\bown_loss\x18\x1e \x01(\v2\x15.hush.v1.AcceptedLossR\aownLoss\x1a\xd2\x01\n" +
+	"\bown_loss\x18\x1e \x01(\v2\x15.hush.v1.AcceptedLossR\aownLoss\x12-\n" +
+	"\x06losses\x18\x1f \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x1a\xd2\x01\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vplan_digest\x18\x02 \x01(\fR\n" +
@@ -2769,68 +2828,71 @@ var file_hush_v1_mailbox_tier_proto_depIdxs = []int32{
 	38, // 9: hush.v1.RoundAssignment.answers:type_name -> hush.v1.AnswerRecord
 	0,  // 10: hush.v1.RoundAssignment.write_limit:type_name -> hush.v1.WriteLimit
 	40, // 11: hush.v1.StagedReport.loss:type_name -> hush.v1.AcceptedLoss
-	15, // 12: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
-	16, // 13: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
-	41, // 14: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
-	15, // 15: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
-	18, // 16: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
-	23, // 17: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
-	8,  // 18: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
-	42, // 19: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
-	10, // 20: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
-	37, // 21: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
-	24, // 22: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
-	37, // 23: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
-	26, // 24: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
-	27, // 25: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
-	17, // 26: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
-	28, // 27: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
-	37, // 28: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
-	29, // 29: hush.v1.MailboxControlHead.load:type_name -> hush.v1.MailboxControlHead.Load
-	23, // 30: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
-	30, // 31: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
-	40, // 32: hush.v1.MailboxControlHead.losses:type_name -> hush.v1.AcceptedLoss
-	31, // 33: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
-	32, // 34: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
-	17, // 35: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
-	33, // 36: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
-	34, // 37: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
-	37, // 38: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
-	35, // 39: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	35, // 40: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
-	17, // 41: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
-	36, // 42: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
-	40, // 43: hush.v1.MailboxShardHead.own_loss:type_name -> hush.v1.AcceptedLoss
-	39, // 44: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
-	25, // 45: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
-	37, // 46: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
-	17, // 47: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
-	0,  // 48: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
-	23, // 49: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
-	35, // 50: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
-	37, // 51: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
-	13, // 52: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
-	14, // 53: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
-	15, // 54: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
-	5,  // 55: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
-	8,  // 56: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
-	10, // 57: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
-	3,  // 58: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
-	1,  // 59: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
-	12, // 60: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
-	13, // 61: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
-	6,  // 62: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
-	9,  // 63: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
-	11, // 64: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
-	4,  // 65: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
-	2,  // 66: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
-	22, // 67: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
-	14, // 68: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
-	62, // [62:69] is the sub-list for method output_type
-	55, // [55:62] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	40, // 12: hush.v1.StagedReport.losses:type_name -> hush.v1.AcceptedLoss
+	15, // 13: hush.v1.ExportRecordsRequest.cursor:type_name -> hush.v1.ExportCursor
+	16, // 14: hush.v1.ExportRecordsResponse.records:type_name -> hush.v1.ExportedRecord
+	41, // 15: hush.v1.ExportRecordsResponse.reports:type_name -> hush.v1.ReportRecord
+	15, // 16: hush.v1.ExportRecordsResponse.cursor:type_name -> hush.v1.ExportCursor
+	40, // 17: hush.v1.ExportRecordsResponse.losses:type_name -> hush.v1.AcceptedLoss
+	18, // 18: hush.v1.PartitionMap.migration:type_name -> hush.v1.PartitionMigration
+	23, // 19: hush.v1.MailboxControlCommand.open:type_name -> hush.v1.MailboxControlCommand.Open
+	8,  // 20: hush.v1.MailboxControlCommand.staged:type_name -> hush.v1.StagedReport
+	42, // 21: hush.v1.MailboxControlCommand.answers:type_name -> hush.v1.WriteAnswersRequest
+	10, // 22: hush.v1.MailboxControlCommand.imported:type_name -> hush.v1.ImportedReport
+	37, // 23: hush.v1.MailboxControlCommand.evidence:type_name -> hush.v1.Decision
+	24, // 24: hush.v1.MailboxControlCommand.resume:type_name -> hush.v1.MailboxControlCommand.Resume
+	37, // 25: hush.v1.MailboxControlHead.last_decision:type_name -> hush.v1.Decision
+	26, // 26: hush.v1.MailboxControlHead.pending_rounds:type_name -> hush.v1.MailboxControlHead.PendingRound
+	27, // 27: hush.v1.MailboxControlHead.directory_changes:type_name -> hush.v1.MailboxControlHead.DirectoryChange
+	17, // 28: hush.v1.MailboxControlHead.partition_map:type_name -> hush.v1.PartitionMap
+	28, // 29: hush.v1.MailboxControlHead.first_committed_rounds:type_name -> hush.v1.MailboxControlHead.FirstCommittedRoundsEntry
+	37, // 30: hush.v1.MailboxControlHead.lost_decision:type_name -> hush.v1.Decision
+	29, // 31: hush.v1.MailboxControlHead.load:type_name -> hush.v1.MailboxControlHead.Load
+	23, // 32: hush.v1.MailboxControlHead.decided_opens:type_name -> hush.v1.MailboxControlCommand.Open
+	30, // 33: hush.v1.MailboxControlHead.stager_names:type_name -> hush.v1.MailboxControlHead.StagerNamesEntry
+	40, // 34: hush.v1.MailboxControlHead.losses:type_name -> hush.v1.AcceptedLoss
+	31, // 35: hush.v1.MailboxShardCommand.stage:type_name -> hush.v1.MailboxShardCommand.Stage
+	32, // 36: hush.v1.MailboxShardCommand.decide:type_name -> hush.v1.MailboxShardCommand.Decide
+	17, // 37: hush.v1.MailboxShardCommand.partition_map:type_name -> hush.v1.PartitionMap
+	33, // 38: hush.v1.MailboxShardCommand.import:type_name -> hush.v1.MailboxShardCommand.Import
+	34, // 39: hush.v1.MailboxShardCommand.erase:type_name -> hush.v1.MailboxShardCommand.Erase
+	37, // 40: hush.v1.MailboxShardHead.last_decision:type_name -> hush.v1.Decision
+	35, // 41: hush.v1.MailboxShardHead.staged_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	35, // 42: hush.v1.MailboxShardHead.committed_rounds:type_name -> hush.v1.MailboxShardHead.Round
+	17, // 43: hush.v1.MailboxShardHead.partition_map:type_name -> hush.v1.PartitionMap
+	36, // 44: hush.v1.MailboxShardHead.import_cursors:type_name -> hush.v1.MailboxShardHead.ImportCursorsEntry
+	40, // 45: hush.v1.MailboxShardHead.own_loss:type_name -> hush.v1.AcceptedLoss
+	40, // 46: hush.v1.MailboxShardHead.losses:type_name -> hush.v1.AcceptedLoss
+	39, // 47: hush.v1.MailboxControlCommand.Open.plan:type_name -> hush.v1.RoundPlan
+	25, // 48: hush.v1.MailboxControlCommand.Open.write_limits:type_name -> hush.v1.MailboxControlCommand.Open.WriteLimitsEntry
+	37, // 49: hush.v1.MailboxControlCommand.Resume.decisions:type_name -> hush.v1.Decision
+	17, // 50: hush.v1.MailboxControlCommand.Resume.partition_map:type_name -> hush.v1.PartitionMap
+	0,  // 51: hush.v1.MailboxControlCommand.Open.WriteLimitsEntry.value:type_name -> hush.v1.WriteLimit
+	23, // 52: hush.v1.MailboxControlHead.PendingRound.open:type_name -> hush.v1.MailboxControlCommand.Open
+	35, // 53: hush.v1.MailboxShardCommand.Stage.round:type_name -> hush.v1.MailboxShardHead.Round
+	37, // 54: hush.v1.MailboxShardCommand.Decide.decisions:type_name -> hush.v1.Decision
+	13, // 55: hush.v1.MailboxShardCommand.Import.request:type_name -> hush.v1.ExportRecordsRequest
+	14, // 56: hush.v1.MailboxShardCommand.Import.response:type_name -> hush.v1.ExportRecordsResponse
+	15, // 57: hush.v1.MailboxShardHead.ImportCursorsEntry.value:type_name -> hush.v1.ExportCursor
+	5,  // 58: hush.v1.MailboxControl.WatchShardRounds:input_type -> hush.v1.WatchShardRoundsRequest
+	8,  // 59: hush.v1.MailboxControl.ReportStaged:input_type -> hush.v1.StagedReport
+	10, // 60: hush.v1.MailboxControl.ReportImported:input_type -> hush.v1.ImportedReport
+	3,  // 61: hush.v1.MailboxControl.GetOpenedRound:input_type -> hush.v1.GetOpenedRoundRequest
+	1,  // 62: hush.v1.MailboxControl.ReportDisk:input_type -> hush.v1.DiskReport
+	12, // 63: hush.v1.MailboxShard.GetShardHead:input_type -> hush.v1.GetShardHeadRequest
+	13, // 64: hush.v1.MailboxShard.ExportRecords:input_type -> hush.v1.ExportRecordsRequest
+	6,  // 65: hush.v1.MailboxControl.WatchShardRounds:output_type -> hush.v1.WatchShardRoundsResponse
+	9,  // 66: hush.v1.MailboxControl.ReportStaged:output_type -> hush.v1.ReportStagedResponse
+	11, // 67: hush.v1.MailboxControl.ReportImported:output_type -> hush.v1.ReportImportedResponse
+	4,  // 68: hush.v1.MailboxControl.GetOpenedRound:output_type -> hush.v1.OpenedRound
+	2,  // 69: hush.v1.MailboxControl.ReportDisk:output_type -> hush.v1.ReportDiskResponse
+	22, // 70: hush.v1.MailboxShard.GetShardHead:output_type -> hush.v1.MailboxShardHead
+	14, // 71: hush.v1.MailboxShard.ExportRecords:output_type -> hush.v1.ExportRecordsResponse
+	65, // [65:72] is the sub-list for method output_type
+	58, // [58:65] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_mailbox_tier_proto_init() }

@@ -120,6 +120,7 @@ func (c *Control) resumeAfterLoss(ctx context.Context) error {
 		return err
 	}
 	resume := &hushpb.MailboxControlCommand_Resume{HaltCount: halted.HaltCount, PartitionMap: partitionmap.Recover(heads, c.env.Topology().ListActiveShards())}
+	resume.LastLostRound = min(c.env.Topology().AcceptedLossRound, c.env.Network.RoundAt(c.env.Clock.Now().Add(maxClockSkew)))
 	for _, head := range heads {
 		// Evidence of a larger loss starts a new halt, to which this Resume does not apply.
 		if err := c.checkEvidence(ctx, head.LastDecision); err != nil {

@@ -18,12 +18,14 @@ import (
 	"hushmarket.example/hush/internal/replica/kv"
 	"hushmarket.example/hush/internal/replica/pebblestate"
 	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/mailbox/shardstate"
 	"hushmarket.example/hush/internal/role/mailbox/statehead"
 )
 
 // groupVersion is the replica.GroupConfig.Version of the control group and the shards. Version 1 stores other
-// dummy hints, and neither records accepted losses nor defers imported ones.
-const groupVersion = 2
+// dummy hints, and neither records accepted losses nor defers imported ones. Version 2 announces only the
+// committed rounds that a shard has skipped.
+const groupVersion = shardstate.Version
 
 var (
 	errNotReady = status.Error(codes.Unavailable, "the mailbox replica is recovering or has no leader")

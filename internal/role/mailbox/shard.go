@@ -100,7 +100,7 @@ func (s *Shard) followControl(ctx context.Context) error {
 				return s.applyDecisions(ctx, response.Decisions)
 			}
 			if response.PartitionMap.GetVersion() > s.group.head.Load().PartitionMap.GetVersion() {
-				return s.group.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_PartitionMap{PartitionMap: response.PartitionMap}})
+				return s.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_PartitionMap{PartitionMap: response.PartitionMap}})
 			}
 			if assignment := response.Assignment; assignment != nil {
 				if _, isStaging := stagingRounds.LoadOrStore(assignment.Plan.Round, nil); !isStaging {
@@ -114,11 +114,16 @@ func (s *Shard) followControl(ctx context.Context) error {
 		})
 }
 
+func (s *Shard) proposeCommand(ctx context.Context, command *shardstate.Command) error {
+	command.Version = shardstate.Version
+	return s.group.proposeCommand(ctx, command)
+}
+
 func (s *Shard) applyDecisions(ctx context.Context, decisions []*hushpb.Decision) error {
 	for {
 		timer := prometheus.NewTimer(s.stepDuration.WithLabelValues("apply"))
 		decide := &hushpb.MailboxShardCommand_Decide{Decisions: decisions, AcceptedLossRound: s.env.Topology().AcceptedLossRound}
-		if err := s.group.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_Decide_{Decide: decide}}); err != nil {
+		if err := s.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_Decide_{Decide: decide}}); err != nil {
 			return err
 		}
 		timer.ObserveDuration()
@@ -136,5 +141,5 @@ func (s *Shard) eraseExpired(ctx context.Context) error {
 	if _, err := s.group.waitForHead(ctx, s.config.IsEraseDue); err != nil {
 		return err
 	}
-	return s.group.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_Erase_{Erase: &hushpb.MailboxShardCommand_Erase{}}})
+	return s.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_Erase_{Erase: &hushpb.MailboxShardCommand_Erase{}}})
 }

@@ -54,7 +54,7 @@ func (s *Shard) importBatch(ctx context.Context, migrationID uint64, source uint
 	if err != nil {
 		return err
 	}
-	return s.group.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_Import_{Import: batch}})
+	return s.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_Import_{Import: batch}})
 }
 
 func (s *Shard) requestHandover(ctx context.Context, migrationID uint64) error {

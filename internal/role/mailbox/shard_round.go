@@ -32,7 +32,8 @@ func (s *Shard) stageRound(ctx context.Context, assignment *hushpb.RoundAssignme
 			if err != nil {
 				return err
 			}
-			report.Loss = s.group.head.Load().OwnLoss
+			head := s.group.head.Load()
+			report.Loss, report.Losses = head.OwnLoss, head.Losses
 			_, err = role.CallControl(ctx, s.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (any, error) {
 				return hushpb.NewMailboxControlClient(connection).ReportStaged(ctx, report)
 			})

@@ -26,14 +26,21 @@ func (t transaction) haltIfLost(evidence *hushpb.Decision) {
 	}
 }
 
-// recordLoss lists the loss in the report of a pending round, so no round commits before members can learn of it.
+// recordLoss lists the losses in the report of a pending round, so no round commits before members can learn of them.
 func (t transaction) recordLoss(report *hushpb.StagedReport) {
+	for _, loss := range append(report.Losses, report.Loss) {
+		t.announceLoss(loss, report.Round)
+	}
+}
+
+// announceLoss lists loss, which may be nil, in the indexes of announcedRound, unless a listed loss contains it.
+func (t transaction) announceLoss(loss *hushpb.AcceptedLoss, announcedRound uint64) {
 	isErased := func(loss *hushpb.AcceptedLoss) bool { return loss.LastRound < t.head.FirstRetainedRound }
 	t.head.Losses = slices.DeleteFunc(t.head.Losses, isErased)
-	if loss := report.Loss; loss != nil && !isErased(loss) && !slices.ContainsFunc(t.head.Losses, func(listed *hushpb.AcceptedLoss) bool {
+	if loss != nil && !isErased(loss) && !slices.ContainsFunc(t.head.Losses, func(listed *hushpb.AcceptedLoss) bool {
 		return listed.FirstRound <= loss.FirstRound && loss.LastRound <= listed.LastRound
 	}) {
-		t.head.Losses = append(t.head.Losses, &hushpb.AcceptedLoss{FirstRound: loss.FirstRound, LastRound: loss.LastRound, AnnouncedRound: report.Round})
+		t.head.Losses = append(t.head.Losses, &hushpb.AcceptedLoss{FirstRound: loss.FirstRound, LastRound: loss.LastRound, AnnouncedRound: announcedRound})
 	}
 }
 
@@ -54,6 +61,7 @@ func (t transaction) resumeAfterLoss(resume *hushpb.MailboxControlCommand_Resume
 		return
 	}
 	decisions := append(resume.Decisions, t.head.LostDecision)
+	loss := &hushpb.AcceptedLoss{FirstRound: t.findFirstLostRound(decisions)}
 	slices.SortStableFunc(decisions, func(a, b *hushpb.Decision) int { return cmp.Compare(a.Round, b.Round) })
 	for _, decision := range decisions {
 		if decision.Round > t.head.LastDecision.GetRound() {
@@ -69,4 +77,21 @@ func (t transaction) resumeAfterLoss(resume *hushpb.MailboxControlCommand_Resume
 		Owners:  resume.PartitionMap.Owners,
 	}
 	t.setMigration(nil)
+	if resume.LastLostRound != 0 {
+		// No reader finds a record whose hint is lost, even if its shard is intact.
+		loss.LastRound, t.head.PartitionMap.IsRecovered = max(resume.LastLostRound, t.head.LastDecision.Round), true
+		t.announceLoss(loss, loss.LastRound+1)
+	}
+}
+
+// findFirstLostRound returns the first round whose hints may be lost. That is unknown, and so 1, if the group has
+// contradicted one of the other groups' decisions, because it has then decided rounds since its rollback.
+func (t transaction) findFirstLostRound(evidence []*hushpb.Decision) uint64 {
+	for _, decision := range evidence {
+		isRetained := max(t.head.AcceptedLossRound+1, t.head.FirstRetainedRound) <= decision.Round && decision.Round <= t.head.LastDecision.GetRound()
+		if isRetained && !proto.Equal(loadDecision(t.Reader, decision.Round), decision) {
+			return 1
+		}
+	}
+	return t.head.LastDecision.GetRound() + 1
 }

@@ -62,16 +62,18 @@ func (t transaction) applyDecisions(decide *hushpb.MailboxShardCommand_Decide) {
 			continue
 		}
 		if decision.PreviousRound > t.head.LastDecision.GetRound() && decision.Round <= decide.AcceptedLossRound {
-			t.head.LastLossRound = decision.PreviousRound // Control has lost the decisions in between.
+			t.recordSkippedRounds(decision.PreviousRound) // Control has lost the decisions in between.
 		}
 		if slices.Contains(decision.MailboxShards, t.Shard) {
 			switch round := FindRound(t.head.StagedRounds, decision.Round); {
 			case isComplete(round):
 				t.commitRound(round)
 			case decision.Round <= decide.AcceptedLossRound:
-				t.extendLoss(decision.Round)
+				if t.version < lossListVersion {
+					t.extendLoss(decision.Round)
+				}
+				t.recordSkippedRounds(decision.Round)
 				t.dropResults(decision.Round)
-				t.head.LastLossRound = decision.Round
 			default:
 				t.head.LostRound = decision.Round
 				return

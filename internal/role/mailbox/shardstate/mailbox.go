@@ -3,6 +3,7 @@ package shardstate
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"hushmarket.example/hush/internal/dataflow"
@@ -190,6 +191,26 @@ func (m *mailbox) removeFirstLink(endRound uint64) {
 	m.obsoleteKeys = append(m.obsoleteKeys, m.buildLinkKey(m.first-1))
 	if indexes := m.listWriteIndexes(oldest.writeID); len(indexes) == 0 || indexes[0] >= m.getTailIndex() {
 		m.obsoleteKeys = append(m.obsoleteKeys, m.buildWriteIDKey(oldest.writeID))
+	}
+}
+
+// resetLinks removes every link. The next one gets nextIndex.
+func (m *mailbox) resetLinks(nextIndex uint64) {
+	for m.first < m.end {
+		m.removeFirstLink(math.MaxUint64)
+	}
+	m.first, m.end = nextIndex, nextIndex
+}
+
+// truncateLinks removes the links from endIndex on, which is in [m.first, m.end).
+func (m *mailbox) truncateLinks(endIndex uint64) {
+	var retained []link
+	for index := m.first; index < endIndex; index++ {
+		retained = append(retained, m.loadLink(index))
+	}
+	m.resetLinks(m.first)
+	for _, next := range retained {
+		m.appendLink(next)
 	}
 }
 

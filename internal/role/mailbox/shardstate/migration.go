@@ -2,7 +2,6 @@ package shardstate
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -42,6 +41,7 @@ func (t transaction) setPartitionMap(next *hushpb.PartitionMap) {
 	if next.Version <= previous.GetVersion() {
 		return
 	}
+	t.recordMissingPartitions(next)
 	t.head.PartitionMap = next
 	owned, imported := partitionmap.Owners(previous.GetOwners()).SelectPartitions(t.Shard), new(dataflow.AddressPartitions)
 	if next.Migration.GetId() != previous.GetMigration().GetId() {
@@ -88,7 +88,7 @@ func (c Config) BuildExportRequest(head *Head, source uint32) *hushpb.ExportReco
 // The shard must have applied request.LastRound.
 func (c Config) ExportRecords(reader *kv.Reader, head *Head, request *hushpb.ExportRecordsRequest) *hushpb.ExportRecordsResponse {
 	partitions, cursor := (*dataflow.AddressPartitions)(request.AddressPartitions), request.Cursor
-	response := &hushpb.ExportRecordsResponse{Cursor: &hushpb.ExportCursor{CompleteRound: cursor.GetCompleteRound()}, LastLossRound: head.LastLossRound}
+	response := &hushpb.ExportRecordsResponse{Cursor: &hushpb.ExportCursor{CompleteRound: cursor.GetCompleteRound()}, LastLossRound: head.LastLossRound, Losses: head.Losses}
 	lastRound, isComplete := request.LastRound, true
 	var size, skippedCount int
 	selectValue := func(mailboxAddress address, value []byte) bool {
@@ -155,6 +155,9 @@ func (t transaction) importRecords(batch *hushpb.MailboxShardCommand_Import) {
 	} else {
 		t.head.LastLossRound = max(t.head.LastLossRound, batch.Response.LastLossRound)
 	}
+	for _, loss := range batch.Response.Losses {
+		t.addLoss(loss.FirstRound, loss.LastRound)
+	}
 	t.head.ImportCount++
 	batchNumber, recordsByRound := firstImportBatch+t.head.ImportCount, map[uint64][]byte{}
 	var imports []*change
@@ -171,11 +174,10 @@ func (t transaction) importRecords(batch *hushpb.MailboxShardCommand_Import) {
 		t.storeBatch(round, batchNumber, records)
 	}
 	t.updateMailboxes(imports, func(m *mailbox, imported *change) {
-		if m.end != imported.index { // The source has erased all earlier records.
-			for m.first < m.end {
-				m.removeFirstLink(math.MaxUint64)
-			}
-			m.first, m.end = imported.index, imported.index
+		if m.first < imported.index && imported.index < m.end && t.version >= lossListVersion {
+			m.truncateLinks(imported.index) // The source has lost the later records.
+		} else if m.end != imported.index {
+			m.resetLinks(imported.index) // The source has erased all earlier records.
 		}
 		m.appendLink(imported.link)
 	})

@@ -33,6 +33,9 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
+// Version is the Command.Version of new commands. Those of earlier versions keep their effects.
+const Version = 3
+
 // Key tables.
 const (
 	mailboxTable = 'm' // address: mailbox
@@ -68,6 +71,8 @@ type transaction struct {
 	Config
 	kv.Writer
 	head *Head
+	// version is the command's.
+	version uint32
 }
 
 // Apply implements pebblestate.Config.Apply. The result is empty: the head shows a command's effect.
@@ -77,7 +82,7 @@ func (c Config) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]byte, er
 		return nil, err
 	}
 	return nil, kv.Write(batch, func(writer kv.Writer) {
-		t := transaction{c, writer, statehead.Load[Head](writer.Reader)}
+		t := transaction{c, writer, statehead.Load[Head](writer.Reader), command.Version}
 		switch command := command.Command.(type) {
 		case *hushpb.MailboxShardCommand_Stage_:
 			t.stageChunk(command.Stage)
