@@ -53,6 +53,8 @@ type outboxEntry struct {
 	AbandonedState MessageState `cbor:",omitzero"`
 	// IsResend marks an envelope that the servers had stored and then lost. It has no MessageID.
 	IsResend bool `cbor:",omitzero"`
+	// LostRounds covers the rounds that the servers have lost since the first attempt. A record of those rounds may remain without its hint.
+	LostRounds roundRange `cbor:",omitzero"`
 	// IsAnnouncement marks a text that carries this member's name and its proof for the group's current version.
 	IsAnnouncement bool `cbor:",omitzero"`
 	// SealingKey is that of a request's link.
@@ -120,9 +122,16 @@ type outbox struct {
 	entries []*outboxEntry
 }
 
+// checkSpace counts no resend: those are bounded by the retained envelopes, which may be all of the last 30 days.
 func (o *outbox) checkSpace() error {
-	if len(o.entries) >= MaxOutboxSize {
-		return fmt.Errorf("%w: the outbox holds %d unsent messages", ErrLimitExceeded, len(o.entries))
+	unsentCount := 0
+	for _, entry := range o.entries {
+		if !entry.IsResend {
+			unsentCount++
+		}
+	}
+	if unsentCount >= MaxOutboxSize {
+		return fmt.Errorf("%w: the outbox holds %d unsent messages", ErrLimitExceeded, unsentCount)
 	}
 	return nil
 }

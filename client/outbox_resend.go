@@ -36,8 +36,12 @@ func (o *outbox) retainEnvelope(entry *outboxEntry) {
 		envelope = append(envelope, fragment.Fragment.Data...)
 	}
 	key := buildSentEnvelopeKey(entry.ConversationID, deriveIdentifier(envelope))
-	if !entry.IsResend || o.db.HasKey(key) { // The message may have been deleted during a resend.
-		database.PutTransient(&o.db, key, entry.getCompletionRound(), sent)
+	if entry.IsResend && !o.db.HasKey(key) {
+		return // The message was deleted during the resend.
+	}
+	database.PutTransient(&o.db, key, entry.getCompletionRound(), sent)
+	if slices.ContainsFunc(entry.Fragments, func(fragment *outboxFragment) bool { return entry.LostRounds.containsRound(fragment.StoredRound) }) {
+		o.resendEnvelope(*sent)
 	}
 }
 
@@ -62,9 +66,16 @@ func (o *outbox) listSentEnvelopes(conversation *conversationRecord) []*database
 	return database.ListValues[database.Transient[sentEnvelope]](&o.db, tableSentEnvelopes.buildKey(conversation.ID[:]))
 }
 
-// markLost has the entries' fragments that rounds stored written again. It returns the finished envelopes of those rounds, oldest first.
+// markLost has the entries' fragments that rounds stored written again. It returns the finished envelopes of those rounds
+// that are not queued, oldest first.
 func (o *outbox) markLost(rounds roundRange) []sentEnvelope {
+	isQueued := map[channel.Digest]bool{}
 	for _, entry := range o.entries {
+		isQueued[entry.Fragments[0].Fragment.ComputeDigest()] = true
+		if entry.isAttempted() {
+			entry.LostRounds = roundRange{min(cmp.Or(entry.LostRounds, rounds).FirstRound, rounds.FirstRound), max(entry.LostRounds.LastRound, rounds.LastRound)}
+			o.db.SaveRecord(entry)
+		}
 		for _, fragment := range entry.Fragments {
 			if fragment.IsStored && rounds.containsRound(fragment.StoredRound) {
 				fragment.IsStored = false // AttemptRound remains, so a query precedes a write to another mailbox.
@@ -75,7 +86,7 @@ func (o *outbox) markLost(rounds roundRange) []sentEnvelope {
 	}
 	var lost []sentEnvelope
 	for _, stored := range database.ListValues[database.Transient[sentEnvelope]](&o.db, tableSentEnvelopes.buildKey()) {
-		if stored.Value.FirstRound <= rounds.LastRound && stored.Round >= rounds.FirstRound {
+		if stored.Value.FirstRound <= rounds.LastRound && stored.Round >= rounds.FirstRound && !isQueued[stored.Value.Fragments[0].ComputeDigest()] {
 			lost = append(lost, stored.Value)
 		}
 	}

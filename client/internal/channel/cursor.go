@@ -27,7 +27,7 @@ type Cursor struct {
 	HintRounds []uint64
 	// OldestRound is a lower bound on the round of record NextIndex, while CountPending is not 0.
 	OldestRound uint64
-	// RereadRound is set by Rewind. The caller passes it to SkipRecords for each record of an earlier round.
+	// RereadRound is set by Rewind, and by a RecordCount below NextIndex. The caller passes it to SkipRecords for each record of an earlier round.
 	RereadRound uint64 `cbor:",omitzero"`
 
 	// inFlight holds the start indexes of unfinished reads, and buffered the records that await their turn.
@@ -77,6 +77,10 @@ func (c *Cursor) lowerOldestRound(firstRound uint64) {
 }
 
 func (c *Cursor) setRecordCount(recordCount, round uint64) {
+	if 0 < recordCount && recordCount < c.NextIndex { // The mailbox has lost records, and new ones reuse their indexes.
+		c.lowerOldestRound(0)
+		c.NextIndex, c.RereadRound, c.buffered, c.skip = 0, c.OldestRound, nil, skipSearch{}
+	}
 	c.RecordCount, c.CountRound = recordCount, round
 	c.HintRounds = slices.DeleteFunc(c.HintRounds, func(hintRound uint64) bool { return hintRound <= round })
 }
