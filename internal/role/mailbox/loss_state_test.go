@@ -78,7 +78,6 @@ func TestImportKeepsRecordsThatSurviveRollbackOfSource(t *testing.T) {
 	commitWrites(2, source)
 	importRecords(source, 2)
 	restored.acceptLostRound(2, shardstate.Version)
-	model.LossRound = 2
 	model.CommitRound(3, nil, commitWrites(3, restored))
 	importRecords(restored, 3)
 	importer.checkResults(model, 3, queries)
