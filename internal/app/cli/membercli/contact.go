@@ -75,9 +75,7 @@ func newContactCommand() *cobra.Command {
 		},
 		action{
 			use: "block NAME|FINGERPRINT", short: "Ignore a member everywhere; they are not told", example: "contact block steward\ncontact block steward --undo", addFlags: addUndoFlag,
-			run: func(i *invocation) error {
-				return i.confirmChange(i.SetBlocked(i.resolveMember(i.arguments[0]), !i.getBool("undo")), "Saved.")
-			},
+			run: blockMember,
 		},
 		action{
 			use: "blocked", short: "List blocked members", example: "contact blocked",
