@@ -25,6 +25,8 @@ type conversationRecord struct {
 	FailedIDs []identifier `cbor:",omitempty"`
 	// OpenedRound is the round of the request or snapshot that made this member read the conversation, or 0.
 	OpenedRound uint64 `cbor:",omitzero"`
+	// HasOrderIndex is set once tableTextOrder holds the conversation's texts.
+	HasOrderIndex bool `cbor:",omitzero"`
 	aheadSection
 	// Exactly one of Contact and Group is set.
 	Contact *contactRecord

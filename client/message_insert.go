@@ -9,7 +9,7 @@ import (
 	"hushmarket.example/hush/franking"
 )
 
-// maxReorderDistance bounds how far back in a history a late message is inserted.
+// maxReorderDistance bounds the scan that orders a late text among other authors' texts. See also tableTextOrder.
 const maxReorderDistance = 256
 
 // insertText adds a text to the history in its author's order. It never waits for an earlier message.
@@ -49,13 +49,20 @@ func (t *messageTable) insertText(conversation *conversationRecord, message *mes
 // findOvertakingPosition returns the position of the author's first text that follows late, or 0.
 // late also precedes what this member wrote after it was stored. A recovered text precedes the other member's later texts.
 func (t *messageTable) findOvertakingPosition(conversation *conversationRecord, late *messageRecord) (position uint64) {
+	scannedCount := 0
 	for other := range t.scanNewestTexts(conversation, late) {
 		if other.Author == late.Author && other.Sequence <= late.Sequence {
-			break
+			return position
 		}
+		scannedCount++
 		isNewerOwn := other.Author == t.profile.MemberKey && other.TimeMs > late.TimeMs && !late.IsRecovered
 		if other.Author == late.Author || isNewerOwn || late.IsRecovered && other.Sequence > late.Sequence {
 			position = other.Position
+		}
+	}
+	if scannedCount == maxReorderDistance {
+		if successor := t.findSuccessorPosition(conversation, late); successor != 0 {
+			return min(cmp.Or(position, successor), successor)
 		}
 	}
 	return position

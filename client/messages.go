@@ -36,6 +36,8 @@ type messageRecord struct {
 	IsCancelling bool   `cbor:",omitzero"`
 	TimerSeconds uint32 `cbor:",omitzero"`
 	ExpiryMs     int64  `cbor:",omitzero"`
+	// IsTimerAssumed is set on a text of release 1, which carries no timer, while it has the agreed one.
+	IsTimerAssumed bool `cbor:",omitzero"`
 	// IsProvisional is set on a post and its name from showNewPosts until confirmPost.
 	IsProvisional bool `cbor:",omitzero"`
 
@@ -77,6 +79,9 @@ func (t *messageTable) insertMessage(conversation *conversationRecord, message *
 	t.putMessage(message)
 	id, key := message.ID, message.buildKey()
 	t.db.Put(tableMessageKeys.buildKey(id[:]), key)
+	if conversation.HasOrderIndex && message.Content.Kind == franking.KindText {
+		t.db.Put(message.buildOrderKey(), encodeUint64(message.Position))
+	}
 	if message.evidence != nil {
 		t.db.Put(tableEvidence.buildKey(id[:]), message.evidence)
 	}
@@ -159,6 +164,7 @@ func (t *messageTable) deleteMessage(message *messageRecord) {
 	t.takeHeldEntry(message)
 	t.db.Delete(message.buildKey())
 	t.db.Delete(message.buildExpiryKey())
+	t.db.Delete(message.buildOrderKey())
 	t.db.Delete(tableMessageKeys.buildKey(message.ID[:]))
 	t.db.Delete(tableEvidence.buildKey(message.ID[:]))
 	if message.Author == t.profile.MemberKey {

@@ -38,6 +38,7 @@ const (
 	tableGaps             table = 42 // conversation, period, kind -> gapRecord
 	tableSettings         table = 43 // setting.Key -> settingRecord
 	tableHeld             table = 44 // conversation, message or number -> outboxEntry
+	tableTextOrder        table = 60 // conversation, author, sequence, message -> position of a text
 
 	// The values of the remaining tables are database.Transients.
 	tableIdleCursors   table = 20 // owner, channel key, period -> channel.Cursor
