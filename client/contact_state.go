@@ -135,8 +135,8 @@ func (s *contactSync) applyContactPayload(conversation *conversationRecord, payl
 		s.applyPeerTimer(conversation, timer.TimerSeconds, getSequenceRound(payload.Sequence), payload.Sequence)
 	case message == nil:
 	case message.Content.Kind == franking.KindText:
-		if hasTimer {
-			message.senderTimerSeconds = &timer.TimerSeconds
+		if hasTimer || payload.IsPaired || payload.ReadsPairs { // Only release 1 omits a timer that is not 0.
+			message.senderTimerSeconds = new(payload.GetTimerSeconds())
 		}
 		if payload.IsPaired {
 			message.Seed, message.IsPaired = payload.Seed, true

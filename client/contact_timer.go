@@ -18,6 +18,8 @@ type timerHistory struct {
 	EndedTimers []endedTimer `cbor:",omitempty"`
 	// IsPeerTimerStale is set while this client may have missed a change. It then promises no timer.
 	IsPeerTimerStale bool `cbor:",omitzero"`
+	// AssumedTimerSequence is the highest sequence number of a text with IsTimerAssumed.
+	AssumedTimerSequence uint64 `cbor:",omitzero"`
 }
 
 type endedTimer struct {
@@ -61,6 +63,7 @@ func (s *contactSync) sendTimer(conversation *conversationRecord) {
 // applyPeerTimer takes the timer that the contact has agreed to since round, from the payload with sequence.
 func (s *contactSync) applyPeerTimer(conversation *conversationRecord, seconds uint32, round, sequence uint64) {
 	contact := conversation.Contact
+	s.cancelAssumedTimers(conversation, seconds, sequence)
 	if sequence <= contact.TimerSequence {
 		return
 	}
@@ -75,24 +78,62 @@ func (s *contactSync) applyPeerTimer(conversation *conversationRecord, seconds u
 
 // cancelTimers removes the timer from this member's texts that the contact keeps, because it changed its timer in round.
 func (s *contactSync) cancelTimers(conversation *conversationRecord, round uint64) {
+	if contact := conversation.Contact; contact.OwnTimerSeconds == 0 && contact.OwnTimerRound == 0 {
+		return // This member has never had a timer.
+	}
 	var kept []*messageRecord
-	scannedCount := 0
 	for message := range s.messages.scanTextsBackward(conversation) {
 		isOwn := message.Author == s.profile.MemberKey
-		if scannedCount++; scannedCount > MaxOutboxSize || isOwn && message.State == MessageDelivered && message.Round < round {
+		if isOwn && message.State == MessageDelivered && message.Round < round {
 			break
 		}
 		if isOwn && message.TimerSeconds != 0 {
 			kept = append(kept, message)
 		}
 	}
-	for _, message := range kept {
-		s.db.Delete(message.buildExpiryKey())
-		message.TimerSeconds, message.ExpiryMs = 0, 0
-		s.messages.putMessage(message)
-	}
+	s.removeTimers(kept)
 	for _, entry := range s.outbox.listEntries(conversation) {
 		entry.message = nil
+	}
+}
+
+// cancelAssumedTimers corrects the texts of release 1 that overtook their author's change to seconds, which has sequence.
+func (s *contactSync) cancelAssumedTimers(conversation *conversationRecord, seconds uint32, sequence uint64) {
+	author := conversation.Contact.MemberKey
+	if sequence >= conversation.Contact.AssumedTimerSequence {
+		return
+	}
+	var kept []*messageRecord
+	for message := range s.messages.scanTextsBackward(conversation) {
+		if message.Author == author && message.Sequence < sequence {
+			break
+		}
+		if message.IsTimerAssumed && message.TimerSeconds != seconds {
+			kept = append(kept, message)
+		}
+	}
+	s.removeTimers(kept)
+}
+
+func (s *contactSync) removeTimers(kept []*messageRecord) {
+	for _, message := range kept {
+		s.db.Delete(message.buildExpiryKey())
+		message.TimerSeconds, message.ExpiryMs, message.IsTimerAssumed = 0, 0, false
+		s.messages.putMessage(message)
+	}
+}
+
+// resynchronizeTimers follows the expiry of unread records, which may have held a contact's withdrawal.
+func (s *contactSync) resynchronizeTimers() {
+	for _, conversation := range scanByID(s.conversations.byID) {
+		switch contact := conversation.Contact; {
+		case contact == nil || contact.getPeerTimer() == 0:
+		case s.profile.Replay != nil || s.profile.isBlocked(contact.MemberKey): // The end of either asks for the state.
+			contact.IsPeerTimerStale = true
+			s.conversations.saveConversation(conversation)
+		default:
+			s.resynchronizeContact(conversation)
+		}
 	}
 }
 
@@ -121,16 +162,23 @@ func (r *contactRecord) findTimerChange() Direction {
 	return Incoming
 }
 
-// stampTimer makes the payload of a text carry its timer. It adds nothing while this member has set none.
+// stampTimer makes the payload of a text carry its timer. It adds nothing while neither member has set one.
 func stampTimer(conversation *conversationRecord, payload *hushpb.Payload) {
-	if contact := conversation.Contact; contact != nil && contact.OwnTimerSeconds != 0 {
+	if contact := conversation.Contact; contact != nil && (contact.OwnTimerSeconds != 0 || contact.PeerTimerSeconds != 0) {
 		payload.Control = &hushpb.Payload_TimerSeconds{TimerSeconds: contact.getAgreedTimer()}
 	}
 }
 
-// selectTimer returns the timer of a new text.
+// selectTimer returns the timer of a new text, and sets its IsTimerAssumed.
 func (r *contactRecord) selectTimer(message *messageRecord) uint32 {
-	if message.senderTimerSeconds == nil {
+	switch {
+	case message.senderTimerSeconds != nil:
+	case message.Author != r.MemberKey:
+		return r.getAgreedTimer()
+	case message.Sequence < r.TimerSequence || r.getAgreedTimer() == 0:
+		return 0
+	default:
+		message.IsTimerAssumed, r.AssumedTimerSequence = true, max(r.AssumedTimerSequence, message.Sequence)
 		return r.getAgreedTimer()
 	}
 	seconds := *message.senderTimerSeconds

@@ -45,6 +45,7 @@ func (f *indexFollower) applyBucketIndex(index session.Index) {
 	// A round is lost if its hints have expired, or if its messages are too old to be shown.
 	if firstRound := max(index.FirstRound, f.clock.getFirstLiveRound(max(index.LastRound, f.connection.status.SyncRound))); firstRound > previousRound+1 {
 		f.notices.addNotice(NoticeMissedMessages, identifier{}, f.network.OpenTime(firstRound))
+		f.contacts.resynchronizeTimers()
 	}
 	f.rollback.detectRollback(index)
 	f.rollback.applyAcceptedLosses(index, previousRound)

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// sendRelease1Text queues a text without the fields that release 1 lacks, and returns its ID.
+func (m *member) sendRelease1Text(conversationID, text string) (messageID string) {
+	testutil.PanicOnError(m.updateContact(conversationID, func(conversation *conversationRecord) error {
+		contact, payload := conversation.Contact, newContentPayload(franking.Content{Kind: franking.KindText, Text: text})
+		m.composer.encodePayload(conversation, payload)
+		envelope := m.composer.encryptForContact(contact, hushpb.Marshal(&hushpb.Payload{Content: payload.Content, Seed: payload.Seed, Sequence: payload.Sequence}))
+		m.outbox.enqueueEnvelope(conversation, route{routeContact, contact.SendingKey, contact.BucketValue}, envelope, payload)
+		messageID = deriveIdentifier(envelope).String()
+		return nil
+	}))
+	return messageID
+}
+
+func TestTextThatOvertakesAWithdrawalHasNoTimer(t *testing.T) {
+	s, alice, _, id := newTimedPair(t)
+	testutil.PanicOnError(alice.SetTimer(id, 0))
+	alice.outbox.entries[0].Fragments[0].retryRound = s.round + 20
+	s.expectTimer(alice.sendText(id, "kept"), 0)
+}
+
+func TestRelease1TextHasTheTimerOfItsSequenceNumber(t *testing.T) {
+	s, alice, bob, id := newTimedPair(t)
+	delayLastEntry := func() { alice.outbox.entries[len(alice.outbox.entries)-1].Fragments[0].retryRound = s.round + 20 }
+	expected := map[string]time.Duration{alice.sendRelease1Text(id, "before the withdrawal"): agreedTimer}
+	testutil.PanicOnError(alice.SetTimer(id, 0))
+	delayLastEntry()
+	expected[alice.sendRelease1Text(id, "after the withdrawal")] = 0
+	s.runUntilIdle()
+	expected[alice.sendRelease1Text(id, "before the agreement")] = 0
+	delayLastEntry()
+	testutil.PanicOnError(alice.SetTimer(id, agreedTimer))
+	s.runUntilIdle()
+	for messageID, timer := range expected {
+		message := testutil.RequireValue(bob.GetMessage(messageID))
+		expectEqual(t, "the timer of the text "+message.Text, time.Duration(message.TimerSeconds)*time.Second, timer)
+	}
+}
+
+func TestAgreementThatOvertakesATextGivesItNoTimer(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	text := alice.sendText(id, "kept")
+	alice.outbox.entries[0].Fragments[0].retryRound = s.round + 20
+	testutil.PanicOnError(bob.SetTimer(id, agreedTimer))
+	testutil.PanicOnError(alice.SetTimer(id, agreedTimer))
+	s.expectTimer(text, 0)
+}
+
+func TestExpiredWithdrawalEndsTheAgreement(t *testing.T) {
+	for _, timer := range []time.Duration{0, agreedTimer} {
+		s, alice, bob, id := newTimedPair(t)
+		bob.isOffline = true
+		testutil.PanicOnError(alice.SetTimer(id, timer))
+		s.runUntilIdle()
+		s.skipTime(31 * 24 * time.Hour)
+		clear(s.mailboxes)
+		bob.isOffline = false
+		s.runUntilIdle()
+		s.expectTimer(bob.sendText(id, "from the returning member"), timer)
+		s.expectTimer(alice.sendText(id, "to the returning member"), timer)
+	}
+}
