@@ -22,6 +22,9 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 		return d.resender.answerResendRequest(conversation, envelope)
 	case typeResendAnswer:
 		return d.resender.receiveResendAnswer(conversation, envelope)
+	case typeResendRenewal:
+		d.resender.receiveRenewal(conversation, envelope)
+		return false
 	}
 	// If both members added each other, the contact's first message can precede its request.
 	preKeys := []ratchet.KeyPair{d.profile.Identity}

@@ -85,8 +85,10 @@ func (o *outbox) markRetrying(entry *outboxEntry, fragment *outboxFragment) {
 
 func (o *outbox) finishEntry(entry *outboxEntry, state MessageState) {
 	o.removeEntries(entry)
-	if state == MessageDelivered {
+	if state == MessageDelivered && entry.findRenewedID().isZero() {
 		o.retainEnvelope(entry)
+	} else if state == MessageDelivered {
+		o.finishRenewal(entry) // The contact asks again if the servers lose it.
 	}
 	o.setMessageState(entry, state)
 	o.observer.handleFinishedEntry(entry, state)

@@ -23,9 +23,15 @@ func (re *resender) answerResendRequest(conversation *conversationRecord, envelo
 		return true
 	}
 	builder := answerBuilder{answer: new(hushpb.ResendAnswer)}
+	round := max(re.clock.getCurrentRound(), re.connection.status.SyncRound)
 	for _, id := range request.EnvelopeIds {
 		if len(id) == len(identifier{}) && builder.size < maxAnswerSize {
 			re.answerEnvelopeID(conversation, &builder, identifier(id))
+		}
+	}
+	if request.DeadlineRound != 0 && round > request.DeadlineRound {
+		for _, text := range builder.answer.Texts {
+			re.renewText(conversation, re.messages.findMessage(identifier(text.Id)), round)
 		}
 	}
 	if request.LastRound != 0 {
@@ -41,7 +47,7 @@ func (re *resender) answerResendRequest(conversation *conversationRecord, envelo
 	if err != nil {
 		return false
 	}
-	database.PutTransient(&re.db, answeredKey, re.clock.getCurrentRound(), max(re.clock.getCurrentRound(), re.connection.status.SyncRound))
+	database.PutTransient(&re.db, answeredKey, re.clock.getCurrentRound(), round)
 	re.enqueueResendEnvelope(conversation, typeResendAnswer, sealed, builder.answer.State)
 	return true
 }
@@ -51,13 +57,18 @@ type answerBuilder struct {
 	size   int
 }
 
-func (b *answerBuilder) buildText(message *messageRecord, seed []byte) *hushpb.ResentText {
+func buildResentPayload(message *messageRecord, seed []byte) *hushpb.Payload {
 	payload := newContentPayload(message.Content)
 	payload.Seed, payload.Sequence, payload.IsPaired = seed, message.Sequence, message.IsPaired
 	payload.Control = &hushpb.Payload_TimerSeconds{TimerSeconds: message.TimerSeconds}
 	if !message.ReplyTo.isZero() {
 		payload.ReplyTo = message.ReplyTo[:]
 	}
+	return payload
+}
+
+func (b *answerBuilder) buildText(message *messageRecord, seed []byte) *hushpb.ResentText {
+	payload := buildResentPayload(message, seed)
 	b.size += len(payload.Content) + resentTextOverhead
 	return &hushpb.ResentText{Id: message.ID[:], Payload: payload, Round: message.Round}
 }

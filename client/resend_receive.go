@@ -29,9 +29,10 @@ func (re *resender) receiveResendAnswer(conversation *conversationRecord, envelo
 		}
 		re.contacts.applyContactPayload(conversation, state, name)
 	}
-	previous := *resend
+	previous, hasNewPayload := *resend, false
 	for _, text := range answer.Texts {
-		if unreadable := re.resends.settleUnreadable(resend, text.Id); unreadable != nil {
+		if unreadable := re.resends.findUnreadable(conversation.ID, text.Id); unreadable != nil {
+			hasNewPayload = hasNewPayload || unreadable.Payload == nil
 			re.applyResentText(conversation, unreadable, text.Payload, envelope.completionRound)
 		}
 	}
@@ -50,19 +51,27 @@ func (re *resender) receiveResendAnswer(conversation *conversationRecord, envelo
 	if resend.LastRound != 0 {
 		re.applyHistoryAnswer(conversation, resend, answer)
 	}
-	if *resend != previous {
+	if *resend != previous || hasNewPayload {
 		re.resends.renewResend(resend)
 	}
 	return true
 }
 
+// applyResentText settles unreadable, unless payload must wait for a renewal.
 func (re *resender) applyResentText(conversation *conversationRecord, unreadable *unreadableRecord, payload *hushpb.Payload, answerRound uint64) {
 	var message *messageRecord
 	if isTextPayload(payload) {
 		envelope := &receivedEnvelope{id: unreadable.ID, head: unreadable.Head, completionRound: unreadable.CompletionRound}
 		envelope.announcementRound = re.findResendAnnouncementRound(conversation, unreadable, answerRound)
 		message = re.verifier.verifyContent(envelope, payload, conversation.Contact.MemberKey)
+		// The contact repeats a renewal whose trailer is invalid.
+		if message == nil && (unreadable.IsRenewed || answerRound > re.findAnswerDeadline(conversation, unreadable)) {
+			unreadable.Payload = hushpb.Marshal(payload)
+			re.resends.putUnreadable(conversation.ID, unreadable)
+			return
+		}
 	}
+	re.resends.settleUnreadable(re.resends.byConversation[conversation.ID], unreadable.ID[:])
 	if message == nil || re.messages.isReceived(message.ID) {
 		re.timeline.recordLoss(conversation, unreadable.Head.Round)
 		return

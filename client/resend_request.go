@@ -1,6 +1,9 @@
 package client
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -71,9 +74,15 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 		SealingKey: resend.SealingKey.Public[:], Attempt: resend.Attempt,
 		FirstRound: resend.FirstRound, LastRound: resend.LastRound, FirstSequence: resend.FirstSequence,
 	}
-	// The oldest come first, so that each text is inserted after its predecessors.
-	for _, unreadable := range re.resends.listUnreadable(conversation.ID) {
-		if re.clock.isExpired(unreadable.Head.Round) {
+	// The oldest come first, so that each text is inserted after its predecessors. Those that lack only a renewal come
+	// last, because a contact who runs an earlier release sends none.
+	unreadables := re.resends.listUnreadable(conversation.ID)
+	slices.SortStableFunc(unreadables, func(a, b *unreadableRecord) int { return min(len(a.Payload), 1) - min(len(b.Payload), 1) })
+	// A renewal or an answer may be among the unread records.
+	r := re.readers.findReader(conversation.ID, conversation.Contact.ReceivingKey)
+	hasBacklog := re.clock.IndexRound < re.connection.status.SyncRound || r.hasPendingRecord(re.connection.status.SyncRound)
+	for _, unreadable := range unreadables {
+		if re.clock.isExpired(unreadable.Head.Round) && !hasBacklog {
 			re.resends.settleUnreadable(resend, unreadable.ID[:])
 			re.timeline.recordLoss(conversation, unreadable.Head.Round)
 			continue
@@ -84,6 +93,7 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 		}
 		if len(request.EnvelopeIds) < maxResendIDCount {
 			request.EnvelopeIds = append(request.EnvelopeIds, unreadable.ID[:])
+			request.DeadlineRound = min(cmp.Or(request.DeadlineRound, math.MaxUint64), re.findAnswerDeadline(conversation, unreadable))
 		}
 	}
 	if len(request.EnvelopeIds) == 0 && request.LastRound == 0 {

@@ -16,6 +16,9 @@ type unreadableRecord struct {
 	CompletionRound uint64
 	// RequestRound is that of the first request since the envelope was read, or 0.
 	RequestRound uint64
+	// IsRenewed means that Head is that of a renewal. Payload is that of an answer that waits for one.
+	IsRenewed bool   `cbor:",omitzero"`
+	Payload   []byte `cbor:",omitempty"`
 }
 
 // resendRecord exists while a conversation has unreadable envelopes, or lacks history.
@@ -126,11 +129,11 @@ func (t *resendTable) listUnreadable(conversationID identifier) []*unreadableRec
 
 // settleUnreadable removes and returns the unreadable envelope with the given ID, or returns nil.
 func (t *resendTable) settleUnreadable(resend *resendRecord, id []byte) *unreadableRecord {
-	key, unreadable := tableUnreadable.buildKey(resend.ConversationID[:], id), new(unreadableRecord)
-	if !t.db.LoadValue(key, unreadable) {
+	unreadable := t.findUnreadable(resend.ConversationID, id)
+	if unreadable == nil {
 		return nil
 	}
-	t.db.Delete(key)
+	t.db.Delete(tableUnreadable.buildKey(resend.ConversationID[:], id))
 	database.PutTransient(&t.db, buildScopedKey(resend.ConversationID, unreadable.ID), t.clock.getCurrentRound(), true)
 	resend.UnreadableCount--
 	t.db.SaveRecord(resend)
@@ -140,4 +143,12 @@ func (t *resendTable) settleUnreadable(resend *resendRecord, id []byte) *unreada
 
 func (t *resendTable) putUnreadable(conversationID identifier, unreadable *unreadableRecord) {
 	t.db.PutValue(tableUnreadable.buildKey(conversationID[:], unreadable.ID[:]), unreadable)
+}
+
+// findUnreadable returns the unreadable envelope with the given ID, or nil.
+func (t *resendTable) findUnreadable(conversationID identifier, id []byte) *unreadableRecord {
+	if unreadable := new(unreadableRecord); t.db.LoadValue(tableUnreadable.buildKey(conversationID[:], id), unreadable) {
+		return unreadable
+	}
+	return nil
 }

@@ -110,25 +110,36 @@ func TestWithheldSnapshotCannotRevealOldPosts(t *testing.T) {
 }
 
 func TestWithheldResendCannotShortenTheWindow(t *testing.T) {
-	for delay, expectedNotices := range map[time.Duration]string{23 * time.Hour: "", almostMessageLifetime: string(NoticeUndecryptable)} {
+	for delay, isTimely := range map[time.Duration]bool{23 * time.Hour: true, almostMessageLifetime: false} {
 		s, victim, sender, id := newContactPair(t)
 		files := sender.copyItems()
 		expected := s.exchangeTexts(id, "text ", 4, sender, victim)
 		sender.isOffline, victim.isOffline = true, true
 		sender = s.openFileCopy(files)
-		sender.sendText(id, "threat")
+		threat := sender.sendText(id, "threat")
 		s.runUntilIdle()
 		sender.isOffline, victim.isOffline = true, false
 		s.runRounds(10)
 		s.skipTime(delay)
 		sender.isOffline = false
-		s.runRounds(2)
-		s.runUntilIdle()
-		if expectedNotices == "" {
-			expected = append(expected, "threat")
+		// The sender answers, and withholds the renewal.
+		renewalRound := s.round + 40
+		for s.round < renewalRound {
+			s.runRound()
+			for _, entry := range sender.outbox.entries {
+				if !entry.findRenewedID().isZero() {
+					entry.Fragments[0].retryRound = renewalRound + 1
+				}
+			}
 		}
-		s.expectTexts(victim, id, expected...)
-		expectEqual(t, "notices", victim.formatNotices(), expectedNotices)
+		if !isTimely {
+			s.expectTexts(victim, id, expected...)
+			expectEqual(t, "gaps", victim.formatGaps(id), string(GapAwaitingResend))
+			s.runUntilIdle()
+			s.expectRenewedText(sender, victim, threat, renewalRound)
+		}
+		s.expectTexts(victim, id, append(expected, "threat")...)
+		expectEqual(t, "notices", victim.formatNotices(), "")
 	}
 }
 

@@ -33,6 +33,8 @@ type ResendRequest struct {
 	FirstRound    uint64 `protobuf:"varint,4,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
 	LastRound     uint64 `protobuf:"varint,5,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
 	FirstSequence uint64 `protobuf:"varint,6,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// If not 0: the texts of an answer after this round are shown only with a renewal, which franks them again.
+	DeadlineRound uint64 `protobuf:"varint,7,opt,name=deadline_round,json=deadlineRound,proto3" json:"deadline_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,13 @@ func (x *ResendRequest) GetLastRound() uint64 {
 func (x *ResendRequest) GetFirstSequence() uint64 {
 	if x != nil {
 		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *ResendRequest) GetDeadlineRound() uint64 {
+	if x != nil {
+		return x.DeadlineRound
 	}
 	return 0
 }
@@ -281,7 +290,7 @@ var File_hush_v1_resend_proto protoreflect.FileDescriptor
 
 const file_hush_v1_resend_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/resend.proto\x12\ahush.v1\x1a\x1ahush/v1/conversation.proto\"\xd4\x01\n" +
+	"\x14hush/v1/resend.proto\x12\ahush.v1\x1a\x1ahush/v1/conversation.proto\"\xfb\x01\n" +
 	"\rResendRequest\x12\x1f\n" +
 	"\vsealing_key\x18\x01 \x01(\fR\n" +
 	"sealingKey\x12\x18\n" +
@@ -291,7 +300,8 @@ const file_hush_v1_resend_proto_rawDesc = "" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x05 \x01(\x04R\tlastRound\x12%\n" +
-	"\x0efirst_sequence\x18\x06 \x01(\x04R\rfirstSequence\"\xc6\x02\n" +
+	"\x0efirst_sequence\x18\x06 \x01(\x04R\rfirstSequence\x12%\n" +
+	"\x0edeadline_round\x18\a \x01(\x04R\rdeadlineRound\"\xc6\x02\n" +
 	"\fResendAnswer\x12)\n" +
 	"\x05texts\x18\x01 \x03(\v2\x13.hush.v1.ResentTextR\x05texts\x12\x1b\n" +
 	"\tempty_ids\x18\x02 \x03(\fR\bemptyIds\x12\x19\n" +
