@@ -416,9 +416,12 @@ type Case struct {
 	// The number of reviews that started as such a repeat.
 	RepeatCount uint32 `protobuf:"varint,25,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
 	// The newest day of a token with that priority. A later day precedes an earlier one in the queue.
-	PriorityDay   uint32 `protobuf:"varint,26,opt,name=priority_day,json=priorityDay,proto3" json:"priority_day,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PriorityDay uint32 `protobuf:"varint,26,opt,name=priority_day,json=priorityDay,proto3" json:"priority_day,omitempty"`
+	// The last closure answers the reports that were written up to this time. Unlike closed_unix_ms, it
+	// is never ahead of the mailbox tier's rounds. 0 after a closure by version 1 or 2.
+	ReviewedUnixMs uint64 `protobuf:"varint,27,opt,name=reviewed_unix_ms,json=reviewedUnixMs,proto3" json:"reviewed_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
@@ -566,6 +569,13 @@ func (x *Case) GetRepeatCount() uint32 {
 func (x *Case) GetPriorityDay() uint32 {
 	if x != nil {
 		return x.PriorityDay
+	}
+	return 0
+}
+
+func (x *Case) GetReviewedUnixMs() uint64 {
+	if x != nil {
+		return x.ReviewedUnixMs
 	}
 	return 0
 }
@@ -1215,7 +1225,9 @@ type TakeActionRequest struct {
 	Note string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
 	// For warn and suspend: a reportwire.Category that the member and the entry are told, or 0. It is
 	// never taken from a report, because a category can identify the message, and so its reporter.
-	Reason        uint32 `protobuf:"varint,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason uint32 `protobuf:"varint,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The cases as the moderator saw them. The action is refused if one of case_ids has changed since.
+	ExpectedCases []*ExpectedCase `protobuf:"bytes,6,rep,name=expected_cases,json=expectedCases,proto3" json:"expected_cases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,6 +1297,91 @@ func (x *TakeActionRequest) GetReason() uint32 {
 	return 0
 }
 
+func (x *TakeActionRequest) GetExpectedCases() []*ExpectedCase {
+	if x != nil {
+		return x.ExpectedCases
+	}
+	return nil
+}
+
+// ExpectedCase holds the fields of a Case on which a ruling depends. report_count is not among them,
+// because replays of a report could then prevent every action.
+type ExpectedCase struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	State         CaseState              `protobuf:"varint,2,opt,name=state,proto3,enum=hush.v1.CaseState" json:"state,omitempty"`
+	Category      uint32                 `protobuf:"varint,3,opt,name=category,proto3" json:"category,omitempty"`
+	Priority      uint32                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	ReopenCount   uint32                 `protobuf:"varint,5,opt,name=reopen_count,json=reopenCount,proto3" json:"reopen_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectedCase) Reset() {
+	*x = ExpectedCase{}
+	mi := &file_hush_v1_console_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectedCase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectedCase) ProtoMessage() {}
+
+func (x *ExpectedCase) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_console_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectedCase.ProtoReflect.Descriptor instead.
+func (*ExpectedCase) Descriptor() ([]byte, []int) {
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ExpectedCase) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ExpectedCase) GetState() CaseState {
+	if x != nil {
+		return x.State
+	}
+	return CaseState_CASE_STATE_UNSPECIFIED
+}
+
+func (x *ExpectedCase) GetCategory() uint32 {
+	if x != nil {
+		return x.Category
+	}
+	return 0
+}
+
+func (x *ExpectedCase) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *ExpectedCase) GetReopenCount() uint32 {
+	if x != nil {
+		return x.ReopenCount
+	}
+	return 0
+}
+
 type AuditEntry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1301,14 +1398,16 @@ type AuditEntry struct {
 	// Whether the moderator was senior. Entries of version 1 do not record it.
 	Senior bool `protobuf:"varint,8,opt,name=senior,proto3" json:"senior,omitempty"`
 	// As in TakeActionRequest.
-	Reason        uint32 `protobuf:"varint,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason uint32 `protobuf:"varint,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Set from version 3: if senior is false, the moderator was not senior.
+	HasRole       bool `protobuf:"varint,10,opt,name=has_role,json=hasRole,proto3" json:"has_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_hush_v1_console_proto_msgTypes[15]
+	mi := &file_hush_v1_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1419,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[15]
+	mi := &file_hush_v1_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1432,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{15}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditEntry) GetSequence() uint64 {
@@ -1399,6 +1498,13 @@ func (x *AuditEntry) GetReason() uint32 {
 	return 0
 }
 
+func (x *AuditEntry) GetHasRole() bool {
+	if x != nil {
+		return x.HasRole
+	}
+	return false
+}
+
 type ListAuditResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*AuditEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -1409,7 +1515,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[16]
+	mi := &file_hush_v1_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1527,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[16]
+	mi := &file_hush_v1_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1540,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{16}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListAuditResponse) GetEntries() []*AuditEntry {
@@ -1463,7 +1569,7 @@ type GetIntakeChartRequest struct {
 
 func (x *GetIntakeChartRequest) Reset() {
 	*x = GetIntakeChartRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[17]
+	mi := &file_hush_v1_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1581,7 @@ func (x *GetIntakeChartRequest) String() string {
 func (*GetIntakeChartRequest) ProtoMessage() {}
 
 func (x *GetIntakeChartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[17]
+	mi := &file_hush_v1_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1594,7 @@ func (x *GetIntakeChartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIntakeChartRequest.ProtoReflect.Descriptor instead.
 func (*GetIntakeChartRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{17}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetIntakeChartRequest) GetIntervalMinutes() uint32 {
@@ -1514,7 +1620,7 @@ type IntakeChart struct {
 
 func (x *IntakeChart) Reset() {
 	*x = IntakeChart{}
-	mi := &file_hush_v1_console_proto_msgTypes[18]
+	mi := &file_hush_v1_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1632,7 @@ func (x *IntakeChart) String() string {
 func (*IntakeChart) ProtoMessage() {}
 
 func (x *IntakeChart) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[18]
+	mi := &file_hush_v1_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1645,7 @@ func (x *IntakeChart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeChart.ProtoReflect.Descriptor instead.
 func (*IntakeChart) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{18}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IntakeChart) GetIntervals() []*IntakeInterval {
@@ -1560,7 +1666,7 @@ type IntakeInterval struct {
 
 func (x *IntakeInterval) Reset() {
 	*x = IntakeInterval{}
-	mi := &file_hush_v1_console_proto_msgTypes[19]
+	mi := &file_hush_v1_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1678,7 @@ func (x *IntakeInterval) String() string {
 func (*IntakeInterval) ProtoMessage() {}
 
 func (x *IntakeInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[19]
+	mi := &file_hush_v1_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1691,7 @@ func (x *IntakeInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntakeInterval.ProtoReflect.Descriptor instead.
 func (*IntakeInterval) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{19}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IntakeInterval) GetStartUnixMs() uint64 {
@@ -1612,7 +1718,7 @@ type VerifyReportRequest struct {
 
 func (x *VerifyReportRequest) Reset() {
 	*x = VerifyReportRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[20]
+	mi := &file_hush_v1_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1730,7 @@ func (x *VerifyReportRequest) String() string {
 func (*VerifyReportRequest) ProtoMessage() {}
 
 func (x *VerifyReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[20]
+	mi := &file_hush_v1_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1743,7 @@ func (x *VerifyReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReportRequest.ProtoReflect.Descriptor instead.
 func (*VerifyReportRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{20}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyReportRequest) GetReport() []byte {
@@ -1659,7 +1765,7 @@ type VerifyReportResponse struct {
 
 func (x *VerifyReportResponse) Reset() {
 	*x = VerifyReportResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[21]
+	mi := &file_hush_v1_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1777,7 @@ func (x *VerifyReportResponse) String() string {
 func (*VerifyReportResponse) ProtoMessage() {}
 
 func (x *VerifyReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[21]
+	mi := &file_hush_v1_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1790,7 @@ func (x *VerifyReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReportResponse.ProtoReflect.Descriptor instead.
 func (*VerifyReportResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{21}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerifyReportResponse) GetVerdict() uint32 {
@@ -1724,7 +1830,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_hush_v1_console_proto_msgTypes[22]
+	mi := &file_hush_v1_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1842,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[22]
+	mi := &file_hush_v1_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1855,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{22}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Invite) GetId() string {
@@ -1822,7 +1928,7 @@ type CreateInviteRequest struct {
 
 func (x *CreateInviteRequest) Reset() {
 	*x = CreateInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[23]
+	mi := &file_hush_v1_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1940,7 @@ func (x *CreateInviteRequest) String() string {
 func (*CreateInviteRequest) ProtoMessage() {}
 
 func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[23]
+	mi := &file_hush_v1_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1953,7 @@ func (x *CreateInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteRequest.ProtoReflect.Descriptor instead.
 func (*CreateInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{23}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateInviteRequest) GetLabel() string {
@@ -1882,7 +1988,7 @@ type CreateInviteResponse struct {
 
 func (x *CreateInviteResponse) Reset() {
 	*x = CreateInviteResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[24]
+	mi := &file_hush_v1_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2000,7 @@ func (x *CreateInviteResponse) String() string {
 func (*CreateInviteResponse) ProtoMessage() {}
 
 func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[24]
+	mi := &file_hush_v1_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2013,7 @@ func (x *CreateInviteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInviteResponse.ProtoReflect.Descriptor instead.
 func (*CreateInviteResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{24}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateInviteResponse) GetInvite() *Invite {
@@ -1933,7 +2039,7 @@ type RevokeInviteRequest struct {
 
 func (x *RevokeInviteRequest) Reset() {
 	*x = RevokeInviteRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[25]
+	mi := &file_hush_v1_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2051,7 @@ func (x *RevokeInviteRequest) String() string {
 func (*RevokeInviteRequest) ProtoMessage() {}
 
 func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[25]
+	mi := &file_hush_v1_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2064,7 @@ func (x *RevokeInviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeInviteRequest.ProtoReflect.Descriptor instead.
 func (*RevokeInviteRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{25}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeInviteRequest) GetId() string {
@@ -1983,7 +2089,7 @@ type ListInvitesRequest struct {
 
 func (x *ListInvitesRequest) Reset() {
 	*x = ListInvitesRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[26]
+	mi := &file_hush_v1_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2101,7 @@ func (x *ListInvitesRequest) String() string {
 func (*ListInvitesRequest) ProtoMessage() {}
 
 func (x *ListInvitesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[26]
+	mi := &file_hush_v1_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2114,7 @@ func (x *ListInvitesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvitesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvitesRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{26}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListInvitesRequest) GetSize() uint32 {
@@ -2049,7 +2155,7 @@ type ListInvitesResponse struct {
 
 func (x *ListInvitesResponse) Reset() {
 	*x = ListInvitesResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[27]
+	mi := &file_hush_v1_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2167,7 @@ func (x *ListInvitesResponse) String() string {
 func (*ListInvitesResponse) ProtoMessage() {}
 
 func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[27]
+	mi := &file_hush_v1_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2180,7 @@ func (x *ListInvitesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvitesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvitesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{27}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListInvitesResponse) GetInvites() []*Invite {
@@ -2104,7 +2210,7 @@ type Moderator struct {
 
 func (x *Moderator) Reset() {
 	*x = Moderator{}
-	mi := &file_hush_v1_console_proto_msgTypes[28]
+	mi := &file_hush_v1_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2222,7 @@ func (x *Moderator) String() string {
 func (*Moderator) ProtoMessage() {}
 
 func (x *Moderator) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[28]
+	mi := &file_hush_v1_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2235,7 @@ func (x *Moderator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moderator.ProtoReflect.Descriptor instead.
 func (*Moderator) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{28}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Moderator) GetName() string {
@@ -2163,7 +2269,7 @@ type AddModeratorResponse struct {
 
 func (x *AddModeratorResponse) Reset() {
 	*x = AddModeratorResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[29]
+	mi := &file_hush_v1_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2281,7 @@ func (x *AddModeratorResponse) String() string {
 func (*AddModeratorResponse) ProtoMessage() {}
 
 func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[29]
+	mi := &file_hush_v1_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2294,7 @@ func (x *AddModeratorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddModeratorResponse.ProtoReflect.Descriptor instead.
 func (*AddModeratorResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{29}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddModeratorResponse) GetCredential() string {
@@ -2207,7 +2313,7 @@ type RevokeModeratorRequest struct {
 
 func (x *RevokeModeratorRequest) Reset() {
 	*x = RevokeModeratorRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[30]
+	mi := &file_hush_v1_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2325,7 @@ func (x *RevokeModeratorRequest) String() string {
 func (*RevokeModeratorRequest) ProtoMessage() {}
 
 func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[30]
+	mi := &file_hush_v1_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2338,7 @@ func (x *RevokeModeratorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeModeratorRequest.ProtoReflect.Descriptor instead.
 func (*RevokeModeratorRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{30}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeModeratorRequest) GetName() string {
@@ -2251,7 +2357,7 @@ type ListModeratorsResponse struct {
 
 func (x *ListModeratorsResponse) Reset() {
 	*x = ListModeratorsResponse{}
-	mi := &file_hush_v1_console_proto_msgTypes[31]
+	mi := &file_hush_v1_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2369,7 @@ func (x *ListModeratorsResponse) String() string {
 func (*ListModeratorsResponse) ProtoMessage() {}
 
 func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[31]
+	mi := &file_hush_v1_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2382,7 @@ func (x *ListModeratorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListModeratorsResponse.ProtoReflect.Descriptor instead.
 func (*ListModeratorsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{31}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListModeratorsResponse) GetModerators() []*Moderator {
@@ -2296,7 +2402,7 @@ type SetContactRequest struct {
 
 func (x *SetContactRequest) Reset() {
 	*x = SetContactRequest{}
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2414,7 @@ func (x *SetContactRequest) String() string {
 func (*SetContactRequest) ProtoMessage() {}
 
 func (x *SetContactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[32]
+	mi := &file_hush_v1_console_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2427,7 @@ func (x *SetContactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetContactRequest.ProtoReflect.Descriptor instead.
 func (*SetContactRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{32}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetContactRequest) GetText() string {
@@ -2340,7 +2446,7 @@ type KeyBackup struct {
 
 func (x *KeyBackup) Reset() {
 	*x = KeyBackup{}
-	mi := &file_hush_v1_console_proto_msgTypes[33]
+	mi := &file_hush_v1_console_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2458,7 @@ func (x *KeyBackup) String() string {
 func (*KeyBackup) ProtoMessage() {}
 
 func (x *KeyBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_console_proto_msgTypes[33]
+	mi := &file_hush_v1_console_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2471,7 @@ func (x *KeyBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBackup.ProtoReflect.Descriptor instead.
 func (*KeyBackup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_console_proto_rawDescGZIP(), []int{33}
+	return file_hush_v1_console_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyBackup) GetCode() string {
@@ -2401,7 +2507,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\fR\x04text\x12\x14\n" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\x12 \n" +
 	"\fsent_unix_ms\x18\x06 \x01(\x04R\n" +
-	"sentUnixMs\"\xf6\x04\n" +
+	"sentUnixMs\"\xa0\x05\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.hush.v1.ReportedMessageR\amessage\x12(\n" +
@@ -2422,7 +2528,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x17previous_closed_unix_ms\x18\x17 \x01(\x04R\x14previousClosedUnixMs\x12\x1b\n" +
 	"\tis_repeat\x18\x18 \x01(\bR\bisRepeat\x12!\n" +
 	"\frepeat_count\x18\x19 \x01(\rR\vrepeatCount\x12!\n" +
-	"\fpriority_day\x18\x1a \x01(\rR\vpriorityDay\"d\n" +
+	"\fpriority_day\x18\x1a \x01(\rR\vpriorityDay\x12(\n" +
+	"\x10reviewed_unix_ms\x18\x1b \x01(\x04R\x0ereviewedUnixMs\"d\n" +
 	"\rHopCommitment\x12!\n" +
 	"\ffranking_key\x18\x01 \x01(\fR\vfrankingKey\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
@@ -2469,13 +2576,20 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\rsenior_ruling\x18\x05 \x01(\bR\fseniorRuling\"s\n" +
 	"\x15ListSuspendedResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.hush.v1.SuspendedMemberR\amembers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x9b\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd9\x01\n" +
 	"\x11TakeActionRequest\x12'\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x0f.hush.v1.ActionR\x06action\x12\x19\n" +
 	"\bcase_ids\x18\x02 \x03(\tR\acaseIds\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\tR\x06member\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\rR\x06reason\"\xeb\x01\n" +
+	"\x06reason\x18\x05 \x01(\rR\x06reason\x12<\n" +
+	"\x0eexpected_cases\x18\x06 \x03(\v2\x15.hush.v1.ExpectedCaseR\rexpectedCases\"\xa3\x01\n" +
+	"\fExpectedCase\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x12.hush.v1.CaseStateR\x05state\x12\x1a\n" +
+	"\bcategory\x18\x03 \x01(\rR\bcategory\x12\x1a\n" +
+	"\bpriority\x18\x04 \x01(\rR\bpriority\x12!\n" +
+	"\freopen_count\x18\x05 \x01(\rR\vreopenCount\"\x86\x02\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -2486,7 +2600,9 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x06member\x18\x06 \x01(\tR\x06member\x12\x12\n" +
 	"\x04note\x18\a \x01(\tR\x04note\x12\x16\n" +
 	"\x06senior\x18\b \x01(\bR\x06senior\x12\x16\n" +
-	"\x06reason\x18\t \x01(\rR\x06reason\"j\n" +
+	"\x06reason\x18\t \x01(\rR\x06reason\x12\x19\n" +
+	"\bhas_role\x18\n" +
+	" \x01(\bR\ahasRole\"j\n" +
 	"\x11ListAuditResponse\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.hush.v1.AuditEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"i\n" +
@@ -2598,7 +2714,7 @@ func file_hush_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_hush_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_hush_v1_console_proto_goTypes = []any{
 	(CaseState)(0),                 // 0: hush.v1.CaseState
 	(Action)(0),                    // 1: hush.v1.Action
@@ -2617,97 +2733,100 @@ var file_hush_v1_console_proto_goTypes = []any{
 	(*SuspendedMember)(nil),        // 14: hush.v1.SuspendedMember
 	(*ListSuspendedResponse)(nil),  // 15: hush.v1.ListSuspendedResponse
 	(*TakeActionRequest)(nil),      // 16: hush.v1.TakeActionRequest
-	(*AuditEntry)(nil),             // 17: hush.v1.AuditEntry
-	(*ListAuditResponse)(nil),      // 18: hush.v1.ListAuditResponse
-	(*GetIntakeChartRequest)(nil),  // 19: hush.v1.GetIntakeChartRequest
-	(*IntakeChart)(nil),            // 20: hush.v1.IntakeChart
-	(*IntakeInterval)(nil),         // 21: hush.v1.IntakeInterval
-	(*VerifyReportRequest)(nil),    // 22: hush.v1.VerifyReportRequest
-	(*VerifyReportResponse)(nil),   // 23: hush.v1.VerifyReportResponse
-	(*Invite)(nil),                 // 24: hush.v1.Invite
-	(*CreateInviteRequest)(nil),    // 25: hush.v1.CreateInviteRequest
-	(*CreateInviteResponse)(nil),   // 26: hush.v1.CreateInviteResponse
-	(*RevokeInviteRequest)(nil),    // 27: hush.v1.RevokeInviteRequest
-	(*ListInvitesRequest)(nil),     // 28: hush.v1.ListInvitesRequest
-	(*ListInvitesResponse)(nil),    // 29: hush.v1.ListInvitesResponse
-	(*Moderator)(nil),              // 30: hush.v1.Moderator
-	(*AddModeratorResponse)(nil),   // 31: hush.v1.AddModeratorResponse
-	(*RevokeModeratorRequest)(nil), // 32: hush.v1.RevokeModeratorRequest
-	(*ListModeratorsResponse)(nil), // 33: hush.v1.ListModeratorsResponse
-	(*SetContactRequest)(nil),      // 34: hush.v1.SetContactRequest
-	(*KeyBackup)(nil),              // 35: hush.v1.KeyBackup
-	(*MemberStanding)(nil),         // 36: hush.v1.MemberStanding
-	(*emptypb.Empty)(nil),          // 37: google.protobuf.Empty
+	(*ExpectedCase)(nil),           // 17: hush.v1.ExpectedCase
+	(*AuditEntry)(nil),             // 18: hush.v1.AuditEntry
+	(*ListAuditResponse)(nil),      // 19: hush.v1.ListAuditResponse
+	(*GetIntakeChartRequest)(nil),  // 20: hush.v1.GetIntakeChartRequest
+	(*IntakeChart)(nil),            // 21: hush.v1.IntakeChart
+	(*IntakeInterval)(nil),         // 22: hush.v1.IntakeInterval
+	(*VerifyReportRequest)(nil),    // 23: hush.v1.VerifyReportRequest
+	(*VerifyReportResponse)(nil),   // 24: hush.v1.VerifyReportResponse
+	(*Invite)(nil),                 // 25: hush.v1.Invite
+	(*CreateInviteRequest)(nil),    // 26: hush.v1.CreateInviteRequest
+	(*CreateInviteResponse)(nil),   // 27: hush.v1.CreateInviteResponse
+	(*RevokeInviteRequest)(nil),    // 28: hush.v1.RevokeInviteRequest
+	(*ListInvitesRequest)(nil),     // 29: hush.v1.ListInvitesRequest
+	(*ListInvitesResponse)(nil),    // 30: hush.v1.ListInvitesResponse
+	(*Moderator)(nil),              // 31: hush.v1.Moderator
+	(*AddModeratorResponse)(nil),   // 32: hush.v1.AddModeratorResponse
+	(*RevokeModeratorRequest)(nil), // 33: hush.v1.RevokeModeratorRequest
+	(*ListModeratorsResponse)(nil), // 34: hush.v1.ListModeratorsResponse
+	(*SetContactRequest)(nil),      // 35: hush.v1.SetContactRequest
+	(*KeyBackup)(nil),              // 36: hush.v1.KeyBackup
+	(*MemberStanding)(nil),         // 37: hush.v1.MemberStanding
+	(*emptypb.Empty)(nil),          // 38: google.protobuf.Empty
 }
 var file_hush_v1_console_proto_depIdxs = []int32{
-	30, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
+	31, // 0: hush.v1.ConsoleSummary.moderator:type_name -> hush.v1.Moderator
 	4,  // 1: hush.v1.Case.message:type_name -> hush.v1.ReportedMessage
 	0,  // 2: hush.v1.Case.state:type_name -> hush.v1.CaseState
 	5,  // 3: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
-	36, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
+	37, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
 	7,  // 5: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
 	2,  // 6: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
 	0,  // 7: hush.v1.ListCasesRequest.state:type_name -> hush.v1.CaseState
 	5,  // 8: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
 	5,  // 9: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
 	6,  // 10: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
-	36, // 11: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
-	17, // 12: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
-	24, // 13: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
+	37, // 11: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
+	18, // 12: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
+	25, // 13: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
 	2,  // 14: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
-	36, // 15: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
-	17, // 16: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
-	24, // 17: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
+	37, // 15: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
+	18, // 16: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
+	25, // 17: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
 	14, // 18: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
 	1,  // 19: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
-	17, // 20: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
-	21, // 21: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
-	4,  // 22: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
-	6,  // 23: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
-	24, // 24: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
-	24, // 25: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
-	30, // 26: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	37, // 27: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	2,  // 28: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
-	9,  // 29: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	11, // 30: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	16, // 31: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	13, // 32: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
-	2,  // 33: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	19, // 34: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	22, // 35: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	25, // 36: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	27, // 37: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	28, // 38: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	30, // 39: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	32, // 40: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	34, // 41: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	37, // 42: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	37, // 43: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	35, // 44: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 45: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	8,  // 46: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	10, // 47: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	12, // 48: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	37, // 49: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	15, // 50: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	18, // 51: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	20, // 52: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	23, // 53: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	26, // 54: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	37, // 55: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	29, // 56: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	31, // 57: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	37, // 58: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	37, // 59: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	33, // 60: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	35, // 61: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	37, // 62: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	45, // [45:63] is the sub-list for method output_type
-	27, // [27:45] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 20: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
+	0,  // 21: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
+	18, // 22: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
+	22, // 23: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
+	4,  // 24: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
+	6,  // 25: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
+	25, // 26: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
+	25, // 27: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
+	31, // 28: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
+	38, // 29: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	2,  // 30: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
+	9,  // 31: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
+	11, // 32: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
+	16, // 33: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
+	13, // 34: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 35: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
+	20, // 36: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	23, // 37: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	26, // 38: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	28, // 39: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	29, // 40: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	31, // 41: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	33, // 42: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	35, // 43: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	38, // 44: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	38, // 45: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	36, // 46: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 47: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	8,  // 48: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	10, // 49: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	12, // 50: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	38, // 51: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	15, // 52: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	19, // 53: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	21, // 54: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	24, // 55: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	27, // 56: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	38, // 57: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	30, // 58: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	32, // 59: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	38, // 60: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	38, // 61: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	34, // 62: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	36, // 63: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	38, // 64: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	47, // [47:65] is the sub-list for method output_type
+	29, // [29:47] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_console_proto_init() }
@@ -2723,7 +2842,7 @@ func file_hush_v1_console_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_console_proto_rawDesc), len(file_hush_v1_console_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,8 @@ type ModerationCommand struct {
 	// Set for a console call. Only the first command with a request_id is executed.
 	Moderator *Moderator `protobuf:"bytes,3,opt,name=moderator,proto3" json:"moderator,omitempty"`
 	RequestId []byte     `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Set with take_action: every report that was written up to this time has been filed.
+	IntakeUnixMs uint64 `protobuf:"varint,5,opt,name=intake_unix_ms,json=intakeUnixMs,proto3" json:"intake_unix_ms,omitempty"`
 	// Types that are valid to be assigned to Command:
 	//
 	//	*ModerationCommand_AddRatchets_
@@ -109,6 +111,13 @@ func (x *ModerationCommand) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *ModerationCommand) GetIntakeUnixMs() uint64 {
+	if x != nil {
+		return x.IntakeUnixMs
+	}
+	return 0
 }
 
 func (x *ModerationCommand) GetCommand() isModerationCommand_Command {
@@ -481,8 +490,13 @@ type ModerationTotals struct {
 	// The time of the last RunTimers, and when the last single-use invite expires.
 	HeartbeatUnixMs       uint64 `protobuf:"varint,30,opt,name=heartbeat_unix_ms,json=heartbeatUnixMs,proto3" json:"heartbeat_unix_ms,omitempty"`
 	SingleUseExpiryUnixMs uint64 `protobuf:"varint,31,opt,name=single_use_expiry_unix_ms,json=singleUseExpiryUnixMs,proto3" json:"single_use_expiry_unix_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The time of the suspension list's last change. Unlike suspension_version, it follows a clock
+	// that is set back. 0 before version 3.
+	ListUnixMs uint64 `protobuf:"varint,40,opt,name=list_unix_ms,json=listUnixMs,proto3" json:"list_unix_ms,omitempty"`
+	// A rollback has lost joins, so some certified members are not in the tables.
+	HasLostMembers bool `protobuf:"varint,41,opt,name=has_lost_members,json=hasLostMembers,proto3" json:"has_lost_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ModerationTotals) Reset() {
@@ -590,6 +604,20 @@ func (x *ModerationTotals) GetSingleUseExpiryUnixMs() uint64 {
 		return x.SingleUseExpiryUnixMs
 	}
 	return 0
+}
+
+func (x *ModerationTotals) GetListUnixMs() uint64 {
+	if x != nil {
+		return x.ListUnixMs
+	}
+	return 0
+}
+
+func (x *ModerationTotals) GetHasLostMembers() bool {
+	if x != nil {
+		return x.HasLostMembers
+	}
+	return false
 }
 
 type EpochDirectories struct {
@@ -1152,9 +1180,11 @@ func (x *ModerationCommand_PublishKeys) GetNewest() *Signed {
 
 // Expire erases the keys and directories before an epoch, and some cases closed before its start.
 type ModerationCommand_Expire struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	StartUnixMs   uint64                 `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Epoch       uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	StartUnixMs uint64                 `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	// That of the intake cursors which permit the erasure. If it is set and outdated, nothing is erased.
+	KeyGeneration *uint64 `protobuf:"varint,3,opt,name=key_generation,json=keyGeneration,proto3,oneof" json:"key_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1229,13 @@ func (x *ModerationCommand_Expire) GetEpoch() uint64 {
 func (x *ModerationCommand_Expire) GetStartUnixMs() uint64 {
 	if x != nil {
 		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *ModerationCommand_Expire) GetKeyGeneration() uint64 {
+	if x != nil && x.KeyGeneration != nil {
+		return *x.KeyGeneration
 	}
 	return 0
 }
@@ -1520,13 +1557,14 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xe8\x10\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xce\x11\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
 	"\tmoderator\x18\x03 \x01(\v2\x12.hush.v1.ModeratorR\tmoderator\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\fR\trequestId\x12K\n" +
+	"request_id\x18\x04 \x01(\fR\trequestId\x12$\n" +
+	"\x0eintake_unix_ms\x18\x05 \x01(\x04R\fintakeUnixMs\x12K\n" +
 	"\fadd_ratchets\x18\n" +
 	" \x01(\v2&.hush.v1.ModerationCommand.AddRatchetsH\x00R\vaddRatchets\x12K\n" +
 	"\fpublish_keys\x18\v \x01(\v2&.hush.v1.ModerationCommand.PublishKeysH\x00R\vpublishKeys\x12;\n" +
@@ -1556,10 +1594,12 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x03hop\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\x03hop\x12#\n" +
 	"\x04keys\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\x04keys\x12.\n" +
 	"\btemplate\x18\x03 \x01(\v2\x12.hush.v1.DirectoryR\btemplate\x12'\n" +
-	"\x06newest\x18\x04 \x01(\v2\x0f.hush.v1.SignedR\x06newest\x1aB\n" +
+	"\x06newest\x18\x04 \x01(\v2\x0f.hush.v1.SignedR\x06newest\x1a\x81\x01\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\"\n" +
-	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\x1a@\n" +
+	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\x12*\n" +
+	"\x0ekey_generation\x18\x03 \x01(\x04H\x00R\rkeyGeneration\x88\x01\x01B\x11\n" +
+	"\x0f_key_generation\x1a@\n" +
 	"\aCertify\x125\n" +
 	"\x05joins\x18\x01 \x03(\v2\x1f.hush.v1.ModerationCommand.JoinR\x05joins\x1ae\n" +
 	"\x04Join\x12\x1b\n" +
@@ -1588,7 +1628,7 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"7\n" +
 	"\aKeyring\x12,\n" +
-	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\"\xf2\x03\n" +
+	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\"\xbe\x04\n" +
 	"\x10ModerationTotals\x12\x1f\n" +
 	"\vfloor_epoch\x18\x01 \x01(\x04R\n" +
 	"floorEpoch\x12%\n" +
@@ -1603,7 +1643,10 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x16last_admission_unix_ms\x18\x14 \x01(\x04R\x13lastAdmissionUnixMs\x127\n" +
 	"\x18listed_admission_unix_ms\x18\x15 \x01(\x04R\x15listedAdmissionUnixMs\x12*\n" +
 	"\x11heartbeat_unix_ms\x18\x1e \x01(\x04R\x0fheartbeatUnixMs\x128\n" +
-	"\x19single_use_expiry_unix_ms\x18\x1f \x01(\x04R\x15singleUseExpiryUnixMs\"q\n" +
+	"\x19single_use_expiry_unix_ms\x18\x1f \x01(\x04R\x15singleUseExpiryUnixMs\x12 \n" +
+	"\flist_unix_ms\x18( \x01(\x04R\n" +
+	"listUnixMs\x12(\n" +
+	"\x10has_lost_members\x18) \x01(\bR\x0ehasLostMembers\"q\n" +
 	"\x10EpochDirectories\x12*\n" +
 	"\bhop_keys\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x121\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"K\n" +
@@ -1749,6 +1792,7 @@ func file_hush_v1_moderation_state_proto_init() {
 		(*ModerationCommand_SetContact)(nil),
 		(*ModerationCommand_RunTimers_)(nil),
 	}
+	file_hush_v1_moderation_state_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
