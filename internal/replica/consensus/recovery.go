@@ -157,7 +157,7 @@ func (n *Node) evaluateProbeRound() {
 	switch {
 	case voterCount == 0:
 		// No membership is known yet.
-	case silentCount == 0 && !hasNewSuspect || n.isVouchedFor() || n.isDiskTrusted && silentCount < smallestQuorum:
+	case silentCount == 0 && !hasNewSuspect || n.isVouchedFor() || n.isDiskTrusted && n.canResumeWith(round, smallestQuorum):
 		n.finishProbeRound()
 	case silentCount == 0:
 		// The suspect's previous process may have completed a quorum with this replica's forgotten promise after the
@@ -173,6 +173,19 @@ func (n *Node) evaluateProbeRound() {
 		round.minTerm = round.term + 1
 		n.repeatProbes()
 	}
+}
+
+// canResumeWith reports whether the responses in round are enough for a trusted disk. A learner is in no quorum. If no
+// responder has more than the bootstrap record, a silent voter may be a survivor that holds the only copy of the state.
+func (n *Node) canResumeWith(round *probeRound, smallestQuorum int) bool {
+	silentVoterCount, lastIndex := 0, n.last.index
+	for _, member := range round.membership.GetMembers() {
+		response := round.responses[member.Name]
+		if lastIndex = max(lastIndex, response.GetProbeResponse().GetLast().GetIndex()); response == nil && member.Name != n.config.Name && !member.IsLearner {
+			silentVoterCount++
+		}
+	}
+	return silentVoterCount < smallestQuorum && lastIndex > BootstrapIndex
 }
 
 // repeatProbes discards the round's responses and requests new ones.

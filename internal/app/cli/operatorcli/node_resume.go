@@ -49,7 +49,7 @@ was last ready. The group could then lose committed data.`,
 		}
 		for len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, func(group daemon.ReplicaStatus) bool { return group.Leader == "" }) {
 			if time.Now().After(deadline) || notify.Sleep(ctx, 100*time.Millisecond) != nil {
-				return fmt.Errorf("node %s has not resumed: %s\na majority of each group must run; run this command on each of them that crashed", config.Name, status.ExplainRecovery())
+				return fmt.Errorf("node %s has not resumed: %s\na majority of each group must run, and all of a newly bootstrapped one; run this command on each of them that crashed", config.Name, status.ExplainRecovery())
 			}
 			if status, err = daemon.FetchStatus(ctx, config.AdminAddress); err != nil {
 				return err
