@@ -24,6 +24,8 @@ type catchUpCredit struct {
 	indexRound, syncRound uint64
 	// peakRound is the first round that may have Schedule.PeakSlots.
 	peakRound uint64
+	// peakReduction lowers Schedule.PeakSlots to what the uplink carries in time. A late submission halves the rate, and each round raises it by one.
+	peakReduction int
 }
 
 // startCatchUp takes a member who comes online after decidedRound, and lacks the indexes from nextIndexRound on.
@@ -54,7 +56,8 @@ func (s *schedule) takeCredit(round uint64, budgetCount int) int {
 		credit.slotCount = 0
 		return 0
 	}
-	slotCount := min(credit.slotCount, s.PeakSlots)
+	slotCount := min(credit.slotCount, s.PeakSlots-credit.peakReduction)
+	credit.peakReduction = max(credit.peakReduction-1, 0)
 	if round < credit.peakRound {
 		slotCount = min(slotCount, s.SlotLimit)
 	}
@@ -70,5 +73,7 @@ func (s *schedule) refundCredit(round uint64, slotCount int, isOverloaded bool) 
 	s.credit.slotCount += slotCount
 	if isOverloaded {
 		s.credit.peakRound = round + minPeakPauseRounds + rand.N[uint64](minPeakPauseRounds+1)
+	} else {
+		s.credit.peakReduction = max(s.credit.peakReduction, s.PeakSlots-max(min(slotCount, s.PeakSlots-s.credit.peakReduction)/2, s.SlotLimit))
 	}
 }

@@ -82,6 +82,9 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 			return err
 		}
 	}
+	if frame.StalledRound != 0 {
+		r.status.recordStall(frame.StalledRound)
+	}
 	if frame.Replies != nil {
 		r.submissions.handleReplies(frame.Replies)
 	}

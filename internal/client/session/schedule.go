@@ -17,6 +17,8 @@ type schedule struct {
 	credit            catchUpCredit
 	// budget mirrors the entry's. It counts refused slots too, so it is never the more generous one.
 	budget directory.SlotBudget
+	// chargedRound is the round of the last call of takeSlots.
+	chargedRound uint64
 	// allowance is the entry's slot allowance, from 1 to directory.MaxSlotAllowance.
 	allowance uint32
 	// phase spreads the members whose rate is not a whole number of slots per round over the rounds.
@@ -41,6 +43,10 @@ func (s *schedule) countScheduledSlots(now instant) (slotCount int, periodRounds
 
 // takeSlots returns the number of slots in round, and counts the round against the catch-up and the budget.
 func (s *schedule) takeSlots(round uint64, now instant) int {
+	if round < s.chargedRound {
+		s.budget = 0 // It was charged by a clock that was ahead. A refusal would bring the entry's value.
+	}
+	s.chargedRound = round
 	budgetCount := s.CountBudgetSlots(s.budget, round)
 	if budgetCount < s.SlotLimit {
 		s.catchUpRoundsLeft, s.boostEnd = 0, 0

@@ -17,6 +17,7 @@ type statusTracker struct {
 	current Status
 	// firstUncommittedRound is 0, or the oldest round submitted since the last call of recordCommit.
 	firstUncommittedRound uint64
+	lastCommittedRound    uint64
 }
 
 func (t *statusTracker) isOnline() bool { return t.current.State == StateOnline }
@@ -44,11 +45,19 @@ func (t *statusTracker) recordSubmission(round uint64) {
 
 // recordCommit takes a round that a signed decision or index shows as committed.
 func (t *statusTracker) recordCommit(round uint64) {
-	if round < t.firstUncommittedRound {
+	if t.lastCommittedRound = max(t.lastCommittedRound, round); round < t.firstUncommittedRound {
 		return
 	}
 	if t.firstUncommittedRound = 0; t.current.IsStalled {
 		t.updateStatus(func(status *Status) { status.IsStalled = false })
+	}
+}
+
+// recordStall takes the entry's notice that no round has committed from firstRound on.
+func (t *statusTracker) recordStall(firstRound uint64) {
+	if t.isOnline() {
+		t.firstUncommittedRound = max(firstRound, t.lastCommittedRound+1)
+		t.updateStatus(func(status *Status) { status.IsStalled = true })
 	}
 }
 

@@ -253,6 +253,86 @@ func (*ReportShardResponse) Descriptor() ([]byte, []int) {
 	return file_hush_v1_entry_proto_rawDescGZIP(), []int{3}
 }
 
+type ListShardReportsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardReportsRequest) Reset() {
+	*x = ListShardReportsRequest{}
+	mi := &file_hush_v1_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardReportsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardReportsRequest) ProtoMessage() {}
+
+func (x *ListShardReportsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardReportsRequest.ProtoReflect.Descriptor instead.
+func (*ListShardReportsRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{4}
+}
+
+type ListShardReportsResponse struct {
+	state         protoimpl.MessageState            `protogen:"open.v1"`
+	Entries       []*ListShardReportsResponse_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardReportsResponse) Reset() {
+	*x = ListShardReportsResponse{}
+	mi := &file_hush_v1_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardReportsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardReportsResponse) ProtoMessage() {}
+
+func (x *ListShardReportsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardReportsResponse.ProtoReflect.Descriptor instead.
+func (*ListShardReportsResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListShardReportsResponse) GetEntries() []*ListShardReportsResponse_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // EntryControlCommand records a decision and then opens a round, if the state allows it.
 type EntryControlCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -265,7 +345,7 @@ type EntryControlCommand struct {
 
 func (x *EntryControlCommand) Reset() {
 	*x = EntryControlCommand{}
-	mi := &file_hush_v1_entry_proto_msgTypes[4]
+	mi := &file_hush_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +357,7 @@ func (x *EntryControlCommand) String() string {
 func (*EntryControlCommand) ProtoMessage() {}
 
 func (x *EntryControlCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_entry_proto_msgTypes[4]
+	mi := &file_hush_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +370,7 @@ func (x *EntryControlCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryControlCommand.ProtoReflect.Descriptor instead.
 func (*EntryControlCommand) Descriptor() ([]byte, []int) {
-	return file_hush_v1_entry_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EntryControlCommand) GetLastDecision() *Signed {
@@ -329,7 +409,7 @@ type EntryControlState struct {
 
 func (x *EntryControlState) Reset() {
 	*x = EntryControlState{}
-	mi := &file_hush_v1_entry_proto_msgTypes[5]
+	mi := &file_hush_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +421,7 @@ func (x *EntryControlState) String() string {
 func (*EntryControlState) ProtoMessage() {}
 
 func (x *EntryControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_entry_proto_msgTypes[5]
+	mi := &file_hush_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +434,7 @@ func (x *EntryControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryControlState.ProtoReflect.Descriptor instead.
 func (*EntryControlState) Descriptor() ([]byte, []int) {
-	return file_hush_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntryControlState) GetLastRound() uint64 {
@@ -403,7 +483,7 @@ type EntryShardCommand struct {
 
 func (x *EntryShardCommand) Reset() {
 	*x = EntryShardCommand{}
-	mi := &file_hush_v1_entry_proto_msgTypes[6]
+	mi := &file_hush_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +495,7 @@ func (x *EntryShardCommand) String() string {
 func (*EntryShardCommand) ProtoMessage() {}
 
 func (x *EntryShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_entry_proto_msgTypes[6]
+	mi := &file_hush_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +508,7 @@ func (x *EntryShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryShardCommand.ProtoReflect.Descriptor instead.
 func (*EntryShardCommand) Descriptor() ([]byte, []int) {
-	return file_hush_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryShardCommand) GetCommand() isEntryShardCommand_Command {
@@ -550,7 +630,7 @@ type EntryAdmission struct {
 
 func (x *EntryAdmission) Reset() {
 	*x = EntryAdmission{}
-	mi := &file_hush_v1_entry_proto_msgTypes[7]
+	mi := &file_hush_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +642,7 @@ func (x *EntryAdmission) String() string {
 func (*EntryAdmission) ProtoMessage() {}
 
 func (x *EntryAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_entry_proto_msgTypes[7]
+	mi := &file_hush_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +655,7 @@ func (x *EntryAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryAdmission.ProtoReflect.Descriptor instead.
 func (*EntryAdmission) Descriptor() ([]byte, []int) {
-	return file_hush_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryAdmission) GetRound() uint64 {
@@ -620,7 +700,7 @@ type EntryShardState struct {
 
 func (x *EntryShardState) Reset() {
 	*x = EntryShardState{}
-	mi := &file_hush_v1_entry_proto_msgTypes[8]
+	mi := &file_hush_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +712,7 @@ func (x *EntryShardState) String() string {
 func (*EntryShardState) ProtoMessage() {}
 
 func (x *EntryShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_entry_proto_msgTypes[8]
+	mi := &file_hush_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +725,7 @@ func (x *EntryShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryShardState.ProtoReflect.Descriptor instead.
 func (*EntryShardState) Descriptor() ([]byte, []int) {
-	return file_hush_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EntryShardState) GetReleasedRound() uint64 {
@@ -676,6 +756,67 @@ func (x *EntryShardState) GetBudgetIndex() uint64 {
 	return 0
 }
 
+type ListShardReportsResponse_Entry struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Report   *ShardReport           `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// The time since the report's arrival.
+	AgeNs         int64 `protobuf:"varint,3,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardReportsResponse_Entry) Reset() {
+	*x = ListShardReportsResponse_Entry{}
+	mi := &file_hush_v1_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardReportsResponse_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardReportsResponse_Entry) ProtoMessage() {}
+
+func (x *ListShardReportsResponse_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardReportsResponse_Entry.ProtoReflect.Descriptor instead.
+func (*ListShardReportsResponse_Entry) Descriptor() ([]byte, []int) {
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *ListShardReportsResponse_Entry) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *ListShardReportsResponse_Entry) GetReport() *ShardReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *ListShardReportsResponse_Entry) GetAgeNs() int64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
 type EntryShardState_Budget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MemberKey     []byte                 `protobuf:"bytes,1,opt,name=member_key,json=memberKey,proto3" json:"member_key,omitempty"`
@@ -686,7 +827,7 @@ type EntryShardState_Budget struct {
 
 func (x *EntryShardState_Budget) Reset() {
 	*x = EntryShardState_Budget{}
-	mi := &file_hush_v1_entry_proto_msgTypes[11]
+	mi := &file_hush_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +839,7 @@ func (x *EntryShardState_Budget) String() string {
 func (*EntryShardState_Budget) ProtoMessage() {}
 
 func (x *EntryShardState_Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_entry_proto_msgTypes[11]
+	mi := &file_hush_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +852,7 @@ func (x *EntryShardState_Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryShardState_Budget.ProtoReflect.Descriptor instead.
 func (*EntryShardState_Budget) Descriptor() ([]byte, []int) {
-	return file_hush_v1_entry_proto_rawDescGZIP(), []int{8, 0}
+	return file_hush_v1_entry_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *EntryShardState_Budget) GetMemberKey() []byte {
@@ -755,7 +896,14 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"\rDelaysNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x15\n" +
-	"\x13ReportShardResponse\"\x9a\x01\n" +
+	"\x13ReportShardResponse\"\x19\n" +
+	"\x17ListShardReportsRequest\"\xc8\x01\n" +
+	"\x18ListShardReportsResponse\x12A\n" +
+	"\aentries\x18\x01 \x03(\v2'.hush.v1.ListShardReportsResponse.EntryR\aentries\x1ai\n" +
+	"\x05Entry\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12,\n" +
+	"\x06report\x18\x02 \x01(\v2\x14.hush.v1.ShardReportR\x06report\x12\x15\n" +
+	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\"\x9a\x01\n" +
 	"\x13EntryControlCommand\x124\n" +
 	"\rlast_decision\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12&\n" +
 	"\x04plan\x18\x02 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12%\n" +
@@ -792,9 +940,10 @@ const file_hush_v1_entry_proto_rawDesc = "" +
 	"slotBudget2V\n" +
 	"\vEntryRounds\x12G\n" +
 	"\n" +
-	"WatchPlans\x12\x1a.hush.v1.WatchPlansRequest\x1a\x1b.hush.v1.WatchPlansResponse0\x012Q\n" +
+	"WatchPlans\x12\x1a.hush.v1.WatchPlansRequest\x1a\x1b.hush.v1.WatchPlansResponse0\x012\xaa\x01\n" +
 	"\fEntryControl\x12A\n" +
-	"\vReportShard\x12\x14.hush.v1.ShardReport\x1a\x1c.hush.v1.ReportShardResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"\vReportShard\x12\x14.hush.v1.ShardReport\x1a\x1c.hush.v1.ReportShardResponse\x12W\n" +
+	"\x10ListShardReports\x12 .hush.v1.ListShardReportsRequest\x1a!.hush.v1.ListShardReportsResponseB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_entry_proto_rawDescOnce sync.Once
@@ -808,46 +957,53 @@ func file_hush_v1_entry_proto_rawDescGZIP() []byte {
 	return file_hush_v1_entry_proto_rawDescData
 }
 
-var file_hush_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_hush_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_hush_v1_entry_proto_goTypes = []any{
-	(*WatchPlansRequest)(nil),      // 0: hush.v1.WatchPlansRequest
-	(*WatchPlansResponse)(nil),     // 1: hush.v1.WatchPlansResponse
-	(*ShardReport)(nil),            // 2: hush.v1.ShardReport
-	(*ReportShardResponse)(nil),    // 3: hush.v1.ReportShardResponse
-	(*EntryControlCommand)(nil),    // 4: hush.v1.EntryControlCommand
-	(*EntryControlState)(nil),      // 5: hush.v1.EntryControlState
-	(*EntryShardCommand)(nil),      // 6: hush.v1.EntryShardCommand
-	(*EntryAdmission)(nil),         // 7: hush.v1.EntryAdmission
-	(*EntryShardState)(nil),        // 8: hush.v1.EntryShardState
-	nil,                            // 9: hush.v1.ShardReport.SealedSizesEntry
-	nil,                            // 10: hush.v1.ShardReport.DelaysNsEntry
-	(*EntryShardState_Budget)(nil), // 11: hush.v1.EntryShardState.Budget
-	(*RoundPlan)(nil),              // 12: hush.v1.RoundPlan
-	(*Signed)(nil),                 // 13: hush.v1.Signed
+	(*WatchPlansRequest)(nil),              // 0: hush.v1.WatchPlansRequest
+	(*WatchPlansResponse)(nil),             // 1: hush.v1.WatchPlansResponse
+	(*ShardReport)(nil),                    // 2: hush.v1.ShardReport
+	(*ReportShardResponse)(nil),            // 3: hush.v1.ReportShardResponse
+	(*ListShardReportsRequest)(nil),        // 4: hush.v1.ListShardReportsRequest
+	(*ListShardReportsResponse)(nil),       // 5: hush.v1.ListShardReportsResponse
+	(*EntryControlCommand)(nil),            // 6: hush.v1.EntryControlCommand
+	(*EntryControlState)(nil),              // 7: hush.v1.EntryControlState
+	(*EntryShardCommand)(nil),              // 8: hush.v1.EntryShardCommand
+	(*EntryAdmission)(nil),                 // 9: hush.v1.EntryAdmission
+	(*EntryShardState)(nil),                // 10: hush.v1.EntryShardState
+	nil,                                    // 11: hush.v1.ShardReport.SealedSizesEntry
+	nil,                                    // 12: hush.v1.ShardReport.DelaysNsEntry
+	(*ListShardReportsResponse_Entry)(nil), // 13: hush.v1.ListShardReportsResponse.Entry
+	(*EntryShardState_Budget)(nil),         // 14: hush.v1.EntryShardState.Budget
+	(*RoundPlan)(nil),                      // 15: hush.v1.RoundPlan
+	(*Signed)(nil),                         // 16: hush.v1.Signed
 }
 var file_hush_v1_entry_proto_depIdxs = []int32{
-	12, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
-	13, // 1: hush.v1.WatchPlansResponse.last_decision:type_name -> hush.v1.Signed
-	9,  // 2: hush.v1.ShardReport.sealed_sizes:type_name -> hush.v1.ShardReport.SealedSizesEntry
-	10, // 3: hush.v1.ShardReport.delays_ns:type_name -> hush.v1.ShardReport.DelaysNsEntry
-	13, // 4: hush.v1.EntryControlCommand.last_decision:type_name -> hush.v1.Signed
-	12, // 5: hush.v1.EntryControlCommand.plan:type_name -> hush.v1.RoundPlan
-	12, // 6: hush.v1.EntryControlState.undecided:type_name -> hush.v1.RoundPlan
-	13, // 7: hush.v1.EntryControlState.last_decision:type_name -> hush.v1.Signed
-	12, // 8: hush.v1.EntryShardCommand.open:type_name -> hush.v1.RoundPlan
-	7,  // 9: hush.v1.EntryShardCommand.admit:type_name -> hush.v1.EntryAdmission
-	13, // 10: hush.v1.EntryShardCommand.suspensions:type_name -> hush.v1.Signed
-	13, // 11: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
-	11, // 12: hush.v1.EntryShardState.budgets:type_name -> hush.v1.EntryShardState.Budget
-	0,  // 13: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
-	2,  // 14: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
-	1,  // 15: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
-	3,  // 16: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 0: hush.v1.WatchPlansResponse.plan:type_name -> hush.v1.RoundPlan
+	16, // 1: hush.v1.WatchPlansResponse.last_decision:type_name -> hush.v1.Signed
+	11, // 2: hush.v1.ShardReport.sealed_sizes:type_name -> hush.v1.ShardReport.SealedSizesEntry
+	12, // 3: hush.v1.ShardReport.delays_ns:type_name -> hush.v1.ShardReport.DelaysNsEntry
+	13, // 4: hush.v1.ListShardReportsResponse.entries:type_name -> hush.v1.ListShardReportsResponse.Entry
+	16, // 5: hush.v1.EntryControlCommand.last_decision:type_name -> hush.v1.Signed
+	15, // 6: hush.v1.EntryControlCommand.plan:type_name -> hush.v1.RoundPlan
+	15, // 7: hush.v1.EntryControlState.undecided:type_name -> hush.v1.RoundPlan
+	16, // 8: hush.v1.EntryControlState.last_decision:type_name -> hush.v1.Signed
+	15, // 9: hush.v1.EntryShardCommand.open:type_name -> hush.v1.RoundPlan
+	9,  // 10: hush.v1.EntryShardCommand.admit:type_name -> hush.v1.EntryAdmission
+	16, // 11: hush.v1.EntryShardCommand.suspensions:type_name -> hush.v1.Signed
+	16, // 12: hush.v1.EntryShardState.suspensions:type_name -> hush.v1.Signed
+	14, // 13: hush.v1.EntryShardState.budgets:type_name -> hush.v1.EntryShardState.Budget
+	2,  // 14: hush.v1.ListShardReportsResponse.Entry.report:type_name -> hush.v1.ShardReport
+	0,  // 15: hush.v1.EntryRounds.WatchPlans:input_type -> hush.v1.WatchPlansRequest
+	2,  // 16: hush.v1.EntryControl.ReportShard:input_type -> hush.v1.ShardReport
+	4,  // 17: hush.v1.EntryControl.ListShardReports:input_type -> hush.v1.ListShardReportsRequest
+	1,  // 18: hush.v1.EntryRounds.WatchPlans:output_type -> hush.v1.WatchPlansResponse
+	3,  // 19: hush.v1.EntryControl.ReportShard:output_type -> hush.v1.ReportShardResponse
+	5,  // 20: hush.v1.EntryControl.ListShardReports:output_type -> hush.v1.ListShardReportsResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_entry_proto_init() }
@@ -857,7 +1013,7 @@ func file_hush_v1_entry_proto_init() {
 	}
 	file_hush_v1_directory_proto_init()
 	file_hush_v1_round_proto_init()
-	file_hush_v1_entry_proto_msgTypes[6].OneofWrappers = []any{
+	file_hush_v1_entry_proto_msgTypes[8].OneofWrappers = []any{
 		(*EntryShardCommand_Open)(nil),
 		(*EntryShardCommand_Admit)(nil),
 		(*EntryShardCommand_Seal)(nil),
@@ -871,7 +1027,7 @@ func file_hush_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_entry_proto_rawDesc), len(file_hush_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

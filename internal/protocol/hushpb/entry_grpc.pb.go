@@ -130,7 +130,8 @@ var EntryRounds_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	EntryControl_ReportShard_FullMethodName = "/hush.v1.EntryControl/ReportShard"
+	EntryControl_ReportShard_FullMethodName      = "/hush.v1.EntryControl/ReportShard"
+	EntryControl_ListShardReports_FullMethodName = "/hush.v1.EntryControl/ListShardReports"
 )
 
 // EntryControlClient is the client API for EntryControl service.
@@ -141,6 +142,8 @@ const (
 type EntryControlClient interface {
 	// Tells one control replica that the caller's shard can seal rounds.
 	ReportShard(ctx context.Context, in *ShardReport, opts ...grpc.CallOption) (*ReportShardResponse, error)
+	// Returns the recent reports that one control replica holds.
+	ListShardReports(ctx context.Context, in *ListShardReportsRequest, opts ...grpc.CallOption) (*ListShardReportsResponse, error)
 }
 
 type entryControlClient struct {
@@ -161,6 +164,16 @@ func (c *entryControlClient) ReportShard(ctx context.Context, in *ShardReport, o
 	return out, nil
 }
 
+func (c *entryControlClient) ListShardReports(ctx context.Context, in *ListShardReportsRequest, opts ...grpc.CallOption) (*ListShardReportsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListShardReportsResponse)
+	err := c.cc.Invoke(ctx, EntryControl_ListShardReports_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // EntryControlServer is the server API for EntryControl service.
 // All implementations must embed UnimplementedEntryControlServer
 // for forward compatibility.
@@ -169,6 +182,8 @@ func (c *entryControlClient) ReportShard(ctx context.Context, in *ShardReport, o
 type EntryControlServer interface {
 	// Tells one control replica that the caller's shard can seal rounds.
 	ReportShard(context.Context, *ShardReport) (*ReportShardResponse, error)
+	// Returns the recent reports that one control replica holds.
+	ListShardReports(context.Context, *ListShardReportsRequest) (*ListShardReportsResponse, error)
 	mustEmbedUnimplementedEntryControlServer()
 }
 
@@ -181,6 +196,9 @@ type UnimplementedEntryControlServer struct{}
 
 func (UnimplementedEntryControlServer) ReportShard(context.Context, *ShardReport) (*ReportShardResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportShard not implemented")
+}
+func (UnimplementedEntryControlServer) ListShardReports(context.Context, *ListShardReportsRequest) (*ListShardReportsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListShardReports not implemented")
 }
 func (UnimplementedEntryControlServer) mustEmbedUnimplementedEntryControlServer() {}
 func (UnimplementedEntryControlServer) testEmbeddedByValue()                      {}
@@ -221,6 +239,24 @@ func _EntryControl_ReportShard_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EntryControl_ListShardReports_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListShardReportsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EntryControlServer).ListShardReports(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EntryControl_ListShardReports_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EntryControlServer).ListShardReports(ctx, req.(*ListShardReportsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // EntryControl_ServiceDesc is the grpc.ServiceDesc for EntryControl service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -231,6 +267,10 @@ var EntryControl_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportShard",
 			Handler:    _EntryControl_ReportShard_Handler,
+		},
+		{
+			MethodName: "ListShardReports",
+			Handler:    _EntryControl_ListShardReports_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

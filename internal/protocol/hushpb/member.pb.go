@@ -247,6 +247,8 @@ type ServerFrame struct {
 	SubmissionAgeMs uint32 `protobuf:"varint,12,opt,name=submission_age_ms,json=submissionAgeMs,proto3" json:"submission_age_ms,omitempty"`
 	// With a receipt: how much earlier than otherwise the member should send, because this replica is slow to admit.
 	SendLeadMs uint32 `protobuf:"varint,13,opt,name=send_lead_ms,json=sendLeadMs,proto3" json:"send_lead_ms,omitempty"`
+	// When not 0: no round has committed for about 5 s, and none from this one on. The next committed round's decision follows.
+	StalledRound uint64 `protobuf:"varint,14,opt,name=stalled_round,json=stalledRound,proto3" json:"stalled_round,omitempty"`
 	// With Welcome, and with the refusal of a submission: the member's directory.SlotBudget. 0 is full.
 	SlotBudget uint64 `protobuf:"varint,40,opt,name=slot_budget,json=slotBudget,proto3" json:"slot_budget,omitempty"`
 	// With warned_unix_ms.
@@ -374,6 +376,13 @@ func (x *ServerFrame) GetSubmissionAgeMs() uint32 {
 func (x *ServerFrame) GetSendLeadMs() uint32 {
 	if x != nil {
 		return x.SendLeadMs
+	}
+	return 0
+}
+
+func (x *ServerFrame) GetStalledRound() uint64 {
+	if x != nil {
+		return x.StalledRound
 	}
 	return 0
 }
@@ -1155,7 +1164,7 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
 	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04pingB\a\n" +
-	"\x05frame\"\xc4\x05\n" +
+	"\x05frame\"\xe9\x05\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
 	"\fpublic_state\x18\x02 \x01(\v2\x14.hush.v1.PublicStateR\vpublicState\x12!\n" +
@@ -1171,7 +1180,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\x0ewarned_unix_ms\x18\v \x01(\x04R\fwarnedUnixMs\x12*\n" +
 	"\x11submission_age_ms\x18\f \x01(\rR\x0fsubmissionAgeMs\x12 \n" +
 	"\fsend_lead_ms\x18\r \x01(\rR\n" +
-	"sendLeadMs\x12\x1f\n" +
+	"sendLeadMs\x12#\n" +
+	"\rstalled_round\x18\x0e \x01(\x04R\fstalledRound\x12\x1f\n" +
 	"\vslot_budget\x18( \x01(\x04R\n" +
 	"slotBudget\x12+\n" +
 	"\awarning\x18\x1e \x01(\v2\x11.hush.v1.SanctionR\awarning\x121\n" +

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/node/nodetest"
@@ -47,10 +46,7 @@ func runOnNodes(nodeNames []string, action func(nodeName string)) {
 }
 
 func changeTopology(cluster *nodetest.Cluster, change func(*hushpb.Topology)) {
-	topology := proto.CloneOf(cluster.Store.Topology(directory.Entry).Topology)
-	topology.Version++
-	change(topology)
-	cluster.PublishTopology(topology)
+	cluster.ChangeTopology(directory.Entry, change)
 }
 
 func TestHealthyCluster(t *testing.T) {

@@ -80,6 +80,7 @@ func (c *Control) Run(ctx context.Context) error {
 	}
 	c.group.RunAsLeader(ctx, func(ctx context.Context) {
 		workers.Go(func() { c.abortUnsealableRounds(ctx) })
+		workers.Go(func() { c.relayReports(ctx) })
 		workers.Go(func() {
 			c.env.TransferLeadershipIfIsolated(ctx, c.group, directory.Mailbox, (*directory.Topology).GetControl)
 		})

@@ -25,6 +25,9 @@ import (
 type DedicatedFront struct {
 	env  *role.Environment
 	port memberPort
+	// server only authenticates members and forwards joins.
+	server    memberServer
+	decisions *decisionFeed
 	// suspensions is set before isServing is.
 	suspensions atomic.Pointer[entrystate.SuspensionList]
 	isServing   atomic.Bool
@@ -33,8 +36,9 @@ type DedicatedFront struct {
 
 // NewDedicatedFront registers the front's services.
 func NewDedicatedFront(env *role.Environment) *DedicatedFront {
-	d := &DedicatedFront{env: env}
-	d.port = memberPort{env: env, front: front.New(env, d.checkMember), serveMember: refuseMember}
+	d := &DedicatedFront{env: env, decisions: newDecisionFeed(env)}
+	d.server = memberServer{env: env, sendWelcome: d.sendWelcome, joins: newJoinForwarder(env)}
+	d.port = memberPort{env: env, front: front.New(env, d.checkMember), serveMember: d.refuseMember}
 	return d
 }
 
@@ -47,8 +51,9 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { d.port.serveConnections(ctx, listener) })
+	workers.Go(func() { d.server.joins.serveQueue(ctx) })
 	workers.Go(func() {
-		newDecisionFeed(d.env).followDecisions(ctx, false, func(_ context.Context, next decision, response *hushpb.WatchDecisionsResponse) {
+		d.decisions.followDecisions(ctx, false, func(_ context.Context, next decision, response *hushpb.WatchDecisionsResponse) {
 			d.port.front.AddDecision(next.Decision, response.RoundKey)
 		})
 	})
@@ -114,8 +119,21 @@ func (d *DedicatedFront) checkMember(member [32]byte) *refusal {
 	return d.suspensions.Load().FindRefusal(member)
 }
 
-// refuseMember is the memberPort.serveMember of a node without a shard replica.
-func refuseMember(_ context.Context, socket *netpoll.Socket, link *memberlink.Conn, _, onClosed func()) {
-	closeConnection(&connection{socket: socket, link: link}, errWrongShard)
+// refuseMember is the memberPort.serveMember of a node without a shard replica. The node may have had one, and
+// offline members and earlier invites may know no other address. So it serves joins, and sends the topology.
+func (d *DedicatedFront) refuseMember(ctx context.Context, socket *netpoll.Socket, link *memberlink.Conn, _, onClosed func()) {
+	conn := &connection{socket: socket, link: link}
+	_, err := d.server.authenticateMember(ctx, link, conn, socket.RemoteAddr())
+	if err == nil {
+		conn.sendFrames(&hushpb.ServerFrame{PublicState: &hushpb.PublicState{Topologies: []*hushpb.Signed{d.env.Topology().Signed}}})
+		err = errWrongShard
+	}
+	closeConnection(conn, err)
 	onClosed()
+}
+
+// sendWelcome implements memberServer.sendWelcome. This node has no slot allowance.
+func (d *DedicatedFront) sendWelcome(conn *connection, genesis []byte, held *hushpb.SyncRequest) uint32 {
+	conn.sendFrames(buildWelcomeFrames(d.env, d.decisions, genesis, held)...)
+	return 0
 }

@@ -29,7 +29,7 @@ func (s *memberServer) answerJoin(ctx context.Context, conn *connection, source 
 		return 0, errFrameRate
 	}
 	if len(sealedRequests) == 0 {
-		s.registry.sendWelcome(conn, s.env.Network.Genesis, summarizePastEpochs(s.env.Store, s.env.CurrentRound()))
+		s.sendWelcome(conn, s.env.Network.Genesis, summarizePastEpochs(s.env.Store, s.env.CurrentRound()))
 		return allowance, nil
 	}
 	results, err := s.joins.forwardJoins(ctx, source, sealedRequests)

@@ -27,6 +27,8 @@ type memberServer struct {
 	registry *memberRegistry
 	admitter *admitter
 	indexes  *indexPublisher
+	// sendWelcome is as memberRegistry.sendWelcome.
+	sendWelcome func(conn *connection, genesis []byte, held *hushpb.SyncRequest) (slotAllowance uint32)
 
 	joins  *joinForwarder
 	poller netpoll.Poller

@@ -70,7 +70,7 @@ type memberRegistry struct {
 func (m *memberRegistry) registerMember(conn *connection, hello *hushpb.Hello) error {
 	held := &hushpb.SyncRequest{TopologyVersions: []uint64{hello.TopologyVersion}, DirectorySerials: hello.DirectorySerials}
 	if cause := m.checkMember(conn.member); cause != nil {
-		conn.sendFrames(m.buildPublicStateFrames(held)...)
+		conn.sendFrames(buildPublicStateFrames(m.env, held)...)
 		return cause
 	}
 	if conn.isStandby = hello.Standby; !m.admitConnection(conn) {
@@ -82,7 +82,7 @@ func (m *memberRegistry) registerMember(conn *connection, hello *hushpb.Hello) e
 	m.metrics.connections.Inc()
 
 	// A change since the checks above may have been published before conn was in the table.
-	conn.sendFrames(m.buildPublicStateFrames(sent)...)
+	conn.sendFrames(buildPublicStateFrames(m.env, sent)...)
 	for allowance := m.slotAllowance.Load(); allowance != sentAllowance; allowance = m.slotAllowance.Load() {
 		conn.sendFrames(&hushpb.ServerFrame{SlotAllowance: allowance})
 		sentAllowance = allowance
@@ -132,23 +132,28 @@ func (m *memberRegistry) ownsMember(topology *directory.Topology, member entryst
 
 // sendWelcome sends Welcome, the documents that are not in held, and the slot allowance, which it returns.
 func (m *memberRegistry) sendWelcome(conn *connection, genesis []byte, held *hushpb.SyncRequest) uint32 {
-	frames := m.buildPublicStateFrames(held)
-	if len(frames) == 0 {
-		frames = []*hushpb.ServerFrame{{}}
-	}
-	frames[0].Welcome = &hushpb.Welcome{UnixNs: m.env.Clock.Now().UnixNano(), Genesis: genesis, LastDecision: m.decisions.getNewest().signed}
+	frames := buildWelcomeFrames(m.env, m.decisions, genesis, held)
 	frames[0].SlotAllowance, frames[0].SlotBudget = m.slotAllowance.Load(), uint64(m.log.state.GetBudget(conn.member))
 	conn.sendFrames(frames...)
 	return frames[0].SlotAllowance
 }
 
+func buildWelcomeFrames(env *role.Environment, decisions *decisionFeed, genesis []byte, held *hushpb.SyncRequest) []*hushpb.ServerFrame {
+	frames := buildPublicStateFrames(env, held)
+	if len(frames) == 0 {
+		frames = []*hushpb.ServerFrame{{}}
+	}
+	frames[0].Welcome = &hushpb.Welcome{UnixNs: env.Clock.Now().UnixNano(), Genesis: genesis, LastDecision: decisions.getNewest().signed}
+	return frames
+}
+
 // buildPublicStateFrames returns the entry's topology and the directories, newest first, that are not in held.
-func (m *memberRegistry) buildPublicStateFrames(held *hushpb.SyncRequest) (frames []*hushpb.ServerFrame) {
+func buildPublicStateFrames(env *role.Environment, held *hushpb.SyncRequest) (frames []*hushpb.ServerFrame) {
 	var topologies []*hushpb.Signed
-	if topology, versions := m.env.Topology(), held.GetTopologyVersions(); len(versions) == 0 || versions[0] < topology.Version {
+	if topology, versions := env.Topology(), held.GetTopologyVersions(); len(versions) == 0 || versions[0] < topology.Version {
 		topologies = append(topologies, topology.Signed)
 	}
-	directories := m.env.Store.Export(held).Directories
+	directories := env.Store.Export(held).Directories
 	slices.Reverse(directories)
 	for len(topologies)+len(directories) > 0 {
 		count := min(len(directories), directoriesPerFrame)
@@ -164,7 +169,7 @@ func (m *memberRegistry) publishPublicState(ctx context.Context) {
 	var sent *hushpb.SyncRequest
 	_ = m.env.Store.WaitUntil(ctx, func() bool {
 		topology, current := m.env.Topology(), m.env.Store.Summarize()
-		frames := m.buildPublicStateFrames(sent)
+		frames := buildPublicStateFrames(m.env, sent)
 		sent = current
 		sendToEach(m.members.listConnections(), func(conn *connection) {
 			conn.sendFrames(frames...)

@@ -2,12 +2,15 @@ package entry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
@@ -120,16 +123,35 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	return nil
 }
 
-// confirmClock checks that round is not far ahead of every mailbox control replica's clock. Round
-// numbers only ascend, so opening one by a wrong clock would stop the network until that time.
-func (o *opener) confirmClock(ctx context.Context, round uint64) error {
-	earliest := o.env.Network.OpenTime(round).Add(-o.env.Network.RoundTimeout)
-	_, err := callControl(ctx, o.env, directory.Mailbox, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
-		response, err := hushpb.NewGossipClient(connection).Sync(ctx, o.env.Store.Summarize())
-		if err == nil && time.Unix(0, response.WallUnixNs).Before(earliest) {
-			err = fmt.Errorf("the entry's clock is more than %v ahead of this node's", o.env.Network.RoundTimeout)
+// confirmClock checks that round is not far ahead of the clocks of a majority of the mailbox control replicas.
+// Round numbers only ascend, so opening one by a wrong clock would stop the network until that time.
+func (o *opener) confirmClock(ctx context.Context, round uint64) (err error) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	replicas := o.env.Store.Topology(directory.Mailbox).Control
+	results := make(chan error, len(replicas))
+	for _, nodeName := range replicas {
+		calls.Go(func() { results <- o.compareClock(ctx, nodeName, round) })
+	}
+	confirmedCount := 0
+	for range replicas {
+		if result := <-results; result != nil {
+			err = errors.Join(err, result)
+		} else if confirmedCount++; 2*confirmedCount > len(replicas) {
+			return nil
 		}
-		return response, err
+	}
+	return err
+}
+
+func (o *opener) compareClock(ctx context.Context, nodeName string, round uint64) error {
+	response, err := transport.Call(ctx, o.env.Pool, []string{nodeName}, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
+		return hushpb.NewGossipClient(connection).Sync(ctx, o.env.Store.Summarize())
 	})
+	if err == nil && o.env.Network.OpenTime(round).Sub(time.Unix(0, response.WallUnixNs)) > o.env.Network.RoundTimeout {
+		err = fmt.Errorf("the entry's clock is more than %v ahead of that of %s", o.env.Network.RoundTimeout, nodeName)
+	}
 	return err
 }

@@ -76,7 +76,7 @@ func assembleShard(env *role.Environment, log *shardLog) *Shard {
 		load: load, metrics: metrics, workers: &s.workers, queue: newAdmissionQueue(maxBufferedSlots),
 	}
 	s.indexes = &indexPublisher{env: env, decisions: s.decisions, members: &s.registry.members, flushes: flushes, workers: &s.workers, cache: newIndexCache(env)}
-	s.server = &memberServer{env: env, registry: s.registry, admitter: s.admitter, indexes: s.indexes, joins: newJoinForwarder(env)}
+	s.server = &memberServer{env: env, registry: s.registry, admitter: s.admitter, indexes: s.indexes, sendWelcome: s.registry.sendWelcome, joins: newJoinForwarder(env)}
 	s.port = memberPort{env: env, serveMember: s.server.serveMember}
 	return s
 }
@@ -99,6 +99,7 @@ func (s *Shard) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context){
 		s.followPlans, s.log.followSuspensions, s.admitter.batchSubmissions, s.runner.startRounds,
 		s.runner.sendReports, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,
+		s.registry.announceStalls,
 	} {
 		s.workers.Go(func() { run(ctx) })
 	}

@@ -18,6 +18,8 @@ type reportTable struct {
 type timedReport struct {
 	*hushpb.ShardReport
 	received time.Time
+	// isRelayed means that another control replica received the report.
+	isRelayed bool
 }
 
 // shardReports maps a shard number to reports of its replicas.
@@ -26,7 +28,7 @@ type shardReports map[uint32][]*hushpb.ShardReport
 func (t *reportTable) addReport(nodeName string, report *hushpb.ShardReport) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.byNode[nodeName] = timedReport{report, time.Now()}
+	t.byNode[nodeName] = timedReport{ShardReport: report, received: time.Now()}
 }
 
 // listReports returns the reports that are younger than maxAge.

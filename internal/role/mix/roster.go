@@ -152,6 +152,11 @@ func (m *workerMonitor) rankFinishedRounds() {
 	}
 }
 
+func (m *workerMonitor) reachesControlQuorum() bool {
+	control := m.env.Topology().Control
+	return 2*len(slices.DeleteFunc(slices.Clone(control), m.env.Pool.IsAvailable)) < len(control)
+}
+
 func (m *workerMonitor) buildRoster() *hushpb.Roster {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -164,7 +169,7 @@ func (m *workerMonitor) buildRoster() *hushpb.Roster {
 			roster.UnavailableWorkers = append(roster.UnavailableWorkers, name)
 		}
 	}
-	if 2*len(roster.UnavailableWorkers) > len(workers) {
+	if 2*len(roster.UnavailableWorkers) > len(workers) && !m.reachesControlQuorum() {
 		roster.UnavailableWorkers = nil // More likely, this replica is the one that is cut off.
 	}
 	var slowNodes []health.SlowNode
