@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/crypto/kernels"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/net/transport"
@@ -99,7 +98,10 @@ func New(config Config) (*Node, error) {
 // Run serves until ctx ends. After a failure whose effect on the state is uncertain, such as a
 // full disk, it closes everything and relies on ordinary startup recovery.
 func (n *Node) Run(ctx context.Context) {
-	for {
+	if err := gossip.LoadCache(n.config.Store, n.config.DataDirectory); err != nil {
+		n.config.Logger.Warn("cached public state is unreadable; fetching it from other nodes", "error", err)
+	}
+	for ctx.Err() == nil {
 		err := n.runGeneration(ctx)
 		if ctx.Err() != nil {
 			return
@@ -108,10 +110,18 @@ func (n *Node) Run(ctx context.Context) {
 			n.lastFailure.Store(&failure{err, time.Now()})
 		}
 		n.config.Logger.Warn("restarting roles", "cause", err)
-		if !errors.Is(err, errRolesChanged) && notify.Sleep(ctx, restartDelay) != nil {
-			return
+		if !errors.Is(err, errRolesChanged) {
+			n.waitForRestart(ctx)
 		}
 	}
+}
+
+// waitForRestart takes restartDelay. It asks for a newer topology, since a failure that the current one causes stops gossip too.
+func (n *Node) waitForRestart(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, restartDelay)
+	defer cancel()
+	gossip.RefreshStore(ctx, n.config.Store, n.config.Certificate, n.config.Store.Topology(n.operator).Control)
+	<-ctx.Done()
 }
 
 func (n *Node) runGeneration(ctx context.Context) error {
@@ -140,7 +150,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 		Certificate:   config.Certificate,
 		DataDirectory: config.DataDirectory,
 		ListenPublic: func() (net.Listener, error) {
-			address := cmp.Or(config.PublicListenAddress, self.PublicAddress)
+			address := n.getPublicListenAddress(topology)
 			if address == "" {
 				return nil, fmt.Errorf("node %s needs a public address", config.Name)
 			}
@@ -176,7 +186,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	var server errgroup.Group
 	server.Go(func() error { return env.Server.Serve(serverContext, listener) })
 	n.current.Store(&generation{env, metrics, documents})
-	err = runRoles(ctx, env, topology, append(sharedRoles, roles...))
+	err = n.runRoles(ctx, env, topology, append(sharedRoles, roles...))
 	n.current.Store(nil)
 	err = errors.Join(err, env.Replicas.Close())
 	stopServer()
@@ -184,7 +194,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 }
 
 // runRoles returns when ctx ends, a role or replica fails, or the node's roles differ from those in initial.
-func runRoles(ctx context.Context, env *role.Environment, initial *directory.Topology, roles []role.Role) error {
+func (n *Node) runRoles(ctx context.Context, env *role.Environment, initial *directory.Topology, roles []role.Role) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, hosted := range roles {
 		group.Go(func() error { return hosted.Run(ctx) })
@@ -192,7 +202,7 @@ func runRoles(ctx context.Context, env *role.Environment, initial *directory.Top
 	group.Go(func() error {
 		for {
 			changed := env.Store.Changed()
-			if !haveSameRoles(initial, env.Topology(), env.NodeName) {
+			if !haveSameRoles(initial, env.Topology(), env.NodeName) || n.getPublicListenAddress(initial) != n.getPublicListenAddress(env.Topology()) {
 				return errRolesChanged
 			}
 			select {
@@ -205,6 +215,10 @@ func runRoles(ctx context.Context, env *role.Environment, initial *directory.Top
 		}
 	})
 	return group.Wait()
+}
+
+func (n *Node) getPublicListenAddress(topology *directory.Topology) string {
+	return cmp.Or(n.config.PublicListenAddress, topology.FindNode(n.config.Name).GetPublicAddress())
 }
 
 func haveSameRoles(a, b *directory.Topology, nodeName string) bool {

@@ -33,7 +33,7 @@ func (n *Node) GetStatus() (status Status) {
 	if current := n.current.Load(); current != nil {
 		env := current.env
 		status = Status{Round: env.CurrentRound(), Groups: env.Replicas.Statuses(), Tasks: env.Dataflow.ListRunningTasks(), Unreachable: current.gossip.ListUnreachable()}
-		status.HasAgreedTime, status.HasDirectory = env.Clock.IsAgreed(), env.Store.FindNewestDirectory(status.Round) != nil
+		status.HasAgreedTime, status.HasDirectory = env.Clock.IsAgreed() && !current.gossip.IsIsolated(), env.Store.FindNewestDirectory(status.Round) != nil
 		status.Ready = status.HasAgreedTime && status.HasDirectory && !slices.ContainsFunc(status.Groups, func(group replica.Status) bool { return !group.Ready })
 	}
 	if last := n.lastFailure.Load(); last != nil && !status.Ready && time.Since(last.time) < failureRetention {

@@ -6,13 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"hushmarket.example/hush/internal/deploy/provision"
-	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/protocol/directory"
-	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/moderation"
 )
@@ -43,21 +41,11 @@ func RefreshTopologies(ctx context.Context, files *provision.NodeFiles) {
 	const timeout = 3 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	pool := transport.NewPool(files.Store, files.Certificate)
-	defer pool.Close()
-	var calls sync.WaitGroup
+	var nodeNames []string
 	for _, operator := range directory.Operators {
-		for _, nodeName := range files.Store.Topology(operator).Control {
-			calls.Go(func() {
-				if connection, err := pool.Dial(nodeName); err == nil {
-					// No node answers before a network's first start, and Merge skips invalid documents.
-					response, _ := hushpb.NewGossipClient(connection).Sync(ctx, files.Store.Summarize())
-					_ = files.Store.Merge(response.GetMissing())
-				}
-			})
-		}
+		nodeNames = append(nodeNames, files.Store.Topology(operator).Control...)
 	}
-	calls.Wait()
+	gossip.RefreshStore(ctx, files.Store, files.Certificate, nodeNames)
 	files.Topology = files.Store.Topology(files.Topology.Operator)
 }
 

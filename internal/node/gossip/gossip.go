@@ -3,7 +3,8 @@
 // Every node pulls from its own operator's control replicas, which also sample its clock, and from
 // its shard's other replicas, which shows whether they run. Each
 // control replica pulls from one control replica of every other operator. Traffic is therefore linear
-// in the node count. The documents are signed, so their source does not matter.
+// in the node count. The documents are signed, so their source does not matter: a node that has lost its
+// control replicas asks the other operators where they are.
 package gossip
 
 import (
@@ -46,14 +47,14 @@ type Gossip struct {
 	inFlight sync.Map
 	// failedNodes holds the names of the nodes whose last call failed.
 	failedNodes sync.Map
+	// answerTimes maps a node's name to the time.Time of its last answer.
+	answerTimes sync.Map
+	startTime   time.Time
 }
 
-// New loads the cached documents and registers the gossip service.
+// New registers the gossip service.
 func New(env *role.Environment) *Gossip {
-	g := &Gossip{env: env}
-	if err := g.loadCache(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		env.Logger.Warn("cached public state is unreadable; fetching it from other nodes", "error", err)
-	}
+	g := &Gossip{env: env, startTime: time.Now()}
 	hushpb.RegisterGossipServer(env.Server.AllowCallers(directory.Operators...), g)
 	return g
 }
@@ -68,6 +69,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { g.saveChanges(ctx) })
+	workers.Go(func() { g.refreshWhileIsolated(ctx) })
 	for {
 		for _, nodeName := range g.choosePeers() {
 			if _, isBusy := g.inFlight.LoadOrStore(nodeName, true); !isBusy {
@@ -75,6 +77,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 					defer g.inFlight.Delete(nodeName)
 					if g.pullFrom(ctx, nodeName) == nil {
 						g.failedNodes.Delete(nodeName)
+						g.answerTimes.Store(nodeName, time.Now())
 					} else {
 						g.failedNodes.Store(nodeName, true)
 					}
@@ -97,13 +100,19 @@ func (g *Gossip) Run(ctx context.Context) error {
 func (g *Gossip) choosePeers() []string {
 	peers := g.listOwnPeers()
 	if slices.Contains(g.env.Topology().Control, g.env.NodeName) {
-		for _, operator := range directory.Operators {
-			if control := g.env.Store.Topology(operator).Control; operator != g.env.Operator && len(control) > 0 {
-				peers = append(peers, control[rand.IntN(len(control))])
-			}
-		}
+		peers = append(peers, g.chooseOtherOperators()...)
 	}
 	return peers
+}
+
+// chooseOtherOperators returns a random control replica of each other operator.
+func (g *Gossip) chooseOtherOperators() (nodeNames []string) {
+	for _, operator := range directory.Operators {
+		if control := g.env.Store.Topology(operator).Control; operator != g.env.Operator && len(control) > 0 {
+			nodeNames = append(nodeNames, control[rand.IntN(len(control))])
+		}
+	}
+	return nodeNames
 }
 
 func (g *Gossip) pullFrom(ctx context.Context, nodeName string) error {
@@ -127,9 +136,12 @@ func (g *Gossip) pullFrom(ctx context.Context, nodeName string) error {
 	return nil
 }
 
-func (g *Gossip) loadCache() error {
-	data, err := os.ReadFile(filepath.Join(g.env.DataDirectory, cacheFileName))
-	if err != nil {
+// LoadCache adds to store the documents that an earlier process saved in dataDirectory, if any.
+func LoadCache(store *directory.Store, dataDirectory string) error {
+	data, err := os.ReadFile(filepath.Join(dataDirectory, cacheFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if len(data) == 0 || data[0] != cacheVersion {
@@ -139,7 +151,7 @@ func (g *Gossip) loadCache() error {
 	if err != nil {
 		return err
 	}
-	return g.env.Store.Merge(documents)
+	return store.Merge(documents)
 }
 
 func (g *Gossip) saveChanges(ctx context.Context) {

@@ -25,13 +25,6 @@ func startCluster(t *testing.T, replicated directory.Operator, shardCount int) *
 	return cluster
 }
 
-func changeTopology(cluster *nodetest.Cluster, operator directory.Operator, change func(*hushpb.Topology)) {
-	topology := proto.CloneOf(cluster.Store.Topology(operator).Topology)
-	topology.Version++
-	change(topology)
-	cluster.PublishTopology(topology)
-}
-
 func hasReplica(cluster *nodetest.Cluster, nodeName string, group role.Group) bool {
 	_, err := os.Stat(filepath.Join(cluster.GetDataDirectory(nodeName), group.Name))
 	return err == nil
@@ -53,7 +46,7 @@ func TestMovedReplicaIsErasedOnceItsSuccessorHasTheState(t *testing.T) {
 	t.Parallel()
 	const hop = directory.Entry + 2
 	cluster := startCluster(t, hop, 1)
-	changeTopology(cluster, hop, func(topology *hushpb.Topology) {
+	cluster.ChangeTopology(hop, func(topology *hushpb.Topology) {
 		topology.Control = []string{"hop3-1", "hop3-2", cluster.AddNodes(topology, 1)[0]}
 	})
 	requireKept(t, cluster, "hop3-3", role.ControlGroup)
@@ -78,13 +71,13 @@ func TestRemovedMailboxShardIsErasedOnlyWithoutAddresses(t *testing.T) {
 	removeShard := func(topology *hushpb.Topology) { topology.Shards = topology.Shards[:1] }
 
 	// A restore of the disks under a newer topology has the same effect as this premature removal.
-	changeTopology(cluster, directory.Mailbox, removeShard)
+	cluster.ChangeTopology(directory.Mailbox, removeShard)
 	requireKept(t, cluster, "mailbox-4", role.ShardGroup(2))
 
 	shard.Draining = true
-	changeTopology(cluster, directory.Mailbox, func(topology *hushpb.Topology) { topology.Shards = append(topology.Shards, shard) })
+	cluster.ChangeTopology(directory.Mailbox, func(topology *hushpb.Topology) { topology.Shards = append(topology.Shards, shard) })
 	nodetest.WaitUntil(t, "shard 2 has drained", func() bool { return countOwners() == 1 })
-	changeTopology(cluster, directory.Mailbox, removeShard)
+	cluster.ChangeTopology(directory.Mailbox, removeShard)
 	for _, nodeName := range shard.Replicas {
 		waitUntilErased(t, cluster, nodeName, role.ShardGroup(2))
 	}
@@ -95,7 +88,7 @@ func TestRemovedEntryShardIsErasedOnceEveryControlReplicaAgrees(t *testing.T) {
 	cluster := startCluster(t, directory.Entry, 2)
 	// The stopped replica could hold a newer topology.
 	cluster.StopNode("hop1-3")
-	changeTopology(cluster, directory.Entry, func(topology *hushpb.Topology) { topology.Shards = topology.Shards[:1] })
+	cluster.ChangeTopology(directory.Entry, func(topology *hushpb.Topology) { topology.Shards = topology.Shards[:1] })
 	requireKept(t, cluster, "hop1-4", role.ShardGroup(2))
 	cluster.StartNode("hop1-3")
 	waitUntilErased(t, cluster, "hop1-4", role.ShardGroup(2))

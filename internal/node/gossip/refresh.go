@@ -1,0 +1,60 @@
+package gossip
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/net/transport"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// isolationTimeout exceeds the longest interval between two pulls, plus syncTimeout.
+const isolationTimeout = 2 * maxIntervalFactor * syncInterval
+
+// RefreshStore updates store from each of nodeNames that answers before ctx ends. It leaves no connection open.
+func RefreshStore(ctx context.Context, store *directory.Store, certificate tls.Certificate, nodeNames []string) {
+	pool := transport.NewPool(store, certificate)
+	pool.Dialer = transport.GetDialer(ctx)
+	defer pool.Close()
+	var calls sync.WaitGroup
+	for _, nodeName := range nodeNames {
+		calls.Go(func() {
+			if connection, err := pool.Dial(nodeName); err == nil {
+				// No node answers before a network's first start, and Merge skips invalid documents.
+				response, _ := hushpb.NewGossipClient(connection).Sync(ctx, store.Summarize())
+				_ = store.Merge(response.GetMissing())
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// IsIsolated reports whether no majority of this operator's control replicas has answered for isolationTimeout.
+func (g *Gossip) IsIsolated() bool {
+	control, answerCount := g.env.Topology().Control, 0
+	for _, nodeName := range control {
+		if answerTime, found := g.answerTimes.Load(nodeName); found && time.Since(answerTime.(time.Time)) < isolationTimeout {
+			answerCount++
+		}
+	}
+	return 2*answerCount <= len(control) && time.Since(g.startTime) >= isolationTimeout
+}
+
+// refreshWhileIsolated asks one node of each operator, because this operator's control replicas may all have moved.
+func (g *Gossip) refreshWhileIsolated(ctx context.Context) {
+	for notify.Sleep(ctx, syncTimeout) == nil {
+		if !g.IsIsolated() {
+			continue
+		}
+		ownNodes := g.env.Topology().Nodes
+		nodeNames := append(g.chooseOtherOperators(), ownNodes[rand.IntN(len(ownNodes))].Name)
+		callContext, cancel := context.WithTimeout(ctx, syncTimeout)
+		RefreshStore(callContext, g.env.Store, g.env.Certificate, nodeNames)
+		cancel()
+	}
+}

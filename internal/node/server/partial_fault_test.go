@@ -1,0 +1,58 @@
+package server_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestRoundsIncludeAShardThatOnlyTheLeaderCannotReach(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Entry}, ShardCount: 2})
+	n.electLeader("hop1-1", role.RoundsGroup)
+	n.partitionNode("hop1-1", "hop1-4", "hop1-5", "hop1-6")
+	// The reports that the leader received itself have expired by then.
+	afterRound := n.Network.RoundAt(time.Now().Add(5 * time.Second))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	connection := testutil.RequireValue(n.getEnvironment("hop1-2").Pool.Dial("hop1-2"))
+	plans := testutil.RequireValue(hushpb.NewEntryRoundsClient(connection).WatchPlans(ctx, &hushpb.WatchPlansRequest{AfterRound: afterRound}))
+	for hasShard := map[uint64]bool{}; !hasShard[n.committedRound.Load()]; {
+		response, err := plans.Recv()
+		if err != nil {
+			t.Fatalf("no round with shard 2 has committed: %v", err)
+		}
+		hasShard[response.Plan.GetRound()] = slices.Contains(response.Plan.GetEntryShards(), 2)
+	}
+}
+
+func TestRoundsCommitWhileMostWorkersOfAHopAreDown(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, nodetest.Options{IsUnreplicated: true})
+	n.ChangeTopology(directory.Entry+2, func(topology *hushpb.Topology) {
+		topology.Workers = append(n.AddNodes(topology, 7), topology.Workers...)
+	})
+	nodetest.WaitUntil(t, "the plans name the 7 unavailable workers", func() bool { return n.GetMetric("hop1-1", "hush_entry_unavailable_workers", "") == 7 })
+	n.waitForCommit()
+}
+
+func TestOneFastMailboxClockConfirmsNoFutureRound(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Mailbox}})
+	setOffset := func(offset time.Duration) {
+		n.GetNode("mailbox-2").Clock.SetWallOffset(offset)
+		n.GetNode("hop1-1").Clock.SetWallOffset(offset)
+	}
+	setOffset(time.Hour)
+	nodetest.WaitUntil(t, "the entry's time is ahead", func() bool { return time.Until(n.GetNode("hop1-1").Clock.Now()) > time.Minute })
+	time.Sleep(8 * n.Network.RoundInterval)
+	setOffset(0)
+	n.waitForCommit()
+}
