@@ -16,7 +16,7 @@ import { openNewLinkDialog } from './links.js';
 import { getConversationName, renderConversationAvatar } from './names.js';
 import { isScrolledToNewest } from './scroll.js';
 import { findConversation, getDraft, state } from './state.js';
-import { applyChange, openConversation } from './store.js';
+import { applyChange, openConversation, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation } from './api.js' */
 
@@ -122,6 +122,7 @@ async function sendDraft(conversationId) {
   updateDraft(conversationId, { text: '', replyTo: undefined });
   if (state.chat) state.chat.firstUnreadId = undefined;
   renderPage();
+  const hasNavigated = watchNavigation();
   const send = previousSend.then(() => callMethod('sendMessage', { conversation_id: conversationId, text, reply_to: replyTo?.id }));
   previousSend = Promise.allSettled([send]);
   try {
@@ -130,5 +131,5 @@ async function sendDraft(conversationId) {
     updateDraft(conversationId, { text: draft.text ? `${text}\n${draft.text}` : text });
     throw error;
   }
-  if (state.chat?.id === conversationId && !isScrolledToNewest()) await openConversation(conversationId, '');
+  if (!hasNavigated() && state.chat?.id === conversationId && !isScrolledToNewest()) await openConversation(conversationId, '');
 }

@@ -12,7 +12,7 @@ import { renderPane } from './layout.js';
 import { getConversationName, renderAvatar } from './names.js';
 import { isReported, openReportDialog } from './reports.js';
 import { findConversation, state } from './state.js';
-import { applyChange, openConversation } from './store.js';
+import { applyChange, openConversation, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Message, Request } from './api.js' */
 
@@ -68,8 +68,9 @@ function renderPastRequest({ id, sender, sender_name, text, time }) {
 /** @param {Request} request */
 function renderRequest({ id, conversation_id, is_group, member, name, note, time, earlier, was_removed }) {
   const acceptRequest = async () => {
+    const hasNavigated = watchNavigation();
     const conversation = await applyChange('acceptRequest', { id });
-    if (state.overview.request_count === 0) await openConversation(conversation.id);
+    if (!hasNavigated() && state.overview.request_count === 0) await openConversation(conversation.id);
   };
   const purpose = is_group ? strings.asksToJoin(isolateText(getConversationName(findConversation(conversation_id)))) : strings.asksToConnect;
   return html.li({ key: id, class: 'card stack' },

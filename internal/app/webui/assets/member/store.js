@@ -16,6 +16,12 @@ const refreshIntervalMs = 80;
 /** Counts navigations, so that a slow one cannot replace a later one. */
 let navigationCount = 0;
 
+/** Returns a function that tells whether a navigation has started since. A slow action must not replace that with its own. */
+export function watchNavigation() {
+  const navigation = navigationCount;
+  return () => navigation !== navigationCount;
+}
+
 export const refreshState = coalesceCalls(async () => {
   const overview = await callMethod('getOverview', {});
   await dropDeletedQuotes();

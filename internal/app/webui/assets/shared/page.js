@@ -1,5 +1,6 @@
 // The render loop, and what lies above a page: dialogs, toasts and announcements.
 
+import { captureControlPositions, guardClick } from './click_guard.js';
 import { focusElement, html, renderInto } from './dom.js';
 import { renderIcon } from './icons.js';
 import { sharedStrings } from './locale.js';
@@ -26,6 +27,7 @@ let toast = { text: '', className: '', timer: 0 };
 /** @param {Page} definition */
 export function startPage(definition) {
   page = definition;
+  addEventListener('click', guardClick, { capture: true });
   // An event handler need not catch a failed call.
   addEventListener('unhandledrejection', (event) => {
     if (!(event.reason instanceof CallError)) return;
@@ -42,6 +44,7 @@ export function describeError(error) {
 /** Makes the document match the state. */
 export function renderPage() {
   const focused = document.activeElement;
+  const recordMovedControls = captureControlPositions();
   const restoreScroll = page.captureScroll?.();
   // Everything outside the top dialog is inert, so that dialog holds the toast.
   const topLayer = [...dialogs.keys()].at(-1) ?? document.body;
@@ -50,6 +53,7 @@ export function renderPage() {
     renderInto(layer, [renderContent(), html.div({ role: 'status' }, message)]);
   }
   restoreScroll?.();
+  recordMovedControls();
   if (focused instanceof HTMLElement && focused !== document.activeElement) {
     if (focused.isConnected) focused.focus({ preventScroll: true }); // Moving an element removes its focus.
     else focusElement('main h1');
