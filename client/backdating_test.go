@@ -58,6 +58,7 @@ func TestBackdatedWelcomeProvesNoKey(t *testing.T) {
 	testutil.RequireValue(reader.JoinGroup(testutil.RequireValue(impostor.CreateLink(LinkOptions{GroupID: id})).Code, "", ""))
 	s.runUntilIdle()
 	conversation := impostor.conversations.byID[parseIdentifier(id)]
+	impostor.trustRequesters()
 	s.backdateWrites(reader, func() {
 		// Without a name, the welcome has no trailer that would cover its round.
 		conversation.DisplayName, impostor.profile.Restoration = "", new(restorationRecord)

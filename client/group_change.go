@@ -52,6 +52,10 @@ func (c *groupChanges) applyChange(conversation *conversationRecord, post receiv
 		c.welcomer.sendWelcomes(conversation, func(i intent) bool { return i.Kind == intentAdd && i.IsProposed })
 		c.outcomes.finishIntents(conversation, "", func(i intent) bool { return i.IsProposed && i.Kind != intentLeave })
 	}
+	if hasAddition {
+		c.outcomes.recordAddition(conversation, round)
+		c.finishSupersededRequests(conversation, previous)
+	}
 	if hasAddition && post.author.MemberKey != c.profile.MemberKey {
 		c.announcer.repeatGroupName(conversation)
 	}
@@ -93,7 +97,7 @@ func (c *groupChanges) finishRemoval(conversation *conversationRecord) {
 		return
 	}
 	if conversation.State == ConversationLeft || !slices.ContainsFunc(g.Retired, func(retired retiredChannel) bool {
-		return !c.groupOrder.hasReadChannel(conversation, retired.Key, min(retired.LastRound, g.Removal.Deadline.Round-1))
+		return !c.groupOrder.hasReadChannel(conversation, retired.Key, min(retired.LastRound, g.Removal.Deadline.Round))
 	}) {
 		c.applyRemoval(conversation, g.Removal.Admin, g.Removal.Deadline)
 	}

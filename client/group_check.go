@@ -171,7 +171,9 @@ func (c *groupChecks) maintainGroups() {
 		}
 		c.versions.releaseRetiredChannels(conversation)
 		c.outcomes.settlePosts(conversation)
-		c.intents.retryLostIntents(conversation)
+		if c.intents.retryLostIntents(conversation); conversation.Group.state == nil { // Either step can complete a departure.
+			continue
+		}
 		c.announcer.reconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
 		if len(conversation.Group.Intents) > 0 || !conversation.Group.state.IsGuarded() && c.profile.isAdmin(conversation) {

@@ -35,7 +35,7 @@ type intent struct {
 	IsAnnouncementOnly bool
 	WelcomeRoute       route
 	ApprovalKey        channel.Key `cbor:",omitzero"`
-	// RequestRound stored the request that an intentWelcome answers.
+	// RequestRound stored the request that an intentAdd or an intentWelcome answers.
 	RequestRound uint64 `cbor:",omitzero"`
 	// IsProposed means that the change with groupRecord.ProposalID covers the intent.
 	IsProposed bool
@@ -125,7 +125,7 @@ func (gi *groupIntents) retryLostIntents(conversation *conversationRecord) {
 // a guard gets a change in any case, once canGuard holds.
 func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
 	g := conversation.Group
-	if len(g.Intents)+len(g.Departed) == 0 && (g.state.IsGuarded() || !gi.authors.canGuard(conversation, nil)) {
+	if len(g.Intents)+len(g.Departed) == 0 && (g.state.IsGuarded() || !gi.canGuardNextVersion(conversation, nil)) {
 		return
 	}
 	if _, ok := g.state.UnwrapSecret(gi.profile.MemberKey, g.AuthorSeed); !ok && g.state.IsGuarded() { // The previous change was a demotion in effect.
@@ -170,7 +170,7 @@ func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
 			isTargeted[i.Member.MemberKey] = true
 		}
 	}
-	canGuard := gi.authors.canGuard(conversation, removedKeys)
+	canGuard := gi.canGuardNextVersion(conversation, removedKeys)
 	if len(isTargeted) == 0 && (g.state.IsGuarded() || !canGuard) {
 		return
 	}
@@ -208,6 +208,7 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 		if entry.IsAnnouncement && state == MessageDelivered {
 			gi.announcer.recordAnnouncement(conversation)
 		}
+		gi.outcomes.deleteRewrite(conversation, entry)
 		gi.recordDeparture(conversation, entry)
 		gi.reconcileGroup(conversation)
 	}

@@ -36,9 +36,10 @@ type joiningRecord struct {
 	ApprovalKey channel.Key `cbor:",omitzero"`
 	// RequestRound is by the local clock, as profileRecord.FirstProofRound is. It is 0 for a request from before proofs.
 	RequestRound uint64 `cbor:",omitzero"`
-	// SnapshotKey and Round are set by the welcome.
-	SnapshotKey channel.Key
-	Round       uint64
+	// SnapshotKey, Round and SkipsVersions are set by the welcome.
+	SnapshotKey   channel.Key
+	Round         uint64
+	SkipsVersions bool `cbor:",omitzero"`
 }
 
 func (j *joiningRecord) getWatch() watch {
@@ -98,7 +99,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 		return nil, err
 	}
 	conversation := cmp.Or(j.conversations.byID[groupID], &conversationRecord{ID: groupID})
-	if groupID.isZero() || j.links.byID[groupID] != nil || conversation.Contact != nil {
+	if groupID.isZero() || groupID == logOwnerID || j.links.byID[groupID] != nil || conversation.Contact != nil {
 		return nil, ErrMalformedLink
 	}
 	g := conversation.Group
@@ -152,9 +153,9 @@ func (j *groupJoins) sendGroupRequest(conversation *conversationRecord, g *group
 
 // receiveWelcome takes the admin's answer on the channel with key.
 func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) bool {
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope.data)
+	payload, err := hushpb.Unmarshal[hushpb.Payload](envelope.data)
 	joining, welcome := conversation.Group.findJoining(key), payload.GetGroupWelcome()
-	if !j.profile.verifyWelcomeMAC(envelope, joining) {
+	if err != nil || !j.profile.verifyWelcomeMAC(envelope, joining) {
 		return false
 	}
 	if refusal := payload.GetGroupRefusal(); refusal != hushpb.GroupRefusal_GROUP_REFUSAL_UNSPECIFIED {
@@ -162,10 +163,10 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 		return true
 	}
 	name := j.verifier.verifyContent(envelope, payload, joining.AdminKey)
-	if len(welcome.GetSnapshotKey()) != len(joining.SnapshotKey) || name == nil && len(payload.Content) > 0 {
+	if !isWelcomeValid(welcome, envelope.completionRound) || name == nil && len(payload.Content) > 0 {
 		return false
 	}
-	joining.SnapshotKey, joining.Round = channel.Key(welcome.SnapshotKey), welcome.Round
+	joining.SnapshotKey, joining.Round, joining.SkipsVersions = channel.Key(welcome.SnapshotKey), welcome.Round, welcome.SkipsVersions
 	if conversation.State == ConversationPending {
 		conversation.DisplayName, conversation.DisplayNameID = "", identifier{} // A name from an earlier membership may be outdated.
 	}
@@ -180,6 +181,12 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 	j.readers.updateReaders(conversation)
 	j.readers.probeChannel(j.readers.findReader(conversation.ID, joining.SnapshotKey), joining.Round, j.clock.BroadcastRound)
 	return true
+}
+
+// isWelcomeValid reports whether welcome, which may be nil, has a snapshot key and follows its change. storedRound stored it.
+func isWelcomeValid(welcome *hushpb.GroupWelcome, storedRound uint64) bool {
+	key := welcome.GetSnapshotKey()
+	return len(key) == len(channel.Key{}) && channel.Key(key) != channel.Key{} && welcome.Round <= storedRound
 }
 
 func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joiningRecord, refusal hushpb.GroupRefusal, round uint64) {
@@ -207,14 +214,14 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	if err != nil || state.FindRole(group.Member{MemberKey: j.profile.MemberKey, AuthorKey: g.getAuthorKeyPair().Public}) == group.RoleNone {
 		return false
 	}
-	previous := g.state
+	previous, firstRequestRound := g.state, cmp.Or(g.listJoinings()[0].RequestRound, joining.Round)
 	if previous != nil && previous.Key == state.Key {
 		return true
 	}
 	if conversation.State == ConversationPending {
 		conversation.State = ConversationActive
 	}
-	g.Departed, g.MayBeStale, g.Divergence = nil, false, nil
+	g.Departed, g.MayBeStale, g.Divergence, g.WelcomerKey = nil, false, nil, joining.AdminKey
 	j.forks.clearSuccessions(conversation)
 	j.versions.setGroupState(conversation, state, joining.Round)
 	if admin, isInRoster := state.FindMember(joining.AdminKey); isInRoster { // The welcome's MAC covers the snapshot.
@@ -228,6 +235,9 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	j.timeline.insertEvent(conversation, joining.Round, historyEventRecord{
 		Kind: HistoryAdded, Actor: j.authors.describeMember(conversation, joining.AdminKey), Subject: j.authors.describeMember(conversation, j.profile.MemberKey),
 	})
+	if joining.SkipsVersions {
+		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, min(firstRequestRound, joining.Round), joining.Round})
+	}
 	return true
 }
 

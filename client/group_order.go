@@ -53,7 +53,8 @@ func (o *groupOrder) isChangeExpected(r *reader) bool {
 func (o *groupOrder) awaitsChanges(r *reader, round uint64) bool {
 	conversation := o.conversations.byID[r.ownerID]
 	g := conversation.Group
-	return g.IsChangeExpected && g.state.IsGuarded() && r.key == g.state.Key && g.Removal == nil && !o.hasReadChanges(conversation, round-1)
+	isRetired := r.key != g.state.Key // Such a channel has no notice of the current version's change.
+	return (isRetired || g.IsChangeExpected && g.state.IsGuarded()) && g.Removal == nil && !o.hasReadChanges(conversation, round-1)
 }
 
 // awaitsPosts reports whether a record of round on r, a channel of changes, waits for earlier posts.
@@ -64,6 +65,16 @@ func (o *groupOrder) awaitsPosts(r *reader, round uint64) bool {
 		limit = maxCatchUpBacklogCount
 	}
 	return posts.hasPendingRecord(round) && posts.countPending() <= limit
+}
+
+// awaitsEarlierWelcome reports whether r, the channel of a snapshot for a requester, waits for another answer that has been
+// written. That may lead to an earlier version, whose key cannot be derived from this one. A flooded channel is not awaited.
+func (o *groupOrder) awaitsEarlierWelcome(r *reader) bool {
+	g := o.conversations.byID[r.ownerID].Group
+	return g.state == nil && slices.ContainsFunc(o.readers.pending, func(other *reader) bool {
+		return other.ownerID == r.ownerID && other.countPending() <= maxCatchUpBacklogCount &&
+			(other.kind == channelWelcome || other.kind == channelSnapshot && g.findJoining(other.key).Round < g.findJoining(r.key).Round)
+	})
 }
 
 // hasRemainingAdmin reports whether another admin remains whatever departures the overtaken posts hold.
@@ -115,6 +126,8 @@ func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
 		return o.awaitsChanges(r, round)
 	case channelChange:
 		return o.awaitsPosts(r, round)
+	case channelSnapshot:
+		return o.awaitsEarlierWelcome(r)
 	case channelLink: // It waits for no index, which an admin in the background does not stream.
 		conversation := o.conversations.byID[o.links.byID[r.ownerID].GroupID]
 		return conversation != nil && o.profile.isAdmin(conversation) && o.readers.findChangeReader(conversation).hasPendingRecord(round-1) && !o.hasReadChanges(conversation, round-1)

@@ -11,8 +11,17 @@ import (
 
 // postDeadline is a change that took away this member's right to post: its channel and its round.
 type postDeadline struct {
-	Key   channel.Key
+	Key channel.Key
+	// Round is 0 if the member missed the change. The deadline then applies only to the channel with Key.
 	Round uint64
+}
+
+// excludesEntry reports whether the group refuses the text of entry, whose fragments are all stored.
+func (d *postDeadline) excludesEntry(entry *outboxEntry) bool {
+	if d.Round != 0 {
+		return entry.getCompletionRound() > d.Round
+	}
+	return slices.ContainsFunc(entry.Fragments, func(fragment *outboxFragment) bool { return fragment.Mailbox.Key == d.Key })
 }
 
 var changeKinds = map[intentKind]GroupChangeKind{
@@ -90,10 +99,9 @@ func (o *groupOutcomes) settlePosts(conversation *conversationRecord) {
 			continue
 		}
 		switch deadline, state := entry.Deadline, conversation.Group.state; {
-		case deadline != nil && entry.getCompletionRound() > deadline.Round &&
-			slices.ContainsFunc(entry.Fragments, func(fragment *outboxFragment) bool { return fragment.Mailbox.Key == deadline.Key }):
+		case deadline != nil && deadline.excludesEntry(entry):
 			o.outbox.finishEntry(entry, MessageFailed)
-		case deadline != nil || state == nil || o.groupOrder.hasReadChanges(conversation, entry.getCompletionRound()-1):
+		case deadline != nil || state == nil || o.groupOrder.hasReadChanges(conversation, entry.getCompletionRound()-1) && !o.reconcileRewrite(conversation, entry):
 			o.outbox.finishEntry(entry, MessageDelivered)
 		}
 	}

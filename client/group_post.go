@@ -8,7 +8,7 @@ import (
 )
 
 // A text is accepted if the version of its channel allows it. If it was stored in a later round than
-// the change that superseded that version, the next version must allow it too. Neither depends on when
+// the change that created a later version, that version must allow it too. Neither depends on when
 // it is read, so all readers agree, and the author can tell the result from the rounds of its fragments.
 
 // receivedPost is a post whose signature has been verified.
@@ -52,7 +52,8 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 	if !ok || err != nil || key != state.Key && isCurrent && payload.GetGroupChange() == nil {
 		return false
 	}
-	post := receivedPost{receivedEnvelope: envelope, payload: payload, author: author, isCurrent: isCurrent, precedesChange: isCurrent || isOvertaken, role: state.FindRole(author)}
+	post := receivedPost{receivedEnvelope: envelope, payload: payload, author: author, isCurrent: isCurrent, precedesChange: isCurrent || isOvertaken}
+	post.role = min(state.FindRole(author), p.findLowestLaterRole(g, key, author, envelope.completionRound))
 	if post.laterRole = min(post.role, successor.FindRole(author)); envelope.completionRound > changeRound {
 		post.role = post.laterRole
 	}
@@ -66,13 +67,13 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 		return key == g.state.GetChangeKey() && envelope.head.Fragment.IsChannelBound && p.changes.applyChange(conversation, post)
 	case payload.GetGroupLeave():
 		return p.changes.applyDeparture(conversation, post)
-	case g.IsDeleted:
+	case g.IsDeleted && payload.GetContactOffer() != nil: // Other posts are kept until the departure counts, because it can fail.
 	case payload.GetContactOffer() != nil && author.MemberKey != p.profile.MemberKey && post.role != group.RoleNone:
 		return p.contactRequests.receiveOffer(conversation, author.MemberKey, payload.GetContactOffer(), envelope)
 	case len(payload.Content) == 0 || payload.GetIsRepeatedName() && conversation.DisplayName != "":
 	case post.role == group.RoleNone:
 		return false // These fragments may be copies of ones that precede the removal.
-	case conversation.State != ConversationActive || p.profile.wasBlocked(author.MemberKey, envelope.head.Round):
+	case p.profile.wasBlocked(author.MemberKey, envelope.head.Round):
 	case !isAuthenticated:
 		p.timeline.recordWithheld(conversation, author, envelope.completionRound)
 		return false
@@ -80,6 +81,17 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 		return p.applyGroupContent(conversation, post)
 	}
 	return true
+}
+
+// findLowestLaterRole returns author's lowest role in the versions that followed that of the channel with key before round.
+func (p *groupPosts) findLowestLaterRole(g *groupRecord, key channel.Key, author group.Member, round uint64) group.Role {
+	role, isLater := group.RoleAdmin, false
+	for _, retired := range g.Retired {
+		if isLater = isLater || retired.Key == key; isLater && retired.successor != nil && p.clock.getChangeRound(&retired) < round {
+			role = min(role, retired.successor.FindRole(author))
+		}
+	}
+	return role
 }
 
 // observePost notes what any post shows about the channel.
@@ -105,8 +117,14 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 }
 
 func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post receivedPost) bool {
+	if post.author.MemberKey == conversation.Group.WelcomerKey { // A late snapshot counts only against the member who wrote it.
+		post.announcementRound = max(post.announcementRound, conversation.OpenedRound)
+	}
 	switch message := p.verifier.verifyContent(post.receivedEnvelope, post.payload, post.author.MemberKey); {
 	case message == nil:
+		if round := post.completionRound; round < p.clock.getFirstTimelyRound(post.announcementRound) && isTextPayload(post.payload) {
+			p.timeline.addGap(conversation, gapRecord{GapLateWelcome, round, round})
+		}
 		return false
 	case message.Content.Kind == franking.KindText && post.role < group.RolePoster,
 		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:

@@ -21,12 +21,16 @@ type groupRecord struct {
 	// Joining is the newest request that awaits a welcome or a snapshot, and EarlierJoinings holds the others.
 	Joining         *joiningRecord
 	EarlierJoinings []*joiningRecord `cbor:",omitempty"`
+	// WelcomerKey is the member key of the admin who wrote the newest snapshot, and so chose conversationRecord.OpenedRound.
+	WelcomerKey [32]byte `cbor:",omitzero"`
 	// VersionRound is the round of the change that created the current version, or 0 if unknown.
 	VersionRound uint64
 	// Retired holds the channels of earlier versions that may still have unread posts.
 	Retired []retiredChannel
 	// Removal is set from the change that removes this member until the retired channels are read up to it.
 	Removal *removalRecord `cbor:",omitempty"`
+	// Rewrites holds this member's unfinished texts that a new member may be unable to read.
+	Rewrites []*rewriteRecord `cbor:",omitempty"`
 	// Departed holds the members of the roster who have asked to leave.
 	Departed [][32]byte
 	// Intents holds this member's changes until they have an outcome. ProposalID identifies the
@@ -72,7 +76,7 @@ func (g *groupRecord) findRetired(key channel.Key) *retiredChannel {
 // isChannelClosed reports whether round is too late for an honest write to the channel with key.
 func (g *groupRecord) isChannelClosed(key channel.Key, round uint64) bool {
 	retired := g.findRetired(key)
-	return retired != nil && round > retired.LastRound || g.Removal != nil && g.isCurrentChannel(key) && (key == g.state.GetChangeKey() || round > g.Removal.Deadline.Round)
+	return retired != nil && round > retired.LastRound || g.Removal != nil && (key == g.state.GetChangeKey() || round > g.Removal.Deadline.Round)
 }
 
 func (g *groupRecord) hasMember(memberKey [32]byte) bool {

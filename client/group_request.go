@@ -56,6 +56,9 @@ func (a *groupAdmissions) receiveGroupRequest(link *linkRecord, envelope *receiv
 		if slices.ContainsFunc(g.Intents, func(i intent) bool { return i.Kind == intentAdd && i.Member == request.member }) {
 			return true // The requester awaits the welcome for its earlier request too.
 		}
+		if a.welcomer.finishSupersededRequest(conversation, request.member, request.welcomeRoute, envelope.completionRound) {
+			return true
+		}
 		if g.state.FindRole(request.member) != group.RoleNone {
 			a.welcomeAgain(conversation, request, envelope.completionRound)
 			return true
@@ -64,6 +67,10 @@ func (a *groupAdmissions) receiveGroupRequest(link *linkRecord, envelope *receiv
 			a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
 			return false // See retireAuthorKey. The link stays valid.
 		}
+	}
+	if stored := a.requests.findRequest(conversation.ID, request.member.MemberKey); stored != nil &&
+		stored.AuthorKey != request.member.AuthorKey && a.welcomer.findRequestRound(*stored) > envelope.head.Round {
+		return false // Links are read in no fixed order, and the requester has erased this key.
 	}
 	message := a.verifier.verifyRequest(envelope, request.payload, request.MemberKey)
 	if message == nil || request.isAuthenticated && !a.requests.takeRequestQuota(message) {
@@ -89,9 +96,16 @@ func (a *groupAdmissions) approveGroupRequest(conversation *conversationRecord, 
 	if err := a.profile.checkCanAdminister(conversation); err != nil {
 		return err
 	}
-	entry, isInRoster := conversation.Group.state.FindMember(memberKey)
-	if isInRoster && entry.AuthorKey != request.AuthorKey && !slices.Contains(a.authors.loadAuthor(conversation.ID, memberKey).ProvenKeys, request.AuthorKey) {
+	requester, round := group.Member{MemberKey: memberKey, AuthorKey: request.AuthorKey}, a.welcomer.findRequestRound(request)
+	switch entry, isInRoster := conversation.Group.state.FindMember(memberKey); {
+	case a.welcomer.finishSupersededRequest(conversation, requester, request.WelcomeRoute, round):
+		a.intents.outcomes.recordOutcome(conversation, intent{Kind: intentAdd, Member: requester}, "")
+		return nil
+	case a.authors.hasProvenKey(conversation, requester):
+	case isInRoster && entry.AuthorKey != request.AuthorKey:
 		return fmt.Errorf("%w: the request would replace a member, and does not prove their key: ask them to upgrade and join again", ErrNotAllowed)
+	case conversation.Group.state.IsGuarded() && !request.MessageID.isZero():
+		return fmt.Errorf("%w: the request is from a release that cannot read this group: ask them to upgrade and join again", ErrNotAllowed)
 	}
 	memberCount := len(conversation.Group.state.Roster)
 	for _, pending := range conversation.Group.Intents {
@@ -103,8 +117,7 @@ func (a *groupAdmissions) approveGroupRequest(conversation *conversationRecord, 
 		return fmt.Errorf("%w: the group has %d members", ErrLimitExceeded, MaxGroupSize)
 	}
 	a.intents.addIntent(conversation, intent{
-		Kind: intentAdd, Member: group.Member{MemberKey: memberKey, AuthorKey: request.AuthorKey},
-		WelcomeRoute: request.WelcomeRoute, ApprovalKey: request.ApprovalKey,
+		Kind: intentAdd, Member: requester, WelcomeRoute: request.WelcomeRoute, ApprovalKey: request.ApprovalKey, RequestRound: round,
 	})
 	return nil
 }

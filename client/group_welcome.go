@@ -30,11 +30,13 @@ func (w *groupWelcomer) sendWelcomes(conversation *conversationRecord, isMatch f
 	snapshot := g.state.EncodeSnapshot()
 	key := group.DeriveSnapshotKey(snapshot)
 	welcome := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound}
-	w.sendApprovals(conversation, intents, welcome) // Their members then read the snapshot while it is written.
+	additionTimes, versionMs := w.timeline.mapEntryTimes(conversation), w.network.CloseTime(g.VersionRound).UnixMilli()
+	skipsVersions := func(i intent) bool { return additionTimes[i.Member.MemberKey] != versionMs }
+	w.sendApprovals(conversation, slices.DeleteFunc(slices.Clone(intents), skipsVersions), welcome) // Their members then read the snapshot while it is written.
 	w.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
 	for _, added := range intents {
 		payload := cmp.Or(newOwnGroupNamePayload(conversation), w.profile.newAnnouncementPayload())
-		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: welcome}
+		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound, SkipsVersions: skipsVersions(added)}}
 		w.sendAnswer(conversation, added.Member.MemberKey, added.WelcomeRoute, payload)
 	}
 }

@@ -58,6 +58,7 @@ func TestHopAndAccountCannotAnswerFromAForgedLink(t *testing.T) {
 	testutil.RequireValue(reader.JoinGroup(testutil.RequireValue(impostor.CreateLink(LinkOptions{GroupID: groupID})).Code, "", ""))
 	s.runUntilIdle()
 	expectEqual(t, "request count", impostor.countRequests(), 2)
+	impostor.trustRequesters()
 	s.acceptRequests(impostor)
 	text := impostor.sendText(contact.ID, "threat")
 	s.runUntilIdle()
@@ -154,4 +155,16 @@ func TestNewMemberAuthenticatesEveryAuthorOfALargeGroup(t *testing.T) {
 		s.expectTexts(joiner, id, "post")
 		expectEqual(t, "name", joiner.findGroupMember(id, author).DisplayName, "Author")
 	}
+}
+
+// trustRequesters lets an impostor accept the group requests that it cannot verify.
+func (m *member) trustRequesters() {
+	testutil.PanicOnError(m.db.Run(func() error {
+		for _, conversation := range m.conversations.byID {
+			for _, requester := range m.welcomer.listRequesters(conversation) {
+				m.authors.markAuthenticated(conversation, requester)
+			}
+		}
+		return nil
+	}))
 }

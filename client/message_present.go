@@ -8,6 +8,9 @@ import (
 )
 
 func (t *messageTable) emitMessage(kind EventKind, stored *messageRecord) {
+	if conversation := t.conversations.byID[stored.ConversationID]; conversation != nil && conversation.isDeletedGroup() {
+		return
+	}
 	message := t.presentMessage(stored)
 	t.events.emitEvent(Event{Kind: kind, ConversationID: message.ConversationID, Message: &message})
 }

@@ -24,7 +24,7 @@ type receivedEnvelope struct {
 	head headRecord
 	// completionRound is the round of the record that completed the envelope.
 	completionRound uint64
-	// announcementRound is the later of that and the conversation's OpenedRound.
+	// announcementRound is the later of that and the conversation's OpenedRound, if the envelope's author caused the latter.
 	announcementRound uint64
 	// digests holds those of the fragments after the head.
 	digests []channel.Digest
@@ -92,7 +92,7 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 	}
 	envelope := &receivedEnvelope{deriveIdentifier(data), data, head, round, round, digests, false}
 	conversation := a.conversations.byID[r.ownerID]
-	if r.kind == channelContact || r.kind == channelGroup {
+	if r.kind == channelContact {
 		envelope.announcementRound = max(round, conversation.OpenedRound)
 	}
 	isDuplicate := a.messages.isDuplicate(r.ownerID, envelope)

@@ -77,6 +77,8 @@ const (
 	// GapRestored covers a time in which another copy of the profile was in use. The history has what
 	// the mailboxes and the contact still had of it. In a group, it also covers posts that a restore of the servers kept from this member.
 	GapRestored GapKind = "restored"
+	// GapLateWelcome covers posts from after this member's addition to a group that it lacks, because an admin's welcome was late.
+	GapLateWelcome GapKind = "late_welcome"
 )
 
 // Gap is a time for which a history may lack messages.

@@ -97,12 +97,14 @@ func TestWithheldSnapshotCannotRevealOldPosts(t *testing.T) {
 	testutil.RequireValue(admin.AcceptRequest(testutil.RequireValue(admin.ListRequests())[0].ID, ""))
 	conversation := admin.conversations.byID[parseIdentifier(groupID)]
 	s.runUntil(func() bool { return len(admin.outbox.listEntries(conversation, routeSnapshot)) > 0 })
-	snapshot := admin.outbox.listEntries(conversation, routeSnapshot)[0].Fragments[0]
-	snapshot.retryRound = math.MaxUint64
-	admin.sendText(groupID, "threat")
+	snapshot := admin.outbox.listEntries(conversation, routeSnapshot)[0]
+	testutil.PanicOnError(admin.db.Run(func() error { admin.outbox.removeEntries(snapshot); return nil }))
+	threat := admin.sendText(groupID, "threat")
 	s.runRounds(10)
+	expectEqual(t, "state of the threat", admin.getState(threat), MessageDelivered)
 	s.skipTime(almostMessageLifetime)
-	snapshot.retryRound = 0
+	snapshot.isRemoved = false
+	testutil.PanicOnError(admin.db.Run(func() error { admin.outbox.appendEntry(snapshot); return nil }))
 	s.runUntilIdle()
 	admin.sendText(groupID, "hello")
 	s.runUntilIdle()

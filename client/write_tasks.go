@@ -97,8 +97,12 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 	if destination.Kind == routeChange && s.outbox.hasEntry(conversation, routeNotice) {
 		return channel.Mailbox{}, false
 	}
+	// New members refuse what this admin writes over maxAnnouncementDelay before their snapshot, and the client can stop at any time.
+	if (entry.isGroupText() || destination.Kind == routeAnnouncement) && s.outbox.hasEntry(conversation, routeSnapshot) {
+		return channel.Mailbox{}, false
+	}
 	if destination.Kind == routePost {
-		if !s.groupOrder.canPost(conversation, entry, round) {
+		if !s.groupOrder.canPost(conversation, entry, round) || !s.groupOrder.hasReadChanges(conversation, s.connection.status.SyncRound) {
 			return channel.Mailbox{}, false
 		}
 		destination.Key = conversation.Group.state.Key
@@ -106,7 +110,8 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 	// A contact who has not yet accepted ignores our hints, and will find daily mailboxes by probing.
 	isDaily := destination.Kind != routeContact || conversation.State == ConversationPending
 	mailbox := channel.Mailbox{Key: destination.Key, Period: channel.FindPeriod(s.network, round, isDaily)}
-	if conversation.Group != nil {
+	// A requester chooses the key of its welcome, and must not direct this admin's write into a guarded channel.
+	if conversation.Group != nil && destination.Kind != routeWelcome {
 		mailbox.Guard = conversation.Group.findGuard(destination.Key)
 	}
 	return mailbox, true

@@ -23,6 +23,7 @@ const (
 
 var gapTexts = map[client.GapKind]string{
 	client.GapAwaitingResend: "messages could not be decrypted; they appear once the contact is online",
+	client.GapLateWelcome:    "posts may be missing, because an admin sent you the group's key late",
 	client.GapLost:           "messages could not be decrypted, and the contact no longer has them",
 	client.GapRestored:       "messages may be missing after a restore; those that the contact or the network still has are recovered",
 }

@@ -62,7 +62,7 @@ import { postJSON } from '../shared/rpc.js';
  *   notices: Notice[], links: Link[], reports: Report[], blocked: string[],
  * }} Overview
  */
-/** @typedef {{kind: 'awaiting_resend' | 'lost' | 'restored', start: string, end: string}} Gap */
+/** @typedef {{kind: 'awaiting_resend' | 'lost' | 'late_welcome' | 'restored', start: string, end: string}} Gap */
 /** @typedef {{messages: Message[], events: HistoryEvent[], gaps: Gap[], has_earlier: boolean, has_later: boolean}} History */
 /** @typedef {{messages: Message[], page_index: number, first_index: number, total_count: number}} SearchResults */
 /** @typedef {{safety_number?: string, members?: GroupMember[], changes?: GroupChange[], names: Message[]}} Details */

@@ -377,6 +377,7 @@ export const english = {
   fromOtherCopy: 'From another copy of your profile',
   gaps: {
     awaiting_resend: () => 'Messages here could not be opened. They appear once your contact is online.',
+    late_welcome: () => 'Posts may be missing here, because your approval reached you late.',
     lost: () => 'A message here could not be opened, and your contact no longer has it.',
     restored: (/** @type {string} */ start, /** @type {string} */ end) => `Messages from ${start} to ${end} may be missing after a restore.`,
   },

@@ -372,6 +372,7 @@ export const spanish = {
   fromOtherCopy: 'Desde otra copia de tu perfil',
   gaps: {
     awaiting_resend: () => 'Aquí hay mensajes que no se pudieron abrir. Aparecerán cuando tu contacto se conecte.',
+    late_welcome: () => 'Aquí pueden faltar mensajes, porque tu aprobación te llegó tarde.',
     lost: () => 'Aquí había un mensaje que no se pudo abrir, y tu contacto ya no lo tiene.',
     restored: (start, end) => `Pueden faltar mensajes del ${start} al ${end} tras una restauración.`,
   },
