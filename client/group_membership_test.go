@@ -210,3 +210,16 @@ func TestRequestOfRelease1KeepsTheGroupUnguarded(t *testing.T) {
 		expectEqual(t, "error, roster size and IsGuarded", fmt.Sprint(err, len(state.Roster), state.IsGuarded()), "<nil> 2 false")
 	}
 }
+
+func TestSecondWelcomeCannotOvertakeTheFirst(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second")
+	first, second, requester := s.members[0], s.members[1], s.addMember("Requester")
+	s.requestToJoin(id, first, requester)
+	s.requestToJoin(id, second, requester)
+	s.acceptWithoutSnapshot(id, first)
+	second.sendText(id, "between")
+	s.acceptRequests(second)
+	first.isOffline = false
+	s.runUntilIdle()
+	s.expectTexts(requester, id, "between")
+}

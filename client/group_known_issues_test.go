@@ -1,0 +1,84 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// expectGroupIssue takes the result of a check whose correct result is expected.
+func expectGroupIssue[T comparable](t *testing.T, knownIssue string, actual, expected T) {
+	t.Helper()
+	var err error
+	if actual != expected {
+		err = fmt.Errorf("the result is %v, expected %v", actual, expected)
+	}
+	testutil.ExpectFailure(t, knownIssue, err)
+}
+
+func TestContactCannotHideAnotherMembersPost(t *testing.T) {
+	s, reader, contact, contactID := newContactPair(t)
+	author := s.addMember("Author")
+	for author.profile.MemberKey[0] != typeResendAnswer {
+		s.members = s.members[:2]
+		author = s.addMember("Author")
+	}
+	id := s.createGroup(author, reader, contact)
+	author.isOffline = true
+	author.sendText(id, "post")
+	testutil.PanicOnError(contact.updateContact(contactID, func(conversation *conversationRecord) error {
+		contact.outbox.enqueueEnvelope(conversation, route{Kind: routeContact, Key: conversation.Contact.SendingKey}, author.outbox.entries[0].Fragments[0].Fragment.Data, nil)
+		return nil
+	}))
+	s.runUntilIdle()
+	author.isOffline = false
+	s.runUntilIdle()
+	expectGroupIssue(t, "a contact can hide another member's post", len(reader.listTexts(id)), 1)
+}
+
+func TestLaterAdminKnowsOfARemoval(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Founder", "Removed")
+	founder, removed, later := s.members[0], s.members[1], s.addMember("Later")
+	testutil.PanicOnError(founder.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.joinGroup(id, founder, later)
+	testutil.PanicOnError(founder.SetGroupAdmin(id, later.GetProfile().Member, true))
+	s.runUntilIdle()
+	s.requestToJoin(id, later, removed)
+	expectGroupIssue(t, "accept-all readmits a removed member", s.getOnlyRequest(later).WasRemoved, true)
+}
+
+func TestLaterRenameOfAGroupWins(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader")
+	for _, name := range []string{"Monday", "Tuesday"} {
+		testutil.PanicOnError(s.members[0].RenameGroup(id, name))
+	}
+	s.chooseFault = func(*member) fault { return faultFirstOnionDropped }
+	s.runRound()
+	s.chooseFault = nil
+	s.runUntilIdle()
+	expectGroupIssue(t, "the earlier of two renames can win", s.members[1].findConversation(id).DisplayName, "Tuesday")
+}
+
+func TestHeldPostIsShownAfterANewJoin(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author := s.members[0], s.members[1]
+	author.isOffline = true
+	held := author.sendText(id, "held")
+	author = s.restoreItems(author.takeBackup())
+	s.runUntilIdle()
+	testutil.PanicOnError(author.LeaveGroup(id))
+	s.runUntilIdle()
+	s.joinGroup(id, admin, author)
+	retried := testutil.RequireValue(author.RetryMessage(held.ID))
+	s.runUntilIdle()
+	expectGroupIssue(t, "a held post is not shown after a new join", len(admin.listTexts(id)) == 1, author.getState(retried) == MessageDelivered)
+}
+
+func TestSuspendedAdminCannotQueueARemoval(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
+	s.members[0].profile.IsSuspended = true
+	err := s.members[0].RemoveGroupMember(id, s.members[1].GetProfile().Member)
+	expectGroupIssue(t, "a suspended admin can queue changes", errors.Is(err, ErrSuspended), true)
+}

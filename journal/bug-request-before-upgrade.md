@@ -1,0 +1,11 @@
+# A group request from before the upgrade, accepted after it, separated the member from the group
+
+A model that wrote none of the code found this on real processes, testing the operator's tools.
+
+**Cause.** A group was guarded once its roster had upgraded, whatever requests waited. The first release discards a guard.
+
+**Fix.** A group stays unguarded while such a request is unread, unanswered or approved. A guarded group refuses to accept one.
+
+**Cost.** Members who are already separated are not repaired.
+
+**Test.** `TestRequestOfRelease1KeepsTheGroupUnguarded` in `client`, which fails without the fix.
