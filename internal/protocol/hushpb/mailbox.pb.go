@@ -693,7 +693,9 @@ type ReportRecord struct {
 	Round   uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	Address []byte `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The bodies of the mailbox's records, from index 0.
-	Bodies        [][]byte `protobuf:"bytes,3,rep,name=bodies,proto3" json:"bodies,omitempty"`
+	Bodies [][]byte `protobuf:"bytes,3,rep,name=bodies,proto3" json:"bodies,omitempty"`
+	// Set in an imported copy: the shard that stored the report first, which streams it too.
+	OriginShard   uint32 `protobuf:"varint,4,opt,name=origin_shard,json=originShard,proto3" json:"origin_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +749,13 @@ func (x *ReportRecord) GetBodies() [][]byte {
 		return x.Bodies
 	}
 	return nil
+}
+
+func (x *ReportRecord) GetOriginShard() uint32 {
+	if x != nil {
+		return x.OriginShard
+	}
+	return 0
 }
 
 type WriteAnswersRequest struct {
@@ -957,11 +966,12 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"afterRound\"n\n" +
 	"\x14WatchReportsResponse\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.hush.v1.ReportRecordR\arecords\x12%\n" +
-	"\x0ecomplete_round\x18\x02 \x01(\x04R\rcompleteRound\"V\n" +
+	"\x0ecomplete_round\x18\x02 \x01(\x04R\rcompleteRound\"y\n" +
 	"\fReportRecord\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x16\n" +
-	"\x06bodies\x18\x03 \x03(\fR\x06bodies\"F\n" +
+	"\x06bodies\x18\x03 \x03(\fR\x06bodies\x12!\n" +
+	"\forigin_shard\x18\x04 \x01(\rR\voriginShard\"F\n" +
 	"\x13WriteAnswersRequest\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\"|\n" +
 	"\fAnswerRecord\x12\x18\n" +

@@ -25,10 +25,12 @@ import (
 type Control struct {
 	env   *role.Environment
 	group *group[controlstate.Head]
-	// hasCheckedPeers is set once this process has compared the state with the entry's and the shards'.
+	// hasCheckedPeers is set once this process has compared the state with the entry's.
 	hasCheckedPeers atomic.Bool
-	indexes         indexCache
-	disks           diskReports
+	// hasCheckedShards is set once this process has compared the state with that of every shard that owns a partition.
+	hasCheckedShards atomic.Bool
+	indexes          indexCache
+	disks            diskReports
 	// indexLookupSlots leaves half of the cores to rounds when many members return at once.
 	indexLookupSlots *semaphore.Weighted
 	futurePlanCount  prometheus.Counter
@@ -66,6 +68,11 @@ func NewControl(env *role.Environment) (*Control, error) {
 // Run implements role.Role.
 func (c *Control) Run(ctx context.Context) error {
 	c.env.RetryStep(ctx, "check for a rollback", c.checkPeers)
+	var checker sync.WaitGroup
+	defer checker.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	checker.Go(func() { c.runShardCheck(ctx) })
 	c.group.RunAsLeader(ctx, func(ctx context.Context) {
 		var workers sync.WaitGroup
 		workers.Go(func() { c.env.RepeatStep(ctx, "follow the entry's plans", c.followPlans) })

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -17,9 +18,8 @@ import (
 	"hushmarket.example/hush/internal/role/mailbox/shardstate"
 )
 
-// checkPeers compares the state with the last decisions that the entry and the shards hold. A
-// rollback of the whole group restarts every replica, so each process does this once before it takes
-// part in a decision. It waits only round_timeout for a shard, since rounds must abort while one is down.
+// checkPeers compares the state with the last decision that the entry holds. A rollback of the whole
+// group restarts every replica, so each process does this once before it takes part in a decision.
 func (c *Control) checkPeers(ctx context.Context) error {
 	if err := c.group.WaitReady(ctx); err != nil {
 		return err
@@ -38,18 +38,37 @@ func (c *Control) checkPeers(ctx context.Context) error {
 	if err := c.checkSignedEvidence(ctx, response.LastDecision); err != nil {
 		return err
 	}
-	shards := partitionmap.Owners(c.group.head.Load().PartitionMap.GetOwners()).ListShards()
-	if len(shards) == 0 {
-		shards = c.listShards()
-	}
-	heads, _ := c.fetchShardHeads(ctx, shards) // A missing shard is checked when it calls WatchShardRounds.
+	c.hasCheckedPeers.Store(true)
+	return nil
+}
+
+// checkShards compares the state with the shards' last decisions. Until it succeeds, this process aborts no round, because
+// a silent shard may hold that round's commit. A commit need not wait: each shard is checked when it calls WatchShardRounds.
+func (c *Control) checkShards(ctx context.Context) error {
+	owners, activeShards := c.group.head.Load().PartitionMap.GetOwners(), c.env.Topology().ListActiveShards()
+	heads, fetchErr := c.fetchShardHeads(ctx, slices.DeleteFunc(c.listShards(), func(shard uint32) bool {
+		return owners != nil && !slices.Contains(owners, shard) && !slices.Contains(activeShards, shard)
+	}))
 	for _, head := range heads {
 		if err := c.checkEvidence(ctx, head.LastDecision); err != nil {
 			return err
 		}
 	}
-	c.hasCheckedPeers.Store(ctx.Err() == nil)
-	return nil
+	return fetchErr
+}
+
+// runShardCheck sets hasCheckedShards once checkShards succeeds, or a round that opens from now on commits. Every
+// owner has then passed the check of WatchShardRounds, so a replica that cannot reach some shard still aborts rounds.
+func (c *Control) runShardCheck(ctx context.Context) {
+	c.env.RetryStep(ctx, "read the control group's state", c.group.ReadBarrier)
+	openedRound := controlstate.GetLastOpenedRound(c.group.head.Load())
+	hasNewCommit := func(head *controlstate.Head) bool {
+		return head.LastDecision.GetCommitted() && head.LastDecision.Round > openedRound
+	}
+	c.group.runUntil(ctx, hasNewCommit, func(ctx context.Context) {
+		c.env.RetryStep(ctx, "compare the state with every shard's before any abort", c.checkShards)
+	})
+	c.hasCheckedShards.Store(ctx.Err() == nil)
 }
 
 func (c *Control) listShards() (numbers []uint32) {

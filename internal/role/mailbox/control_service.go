@@ -15,7 +15,10 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-var errRefused = status.Error(codes.ResourceExhausted, "mailbox control is halted, or its answer queue is full")
+var (
+	errRefused         = status.Error(codes.ResourceExhausted, "mailbox control is halted, or its answer queue is full")
+	errShardsUnchecked = status.Error(codes.Unavailable, "a restarted mailbox control replica aborts no round until every shard has answered")
+)
 
 // controlService implements the gRPC services of a control replica.
 type controlService struct {
@@ -41,6 +44,9 @@ func (c *Control) checkAvailable() error {
 func (c *Control) executeCommand(ctx context.Context, command *controlstate.Command) error {
 	if err := c.checkAvailable(); err != nil {
 		return err
+	}
+	if isAbort := command.GetAbortRound() != 0 || command.GetOpen().GetInvalid() || command.GetStaged().GetRefused(); isAbort && !c.hasCheckedShards.Load() {
+		return errShardsUnchecked
 	}
 	result, err := c.group.Propose(ctx, hushpb.Marshal(command))
 	if len(result) > 0 {

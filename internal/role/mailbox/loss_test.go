@@ -20,6 +20,11 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
+func blockUntilCanceled(ctx context.Context, _ *hushpb.RoundPlan, _ uint32) (dataflow.Output, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
 // wipeGroups restarts groups, which share their nodes, with empty disks.
 func (h *harness) wipeGroups(groups ...role.Group) {
 	h.editDisks(groups[0], func(nodeName, _ string) (err error) {
@@ -75,9 +80,7 @@ func (h *harness) isLossAnnounced(lostRound, indexedRound uint64) bool {
 func TestEveryLostRoundIsAnnouncedAndNoIndexIsReused(t *testing.T) {
 	t.Parallel()
 	firstShard, secondShard := role.ShardGroup(1), role.ShardGroup(2)
-	restoreNodes := func(h *harness) {
-		h.editDisks(role.ControlGroup, func(nodeName, _ string) error { return restoreBackup(nodeName, h.GetDataDirectory(nodeName)) })
-	}
+	restoreNodes := func(h *harness) { h.editControlNodes(restoreBackup) }
 	for name, scenario := range map[string]struct {
 		loseState func(*harness)
 		// isBackupKept is set if the records from before the backup survive.
@@ -85,10 +88,7 @@ func TestEveryLostRoundIsAnnouncedAndNoIndexIsReused(t *testing.T) {
 	}{
 		"control and shard are rolled back": {restoreNodes, true},
 		"control and shard are rolled back after an abort": {func(h *harness) {
-			h.abortRound(h.publishPlan(func(ctx context.Context, _ *hushpb.RoundPlan, _ uint32) (dataflow.Output, error) {
-				<-ctx.Done()
-				return nil, ctx.Err()
-			}))
+			h.abortRound(h.publishPlan(blockUntilCanceled))
 			restoreNodes(h)
 		}, true},
 		"control and shard are wiped": {func(h *harness) { h.wipeGroups(role.ControlGroup, firstShard) }, false},
@@ -119,7 +119,7 @@ func TestEveryLostRoundIsAnnouncedAndNoIndexIsReused(t *testing.T) {
 			h.setOnlyActiveShard(1)
 			backupRound, _ := h.commitWrite(address)
 			h.runRounds(2)
-			h.editDisks(role.ControlGroup, func(nodeName, _ string) error { return saveBackup(nodeName, h.GetDataDirectory(nodeName)) })
+			h.editControlNodes(saveBackup)
 			lostRound, lostIndex := h.commitWrite(address)
 			h.runRounds(3)
 			if h.isLossAnnounced(backupRound, 0) {

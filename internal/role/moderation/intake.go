@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -117,7 +118,14 @@ func (f *shardFollower) decideBatch(ctx context.Context, records []*hushpb.Repor
 		return err
 	}
 	reports := mapChunks(records, func(chunk []*hushpb.ReportRecord) []*decidedReport { return f.decideRecords(verifier, chunk) })
+	countedRounds, err := f.mapCountedRounds(records)
+	if err != nil {
+		return err
+	}
 	for index, record := range records {
+		if record.OriginShard != 0 && record.Round <= countedRounds[record.OriginShard] {
+			continue
+		}
 		if f.counts[record.Round] == nil {
 			f.counts[record.Round] = state.NewIntakeInterval(convertRoundToUnixMs(f.env.Network, record.Round))
 		}
@@ -125,6 +133,23 @@ func (f *shardFollower) decideBatch(ctx context.Context, records []*hushpb.Repor
 	}
 	f.answering.Go(func() error { return f.answerBatch(ctx, reports) })
 	return nil
+}
+
+// mapCountedRounds returns, for the origin shard of each imported record, the last round whose reports that shard's follower counts.
+func (m *Moderation) mapCountedRounds(records []*hushpb.ReportRecord) (map[uint32]uint64, error) {
+	rounds := map[uint32]uint64{}
+	for _, record := range records {
+		shard := record.OriginShard
+		if _, isKnown := rounds[shard]; shard == 0 || isKnown {
+			continue
+		}
+		if m.env.Store.Topology(directory.Mailbox).FindShard(shard) != nil {
+			rounds[shard] = math.MaxUint64
+		} else if err := m.readState(func(view *state.View) { rounds[shard] = view.GetCursor(shard).Round }); err != nil {
+			return nil, err
+		}
+	}
+	return rounds, nil
 }
 
 func (m *Moderation) answerBatch(ctx context.Context, reports []*decidedReport) error {

@@ -229,7 +229,7 @@ func (m *Model) computeResult(request Operation, visible []modelRecord) onion.Re
 // ReceiveReports requires that each report in response was committed, and marks it as received.
 func (m *Model) ReceiveReports(response *hushpb.WatchReportsResponse) {
 	for _, report := range response.Records {
-		encoded := string(hushpb.Marshal(report))
+		encoded := string(hushpb.Marshal(&hushpb.ReportRecord{Round: report.Round, Address: report.Address, Bodies: report.Bodies}))
 		if _, exists := m.reports[encoded]; !exists {
 			m.t.Fatalf("the intake delivered a report of round %d that was never committed", report.Round)
 		}

@@ -12,6 +12,9 @@ import (
 	"hushmarket.example/hush/internal/role/mailbox/partitionmap"
 )
 
+// reportOriginVersion is the first Command.Version that sets ReportRecord.OriginShard.
+const reportOriginVersion = 3
+
 // IsImportPending reports whether the shard owns partitions in round whose earlier records it has
 // not yet imported. It cannot stage the round until it has.
 func (c Config) IsImportPending(head *Head, round uint64) bool {
@@ -183,6 +186,9 @@ func (t transaction) importRecords(batch *hushpb.MailboxShardCommand_Import) {
 	})
 	// Moderation may not have read these at the source, and its cursor here has passed their rounds.
 	for _, report := range batch.Response.Reports {
+		if report.OriginShard == 0 && t.version >= reportOriginVersion {
+			report.OriginShard = source
+		}
 		t.Set(buildReportKey(t.head.LastDecision.GetRound()+1, address(report.Address), report.Round), hushpb.Marshal(report))
 	}
 }
