@@ -9,7 +9,7 @@ import (
 func (c *Client) GetProfile() Profile {
 	var profile Profile
 	c.db.View(func() {
-		profile = Profile{Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name, RestoredFrom: c.profile.getBackupTime()}
+		profile = Profile{Member: franking.FormatFingerprint(c.profile.MemberKey), Name: c.profile.Name, RestoredFrom: c.profile.getBackupTime(), IsRecovering: c.profile.Replay != nil}
 	})
 	return profile
 }

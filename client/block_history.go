@@ -38,13 +38,32 @@ func (h *blockHistory) recordChange(member string, isBlocked bool, round, firstL
 	(*h)[member] = intervals
 }
 
+// mergeBlockIntervals returns other, which another copy last changed in round, followed by this copy's later changes in own.
+// Neither may be empty.
+func mergeBlockIntervals(other, own []blockInterval, round uint64) []blockInterval {
+	merged := slices.Clone(other)
+	for _, interval := range own {
+		if interval.FirstRound >= round && !slices.ContainsFunc(other, func(logged blockInterval) bool { return logged.FirstRound == interval.FirstRound }) {
+			merged = append(merged, interval)
+		}
+	}
+	switch last, newest := &merged[len(other)-1], own[len(own)-1]; {
+	case len(merged) > len(other):
+		last.EndRound = min(last.EndRound, merged[len(other)].FirstRound)
+	case last.EndRound == openEndRound || newest.EndRound == openEndRound:
+		last.EndRound = newest.EndRound
+	}
+	return merged
+}
+
 func (p *profileRecord) isBlocked(memberKey [32]byte) bool {
 	return len(p.BlockedMembers) > 0 && slices.Contains(p.BlockedMembers, franking.FormatFingerprint(memberKey))
 }
 
-// wasBlocked reports whether the member is blocked now, or was in round.
+// wasBlocked reports whether the member is blocked now, or was in round. What precedes a restore is
+// judged by its round alone, because the lost profile may have shown it before the block.
 func (p *profileRecord) wasBlocked(memberKey [32]byte, round uint64) bool {
-	return p.isBlocked(memberKey) || p.findBlockEnd(memberKey, round) != 0
+	return round > p.RestoredRound && p.isBlocked(memberKey) || p.findBlockEnd(memberKey, round) != 0
 }
 
 // findBlockEnd returns the EndRound of the member's block that contains round, or 0.

@@ -169,6 +169,9 @@ func (t *messageTable) deleteMessage(message *messageRecord) {
 	t.db.Delete(tableEvidence.buildKey(message.ID[:]))
 	if message.Author == t.profile.MemberKey {
 		t.db.Delete(buildSentEnvelopeKey(message.ConversationID, message.ID))
+		if message.Seed != nil { // The contact would return it after a restore.
+			database.PutTransient(&t.db, tableReceived.buildKey(message.ID[:]), max(message.Round, t.clock.getCurrentRound()), true)
+		}
 	}
 }
 

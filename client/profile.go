@@ -42,12 +42,17 @@ type profileRecord struct {
 	FirstProofRound uint64
 	// RestoredRound is when the profile was last restored from a backup, or 0.
 	RestoredRound uint64
+	// OtherCopyRound stored the newest log entry of another copy that a replay has read, or is 0.
+	OtherCopyRound uint64 `cbor:",omitzero"`
 	// LogKey starts as zeros in a profile that is older than the profile log, and otherwise at random.
 	LogKey logKey
 	HasLog bool
 	// Replay and Restoration are normally nil.
 	Replay      *replayRecord
 	Restoration *restorationRecord
+
+	// timedTextRound is the round of the newest disappearing text that this run has received.
+	timedTextRound uint64
 }
 
 func (*profileRecord) GetKey() []byte { return tableProfile.buildKey() }

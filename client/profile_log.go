@@ -35,6 +35,9 @@ const (
 	// logActivityInterval bounds the time for which direct texts can follow the newest entry. Files that
 	// were copied during a run learn from the next entry that they lack them.
 	logActivityInterval = 10 * time.Minute
+	// logRefreshInterval is the age at which the permanent settings are logged again. They thus outlive
+	// a profile's last time online by directory.MessageLifetime less this interval.
+	logRefreshInterval = 24 * time.Hour
 )
 
 // logOwnerID owns the log's reader.
@@ -81,6 +84,9 @@ type profileLog struct {
 	servedRound uint64
 	// storedRound is that of the newest entry of this run.
 	storedRound uint64
+	// refreshes holds the unfinished entries that repeat the permanent settings, which are next examined in refreshRound.
+	refreshes                        []*logWrite
+	refreshRound, refreshServedRound uint64
 }
 
 type logWrite struct {
@@ -112,41 +118,71 @@ func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedu
 	if day := l.clock.findDay(l.clock.IndexRound); day > l.profile.LogKey.Day+1 && len(l.readers.logReader.cursors) == 0 && l.write == nil {
 		l.profile.LogKey = l.profile.LogKey.advanceTo(day - 1)
 		l.db.SaveRecord(&l.profile)
-		l.settings.refreshSettings()
+		l.settings.deleteExpiredSettings()
 	}
-	isActivityDue := l.hasSentText && round >= l.storedRound+l.network.CountRounds(logActivityInterval)
+	isActivityDue := (l.hasSentText || l.profile.timedTextRound > l.storedRound) && round >= l.storedRound+l.network.CountRounds(logActivityInterval)
 	if l.write == nil && (l.needsEntry || isActivityDue || len(l.settings.unloggedKeys) > 0) {
 		l.buildLogEntry(round)
 	}
-	if l.write == nil {
+	if flows = l.appendRefreshFlow(flows, round); l.write == nil {
 		return flows
 	}
 	isAwaited := slices.ContainsFunc(l.outbox.entries, func(entry *outboxEntry) bool {
 		return l.settings.isUnlogged(l.conversations.byID[entry.ConversationID])
 	})
-	return append(flows, schedule.Flow{IsBulk: l.profile.Replay == nil && l.storedRound != 0 && !isAwaited, ServedRound: &l.servedRound, StartTask: l.startLogWrite})
+	return append(flows, schedule.Flow{IsBulk: l.profile.Replay == nil && l.storedRound != 0 && !isAwaited, ServedRound: &l.servedRound, StartTask: func(plan *schedule.Plan) *schedule.Task {
+		return l.startLogWrite(plan, l.write)
+	}})
+}
+
+// appendRefreshFlow starts in the first round of a run, and waits for no other entry, so that a short run completes it too.
+func (l *profileLog) appendRefreshFlow(flows []schedule.Flow, round uint64) []schedule.Flow {
+	if len(l.refreshes) == 0 && round >= l.refreshRound && l.profile.Replay == nil {
+		l.refreshRound = round + l.network.CountRounds(logActivityInterval)
+		for due := l.settings.listDueSettings(round - min(round, l.network.CountRounds(logRefreshInterval))); len(due) > 0; {
+			write := l.buildLogWrite(round, due)
+			l.refreshes, due = append(l.refreshes, write), due[len(write.settings):]
+		}
+	}
+	if len(l.refreshes) == 0 {
+		return flows
+	}
+	return append(flows, schedule.Flow{IsBulk: true, ServedRound: &l.refreshServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task {
+		for _, write := range l.refreshes {
+			if task := l.startLogWrite(plan, write); task != nil {
+				return task
+			}
+		}
+		return nil
+	}})
 }
 
 func (l *profileLog) buildLogEntry(round uint64) {
+	var unlogged []setting
+	for _, key := range slices.Sorted(maps.Keys(l.settings.unloggedKeys)) {
+		unlogged = append(unlogged, l.settings.byKey[key].Setting)
+	}
+	l.write, l.needsEntry, l.hasSentText = l.buildLogWrite(round, unlogged), false, false
+}
+
+// buildLogWrite returns an entry with the longest prefix of settings that maxLogEntrySize allows.
+func (l *profileLog) buildLogWrite(round uint64, settings []setting) *logWrite {
 	size := 0
 	entry := logEntry{RunID: l.runID, Nonce: generateIdentifier()}
-	for _, key := range slices.Sorted(maps.Keys(l.settings.unloggedKeys)) {
+	for _, logged := range settings {
 		if size < maxLogEntrySize {
-			logged := l.settings.byKey[key].Setting
-			entry.Settings, size = append(entry.Settings, logged), size+len(key)+len(logged.Value)
+			entry.Settings, size = append(entry.Settings, logged), size+len(logged.Key)+len(logged.Value)
 		}
 	}
 	key := l.profile.LogKey.advanceTo(l.clock.findDay(round))
 	envelope := slices.Concat([]byte{logVersion}, encodeUint64(key.Day), make([]byte, symmetric.Overhead), store.Encode(entry))
 	symmetric.Seal(key.Key, envelope[:logHeaderSize], envelope[logHeaderSize:])
-	l.needsEntry, l.hasSentText = false, false
 	database.PutTransient(&l.db, buildScopedKey(logOwnerID, deriveIdentifier(envelope)), round, true)
-	l.write = &logWrite{settings: entry.Settings, unsent: channel.Split(envelope, l.network.OnionLayout.RecordBodySize, true)}
+	return &logWrite{settings: entry.Settings, unsent: channel.Split(envelope, l.network.OnionLayout.RecordBodySize, true)}
 }
 
 // startLogWrite may store a fragment twice, in two periods. Readers drop the repeated entry.
-func (l *profileLog) startLogWrite(plan *schedule.Plan) *schedule.Task {
-	write := l.write
+func (l *profileLog) startLogWrite(plan *schedule.Plan, write *logWrite) *schedule.Task {
 	if len(write.unsent) == 0 {
 		return nil
 	}
@@ -162,7 +198,10 @@ func (l *profileLog) startLogWrite(plan *schedule.Plan) *schedule.Task {
 		if write.inFlightCount--; result.Kind != onion.ResultStored {
 			write.unsent = append(write.unsent, fragment)
 		} else if write.inFlightCount+len(write.unsent) == 0 {
-			l.write, l.storedRound = nil, result.Round
+			if write == l.write {
+				l.write, l.storedRound = nil, result.Round
+			}
+			l.refreshes = slices.DeleteFunc(l.refreshes, func(other *logWrite) bool { return other == write })
 			l.settings.markSettingsLogged(write.settings, result.Round)
 		}
 	}}

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 )
 
@@ -12,6 +15,8 @@ import (
 type replayRecord struct {
 	// FirstRound is the first round of which the profile may lack something.
 	FirstRound uint64
+	// HasReadName is set once an entry of another copy has held the display name. See listDueSettings.
+	HasReadName bool `cbor:",omitzero"`
 }
 
 // profileRecovery repairs a profile that is older than what it has sent and read.
@@ -22,6 +27,7 @@ type profileRecovery struct {
 	timeline      *timeline
 	messages      *messageTable
 	resends       *resendTable
+	readers       *readerTable
 	links         *linkTable
 	outbox        *outbox
 	contacts      *contactSync
@@ -73,22 +79,38 @@ func (p *profileRecovery) noteOtherCopy(runID identifier, round uint64) {
 	}
 }
 
-// finishReplay applies the log, and asks each contact for the texts up to round.
+// finishReplay applies the log, which ends in round, and asks each contact for the texts that this copy may lack.
 func (p *profileRecovery) finishReplay(round uint64) {
 	firstRound := p.profile.Replay.FirstRound
+	if p.clock.isExpired(firstRound) && !p.profile.Replay.HasReadName {
+		p.notices.addNotice(NoticeSettingsExpired, identifier{}, p.network.CloseTime(firstRound))
+	}
+	// The hints up to IndexRound were matched without the readers that the log adds.
+	lastRound, knownReaders := max(round, p.clock.IndexRound), p.readers.listAll()
 	p.profile.RestoredRound = round
 	p.settingImport.applySettings(firstRound)
 	p.profile.Replay = nil
 	p.db.SaveRecord(&p.profile)
-	p.markRestored(firstRound, round)
+	p.markRestored(firstRound, lastRound)
 	p.sender.releaseName()
 	for _, conversation := range scanByID(p.conversations.byID) {
-		if conversation.Contact != nil && conversation.isListed() {
-			p.resends.requestHistory(conversation, firstRound, round)
-			// The log precedes the other copy's envelopes, so it may hold a timer that the contact never got.
-			if conversation.Contact.OwnTimerRound >= firstRound && p.profile.checkCanSend(conversation) == nil {
-				p.contacts.sendContactState(conversation, false)
-			}
+		contact := conversation.Contact
+		if contact == nil {
+			continue
+		}
+		r := p.readers.findReader(conversation.ID, contact.ReceivingKey)
+		isNewReader := r != nil && !slices.Contains(knownReaders, r)
+		if isNewReader { // Its answer is not needed for the texts of the replay's last period.
+			period := channel.FindPeriod(p.network, lastRound, false)
+			p.readers.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.AddProbe(period.FirstRound, lastRound) })
+		}
+		if conversation.isListed() || isNewReader {
+			p.resends.requestHistory(conversation, firstRound, lastRound)
+			p.timeline.addGap(conversation, gapRecord{GapRestored, firstRound, max(firstRound, lastRound)})
+		}
+		// The log precedes the other copy's envelopes, so it may hold a timer that the contact never got.
+		if conversation.isListed() && contact.OwnTimerRound >= firstRound && p.profile.checkCanSend(conversation) == nil {
+			p.contacts.sendContactState(conversation, false)
 		}
 	}
 }
@@ -123,7 +145,11 @@ func (p *profileRecovery) receiveLogEntry(envelope *receivedEnvelope) bool {
 		}
 		return true
 	}
-	p.settings.mergeSettings(entry.Settings)
-	p.noteOtherCopy(entry.RunID, round)
+	p.settings.mergeSettings(entry.Settings, round)
+	if p.noteOtherCopy(entry.RunID, round); p.profile.Replay != nil {
+		hasName := slices.ContainsFunc(entry.Settings, func(logged setting) bool { return logged.Key == settingName.buildKey() })
+		p.profile.Replay.HasReadName, p.profile.OtherCopyRound = p.profile.Replay.HasReadName || hasName, round
+		p.db.SaveRecord(&p.profile)
+	}
 	return true
 }

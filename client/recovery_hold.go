@@ -24,7 +24,7 @@ func (p *profileRecovery) beginRestoration(backupMs int64) error {
 	if unfinished := p.profile.Replay; unfinished != nil {
 		firstRound = min(firstRound, unfinished.FirstRound)
 	}
-	p.profile.Restoration, p.profile.Replay = &restorationRecord{BackupMs: backupMs}, &replayRecord{firstRound}
+	p.profile.Restoration, p.profile.Replay = &restorationRecord{BackupMs: backupMs}, &replayRecord{FirstRound: firstRound}
 	p.profile.RestoredRound = p.network.RoundAt(p.clock.getLocalTime())
 	p.db.SaveRecord(&p.profile)
 	p.markRestored(firstRound, p.profile.RestoredRound)

@@ -362,7 +362,7 @@ func FuzzResend(f *testing.F) {
 			bob.resends.requestHistory(conversation, 1, s.round)
 			var settings []setting
 			_ = store.Decode(encoded, &settings)
-			bob.settings.mergeSettings(settings)
+			bob.settings.mergeSettings(settings, s.round)
 			bob.settingImport.applySettings(1)
 			bob.recovery.receiveLogEntry(&receivedEnvelope{data: encoded})
 			return nil

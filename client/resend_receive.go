@@ -141,6 +141,9 @@ func (re *resender) applyReturnedText(conversation *conversationRecord, text *hu
 		}
 		return
 	}
+	if re.messages.isReceived(id) { // This member has deleted it.
+		return
+	}
 	seed, committed := commitPayload(payload)
 	tag := seed.ComputeTag(text.Round, committed)
 	message := &messageRecord{

@@ -85,7 +85,9 @@ func (t *resendTable) recordUnreadable(conversation *conversationRecord, envelop
 	head := envelope.head
 	head.Fragment = channel.Fragment{}
 	t.db.PutValue(key, unreadableRecord{ID: envelope.id, Head: head, CompletionRound: envelope.completionRound})
-	resend.UnreadableCount++
+	if resend.UnreadableCount++; resend.UnreadableCount == 1 { // An open request for history names no envelope.
+		resend.DueRound = 0
+	}
 	// The contact's time to answer starts with the request, so the backoff of unanswered ones must not postpone that.
 	resend.DueRound = min(resend.DueRound, t.clock.getCurrentRound()+t.network.CountRoundsCeil(firstResendTimeout))
 	t.conversations.saveConversation(conversation)

@@ -2,10 +2,10 @@ package client
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
-	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // A setting is a part of the profile that an old copy must not lose or undo. Each transaction that may
@@ -32,6 +32,10 @@ type settingRecord struct {
 	IsUnapplied bool
 	// OwnValue is the profile's value meanwhile, or nil if it has none. A change to that cancels the other copy's.
 	OwnValue []byte `cbor:",omitempty"`
+	// EndedTimers holds the timers that the other copy has ended with a contact, while IsUnapplied is set.
+	EndedTimers []endedTimer `cbor:",omitempty"`
+	// IsEnded marks a membership that the other copy has ended, and that this copy has resumed to read its posts.
+	IsEnded bool `cbor:",omitzero"`
 }
 
 func (r *settingRecord) GetKey() []byte { return tableSettings.buildKey([]byte(r.Setting.Key)) }
@@ -64,9 +68,7 @@ func (t *settingTable) loadSettings() {
 	for _, stored := range database.ListValues[settingRecord](&t.db, tableSettings.buildKey()) {
 		t.trackSetting(stored)
 	}
-	if len(t.byKey) == 0 {
-		t.compareSettings(0, nil)
-	}
+	t.compareSettings(0, nil) // A setting that an earlier release did not log must not win over a logged change.
 }
 
 func (t *settingTable) trackSetting(stored *settingRecord) {
@@ -127,39 +129,44 @@ func (t *settingTable) markSettingsLogged(logged []setting, round uint64) {
 	}
 }
 
-// refreshSettings runs daily. It logs the name, the blocks and the contacts again before they expire from
-// the mailbox, so a backup of any age recovers them. It forgets the deletions that have expired.
-func (t *settingTable) refreshSettings() {
-	for key, stored := range t.byKey {
-		switch kind := settingKind(key[0]); {
-		case stored.LoggedRound == 0 || stored.IsUnapplied:
-		case stored.Setting.IsDeleted && t.clock.isExpired(stored.LoggedRound):
-			delete(t.byKey, key)
-			t.db.Delete(stored.GetKey())
-		case !stored.Setting.IsDeleted && kind <= settingContact && stored.LoggedRound+t.network.CountRounds(directory.MessageLifetime/2) < t.clock.IndexRound:
-			stored.LoggedRound = 0
-			t.putSetting(stored)
-		}
+// isPermanent reports whether a backup of any age must recover stored, so that the log must always hold it.
+func (t *settingTable) isPermanent(stored *settingRecord) bool {
+	switch s := stored.Setting; settingKind(s.Key[0]) {
+	case settingName, settingBlock: // An old backup would otherwise keep a block that has ended.
+		return true
+	case settingContact:
+		return !s.IsDeleted
+	case settingGroup:
+		return !s.IsDeleted && len(s.Value) > len(encodedTrue)
+	case settingLocalName: // A contactSetting holds the name too.
+		return !s.IsDeleted && t.byKey[settingContact.buildKey([]byte(s.Key[1:]))] == nil
+	default:
+		return false
 	}
 }
 
-// mergeSettings keeps another copy's later changes for applySettings.
-func (t *settingTable) mergeSettings(others []setting) {
-	for _, other := range others {
-		own := t.byKey[other.Key]
-		if own != nil && own.Setting.IsDeleted && own.Setting.ChangedMs > other.ChangedMs {
-			other = convertToFormerContact(other, own.Setting.ChangedMs)
+// listDueSettings returns all logged permanent settings if one was last logged before round, in order of key.
+// The display name is thus the first to expire, and a log that holds it holds them all.
+func (t *settingTable) listDueSettings(round uint64) (due []setting) {
+	isDue := false
+	for _, key := range slices.Sorted(maps.Keys(t.byKey)) {
+		if stored := t.byKey[key]; stored.LoggedRound != 0 && !stored.IsUnapplied && t.isPermanent(stored) {
+			due, isDue = append(due, stored.Setting), isDue || stored.LoggedRound < round
 		}
-		if other.Key == "" || own != nil && own.Setting.ChangedMs > other.ChangedMs {
-			continue
+	}
+	if !isDue {
+		return nil
+	}
+	return due
+}
+
+// deleteExpiredSettings removes the deletions that have expired from the mailbox.
+func (t *settingTable) deleteExpiredSettings() {
+	for key, stored := range t.byKey {
+		if stored.LoggedRound != 0 && !stored.IsUnapplied && stored.Setting.IsDeleted && !t.isPermanent(stored) && t.clock.isExpired(stored.LoggedRound) {
+			delete(t.byKey, key)
+			t.db.Delete(stored.GetKey())
 		}
-		merged := &settingRecord{Setting: other, LoggedRound: max(t.clock.getCurrentRound(), 1), IsUnapplied: true}
-		if own != nil {
-			if merged.OwnValue = own.getOwnValue(); other.IsDeleted {
-				merged.Setting.Value = own.Setting.Value
-			}
-		}
-		t.putSetting(merged)
 	}
 }
 
@@ -169,9 +176,8 @@ func (t *settingTable) isUnlogged(conversation *conversationRecord) bool {
 	if len(t.unloggedKeys) == 0 {
 		return false
 	}
-	if g := conversation.Group; g != nil {
-		seedID := deriveIdentifier(g.AuthorSeed[:])
-		return t.unloggedKeys[settingGroup.buildKey(conversation.ID[:], seedID[:])]
+	if conversation.Group != nil {
+		return t.unloggedKeys[buildGroupSettingKey(conversation)]
 	}
 	return t.unloggedKeys[settingContact.buildKey(conversation.ID[:])]
 }

@@ -1,11 +1,10 @@
 package client
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
-	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/client/internal/store"
 )
 
@@ -22,30 +21,54 @@ type settingImporter struct {
 	outcomes      *groupOutcomes
 	versions      *groupVersions
 	settings      *settingTable
+
+	// awaitedRounds holds the round through which each group must be read before applySettings can continue.
+	// It is nil until this run first calls that.
+	awaitedRounds map[identifier]uint64
 }
 
-// applySettings applies the net effect of the merged changes, in order of settingKind.
+// applySettings applies the net effect of the merged changes, in order of settingKind. It defers
+// those that depend on a group's unread history: see settings_group.go.
 func (s *settingImporter) applySettings(firstRound uint64) {
 	appliedKeys := map[string]bool{}
-	for _, key := range slices.Sorted(maps.Keys(s.settings.byKey)) {
-		if stored := s.settings.byKey[key]; stored.IsUnapplied {
-			s.applySetting(stored.Setting, firstRound)
-			appliedKeys[key] = true
+	s.awaitedRounds = map[identifier]uint64{}
+	for _, stored := range s.listUnappliedSettings() {
+		if !s.deferSetting(stored) {
+			s.applySetting(stored, firstRound)
+			appliedKeys[stored.Setting.Key] = true
 		}
 	}
 	for key := range appliedKeys {
 		stored := s.settings.byKey[key]
-		if stored.IsUnapplied, stored.OwnValue = false, nil; stored.Setting.IsDeleted {
+		if stored.IsUnapplied, stored.OwnValue, stored.EndedTimers = false, nil, nil; stored.Setting.IsDeleted {
 			stored.Setting.Value = nil
 		}
 		s.settings.putSetting(stored)
 	}
 	s.settings.compareSettings(s.clock.getNetworkTime().UnixMilli(), appliedKeys)
+	s.closeEndedMemberships()
+}
+
+// listUnappliedSettings orders by settingKind, and memberships by their first round.
+func (s *settingImporter) listUnappliedSettings() (unapplied []*settingRecord) {
+	firstRounds := map[*settingRecord]uint64{}
+	for _, stored := range s.settings.byKey {
+		if stored.IsUnapplied {
+			_, membership, _ := parseGroupSetting(stored.Setting)
+			unapplied, firstRounds[stored] = append(unapplied, stored), membership.Round
+		}
+	}
+	slices.SortFunc(unapplied, func(a, b *settingRecord) int {
+		return cmp.Or(cmp.Compare(a.Setting.Key[0], b.Setting.Key[0]), cmp.Compare(firstRounds[a], firstRounds[b]),
+			cmp.Compare(a.Setting.ChangedMs, b.Setting.ChangedMs), cmp.Compare(a.Setting.Key, b.Setting.Key))
+	})
+	return unapplied
 }
 
 // applySetting takes another copy's change. This copy may have missed hints from firstRound on.
 // It deletes no history: a member may restore a backup to get a deleted conversation back.
-func (s *settingImporter) applySetting(changed setting, firstRound uint64) {
+func (s *settingImporter) applySetting(stored *settingRecord, firstRound uint64) {
+	changed := stored.Setting
 	isValid := func(value any) bool { return store.Decode(changed.Value, value) == nil }
 	switch kind, id := settingKind(changed.Key[0]), changed.Key[1:]; {
 	case kind == settingBlock:
@@ -58,18 +81,36 @@ func (s *settingImporter) applySetting(changed setting, firstRound uint64) {
 		}
 	case kind == settingRequest && len(id) == len(identifier{}):
 		s.applyRequestSetting(identifier([]byte(id)), changed.IsDeleted)
+	case kind == settingLocalName && len(id) == len(identifier{}):
+		if name := ""; changed.IsDeleted || isValid(&name) {
+			s.applyLocalName(identifier([]byte(id)), name, changed.ChangedMs)
+		}
+	case kind == settingGroup:
+		s.applyGroupSetting(stored)
 	case changed.IsDeleted:
 	case kind == settingName && isValid(&s.profile.Name):
 		s.db.SaveRecord(&s.profile)
 	case kind == settingContact:
 		if value := (contactSetting{}); isValid(&value) {
-			s.applyContactSetting(value, firstRound)
-		}
-	case kind == settingGroup && len(id) > len(identifier{}):
-		if value := (groupSetting{}); isValid(&value) {
-			s.applyGroupSetting(identifier([]byte(id)), value)
+			s.applyContactSetting(value, stored.EndedTimers, firstRound)
 		}
 	}
+}
+
+// applyLocalName takes name from any conversation that got it before changedMs. If one got it later, conversation id has no name.
+func (s *settingImporter) applyLocalName(id identifier, name string, changedMs int64) {
+	conversation := s.conversations.byID[id]
+	if conversation == nil || !conversation.isListed() {
+		return
+	}
+	if holder := s.conversations.findByLocalName(name); holder != nil && holder != conversation {
+		if held := s.settings.byKey[settingLocalName.buildKey(holder.ID[:])]; held == nil || held.IsUnapplied || held.Setting.ChangedMs <= changedMs {
+			holder.Name = ""
+			s.conversations.saveConversation(holder)
+		}
+	}
+	conversation.Name, _ = s.conversations.normalizeLocalName(name, id)
+	s.conversations.saveConversation(conversation)
 }
 
 func (s *settingImporter) applyBlockSetting(member string, intervals []blockInterval) {
@@ -77,13 +118,13 @@ func (s *settingImporter) applyBlockSetting(member string, intervals []blockInte
 	if s.profile.BlockHistory == nil {
 		s.profile.BlockHistory = blockHistory{}
 	}
-	if len(intervals) > 0 {
+	if delete(s.profile.BlockHistory, member); len(intervals) > 0 {
 		s.profile.BlockHistory[member] = intervals
 	}
 	s.db.SaveRecord(&s.profile)
 }
 
-func (s *settingImporter) applyContactSetting(value contactSetting, firstRound uint64) {
+func (s *settingImporter) applyContactSetting(value contactSetting, endedTimers []endedTimer, firstRound uint64) {
 	conversation, err := s.conversations.newContactConversation(value.MemberKey, value.IdentityKey, value.BucketValue)
 	if err != nil {
 		return
@@ -92,10 +133,14 @@ func (s *settingImporter) applyContactSetting(value contactSetting, firstRound u
 		// The contact may not have read the other copy's proof.
 		conversation.State, conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = value.State, value.AwaitsProof, true
 		s.readers.addConversation(conversation)
-	} else if conversation = existing; conversation.Contact == nil || value.State == conversationDismissed && conversation.isListed() {
+	} else if conversation = existing; conversation.Contact == nil {
 		return
 	}
 	contact := conversation.Contact
+	contact.EndedTimers = append(contact.EndedTimers, endedTimers...)
+	if value.State == conversationDismissed && conversation.isListed() {
+		value.State, value.IsVerified = conversation.State, contact.IsVerified // The timer outlives the deletion.
+	}
 	if value.State == conversationDismissed {
 		contact.IsFormerContact = true
 	} else if conversation.State != ConversationActive {
@@ -104,38 +149,11 @@ func (s *settingImporter) applyContactSetting(value contactSetting, firstRound u
 	if conversation.State == ConversationPending && contact.FirstRound == 0 { // The other copy's request may never be read.
 		contact.FirstRound = max(firstRound, 1)
 	}
-	if name, err := s.conversations.normalizeLocalName(value.Name, conversation.ID); err == nil {
-		conversation.Name = name
-	}
 	contact.OwnTimerSeconds, contact.OwnTimerRound, contact.IsVerified = value.OwnTimerSeconds, value.OwnTimerRound, value.IsVerified
 	s.conversations.saveConversation(conversation)
 	if s.readers.findReader(conversation.ID, contact.ReceivingKey) == nil || len(contact.Sessions) == 0 {
 		s.readers.updateReaders(conversation)
 		s.readers.probeChannel(s.readers.findReader(conversation.ID, contact.ReceivingKey), firstRound, s.clock.IndexRound)
-	}
-}
-
-func (s *settingImporter) applyGroupSetting(id identifier, value groupSetting) {
-	conversation := s.conversations.byID[id]
-	if conversation == nil {
-		conversation = &conversationRecord{ID: id, DisplayName: value.DisplayName}
-		conversation.Name, _ = s.conversations.normalizeLocalName(value.Name, id)
-	} else if conversation.Group == nil || conversation.Group.AuthorSeed == value.AuthorSeed || value.Joining == nil {
-		return
-	} else {
-		if state := conversation.Group.state; state != nil { // The membership ended before this copy's posts.
-			s.outcomes.setPostDeadline(conversation, postDeadline{Key: state.Key})
-		}
-		s.versions.closeGroup(conversation, ConversationPending)
-	}
-	if value.Joining != nil {
-		conversation.State, conversation.Group = ConversationPending, &groupRecord{AuthorSeed: value.AuthorSeed, Joining: value.Joining}
-		s.readers.addConversation(conversation)
-		s.readers.probeChannel(s.readers.findReader(id, value.Joining.getWatch().key), value.Round, s.clock.IndexRound)
-	} else if state, err := group.ParseSnapshot(value.Snapshot); err == nil {
-		conversation.State, conversation.Group = ConversationActive, &groupRecord{AuthorSeed: value.AuthorSeed, state: state}
-		s.readers.addConversation(conversation)
-		s.versions.setGroupState(conversation, state, value.Round)
 	}
 }
 

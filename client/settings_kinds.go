@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/store"
 )
 
@@ -17,6 +18,8 @@ const (
 	settingGroup   settingKind = 4 // conversation, author key -> groupSetting
 	settingRequest settingKind = 5 // message of an unanswered request -> true
 	settingLink    settingKind = 6 // link -> linkRecord
+	// Every listed conversation has a settingLocalName, which may be empty.
+	settingLocalName settingKind = 7 // conversation -> conversationRecord.Name
 )
 
 func (k settingKind) buildKey(id ...[]byte) string {
@@ -54,6 +57,8 @@ type groupSetting struct {
 	// Joining is set for a group that this member asked to join, and Snapshot for one that it created.
 	Joining  *joiningRecord `cbor:",omitempty"`
 	Snapshot []byte         `cbor:",omitempty"`
+	// EarlierJoinings holds the other requests with the same author key. Any of them may have been accepted.
+	EarlierJoinings []*joiningRecord `cbor:",omitempty"`
 }
 
 var encodedTrue = store.Encode(true)
@@ -68,6 +73,9 @@ func (t *settingTable) collectSettings() map[string][]byte {
 		settings[settingBlock.buildKey([]byte(member))] = store.Encode(intervals)
 	}
 	for id, conversation := range scanByID(t.conversations.byID) {
+		if conversation.isListed() {
+			settings[settingLocalName.buildKey(id[:])] = store.Encode(conversation.Name)
+		}
 		if contact := conversation.Contact; contact == nil {
 			t.collectGroupSetting(settings, conversation)
 		} else if conversation.State == ConversationActive || conversation.State == ConversationPending {
@@ -98,29 +106,49 @@ func (t *settingTable) collectSettings() map[string][]byte {
 	return settings
 }
 
-// collectGroupSetting erases the keys from the value once the log holds them, as the group erases its own.
+func buildGroupSettingKey(conversation *conversationRecord) string {
+	seedID := deriveIdentifier(conversation.Group.AuthorSeed[:])
+	return settingGroup.buildKey(conversation.ID[:], seedID[:])
+}
+
+// collectGroupSetting erases the keys from the value once the group is active and the log holds them, as the group erases its own.
 func (t *settingTable) collectGroupSetting(settings map[string][]byte, conversation *conversationRecord) {
-	g := conversation.Group
-	if conversation.State != ConversationActive && conversation.State != ConversationPending {
+	g, isPending := conversation.Group, conversation.State == ConversationPending
+	if conversation.State != ConversationActive && !isPending {
 		return
 	}
-	seedID := deriveIdentifier(g.AuthorSeed[:])
-	key, value := settingGroup.buildKey(conversation.ID[:], seedID[:]), groupSetting{
-		AuthorSeed: g.AuthorSeed, Name: conversation.Name, DisplayName: conversation.DisplayName, Round: t.clock.BroadcastRound, Joining: g.Joining,
+	key, value := buildGroupSettingKey(conversation), groupSetting{
+		AuthorSeed: g.AuthorSeed, Name: conversation.Name, DisplayName: conversation.DisplayName, Round: t.clock.BroadcastRound,
+	}
+	for _, joining := range g.listJoinings() {
+		value.Round = min(value.Round, joining.RequestRound)
 	}
 	if stored := t.byKey[key]; stored != nil && stored.getOwnValue() != nil {
-		if stored.LoggedRound != 0 && !stored.IsUnapplied && len(stored.Setting.Value) > len(encodedTrue) {
-			stored.Setting.Value = encodedTrue
-			t.putSetting(stored)
+		if !isPending {
+			if stored.LoggedRound != 0 && !stored.IsUnapplied && len(stored.Setting.Value) > len(encodedTrue) {
+				stored.Setting.Value = encodedTrue
+				t.putSetting(stored)
+			}
+			settings[key] = stored.getOwnValue()
+			return
 		}
-		settings[key] = stored.getOwnValue()
-		return
+		if previous := (groupSetting{}); store.Decode(stored.getOwnValue(), &previous) == nil {
+			value.Name, value.DisplayName, value.Round = previous.Name, previous.DisplayName, previous.Round
+		}
 	}
-	if g.state != nil && len(g.state.Roster) > 1 { // The membership is older than the log.
+	switch {
+	case g.state == nil:
+		var logged groupRecord
+		for _, joining := range g.listJoinings() { // Another copy reads the welcome itself.
+			request := *joining
+			request.SnapshotKey, request.Round = channel.Key{}, 0
+			logged.setJoinings(append(logged.listJoinings(), &request))
+		}
+		value.Joining, value.EarlierJoinings = logged.Joining, logged.EarlierJoinings
+	case len(g.state.Roster) > 1: // The membership is older than the log.
 		settings[key] = encodedTrue
 		return
-	}
-	if g.state != nil {
+	default:
 		value.Snapshot = g.state.EncodeSnapshot()
 	}
 	settings[key] = store.Encode(value)

@@ -14,6 +14,7 @@ func (h transactionHooks) BeginTransaction() {
 
 func (h transactionHooks) PrepareCommit() {
 	if c := h.client; h.isWired() {
+		c.settingImport.resumeSettings()
 		c.settings.detectSettingChanges()
 		c.clock.storeProgress()
 	}

@@ -49,6 +49,8 @@ type Profile struct {
 	Name   string `json:"name"`
 	// RestoredFrom is the time of the backup, from [Restore] until [Client.ConfirmRestore].
 	RestoredFrom time.Time `json:"restored_from,omitzero"`
+	// IsRecovering is set until a restored profile has read its later settings. A local name may then pass to another conversation.
+	IsRecovering bool `json:"is_recovering,omitzero"`
 }
 
 // ConversationState says what a member can do in a conversation.

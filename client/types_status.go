@@ -17,6 +17,9 @@ const (
 	NoticeAwaitingResend NoticeKind = "awaiting_resend"
 	// NoticeRestored means that the profile comes from a backup of Notice.Time. See [Restore].
 	NoticeRestored NoticeKind = "restored"
+	// NoticeSettingsExpired means that the profile log has expired, so a restore may lack the name, the contacts
+	// and the blocks that changed after Notice.Time.
+	NoticeSettingsExpired NoticeKind = "settings_expired"
 	// NoticeOutdated means that another copy of the profile went online at Notice.Time, or that this one
 	// comes from files that were copied before then. The client recovers as it does after [Restore].
 	NoticeOutdated NoticeKind = "outdated"

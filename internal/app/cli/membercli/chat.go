@@ -2,6 +2,8 @@ package membercli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -55,6 +57,16 @@ func newChatCommand() *cobra.Command {
 // withConversation resolves an action's first argument, a name or an ID.
 func withConversation(run func(*invocation, client.Conversation) error) func(*invocation) error {
 	return func(i *invocation) error {
+		// A command with --wait sends something, so it must not use a nickname that has changed since the backup.
+		if i.command.Flag("wait") != nil && i.GetProfile().IsRecovering {
+			if found, err := i.FindConversation(i.arguments[0]); err != nil || found.ID != i.arguments[0] {
+				if err := i.Sync(i.connectClient()); errors.Is(err, context.DeadlineExceeded) {
+					return errors.New("nothing was queued: this restored profile has not yet recovered its nicknames\ntry again when it is online, or pass the ID from 'hush chat list --offline'")
+				} else if err != nil {
+					return err
+				}
+			}
+		}
 		conversation, err := i.FindConversation(i.arguments[0])
 		if err != nil {
 			return fmt.Errorf("%w\n'hush chat list' shows your conversations", err)

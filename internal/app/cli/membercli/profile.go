@@ -33,6 +33,8 @@ var noticeTexts = map[client.NoticeKind]string{
 	client.NoticeAwaitingResend:  "A contact's message could not be decrypted. It appears once they are online.",
 	client.NoticeRestored: "This profile was restored from a backup of that time. Later messages, contacts, groups, blocks and revocations are recovered " +
 		"as far as the network (30 days) and your contacts still have them. Disappearing messages and unsent changes to groups are not.",
+	client.NoticeSettingsExpired: "This profile was last online too long ago to recover your name, contacts and blocks from after this time. " +
+		"Check them, and add missing contacts again: until then, their messages do not reach you.",
 	client.NoticeOutdated:  "Another copy of this profile was in use, or this one was restored from copied files. Hush recovers what it can. Use only one copy. " + stolenProfileHint,
 	client.NoticeOtherCopy: "Another copy of this profile is in use. Stop one of the two, and do not use it again. " + stolenProfileHint,
 	client.NoticeRollback:  "the servers lost messages that they stored after this time; those are sent again when their authors are online, unless they deleted them or the group's members or rules change first; if you left a group since then, it may still list you, so ask an admin to remove you",

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestRestoreShowsNoTextThatMayHaveDisappeared(t *testing.T) {
+	for _, timer := range []time.Duration{time.Minute, MaxTimer} {
+		for _, isTurnedOff := range []bool{false, true} {
+			t.Run(fmt.Sprint(timer, "/turned off=", isTurnedOff), func(t *testing.T) {
+				s, alice, bob, id := newContactPair(t)
+				backup := bob.takeBackup()
+				for _, m := range []*member{alice, bob} {
+					testutil.PanicOnError(m.SetTimer(id, timer))
+					s.runUntilIdle()
+				}
+				s.skipTime(time.Hour)
+				expected := s.exchangeTexts(id, "read ", 1, alice)
+				testutil.PanicOnError(bob.MarkRead(id, ""))
+				s.skipTime(time.Hour)
+				if s.runRounds(4); timer == time.Minute {
+					expected = nil
+				}
+				s.expectTexts(bob, id, expected...)
+				if isTurnedOff {
+					testutil.PanicOnError(bob.SetTimer(id, 0))
+				}
+				bob = s.replaceProfile(bob, backup)
+				s.expectTexts(bob, id, expected...)
+				for _, message := range testutil.RequireValue(bob.ListMessages(id, Page{})) {
+					expectEqual(t, "TimerSeconds", message.TimerSeconds, uint32(timer.Seconds()))
+				}
+			})
+		}
+	}
+}
+
+func TestRestoreShowsADisappearingTextThatFollowedTheLoss(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	for _, m := range []*member{alice, bob} {
+		testutil.PanicOnError(m.SetTimer(id, time.Minute))
+		s.runUntilIdle()
+	}
+	backup := bob.takeBackup()
+	s.runUntilIdle()
+	s.skipTime(time.Hour)
+	s.exchangeTexts(id, "received ", 1, alice)
+	s.runRounds(4)
+	bob.isOffline = true
+	s.skipTime(time.Hour)
+	texts := s.exchangeTexts(id, "never received ", 1, alice)
+	s.skipTime(time.Hour)
+	s.expectTexts(s.replaceProfile(bob, backup), id, texts...)
+}
+
+func TestRestoreDoesNotReturnATextDeletedBeforeTheBackup(t *testing.T) {
+	s, _, bob, id := newContactPair(t)
+	sent := bob.sendText(id, "deleted")
+	s.runUntil(func() bool { return bob.getState(sent) == MessageDelivered })
+	testutil.PanicOnError(bob.DeleteMessage(sent.ID))
+	s.expectTexts(s.replaceProfile(bob, bob.takeBackup()), id)
+}
