@@ -13,6 +13,16 @@ import (
 	"hushmarket.example/hush/internal/testutil"
 )
 
+func TestRestartedMailboxLeaderThatCannotReachTheEntryResigns(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Mailbox}})
+	n.StopNode("mailbox-1")
+	n.partitionNode("mailbox-1", "hop1-1")
+	n.StartNode("mailbox-1")
+	n.electLeader("mailbox-1", role.ControlGroup)
+	n.waitForCommit()
+}
+
 func TestRoundsIncludeAShardThatOnlyTheLeaderCannotReach(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, nodetest.Options{ReplicatedOperators: []directory.Operator{directory.Entry}, ShardCount: 2})

@@ -67,6 +67,14 @@ func NewControl(env *role.Environment) (*Control, error) {
 
 // Run implements role.Role.
 func (c *Control) Run(ctx context.Context) error {
+	// The replica can be elected before checkPeers has reached the entry.
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	monitor.Go(func() {
+		c.group.RunAsLeader(ctx, func(ctx context.Context) {
+			c.env.TransferLeadershipIfIsolated(ctx, c.group.Group, directory.Entry, (*directory.Topology).GetControl)
+		})
+	})
 	c.env.RetryStep(ctx, "check for a rollback", c.checkPeers)
 	var checker sync.WaitGroup
 	defer checker.Wait()
@@ -76,9 +84,6 @@ func (c *Control) Run(ctx context.Context) error {
 	c.group.RunAsLeader(ctx, func(ctx context.Context) {
 		var workers sync.WaitGroup
 		workers.Go(func() { c.env.RepeatStep(ctx, "follow the entry's plans", c.followPlans) })
-		workers.Go(func() {
-			c.env.TransferLeadershipIfIsolated(ctx, c.group.Group, directory.Entry, (*directory.Topology).GetControl)
-		})
 		workers.Go(func() { c.env.RepeatStep(ctx, "time out a round", c.abortOnTimeout) })
 		workers.Go(func() { c.env.RepeatStep(ctx, "resume after a loss", c.resumeAfterLoss) })
 		workers.Wait()
