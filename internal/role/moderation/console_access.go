@@ -74,11 +74,14 @@ func requireAdministrator(ctx context.Context) error {
 	return nil
 }
 
+// normalizeModeratorName returns name as it is stored. Accents distinguish names.
+func normalizeModeratorName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+
 func (c *console) AddModerator(ctx context.Context, moderator *hushpb.Moderator) (*hushpb.AddModeratorResponse, error) {
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	moderator.Name, moderator.Member = strings.ToLower(strings.TrimSpace(moderator.Name)), normalizeIdentifier(moderator.Member)
+	moderator.Name, moderator.Member = normalizeModeratorName(moderator.Name), normalizeIdentifier(moderator.Member)
 	if !moderatorNamePattern.MatchString(moderator.Name) || moderator.Name == administrator.Name {
 		return nil, status.Errorf(codes.InvalidArgument,
 			"name %q must have 1 to 64 letters, digits, dots, underscores or hyphens, and must not be %q", moderator.Name, administrator.Name)
@@ -98,7 +101,11 @@ func (c *console) RevokeModerator(ctx context.Context, request *hushpb.RevokeMod
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeModerator{RevokeModerator: normalizeIdentifier(request.Name)}})
+	var name string
+	if err := c.readState(func(view *state.View) { name = view.ResolveModeratorName(normalizeModeratorName(request.Name)) }); err != nil {
+		return nil, err
+	}
+	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_RevokeModerator{RevokeModerator: name}})
 }
 
 func (c *console) SetContact(ctx context.Context, request *hushpb.SetContactRequest) (*emptypb.Empty, error) {

@@ -53,13 +53,16 @@ func (c *console) GetCase(ctx context.Context, request *hushpb.GetCaseRequest) (
 }
 
 func (c *console) TakeAction(ctx context.Context, request *hushpb.TakeActionRequest) (*emptypb.Empty, error) {
-	if err := cmp.Or(checkLimit("case count", len(request.CaseIds), maxPageSize), checkLimit("note size in bytes", len(request.Note), maxTextSize),
+	if err := cmp.Or(checkLimit("case count", max(len(request.CaseIds), len(request.ExpectedCases)), maxPageSize), checkLimit("note size in bytes", len(request.Note), maxTextSize),
 		checkLimit("reason", int(request.Reason), int(reportwire.CategoryThreat))); err != nil {
 		return nil, err
 	}
 	request.Member = normalizeIdentifier(request.Member)
 	for index, id := range request.CaseIds {
 		request.CaseIds[index] = normalizeIdentifier(id)
+	}
+	for _, expected := range request.ExpectedCases {
+		expected.Id = normalizeIdentifier(expected.Id)
 	}
 	return c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_TakeAction{TakeAction: request}})
 }

@@ -50,6 +50,10 @@ func (t *transaction) actOnMember(request *hushpb.TakeActionRequest) error {
 }
 
 func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
+	expectedByID := map[string]*hushpb.ExpectedCase{}
+	for _, expected := range request.ExpectedCases {
+		expectedByID[expected.Id] = expected
+	}
 	var cases []*hushpb.Case
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.CaseIds))) {
 		found, err := t.findVisibleCase(t.command.Moderator, id)
@@ -66,6 +70,8 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 			return status.Errorf(codes.PermissionDenied, "a senior moderator has ruled on case %s before: dismiss or escalate it", id)
 		case found.Message.GetSender() == "" && slices.Contains(memberActions, request.Action):
 			return status.Errorf(codes.FailedPrecondition, "case %s is an entry fault and names no sender: dismiss or escalate it", id)
+		case t.command.Version >= 3 && hasCaseChanged(found, expectedByID[id]):
+			return status.Errorf(codes.FailedPrecondition, "case %s was escalated, reopened or reported as more urgent after it was shown: review it again", id)
 		}
 		cases = append(cases, found)
 	}
@@ -87,6 +93,11 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 		}
 	}
 	return nil
+}
+
+// hasCaseChanged is false if expected is nil.
+func hasCaseChanged(c *hushpb.Case, expected *hushpb.ExpectedCase) bool {
+	return expected != nil && (c.State != expected.State || c.Category != expected.Category || c.Priority != expected.Priority || c.ReopenCount != expected.ReopenCount)
 }
 
 func (t *transaction) auditAction(request *hushpb.TakeActionRequest, caseID, member string) (sequence uint64) {

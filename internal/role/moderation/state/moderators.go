@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unicode"
 
+	"golang.org/x/text/runes"
+	"golang.org/x/text/unicode/norm"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -24,6 +27,19 @@ func (v *View) ListModerators() (moderators []*hushpb.Moderator) {
 	}
 	slices.SortFunc(moderators, func(a, b *hushpb.Moderator) int { return strings.Compare(a.Name, b.Name) })
 	return moderators
+}
+
+// ResolveModeratorName returns the one stored name that differs from name only in letter case, Unicode
+// normalization form or formatting characters. If there is none, or there are several, it returns name.
+func (v *View) ResolveModeratorName(name string) string {
+	canonical := norm.NFC.String(runes.Remove(runes.In(unicode.Cf)).String(name))
+	matches := slices.DeleteFunc(v.ListModerators(), func(stored *hushpb.Moderator) bool {
+		return !strings.EqualFold(norm.NFC.String(stored.Name), canonical)
+	})
+	if len(matches) != 1 {
+		return name
+	}
+	return matches[0].Name
 }
 
 func (v *View) findModeratorKey(name string) []byte {

@@ -25,7 +25,7 @@ const consequences = {
  * @typedef {object} Target
  * @property {string} member
  * @property {Invite | null} invite
- * @property {string} [caseId] Without it, the action is on the member.
+ * @property {Case} [selectedCase] Without it, the action is on the member.
  * @property {Case[]} [otherCases] The member's.
  */
 
@@ -59,10 +59,21 @@ function renderReasonField() {
 }
 
 /**
+ * Moderation refuses the action if a case no longer matches what the moderator saw.
+ * @param {Case[]} shownCases
+ */
+function describeCases(shownCases) {
+  return {
+    case_ids: shownCases.map(({ id }) => id),
+    expected_cases: shownCases.map((shown) => ({ id: shown.id, state: shown.state, category: shown.category, priority: shown.priority, reopen_count: shown.reopen_count })),
+  };
+}
+
+/**
  * @param {Action} action
  * @param {Target} target
  */
-async function openActionDialog(action, { member, invite, caseId, otherCases = [] }) {
+async function openActionDialog(action, { member, invite, selectedCase, otherCases = [] }) {
   const candidates = otherCases.filter((other) => canActOnCase(action, other));
   /** @param {FormValues} values */
   const onSubmit = async (values) => {
@@ -72,7 +83,7 @@ async function openActionDialog(action, { member, invite, caseId, otherCases = [
       action: `ACTION_${action.toUpperCase()}`,
       note: values.getText('note'),
       reason: Number(values.getText('reason')),
-      ...(caseId ? { case_ids: [caseId, ...values.getAll('case').map(String)] } : { member }),
+      ...(selectedCase ? describeCases([selectedCase, ...candidates.filter(({ id }) => values.getAll('case').includes(id))]) : { member }),
     });
   };
   const selectAll = () => document.querySelectorAll('dialog [name="case"]').forEach((input) => Object.assign(input, { checked: true }));

@@ -21,6 +21,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   priority: number, reopen_count: number, previous_resolution: number,
  * }} Case
  */
+/** @typedef {Pick<Case, 'id' | 'state' | 'category' | 'priority' | 'reopen_count'>} ExpectedCase */
 /** @typedef {{suspended: boolean, changed_unix_ms: Uint64, warned_unix_ms: Uint64} | null} Standing */
 /** @typedef {{franking_key: Bytes, root: Bytes, signature: Bytes}} Commitment */
 /** @typedef {{first_case: Case, unresolved_count: Uint64, standing: Standing}} SenderGroup */
@@ -44,7 +45,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   listQueue: [Page, Paged & {groups: SenderGroup[]}],
  *   listCases: [CaseFilter & {page: Page}, Paged & {cases: Case[]}],
  *   getCase: [{id: string}, CaseDetail],
- *   takeAction: [{action: string, case_ids?: string[], member?: string, note: string, reason: number}, {}],
+ *   takeAction: [{action: string, case_ids?: string[], expected_cases?: ExpectedCase[], member?: string, note: string, reason: number}, {}],
  *   listSuspended: [{page: Page, member_prefix?: string}, Paged & {members: SuspendedMember[]}],
  *   listAudit: [Page, Paged & {entries: AuditEntry[]}],
  *   getIntakeChart: [{interval_minutes: number, interval_count: number}, {intervals: IntakeInterval[]}],
