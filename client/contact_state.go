@@ -146,6 +146,9 @@ func (s *contactSync) applyContactPayload(conversation *conversationRecord, payl
 		if payload.IsPaired {
 			message.Seed, message.IsPaired = payload.Seed, true
 		}
+		if s.messages.screenDisappearedText(conversation, message) {
+			break
+		}
 		s.messages.insertText(conversation, message)
 		if !conversation.isListed() {
 			s.requestByText(conversation, message)

@@ -40,7 +40,7 @@ func (o *outbox) retainEnvelope(entry *outboxEntry) {
 		return // The message was deleted during the resend.
 	}
 	database.PutTransient(&o.db, key, entry.getCompletionRound(), sent)
-	if slices.ContainsFunc(entry.Fragments, func(fragment *outboxFragment) bool { return entry.LostRounds.containsRound(fragment.StoredRound) }) {
+	if entry.LostRounds != (roundRange{}) && slices.ContainsFunc(entry.Fragments, func(fragment *outboxFragment) bool { return entry.LostRounds.containsRound(fragment.StoredRound) }) {
 		o.resendEnvelope(*sent)
 	}
 }

@@ -70,6 +70,7 @@ export const english = {
     resynchronized: (/** @type {string} */ name) => `You were cut off from ${name}, and are back. Posts may be missing, and your latest ones did not reach the group.`,
     group_diverged: (/** @type {string} */ name) => `You and an admin of ${name} do not get each other’s posts. Ask them for a link, and join again.`,
     missed_messages: (/** @type {string} */ date) => `You were away for more than 30 days. Messages sent to you before ${date} may be lost.`,
+    settings_expired: (/** @type {string} */ date) => `Changes to your name, contacts and blocks after ${date} could not be restored. Check them.`,
     rollback: (/** @type {string} */ date) => `The servers lost messages that they stored after ${date}. Those are sent again when their authors are online, unless they deleted them or the group's members or rules change first. If you left a group since then, it may still list you: ask an admin to remove you.`,
     undecryptable: (/** @type {string} */ name) => `A message from ${name} could not be opened, and they no longer have it. Ask them what it said.`,
     awaiting_resend: (/** @type {string} */ name) => `A message from ${name} could not be opened. It appears once they are online.`,

@@ -68,6 +68,7 @@ export const spanish = {
     resynchronized: (name) => `Perdiste la conexión con ${name} y ya la recuperaste. Pueden faltar mensajes, y los últimos tuyos no llegaron al grupo.`,
     group_diverged: (name) => `Tú y un administrador de ${name} no reciben los mensajes del otro. Pídele un enlace y únete de nuevo.`,
     missed_messages: (date) => `No te conectaste durante más de 30 días. Es posible que se hayan perdido mensajes anteriores al ${date}.`,
+    settings_expired: (date) => `No se pudieron restaurar los cambios de tu nombre, contactos y bloqueos posteriores al ${date}. Revísalos.`,
     rollback: (date) => `Los servidores perdieron mensajes que guardaron después del ${date}. Se enviarán de nuevo cuando sus autores estén en línea, salvo que los hayan borrado o que antes cambien los miembros o las reglas del grupo. Si saliste de un grupo desde entonces, puede que sigas en su lista: pide a un administrador que te quite.`,
     undecryptable: (name) => `No se pudo abrir un mensaje de ${name}, y ya no lo tiene. Pregúntale qué decía.`,
     awaiting_resend: (name) => `No se pudo abrir un mensaje de ${name}. Aparecerá cuando se conecte.`,
