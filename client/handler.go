@@ -17,9 +17,7 @@ func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotC
 		}
 		if round > h.clock.FilledRound+1 {
 			h.blocks.clampBlockHistory(round)
-			h.contacts.reportExpiredTexts(round)
 		}
-		h.blocks.correctSlowClock(round)
 		if h.clock.CatchUpCredit > 0 {
 			h.clock.saveCatchUpCredit(h.session.GetCatchUpCredit())
 		}
@@ -33,7 +31,6 @@ func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
 			h.trace.Receipt(receipt.Round, receipt.SlotCount, receipt.Latency)
 		}
 		h.clock.recordReceipt(receipt.Round)
-		h.blocks.confirmBlockChanges(receipt.Round)
 		h.scheduler.rounds.ApplyReceipt(receipt.Round)
 		return nil
 	})
@@ -88,12 +85,7 @@ func (h sessionHandler) HandleMembership(membership session.Membership) error {
 
 func (h sessionHandler) HandleStatus(status session.Status) error {
 	return h.db.Run(func() error {
-		wasSuspended := h.profile.IsSuspended
 		h.control.applyStatus(status)
-		h.blocks.correctSlowClock(status.SyncRound) // An index can precede the first slots.
-		if wasSuspended && !h.profile.IsSuspended {
-			h.sender.releaseName()
-		}
 		return nil
 	})
 }

@@ -57,10 +57,6 @@ type outboxEntry struct {
 	LostRounds roundRange `cbor:",omitzero"`
 	// IsAnnouncement marks a text that carries this member's name and its proof for the group's current version.
 	IsAnnouncement bool `cbor:",omitzero"`
-	// WasHeld marks a text that may have been delivered before this entry was queued.
-	WasHeld bool `cbor:",omitzero"`
-	// HasStaleCopies means that recipients may hold every fragment, and lack only a timely head.
-	HasStaleCopies bool `cbor:",omitzero"`
 	// SealingKey is that of a request's link.
 	SealingKey []byte `cbor:",omitempty"`
 

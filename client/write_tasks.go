@@ -178,10 +178,6 @@ func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFra
 		s.events.invalidateStatus()
 		s.outbox.markRetrying(entry, fragment)
 	case result.Kind == onion.ResultAbsent && kind == onion.OperationQuery:
-		if !entry.MessageID.isZero() && fragment.AttemptRound <= s.clock.getFirstLiveRound(round) && !slices.ContainsFunc(entry.Fragments, (*outboxFragment).isAbsent) {
-			s.outbox.holdEntry(entry) // The record may have been read, and has expired since.
-			return
-		}
 		fragment.AttemptRound = 0
 		s.db.SaveRecord(entry)
 		if entry.AbandonedState != "" {
