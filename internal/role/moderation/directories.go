@@ -98,6 +98,9 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 		ModerationKey: keys.Sealing[keyIndex].Public[:],
 		PriorityKey:   s.issuer.EncodeKey(),
 	}
+	if command.Template.SealedChainKeys, err = keys.SealChainKey(epoch, keyIndex, s.findLostDirectory(cache, epoch)); err != nil {
+		return nil, err
+	}
 	if err := s.commitKeys(ctx, command); err != nil {
 		return nil, err
 	}
@@ -105,6 +108,18 @@ func (s *directoryService) PublishKeys(ctx context.Context, request *hushpb.Publ
 		return &hushpb.PublishKeysResponse{}, nil
 	}
 	return s.releaseEnvelopeKey(hopKeys)
+}
+
+// findLostDirectory returns the newest directory, up to maxEpoch, whose keys are neither in cache nor erased, or nil.
+// A key of a later epoch would open the chain key of maxEpoch after its erasure.
+func (m *Moderation) findLostDirectory(cache *keyring.Cache, maxEpoch uint64) (lost *directory.Directory) {
+	for _, issued := range m.env.Store.ListAllDirectories() {
+		isNewest := issued.Epoch <= maxEpoch && (lost == nil || issued.Epoch >= lost.Epoch)
+		if isNewest && len(cache.DeriveKeys(issued.Epoch).Sealing) > 0 && !cache.HasKeys(issued) {
+			lost = issued
+		}
+	}
+	return lost
 }
 
 // releaseEnvelopeKey answers the entry only once a directory records which ratchet the key is from.

@@ -41,7 +41,7 @@ func (m *Moderation) planExpiry(committedRound uint64) (command *hushpb.Moderati
 		epoch := network.EpochOf(round - min(round, network.CountRounds(directory.ReportWindow)))
 		startUnixMs := convertRoundToUnixMs(network, epoch*network.Parameters.EpochRounds)
 		if epoch > view.Totals.FloorEpoch || view.HasCaseClosedBefore(startUnixMs) {
-			command = &hushpb.ModerationCommand_Expire{Epoch: epoch, StartUnixMs: startUnixMs}
+			command = &hushpb.ModerationCommand_Expire{Epoch: epoch, StartUnixMs: startUnixMs, KeyGeneration: new(view.Totals.KeyGeneration)}
 		}
 	}); err != nil {
 		return nil, err
@@ -74,18 +74,19 @@ func (m *Moderation) fetchCommittedRound(ctx context.Context) (uint64, error) {
 // eraseOldKeys removes earlier ratchet states from this replica's database files and Raft log
 // whenever the ratchet has advanced, and once after each start in case a crash interrupted that.
 func (m *Moderation) eraseOldKeys(ctx context.Context) error {
-	for erasedEpoch := uint64(0); ; {
-		var floorEpoch uint64
+	for erased := new(hushpb.ModerationTotals); ; {
+		var totals *hushpb.ModerationTotals
 		var readError error
 		if err := m.applied.WaitUntil(ctx, func() bool {
-			readError = m.readState(func(view *state.View) { floorEpoch = view.Totals.FloorEpoch })
-			return readError != nil || floorEpoch > erasedEpoch
+			readError = m.readState(func(view *state.View) { totals = view.Totals })
+			// An import of keys can lower the floor.
+			return readError != nil || totals.FloorEpoch > erased.FloorEpoch || totals.FloorEpoch > 0 && totals.KeyGeneration != erased.KeyGeneration
 		}); err != nil || readError != nil {
 			return errors.Join(err, readError)
 		}
 		if err := m.group.EraseHistory(ctx); err != nil {
 			return err
 		}
-		erasedEpoch = floorEpoch
+		erased = totals
 	}
 }

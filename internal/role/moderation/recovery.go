@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -182,17 +181,7 @@ func (m *Moderation) importSeed(ctx context.Context) error {
 	return os.RemoveAll(path)
 }
 
-// selectUsedRatchets returns those of ratchets that derive the moderation key of a retained directory.
-func (m *Moderation) selectUsedRatchets(ratchets []*hushpb.Ratchet) (used []*hushpb.Ratchet) {
-	serials := m.env.Store.Summarize().DirectorySerials
-	for _, ratchet := range ratchets {
-		cache := keyring.NewCache([]*hushpb.Ratchet{ratchet})
-		if slices.ContainsFunc(serials, func(serial uint64) bool {
-			issued := m.env.Store.FindDirectory(serial)
-			return issued != nil && cache.DeriveKeys(issued.Epoch).FindIndex(issued.ModerationKey) >= 0
-		}) {
-			used = append(used, ratchet)
-		}
-	}
-	return used
+// selectUsedRatchets returns what ratchets restore of the keys of the retained directories.
+func (m *Moderation) selectUsedRatchets(ratchets []*hushpb.Ratchet) []*hushpb.Ratchet {
+	return keyring.RecoverRatchets(ratchets, m.env.Store.ListAllDirectories())
 }

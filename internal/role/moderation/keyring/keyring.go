@@ -73,6 +73,8 @@ type EpochKeys struct {
 	Envelope [][32]byte
 	// Sealing holds the key pairs whose public halves are directories' moderation keys.
 	Sealing []sealbox.KeyPair
+
+	chainKeys [][]byte
 }
 
 // FindIndex returns the index of the keys that match a directory's moderation key, or -1.
@@ -116,6 +118,7 @@ func (c *Cache) DeriveKeys(epoch uint64) EpochKeys {
 		}
 		state := Advance(states[next-1], epoch)
 		c.states[ratchetIndex] = slices.Insert(states, next, state)
+		keys.chainKeys = append(keys.chainKeys, state.ChainKey)
 		keys.Envelope = append(keys.Envelope, symmetric.ComputeMAC(state.ChainKey, []byte(labelEnvelope)))
 		keys.Sealing = append(keys.Sealing, sealbox.NewKeyPair(symmetric.ComputeMAC(state.ChainKey, []byte(labelSealing))))
 	}

@@ -30,17 +30,30 @@ func (v *View) ListDirectories() (directories []*hushpb.Signed) {
 	return directories
 }
 
+func isDerived(ratchets []*hushpb.Ratchet, later *hushpb.Ratchet) bool {
+	return slices.ContainsFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(held, later) })
+}
+
+// addRatchets never restores keys that this state has held and erased.
 func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets) {
-	ratchets := t.ListRatchets()
+	initialRatchets, floorEpoch := t.ListRatchets(), t.Totals.FloorEpoch
+	ratchets := slices.Clone(initialRatchets)
 	if command.OnlyIfEmpty && len(ratchets) > 0 {
 		return
 	}
 	for _, added := range command.Ratchets {
-		added = keyring.Advance(added, t.Totals.FloorEpoch)
-		if !slices.ContainsFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(held, added) }) {
-			ratchets = append(slices.DeleteFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(added, held) }), added)
-			t.restartIntake()
+		advanced := keyring.Advance(added, floorEpoch)
+		if t.command.Version < 3 {
+			added = advanced
 		}
+		isErased := t.command.Version >= 3 && isDerived(initialRatchets, advanced)
+		if isErased || isDerived(ratchets, added) {
+			continue
+		}
+		// The floor has passed reports that were unreadable without these keys. It rises again behind the new intake.
+		t.Totals.FloorEpoch = min(t.Totals.FloorEpoch, added.Epoch)
+		ratchets = append(slices.DeleteFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(added, held) }), added)
+		t.restartIntake()
 	}
 	t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
 	if t.command.Moderator != nil {
@@ -98,6 +111,9 @@ func (v *View) mergeHopKeys(command *hushpb.ModerationCommand_PublishKeys) (reco
 }
 
 func (t *transaction) expireEpochs(command *hushpb.ModerationCommand_Expire) {
+	if command.KeyGeneration != nil && *command.KeyGeneration != t.Totals.KeyGeneration {
+		return
+	}
 	if command.Epoch > t.Totals.FloorEpoch {
 		t.Totals.FloorEpoch = command.Epoch
 		ratchets := t.ListRatchets()

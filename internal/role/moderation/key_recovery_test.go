@@ -1,0 +1,64 @@
+package moderation_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/role/moderation/keyring"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// wipeModeration restarts every moderation node with an empty disk, as the group of the given generation.
+func (c *testCluster) wipeModeration(generation uint64) {
+	c.stopOperator(directory.Moderation)
+	for _, name := range c.ListNodes(directory.Moderation) {
+		testutil.RequireNoError(c.t, os.RemoveAll(c.GetDataDirectory(name)))
+		testutil.RequireNoError(c.t, role.ControlGroup.Bootstrap(c.Store.Topology(directory.Moderation), name, c.GetDataDirectory(name), generation))
+	}
+	c.startOperator(directory.Moderation)
+}
+
+func TestOneKeyBackupSurvivesRepeatedLosses(t *testing.T) {
+	c := startConversation(t)
+	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
+	conversationID := testutil.RequireValue(c.sender.ListConversations())[0].ID
+	reports := [][]byte{c.report}
+	addReportAt := func(offset time.Duration) {
+		c.advanceClock(offset)
+		reports = append(reports, testutil.RequireValue(c.recipient.ExportReport(c.sendText(c.sender, c.recipient, conversationID, "a later threat"))))
+	}
+
+	c.wipeModeration(2)
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
+	addReportAt(6 * day)
+	c.wipeModeration(3) // This group issues directories, and is lost before any import.
+	addReportAt(12 * day)
+	c.wipeModeration(4)
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
+	for _, report := range reports {
+		c.expectVerdict(report, franking.VerdictVerified)
+	}
+	c.joinMember()
+}
+
+func TestLateKeyImportRebuildsATimelyCase(t *testing.T) {
+	c := startConversation(t)
+	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
+	c.advanceClock(29 * day)
+	c.waitForVerdict(c.submitReport(), franking.VerdictVerified)
+	c.advanceClock(34 * day)
+	c.wipeModeration(2)
+	nodetest.WaitUntil(t, "the empty group has erased epoch 0", func() bool {
+		return testutil.RequireValue(keyring.ParseBackup(testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil)).Code))[0].Epoch > 0
+	})
+
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
+	nodetest.WaitUntil(t, "the case is rebuilt", func() bool { return len(c.listCases()) == 1 })
+	importedKey := testutil.RequireValue(keyring.ParseBackup(backup.Code))[0].ChainKey
+	nodetest.WaitUntil(t, "the imported key is erased", func() bool { return !c.isOnModerationDisks(importedKey) })
+}
