@@ -36,7 +36,9 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 	// The copy keeps a slow output from holding the profile lock.
 	items, err := database.Evaluate(&c.db, func() (items []backupItem, _ error) {
 		for key, value := range c.db.Scan(store.Span{Start: tableProfile.buildKey(), End: []byte{0xff}}) {
-			items = append(items, backupItem{Key: key, Value: value})
+			if table(key[0]) != tableDrafts {
+				items = append(items, backupItem{Key: key, Value: value})
+			}
 		}
 		return append(items, backupItem{Key: backupTimeKey, Value: store.Encode(c.clock.getNetworkTime().UnixMilli())}), nil
 	})

@@ -25,7 +25,7 @@ func (e *conversationEraser) deleteContent(conversation *conversationRecord) {
 		}
 	}
 	e.requests.takeRequests(id)
-	for _, t := range []table{tableGaps, tableHeld, tableAuthors, tableSentEnvelopes, tableHistoryEvents, tableGroupOutcomes} {
+	for _, t := range []table{tableGaps, tableHeld, tableAuthors, tableSentEnvelopes, tableHistoryEvents, tableGroupOutcomes, tableDrafts} {
 		e.db.DeletePrefix(t.buildKey(id[:]))
 	}
 }

@@ -65,7 +65,7 @@ func (h *historyReader) getQuotedMessage(reply Message) (Message, error) {
 
 // searchMessages is Client.SearchMessages. It takes the profile lock itself.
 func (h *historyReader) searchMessages(conversationID, query string, limit int) ([]Message, error) {
-	if query = textfold.Fold(strings.TrimSpace(query)); query == "" {
+	if query = textfold.FoldPhrase(query); query == "" {
 		return nil, fmt.Errorf("%w: the search query is empty", ErrInvalidArgument)
 	}
 	prefix := tableHistory.buildKey()
@@ -83,7 +83,7 @@ func (h *historyReader) searchMessages(conversationID, query string, limit int) 
 		scannedCount = 0
 		if err := h.db.Run(func() error {
 			for stored := range database.ScanValues[messageRecord](&h.db, span) {
-				if strings.Contains(textfold.Fold(stored.Content.Text), query) {
+				if strings.Contains(textfold.FoldPhrase(stored.Content.Text), query) {
 					matches = append(matches, h.messages.presentMessage(stored))
 				}
 				if scannedCount++; scannedCount == batchSize {

@@ -39,6 +39,7 @@ const (
 	tableSettings         table = 43 // setting.Key -> settingRecord
 	tableHeld             table = 44 // conversation, message or number -> outboxEntry
 	tableTextOrder        table = 60 // conversation, author, sequence, message -> position of a text
+	tableDrafts           table = 80 // conversation -> Draft
 
 	// The values of the remaining tables are database.Transients.
 	tableIdleCursors   table = 20 // owner, channel key, period -> channel.Cursor

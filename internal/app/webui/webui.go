@@ -98,13 +98,19 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, "unexpected Host header: open the URL that hush printed", http.StatusMisdirectedRequest)
 	case !strings.HasPrefix(request.URL.Path, "/api/"):
 		s.serveAsset(writer, request)
-	case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1:
+	case !s.hasToken(request):
 		http.Error(writer, "missing or wrong token: open the URL that hush printed", http.StatusUnauthorized)
 	default:
 		localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
 		connlimit.MarkAuthenticated(localAddress)
 		s.api.ServeHTTP(writer, request)
 	}
+}
+
+// hasToken also accepts the token as the subprotocol, which is the only header that a page can set on a WebSocket.
+func (s *Server) hasToken(request *http.Request) bool {
+	return subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.token)) == 1 ||
+		subtle.ConstantTimeCompare([]byte(request.Header.Get("Sec-WebSocket-Protocol")), []byte("bearer."+s.token)) == 1
 }
 
 func (s *Server) serveAsset(writer http.ResponseWriter, request *http.Request) {

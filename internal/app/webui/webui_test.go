@@ -38,3 +38,14 @@ func TestGuards(t *testing.T) {
 		}
 	}
 }
+
+func TestSubprotocolNeedsTheToken(t *testing.T) {
+	server := &Server{token: "SECRET"}
+	for subprotocol, expected := range map[string]bool{"bearer.SECRET": true, "bearer.SECRETX": false, "bearer.": false, "": false} {
+		request := httptest.NewRequest(http.MethodGet, "/api/watchEvents", nil)
+		request.Header.Set("Sec-WebSocket-Protocol", subprotocol)
+		if actual := server.hasToken(request); actual != expected {
+			t.Errorf("subprotocol %q: hasToken is %v, expected %v", subprotocol, actual, expected)
+		}
+	}
+}

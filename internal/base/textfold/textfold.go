@@ -18,6 +18,11 @@ func Fold(text string) string {
 	}, norm.NFD.String(text))
 }
 
+// FoldPhrase is Fold with exactly one space between words.
+func FoldPhrase(text string) string {
+	return strings.Join(strings.Fields(Fold(text)), " ")
+}
+
 // FoldIdentifier is Fold without white space, which displaying or pasting adds to an ID or a fingerprint.
 func FoldIdentifier(text string) string {
 	return strings.Join(strings.Fields(Fold(text)), "")

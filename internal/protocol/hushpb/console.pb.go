@@ -647,9 +647,13 @@ type SenderGroup struct {
 	FirstCase       *Case  `protobuf:"bytes,1,opt,name=first_case,json=firstCase,proto3" json:"first_case,omitempty"`
 	UnresolvedCount uint64 `protobuf:"varint,2,opt,name=unresolved_count,json=unresolvedCount,proto3" json:"unresolved_count,omitempty"`
 	// Absent if the sender was never warned or suspended.
-	Standing      *MemberStanding `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Standing *MemberStanding `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
+	// The most urgent case that is not escalated, if there is one.
+	FirstOpenCase *Case `protobuf:"bytes,4,opt,name=first_open_case,json=firstOpenCase,proto3" json:"first_open_case,omitempty"`
+	// The highest reportwire.Category among the unresolved cases. Repeats of a closed case may be omitted.
+	HighestCategory uint32 `protobuf:"varint,5,opt,name=highest_category,json=highestCategory,proto3" json:"highest_category,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SenderGroup) Reset() {
@@ -701,6 +705,20 @@ func (x *SenderGroup) GetStanding() *MemberStanding {
 		return x.Standing
 	}
 	return nil
+}
+
+func (x *SenderGroup) GetFirstOpenCase() *Case {
+	if x != nil {
+		return x.FirstOpenCase
+	}
+	return nil
+}
+
+func (x *SenderGroup) GetHighestCategory() uint32 {
+	if x != nil {
+		return x.HighestCategory
+	}
+	return 0
 }
 
 type ListQueueResponse struct {
@@ -2533,12 +2551,14 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\rHopCommitment\x12!\n" +
 	"\ffranking_key\x18\x01 \x01(\fR\vfrankingKey\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9b\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xfd\x01\n" +
 	"\vSenderGroup\x12,\n" +
 	"\n" +
 	"first_case\x18\x01 \x01(\v2\r.hush.v1.CaseR\tfirstCase\x12)\n" +
 	"\x10unresolved_count\x18\x02 \x01(\x04R\x0funresolvedCount\x123\n" +
-	"\bstanding\x18\x03 \x01(\v2\x17.hush.v1.MemberStandingR\bstanding\"i\n" +
+	"\bstanding\x18\x03 \x01(\v2\x17.hush.v1.MemberStandingR\bstanding\x125\n" +
+	"\x0ffirst_open_case\x18\x04 \x01(\v2\r.hush.v1.CaseR\rfirstOpenCase\x12)\n" +
+	"\x10highest_category\x18\x05 \x01(\rR\x0fhighestCategory\"i\n" +
 	"\x11ListQueueResponse\x12,\n" +
 	"\x06groups\x18\x01 \x03(\v2\x14.hush.v1.SenderGroupR\x06groups\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xb7\x01\n" +
@@ -2762,71 +2782,72 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	0,  // 2: hush.v1.Case.state:type_name -> hush.v1.CaseState
 	5,  // 3: hush.v1.SenderGroup.first_case:type_name -> hush.v1.Case
 	37, // 4: hush.v1.SenderGroup.standing:type_name -> hush.v1.MemberStanding
-	7,  // 5: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
-	2,  // 6: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
-	0,  // 7: hush.v1.ListCasesRequest.state:type_name -> hush.v1.CaseState
-	5,  // 8: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
-	5,  // 9: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
-	6,  // 10: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
-	37, // 11: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
-	18, // 12: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
-	25, // 13: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
-	2,  // 14: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
-	37, // 15: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
-	18, // 16: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
-	25, // 17: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
-	14, // 18: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
-	1,  // 19: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
-	17, // 20: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
-	0,  // 21: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
-	18, // 22: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
-	22, // 23: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
-	4,  // 24: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
-	6,  // 25: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
-	25, // 26: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
-	25, // 27: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
-	31, // 28: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	38, // 29: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	2,  // 30: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
-	9,  // 31: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	11, // 32: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	16, // 33: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	13, // 34: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
-	2,  // 35: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	20, // 36: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	23, // 37: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	26, // 38: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	28, // 39: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	29, // 40: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	31, // 41: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	33, // 42: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	35, // 43: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	38, // 44: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	38, // 45: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	36, // 46: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 47: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	8,  // 48: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	10, // 49: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	12, // 50: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	38, // 51: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	15, // 52: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	19, // 53: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	21, // 54: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	24, // 55: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	27, // 56: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	38, // 57: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	30, // 58: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	32, // 59: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	38, // 60: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	38, // 61: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	34, // 62: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	36, // 63: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	38, // 64: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	47, // [47:65] is the sub-list for method output_type
-	29, // [29:47] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 5: hush.v1.SenderGroup.first_open_case:type_name -> hush.v1.Case
+	7,  // 6: hush.v1.ListQueueResponse.groups:type_name -> hush.v1.SenderGroup
+	2,  // 7: hush.v1.ListCasesRequest.page:type_name -> hush.v1.Page
+	0,  // 8: hush.v1.ListCasesRequest.state:type_name -> hush.v1.CaseState
+	5,  // 9: hush.v1.ListCasesResponse.cases:type_name -> hush.v1.Case
+	5,  // 10: hush.v1.CaseDetail.case:type_name -> hush.v1.Case
+	6,  // 11: hush.v1.CaseDetail.commitments:type_name -> hush.v1.HopCommitment
+	37, // 12: hush.v1.CaseDetail.standing:type_name -> hush.v1.MemberStanding
+	18, // 13: hush.v1.CaseDetail.history:type_name -> hush.v1.AuditEntry
+	25, // 14: hush.v1.CaseDetail.invite:type_name -> hush.v1.Invite
+	2,  // 15: hush.v1.ListSuspendedRequest.page:type_name -> hush.v1.Page
+	37, // 16: hush.v1.SuspendedMember.standing:type_name -> hush.v1.MemberStanding
+	18, // 17: hush.v1.SuspendedMember.suspension:type_name -> hush.v1.AuditEntry
+	25, // 18: hush.v1.SuspendedMember.invite:type_name -> hush.v1.Invite
+	14, // 19: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
+	1,  // 20: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
+	17, // 21: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
+	0,  // 22: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
+	18, // 23: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
+	22, // 24: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
+	4,  // 25: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
+	6,  // 26: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
+	25, // 27: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
+	25, // 28: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
+	31, // 29: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
+	38, // 30: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	2,  // 31: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
+	9,  // 32: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
+	11, // 33: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
+	16, // 34: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
+	13, // 35: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 36: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
+	20, // 37: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	23, // 38: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	26, // 39: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	28, // 40: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	29, // 41: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	31, // 42: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	33, // 43: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	35, // 44: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	38, // 45: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	38, // 46: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	36, // 47: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 48: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	8,  // 49: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	10, // 50: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	12, // 51: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	38, // 52: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	15, // 53: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	19, // 54: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	21, // 55: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	24, // 56: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	27, // 57: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	38, // 58: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	30, // 59: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	32, // 60: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	38, // 61: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	38, // 62: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	34, // 63: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	36, // 64: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	38, // 65: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	48, // [48:66] is the sub-list for method output_type
+	30, // [30:48] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_console_proto_init() }

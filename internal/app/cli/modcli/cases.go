@@ -19,9 +19,10 @@ func newQueueCommand() *cobra.Command {
 		FirstCase       caseView `json:"first_case"`
 		UnresolvedCount uint64   `json:"unresolved_count"`
 		Standing        string   `json:"standing"`
+		HighestCategory string   `json:"highest_category"`
 	}
 	presentGroup := func(group *hushpb.SenderGroup) groupView {
-		return groupView{presentCase(group.FirstCase), group.UnresolvedCount, formatStanding(group.Standing)}
+		return groupView{presentCase(group.FirstCase), group.UnresolvedCount, formatStanding(group.Standing), reportwire.Category(max(group.HighestCategory, group.FirstCase.Category)).String()}
 	}
 	return addLimitFlag(newConsoleCommand("queue", "List each reported sender once, most urgent first", "queue --limit 20", func(i invocation) error {
 		groups, err := collectPages(i, presentGroup, func(page *hushpb.Page) ([]*hushpb.SenderGroup, []byte, error) {
@@ -33,7 +34,7 @@ func newQueueCommand() *cobra.Command {
 		}
 		return cli.PrintTable(i.command, groups, "SENDER\tCASES\tMOST URGENT\tSTATE\tCATEGORY\tDUE\tTEXT", func(group groupView) []any {
 			first := group.FirstCase
-			return []any{first.formatSender(), group.UnresolvedCount, first.ID, first.State, first.Category, cli.FormatTime(first.DueAt), first.formatExcerpt()}
+			return []any{first.formatSender(), group.UnresolvedCount, first.ID, first.State, group.HighestCategory, cli.FormatTime(first.DueAt), first.formatExcerpt()}
 		})
 	}))
 }

@@ -17,9 +17,6 @@ import (
 	"hushmarket.example/hush/internal/client/session"
 )
 
-// eventCapacity is how far a page may fall behind before its stream ends, and it reloads its state.
-const eventCapacity = 1024
-
 var errNotOpen = errors.New("the profile is not open")
 
 // errorCodes is ordered from specific to general.
@@ -27,6 +24,7 @@ var errorCodes = []struct {
 	err  error
 	code string
 }{
+	{client.ErrDraftChanged, "draft_changed"},
 	{client.ErrOwnLink, "own_link"},
 	{client.ErrOtherNetwork, "other_network"},
 	{client.ErrMalformedLink, "malformed_link"},
@@ -77,7 +75,7 @@ func New(home string, member *client.Client) *API {
 			return method(arguments)
 		}))
 	}
-	a.HandleFunc("POST /api/watchEvents", a.streamEvents)
+	a.HandleFunc("GET /api/watchEvents", func(writer http.ResponseWriter, request *http.Request) { a.streamEvents(writer, request, page) })
 	return a
 }
 
@@ -100,26 +98,5 @@ func decodeArguments[Arguments any](method func(context.Context, Arguments) (any
 			return nil, err
 		}
 		return method(request.Context(), arguments)
-	}
-}
-
-// streamEvents sends one client.Event per line, starting with the status. The response header follows
-// the subscription, so a page that loads its state after the header misses no change.
-func (a *API) streamEvents(writer http.ResponseWriter, request *http.Request) {
-	member := a.member.Load()
-	if member == nil {
-		http.Error(writer, errNotOpen.Error(), http.StatusConflict)
-		return
-	}
-	events, unsubscribe := member.Subscribe(eventCapacity)
-	defer unsubscribe()
-	writer.Header().Set("Content-Type", "application/x-ndjson")
-	event, isOpen := client.Event{Kind: client.EventStatus, Status: new(member.GetStatus())}, true
-	for isOpen && json.NewEncoder(writer).Encode(event) == nil && http.NewResponseController(writer).Flush() == nil {
-		select {
-		case <-request.Context().Done():
-			return
-		case event, isOpen = <-events:
-		}
 	}
 }

@@ -42,6 +42,9 @@ type call struct {
 	Evidence       []byte               `json:"evidence"`
 	Preview        client.ReportPreview `json:"preview"`
 	PageIndex      int                  `json:"page_index"`
+	PreviousText   string               `json:"previous_text"`
+	TabID          string               `json:"tab_id"`
+	SendNumber     uint64               `json:"send_number"`
 	client.LinkOptions
 }
 
@@ -70,7 +73,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"saveDraft":           saveDraft,
 	"listDrafts":          listDrafts,
 	"findDeletedMessages": findDeletedMessages,
-	"sendMessage":         func(c call) (any, error) { return c.SendReply(c.ConversationID, c.Text, c.ReplyTo) },
+	"sendMessage":         sendMessage,
 	"retryMessage":        func(c call) (any, error) { return c.RetryMessage(c.ID) },
 	"cancelMessage":       func(c call) (any, error) { return c.CancelMessage(c.ID) },
 	"deleteMessage":       func(c call) (any, error) { return nil, c.DeleteMessage(c.ID) },
@@ -80,7 +83,7 @@ var memberMethods = map[string]func(call) (any, error){
 	"setLocalName":       func(c call) (any, error) { return nil, c.SetLocalName(c.ConversationID, c.Name) },
 	"setPinned":          func(c call) (any, error) { return nil, c.SetPinned(c.ConversationID, c.IsEnabled) },
 	"setVerified":        func(c call) (any, error) { return nil, c.SetVerified(c.ConversationID, c.IsEnabled) },
-	"deleteConversation": deleteConversation,
+	"deleteConversation": func(c call) (any, error) { return nil, c.DeleteConversation(c.ConversationID) },
 	"setTimer": func(c call) (any, error) {
 		return nil, c.SetTimer(c.ConversationID, time.Duration(c.Seconds)*time.Second)
 	},

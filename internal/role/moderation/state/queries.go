@@ -46,9 +46,28 @@ func (v *View) ListQueue(viewer *hushpb.Moderator, page *hushpb.Page) *hushpb.Li
 		if isSelf(viewer, sender) {
 			return nil
 		}
-		return &hushpb.SenderGroup{FirstCase: removeAuditSequences(first), UnresolvedCount: v.getQueueEntry(sender).UnresolvedCount, Standing: v.getStanding(sender)}
+		group := &hushpb.SenderGroup{FirstCase: removeAuditSequences(first), UnresolvedCount: v.getQueueEntry(sender).UnresolvedCount, Standing: v.getStanding(sender)}
+		v.summarizeUnresolvedCases(sender, group)
+		return group
 	})
 	return &hushpb.ListQueueResponse{Groups: groups, NextPageToken: token}
+}
+
+// summarizeUnresolvedCases sets FirstOpenCase and HighestCategory. Within a state, the cases
+// without priority descend by category, so the scan ends at the first of them.
+func (v *View) summarizeUnresolvedCases(sender string, group *hushpb.SenderGroup) {
+	for _, state := range []hushpb.CaseState{stateEscalated, stateOpen} {
+		for _, caseKey := range v.scanPrefix(append(buildSenderPrefix(sender), byte(state))) {
+			unresolved := get[hushpb.Case](v, caseKey)
+			group.HighestCategory = max(group.HighestCategory, unresolved.Category)
+			if state == stateOpen && group.FirstOpenCase == nil {
+				group.FirstOpenCase = removeAuditSequences(unresolved)
+			}
+			if unresolved.Priority == 0 {
+				break
+			}
+		}
+	}
 }
 
 // ListCases returns a page of matching cases as viewer sees them.

@@ -18,11 +18,11 @@ type searchQuery struct {
 }
 
 func parseQuery(typed string) searchQuery {
-	return searchQuery{textfold.Fold(strings.TrimSpace(typed)), textfold.FoldIdentifier(typed)}
+	return searchQuery{textfold.FoldPhrase(typed), textfold.FoldIdentifier(typed)}
 }
 
 func (q searchQuery) matchText(text string) bool {
-	return strings.Contains(textfold.Fold(text), q.foldedText)
+	return strings.Contains(textfold.FoldPhrase(text), q.foldedText)
 }
 
 // matchCase does not look for a whole case ID in text, where another sender could have quoted it.

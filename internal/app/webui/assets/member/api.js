@@ -67,6 +67,7 @@ import { postJSON } from '../shared/rpc.js';
 /** @typedef {{messages: Message[], page_index: number, first_index: number, total_count: number}} SearchResults */
 /** @typedef {{safety_number?: string, members?: GroupMember[], changes?: GroupChange[], names: Message[]}} Details */
 /** @typedef {{kind: string, message?: Message, report?: Report, status?: Status}} ClientEvent */
+/** @typedef {{events?: ClientEvent[], has_draft_change?: boolean}} EventBatch */
 
 /** @typedef {{id: string}} ById */
 /** @typedef {{conversation_id: string}} InConversation */
@@ -98,10 +99,10 @@ import { postJSON } from '../shared/rpc.js';
  *   listDismissedRequests: [{}, Message[]],
  *   getHistory: [InConversation & {anchor_ids: string[]}, History],
  *   searchMessages: [{text: string, page_index: number}, SearchResults],
- *   saveDraft: [InConversation & {text: string, reply_to?: string}, null],
+ *   saveDraft: [InConversation & {text: string, reply_to?: string, previous_text: string}, null],
  *   listDrafts: [{}, Record<string, import('./state.js').Draft>],
  *   findDeletedMessages: [{message_ids: string[]}, string[]],
- *   sendMessage: [InConversation & {text: string, reply_to?: string}, Message],
+ *   sendMessage: [InConversation & {text: string, reply_to?: string, previous_text: string, tab_id: string, send_number: number}, string],
  *   retryMessage: [ById, Message],
  *   cancelMessage: [ById, Message],
  *   deleteMessage: [ById, null],

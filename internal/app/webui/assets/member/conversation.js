@@ -4,24 +4,20 @@ import { renderBanner, renderButton, renderIconButton } from '../shared/controls
 import { focusElement, getInputValue, html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatDuration } from '../shared/locale.js';
-import { renderPage } from '../shared/page.js';
+import { renderPage, showToast } from '../shared/page.js';
 import { isolateText, renderText } from '../shared/text.js';
-import { callMethod } from './api.js';
 import { renderBlockButton } from './blocking.js';
 import { openDetailsDialog } from './details.js';
-import { updateDraft } from './drafts.js';
+import { submitDraft, updateDraft } from './drafts.js';
 import { renderHistory, renderQuote } from './history.js';
 import { renderHeader } from './layout.js';
 import { openNewLinkDialog } from './links.js';
 import { getConversationName, renderConversationAvatar } from './names.js';
-import { isScrolledToNewest } from './scroll.js';
+import { isScrolledToNewest, mayHaveUnreadTimer } from './scroll.js';
 import { findConversation, getDraft, state } from './state.js';
 import { applyChange, openConversation, watchNavigation } from './store.js';
 import { strings } from './strings/index.js';
 /** @import { Conversation } from './api.js' */
-
-/** @type {Promise<unknown>} Each send waits for the previous one, so that messages keep their order. */
-let previousSend = Promise.resolve();
 
 export function renderConversation() {
   const { chat } = state;
@@ -36,6 +32,7 @@ export function renderConversation() {
       renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
     html.div({ role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation)),
     renderHistory(chat, conversation),
+    renderUnsentTexts(conversation),
     conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
   ];
 }
@@ -83,6 +80,15 @@ function renderReadOnlyFooter({ state: conversationState, is_blocked, member }) 
     : html.p({}, state.status?.is_suspended ? strings.suspendedBanner : strings.readOnlyCauses[conversationState]));
 }
 
+/** @param {Conversation} conversation Its draft is among the texts if it has no composer. */
+function renderUnsentTexts({ id, can_send }) {
+  const rows = state.pendingSends.flatMap(({ conversationId, isDelayed, text }, index) =>
+    (conversationId === id && isDelayed ? { text, label: index === 0 ? strings.sendUnconfirmed : strings.textUnsent } : []));
+  if (!can_send && getDraft(id).text) rows.push({ text: getDraft(id).text, label: strings.textUnsent });
+  return rows.length > 0 && html.ol({ class: 'pending-sends stack compact', tabindex: 0, 'aria-label': strings.textUnsent },
+    rows.map(({ text, label }) => html.li({ class: 'pending-send' }, html.p({}, renderText(text)), html.small({}, label))));
+}
+
 /** @param {string} conversationId */
 function renderComposer(conversationId) {
   const draft = getDraft(conversationId);
@@ -115,21 +121,15 @@ function renderComposer(conversationId) {
 
 /** @param {string} conversationId */
 async function sendDraft(conversationId) {
-  const draft = getDraft(conversationId);
-  const { text, replyTo } = draft;
   focusElement('#composer');
-  if (!text.trim()) return;
-  updateDraft(conversationId, { text: '', replyTo: undefined });
+  if (!getDraft(conversationId).text.trim()) return;
+  const hasNavigated = watchNavigation();
+  const submission = submitDraft(conversationId);
   if (state.chat) state.chat.firstUnreadId = undefined;
   renderPage();
-  const hasNavigated = watchNavigation();
-  const send = previousSend.then(() => callMethod('sendMessage', { conversation_id: conversationId, text, reply_to: replyTo?.id }));
-  previousSend = Promise.allSettled([send]);
-  try {
-    await send;
-  } catch (error) {
-    updateDraft(conversationId, { text: draft.text ? `${text}\n${draft.text}` : text });
-    throw error;
-  }
-  if (!hasNavigated() && state.chat?.id === conversationId && !isScrolledToNewest()) await openConversation(conversationId, '');
+  await submission;
+  if (hasNavigated() || state.chat?.id !== conversationId || isScrolledToNewest()) return;
+  // Showing the newest message would mark all earlier ones as read, and start their timers.
+  if (findConversation(conversationId)?.unread_count && mayHaveUnreadTimer()) showToast(strings.sentBelowUnread);
+  else await openConversation(conversationId, '');
 }

@@ -2,15 +2,15 @@
 // the entry would see that a message had arrived.
 
 import { announceText, renderPage, showToast } from '../shared/page.js';
-import { CallError, postRequest, readLines, waitMilliseconds } from '../shared/rpc.js';
+import { CallError, followStream, waitMilliseconds } from '../shared/rpc.js';
 import { isolateText } from '../shared/text.js';
 import { callMethod } from './api.js';
-import { loadDrafts } from './drafts.js';
+import { loadDrafts, saveDrafts } from './drafts.js';
 import { describeMember, getSenderName } from './names.js';
 import { findConversation, state } from './state.js';
 import { applyPreferences, refreshState, restoreRoute } from './store.js';
 import { strings } from './strings/index.js';
-/** @import { ClientEvent } from './api.js' */
+/** @import { ClientEvent, EventBatch } from './api.js' */
 
 const reconnectDelayMs = 1000;
 /** An offline client deletes expired messages only when it is called, and dates change with no event. */
@@ -35,15 +35,20 @@ export function showDisconnection(error) {
 async function followEvents() {
   setInterval(() => state.disconnection || refreshState(), idleRefreshIntervalMs);
   for (;;) {
-    try {
-      const stream = await postRequest('watchEvents', '');
-      state.disconnection = '';
-      void refreshState();
-      for await (const lines of readLines(stream)) void handleEvents(lines.map((line) => JSON.parse(line)));
-    } catch (error) {
-      if (!(error instanceof CallError || error instanceof TypeError)) throw error; // A broken stream throws TypeError.
-      showDisconnection(error);
-    }
+    let isConnected = false;
+    await followStream('watchEvents', (message) => {
+      const { events, has_draft_change } = /** @type {EventBatch} */ (message);
+      if (!isConnected) {
+        isConnected = true;
+        state.disconnection = '';
+        void refreshState();
+        void saveDrafts();
+      }
+      if (has_draft_change) void loadDrafts().catch(() => {}); // The stream reports a lost connection.
+      if (events) void handleEvents(events);
+    });
+    if (!state.disconnection) showDisconnection(null);
+    await callMethod('getSession', {}).catch(showDisconnection); // A WebSocket does not tell why it was refused.
     await waitMilliseconds(reconnectDelayMs);
   }
 }

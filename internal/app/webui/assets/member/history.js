@@ -100,7 +100,7 @@ function renderMessage(chat, conversation, message, { startsRun, isActive }) {
       ? renderButton(renderQuote(quoted), () => openConversation(chat.id, quoted.id), { class: 'quote', tabindex })
       : message.reply_to && html.p({ class: 'quote' }, strings.quoteUnavailable),
     html.p({ class: 'message-text' }, renderText(message.text)),
-    renderMetadata(message)),
+    renderMetadata(message, conversation.can_send)),
   html.div({ class: 'message-actions' },
     direction === 'in' && !isReported(id) && renderIconButton('flag', strings.report, () => openReportDialog(id), { class: 'icon-button report', tabindex }),
     conversation.can_send && !isUnsent(message.state) && renderIconButton('reply', strings.reply, startReply, { tabindex }),
@@ -114,15 +114,18 @@ function isUnsent(state) {
   return state === 'failed' || state === 'cancelled' || state === 'held';
 }
 
-/** @param {Message} message */
-function renderMetadata({ id, direction, state, is_cancelling, is_from_other_copy, time, timer_seconds }) {
+/**
+ * @param {Message} message
+ * @param {boolean} canSend
+ */
+function renderMetadata({ id, direction, state, is_cancelling, is_from_other_copy, time, timer_seconds }, canSend) {
   return html.p({ class: 'metadata' },
     direction === 'in' && isReported(id) && html.span({ class: 'reported' }, renderIcon('flag'), strings.reported),
-    timer_seconds ? html.span({}, renderIcon('clock', strings.disappearingMessages), formatDuration(timer_seconds)) : null,
+    timer_seconds && !isUnsent(state) ? html.span({}, renderIcon('clock', strings.disappearingMessages), formatDuration(timer_seconds)) : null,
     is_from_other_copy && html.span({}, strings.fromOtherCopy),
     html.time({ datetime: time }, formatTime(time, 'time')),
     direction === 'out' && html.span({ title: strings.messageStateHints[state] }, renderIcon(stateIcons[state]), is_cancelling ? strings.cancelling : strings.messageStates[state]),
-    isUnsent(state) && renderButton(strings.retry, () => applyChange('retryMessage', { id }), { class: 'link-button' }));
+    canSend && isUnsent(state) && renderButton(strings.retry, () => applyChange('retryMessage', { id }), { class: 'link-button' }));
 }
 
 /** @param {Message} message */

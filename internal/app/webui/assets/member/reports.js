@@ -57,7 +57,7 @@ export async function openReportDialog(id) {
       html.small({}, `${strings.reportPrivacy} ${describeDeadline(formatTime(preview.reportable_until, 'date'))}`)),
     renderCategories(categories),
     !state.overview.blocked.includes(preview.sender) && renderCheckbox(strings.alsoBlock, { name: 'block' }, strings.blockHint));
-  if (report) showToast(strings.reportQueued);
+  if (report) showToast(state.status?.is_suspended ? strings.reportHeld : strings.reportQueued);
 }
 
 /** @param {Report} report A message's newest report can be repeated in a higher category, and a rejected one also in its own. */
@@ -73,7 +73,7 @@ export function renderReports() {
   const { reports } = state.overview;
   const refreshReports = () => applyChange('refreshReports', {}).then(() => showToast(strings.reportsRefreshed));
   const hasOpenCase = reports.some((report) => report.state === 'verified' || report.state === 'overdue');
-  return renderPane(strings.reports, hasOpenCase && renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),
+  return renderPane(strings.reports, hasOpenCase && !state.status?.is_suspended && renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),
     html.p({ class: 'hint' }, strings.reportsHint),
     reports.length ? html.ul({ class: 'stack' }, reports.map(renderReport)) : html.div({ class: 'empty' }, renderIcon('flag'), strings.noReports),
     renderDismissedRequestsButton());
@@ -82,6 +82,7 @@ export function renderReports() {
 /** @param {Report} report */
 function renderReport(report) {
   const { id, preview, resolution, due_at } = report;
+  const explanation = report.state === 'queued' && state.status?.is_suspended ? strings.reportHeld : strings.reportExplanations[report.state];
   const saveProof = async () => {
     downloadFile('hush-report-proof.json', new Blob([JSON.stringify(await callMethod('getReportProof', { id }))]));
     showToast(strings.proofSaved);
@@ -89,7 +90,7 @@ function renderReport(report) {
   return html.li({ key: id, class: 'card stack report-card' },
     html.div({ class: 'row' }, html.h2({ class: 'grow' }, strings.categories[report.category]), renderBadge(strings.reportStates[report.state], stateTones[report.state])),
     preview && html.p({ class: 'evidence' }, preview.name && renderText(preview.name), renderText(preview.text)),
-    html.p({}, resolution ? strings.resolutions[resolution] : strings.reportExplanations[report.state], report.verdict === 'entry_fault' && ` ${strings.entryFault}`),
+    html.p({}, resolution ? strings.resolutions[resolution] : explanation, report.verdict === 'entry_fault' && ` ${strings.entryFault}`),
     renderDefinitions([
       [strings.sender, preview && renderFingerprint(preview.sender)],
       [strings.kind, preview && strings.kinds[preview.kind]],

@@ -34,6 +34,11 @@ export function isFollowingNewest() {
   return isScrolledToNewest() && (isMemberActive() || !document.querySelector('[data-timer-pending]'));
 }
 
+/** Reports whether an unread disappearing message is in the loaded window, or may follow it. */
+export function mayHaveUnreadTimer() {
+  return Boolean(document.querySelector('[data-timer-pending], .history[data-has-later]'));
+}
+
 function listVisibleMessages() {
   const bounds = getScroller()?.getBoundingClientRect();
   return [...document.querySelectorAll('[data-message]')].filter((element) => {

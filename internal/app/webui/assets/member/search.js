@@ -20,9 +20,14 @@ let pageIndex = 0;
 export const refreshSearch = coalesceCalls(async () => {
   const { query } = state;
   if (!query && !state.searchResults) return;
-  const results = query ? await callMethod('searchMessages', { text: query, page_index: pageIndex }) : null;
-  if (query === state.query) state.searchResults = results;
-  renderPage();
+  /** @type {SearchResults | null} A refused search has no matches. */
+  let results = query ? { messages: [], page_index: 0, first_index: 0, total_count: 0 } : null;
+  try {
+    if (query) results = await callMethod('searchMessages', { text: query, page_index: pageIndex });
+  } finally {
+    if (query === state.query) state.searchResults = results;
+    renderPage();
+  }
 }, 200);
 
 /** @param {string} query */

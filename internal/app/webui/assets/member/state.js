@@ -13,6 +13,7 @@
  * @property {Details} [details] Set while the details dialog is open.
  */
 /** @typedef {{text: string, replyTo?: Message}} Draft */
+/** @typedef {Draft & {conversationId: string, number: number, isDelayed?: boolean}} PendingSend */
 
 export const state = {
   session: /** @type {Session | null} */ (null),
@@ -26,6 +27,8 @@ export const state = {
   chat: /** @type {Chat | null} */ (null),
   /** @type {Record<string, Draft>} By conversation ID. */
   drafts: {},
+  /** @type {PendingSend[]} The texts that the hush process has not confirmed, oldest first. Only the first can have reached it. */
+  pendingSends: [],
   query: '',
   /** It is null until the first search for a query ends. */
   searchResults: /** @type {SearchResults | null} */ (null),

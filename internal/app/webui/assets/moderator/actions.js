@@ -1,8 +1,9 @@
 // The dialogs that confirm an action. Each is bound to the member and the cases that it shows.
 
-import { openFormDialog, renderButton, renderCheckbox, renderDefinitions, renderField } from '../shared/controls.js';
+import { InputError, openFormDialog, renderButton, renderCheckbox, renderDefinitions, renderField } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
-import { showToast } from '../shared/page.js';
+import { describeError, showToast } from '../shared/page.js';
+import { CallError } from '../shared/rpc.js';
 import { renderText } from '../shared/text.js';
 import { callMethod } from './api.js';
 import { renderReportedText } from './evidence.js';
@@ -78,12 +79,15 @@ async function openActionDialog(action, { member, invite, selectedCase, otherCas
   /** @param {FormValues} values */
   const onSubmit = async (values) => {
     // First, so that the member cannot join again between the two calls.
-    if (invite && values.has('revoke')) await callMethod('revokeInvite', { id: invite.id });
+    const isRevoking = invite && values.has('revoke');
+    if (isRevoking) await callMethod('revokeInvite', { id: invite.id });
     return applyChange('takeAction', {
       action: `ACTION_${action.toUpperCase()}`,
       note: values.getText('note'),
       reason: Number(values.getText('reason')),
       ...(selectedCase ? describeCases([selectedCase, ...candidates.filter(({ id }) => values.getAll('case').includes(id))]) : { member }),
+    }).catch((error) => {
+      throw isRevoking && error instanceof CallError ? new InputError(`The invite was revoked. The suspension returned an error: ${describeError(error)}`) : error;
     });
   };
   const selectAll = () => document.querySelectorAll('dialog [name="case"]').forEach((input) => Object.assign(input, { checked: true }));
@@ -99,6 +103,6 @@ async function openActionDialog(action, { member, invite, selectedCase, otherCas
       html.legend({}, 'Also apply to these cases'),
       html.div({}, renderButton('Select all', selectAll, { class: 'link-button' })),
       // The whole text is shown, so that a harmless first line cannot hide a threat.
-      candidates.map((other) => renderCheckbox([html.span({ class: 'row' }, renderCaseBadges(other)), renderReportedText(other.message)], { name: 'case', value: other.id }))));
+      candidates.map((other) => renderCheckbox([html.span({ class: 'row wrap' }, renderCaseBadges(other), html.code({}, other.id)), renderReportedText(other.message)], { name: 'case', value: other.id }))));
   if (result) showToast('Done, and recorded in the audit log.');
 }

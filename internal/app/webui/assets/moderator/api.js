@@ -24,7 +24,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
 /** @typedef {Pick<Case, 'id' | 'state' | 'category' | 'priority' | 'reopen_count'>} ExpectedCase */
 /** @typedef {{suspended: boolean, changed_unix_ms: Uint64, warned_unix_ms: Uint64} | null} Standing */
 /** @typedef {{franking_key: Bytes, root: Bytes, signature: Bytes}} Commitment */
-/** @typedef {{first_case: Case, unresolved_count: Uint64, standing: Standing}} SenderGroup */
+/** @typedef {{first_case: Case, first_open_case: Case | null, highest_category: number, unresolved_count: Uint64, standing: Standing}} SenderGroup */
 /** @typedef {{sequence: Uint64, unix_ms: Uint64, moderator: string, action: string, target: string, member: string, note: string, reason: number}} AuditEntry */
 /** @typedef {{case: Case, commitments: Commitment[], standing: Standing, history: AuditEntry[], invite: Invite | null, senior_ruling: boolean}} CaseDetail */
 /** @typedef {{member: string, standing: Standing, suspension: AuditEntry | null, invite: Invite | null, senior_ruling: boolean}} SuspendedMember */

@@ -57,6 +57,15 @@ export function renderCaseBadges(listed) {
   ];
 }
 
+/**
+ * @param {Case} listed
+ * @param {number} highestCategory Among the cases of its sender.
+ */
+export function renderHigherCategory(listed, highestCategory) {
+  const category = categories[highestCategory];
+  return highestCategory > listed.category && category && renderBadge(`Also: ${category[0]}`, category[1]);
+}
+
 /** @param {Standing | undefined} standing */
 export function renderStanding(standing) {
   return standing?.suspended ? renderBadge('Suspended', 'danger') : Number(standing?.warned_unix_ms) > 0 && renderBadge('Warned', 'warning');

@@ -4,10 +4,11 @@ import { renderButton } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { renderIcon } from '../shared/icons.js';
 import { formatTime } from '../shared/locale.js';
+import { isSenior } from './actions.js';
 import { callMethod } from './api.js';
 import { getSelectedCase, loadSelectedCase, renderSelectedCase, selectCase } from './case.js';
-import { formatCount, formatTimeDistance, isClosed, renderCaseBadges, renderExcerpt, renderSender, renderStanding } from './labels.js';
-import { Pager, renderFilters } from './pager.js';
+import { formatCount, formatTimeDistance, isClosed, renderCaseBadges, renderExcerpt, renderHigherCategory, renderSender, renderStanding } from './labels.js';
+import { describeLoading, Pager, renderFilters } from './pager.js';
 import { openView, state } from './store.js';
 /** @import { Content } from '../shared/dom.js' */
 /** @import { Case, CaseFilter, SenderGroup } from './api.js' */
@@ -47,9 +48,9 @@ export const casesView = {
   ],
 };
 
-/** Keeps a row for the selected unresolved case if more urgent ones push its sender off the page. */
+/** A junior gets the first case that they can act on. It keeps a row for the selected unresolved case if more urgent ones push its sender off the page. */
 function listQueueRows() {
-  const rows = queue.items?.map((group) => group.first_case);
+  const rows = queue.items?.map((group) => (!isSenior() && group.first_open_case) || group.first_case);
   const selected = getSelectedCase();
   const isDisplaced = selected && !isClosed(selected) && rows?.every(({ message }) => message.sender !== selected.message.sender);
   return isDisplaced ? rows?.concat(selected) : rows;
@@ -84,7 +85,7 @@ function renderColumns(rows, emptyText, pagerControls, groups) {
     html.div({ class: 'stack compact' },
       html.div({ class: 'card case-list' }, rows?.length
         ? html.ul({}, rows.map((listed, index) => renderRow(listed, groups?.[index])))
-        : html.div({ class: 'empty' }, renderIcon('inbox'), rows ? emptyText : 'Loading…')),
+        : html.div({ class: 'empty' }, renderIcon('inbox'), rows ? emptyText : describeLoading())),
       pagerControls),
     renderSelectedCase(rows));
 }
@@ -94,11 +95,11 @@ function renderColumns(rows, emptyText, pagerControls, groups) {
  * @param {SenderGroup} [group]
  */
 function renderRow(listed, group) {
-  const selected = getSelectedCase();
-  const isCurrent = group ? selected?.message.sender === listed.message.sender : selected?.id === listed.id;
+  const isCurrent = getSelectedCase()?.id === listed.id;
   return html.li({ key: listed.id }, renderButton([
     html.span({ class: 'row wrap' },
-      renderCaseBadges(listed), renderStanding(group?.standing), html.span({ class: 'grow' }), group && html.small({}, formatCount(group.unresolved_count, 'case'))),
+      renderCaseBadges(listed), group && renderHigherCategory(listed, group.highest_category), renderStanding(group?.standing),
+      html.span({ class: 'grow' }), group && html.small({}, formatCount(group.unresolved_count, 'case'))),
     html.strong({ class: 'truncate' }, renderExcerpt(listed.message)),
     html.small({ class: 'truncate' }, renderSender(listed.message)),
     html.small({}, `${formatTimeDistance(listed.reported_unix_ms)} ago`, !isClosed(listed) && ` · due ${formatTime(Number(listed.due_unix_ms))}`),

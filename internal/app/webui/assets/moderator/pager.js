@@ -33,47 +33,57 @@ export class Pager {
     this.#getItems = getItems;
     const getRequest = () => {
       const filter = getFilter();
-      return filter === undefined ? undefined : { filter, page: { size: pageSize, token: this.#tokens.at(-1) } };
+      return filter === undefined ? undefined : { filter, pageIndex: this.#pageIndex };
     };
-    this.#resource = new Resource(getRequest, ({ filter, page }) => fetchPage(filter, page));
+    // Every load starts at the first page. A stored token would skip the rows that new ones have pushed off the previous page.
+    this.#resource = new Resource(getRequest, async ({ filter, pageIndex }) => {
+      let loaded = { pageIndex: 0, response: await fetchPage(filter, { size: pageSize }) };
+      while (loaded.pageIndex < pageIndex && loaded.response.next_page_token) {
+        const response = await fetchPage(filter, { size: pageSize, token: loaded.response.next_page_token });
+        if (getItems(response).length === 0) break;
+        loaded = { pageIndex: loaded.pageIndex + 1, response };
+      }
+      return loaded;
+    });
   }
 
   /** It is undefined while loading. */
   get items() {
-    return this.#resource.response && this.#getItems(this.#resource.response);
+    return this.#resource.response && this.#getItems(this.#resource.response.response);
   }
 
   get #listKey() {
     return JSON.stringify([this.#name, this.#getFilter()]);
   }
 
-  get #tokens() {
-    return state.route.pageTokens?.[this.#listKey] ?? [];
+  get #pageIndex() {
+    return state.route.pageIndexes?.[this.#listKey] ?? 0;
   }
 
-  /** @param {string[]} tokens */
-  #buildRoute(tokens) {
-    return { pageTokens: { ...state.route.pageTokens, [this.#listKey]: tokens } };
+  /** @param {number} pageIndex */
+  #buildRoute(pageIndex) {
+    return { pageIndexes: { ...state.route.pageIndexes, [this.#listKey]: pageIndex } };
   }
 
   /** Moves back from a page that has become empty, so that only an empty list appears empty. */
   async loadPage() {
     await this.#resource.loadResponse();
-    while (this.items?.length === 0 && this.#tokens.length > 0) {
-      replaceRoute(this.#buildRoute(this.#tokens.slice(0, -1)));
+    const loaded = this.#resource.response;
+    if (loaded && loaded.pageIndex < this.#pageIndex) {
+      replaceRoute(this.#buildRoute(loaded.pageIndex));
       await this.#resource.loadResponse();
     }
   }
 
   /** @param {Partial<Route>} changes They accompany a change of page. */
   renderControls(changes = {}) {
-    const tokens = this.#tokens;
-    const nextToken = this.#resource.response?.next_page_token ?? '';
-    const openPage = (/** @type {string[]} */ updated) => navigateTo({ ...changes, ...this.#buildRoute(updated) });
-    return (tokens.length > 0 || nextToken) && html.div({ class: 'pager' },
-      renderButton('Previous', () => openPage(tokens.slice(0, -1)), { class: 'button small', disabled: tokens.length === 0 }),
-      html.small({ role: 'status' }, `Page ${tokens.length + 1}`),
-      renderButton('Next', () => openPage([...tokens, nextToken]), { class: 'button small', disabled: !nextToken }));
+    const pageIndex = this.#pageIndex;
+    const hasNext = Boolean(this.#resource.response?.response.next_page_token);
+    const openPage = (/** @type {number} */ index) => navigateTo({ ...changes, ...this.#buildRoute(index) });
+    return (pageIndex > 0 || hasNext) && html.div({ class: 'pager' },
+      renderButton('Previous', () => openPage(pageIndex - 1), { class: 'button small', disabled: pageIndex === 0 }),
+      html.small({ role: 'status' }, `Page ${pageIndex + 1}`),
+      renderButton('Next', () => openPage(pageIndex + 1), { class: 'button small', disabled: !hasNext }));
   }
 }
 
@@ -83,11 +93,20 @@ export class Pager {
  * @param {string[]} [filterNames] The first must be 'All'.
  */
 export function renderFilters(queryLabel, filterNames) {
-  const applyFilter = (/** @type {Partial<Route>} */ changes) => navigateTo({ ...changes, caseId: undefined, pageTokens: {} });
+  /** @param {Partial<Route>} changes The query is always the one in the field. */
+  const applyFilter = (changes) => {
+    const query = /** @type {HTMLInputElement} */ (document.querySelector('.filters [name="query"]')).value.trim();
+    return navigateTo({ ...changes, query, caseId: undefined, pageIndexes: {} });
+  };
   return html.div({ class: 'filters', role: 'search' },
-    renderForm({ submitLabel: 'Search', isInline: true, onSubmit: (values) => applyFilter({ query: values.getText('query').trim() }) },
+    renderForm({ submitLabel: 'Search', isInline: true, onSubmit: () => applyFilter({}) },
       renderField(queryLabel, { name: 'query', type: 'search', defaultValue: state.route.query ?? '' })),
     filterNames && renderSelect('State', state.route.filterName ?? 'All', filterNames.map((name) => [name, name]), (filterName) => applyFilter({ filterName })));
+}
+
+/** Returns the text of a list that has no response. */
+export function describeLoading() {
+  return state.failure ? 'This list could not be loaded.' : 'Loading…';
 }
 
 /**
@@ -97,7 +116,7 @@ export function renderFilters(queryLabel, filterNames) {
  */
 export function renderTable(label, headings, rows) {
   const emptyText = state.route.query || (state.route.filterName ?? 'All') !== 'All' ? 'Nothing matches.' : 'Nothing here yet.';
-  if (!rows?.length) return html.div({ class: 'card' }, html.p({ class: 'empty' }, rows ? emptyText : 'Loading…'));
+  if (!rows?.length) return html.div({ class: 'card' }, html.p({ class: 'empty' }, rows ? emptyText : describeLoading()));
   return html.div({ class: 'card table-frame', role: 'region', 'aria-label': label, tabindex: 0 }, html.table({},
     html.thead({}, html.tr({}, headings.map((heading) => html.th({ scope: 'col' }, heading)))),
     html.tbody({}, rows.map(([key, ...cells]) => html.tr({ key }, cells.map((cell) => html.td({}, cell)))))));

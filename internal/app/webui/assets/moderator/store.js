@@ -26,7 +26,7 @@ import { callMethod } from './api.js';
  * @property {string} [query]
  * @property {string} [filterName]
  * @property {string} [caseId] undefined selects the list's first case, and '' selects none.
- * @property {Record<string, string[]>} [pageTokens] For each list, the token of each page after the first, up to the current one.
+ * @property {Record<string, number>} [pageIndexes] The current page of each list.
  */
 
 /** @type {Route} */

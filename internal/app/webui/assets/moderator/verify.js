@@ -7,7 +7,7 @@ import { renderPage } from '../shared/page.js';
 import { verifyFile } from './api.js';
 import { renderCommitments, renderReportedText } from './evidence.js';
 import { kindLabels, renderSender, verdictLabels } from './labels.js';
-/** @import { FormValues } from '../shared/controls.js' */
+import { state } from './store.js';
 /** @import { Verification } from './api.js' */
 /** @import { View } from './store.js' */
 
@@ -21,8 +21,10 @@ const explanations = {
   4: 'Moderation cannot decide now. Try again later.',
 };
 
-/** @type {Verification | null} */
-let verification = null;
+/** @type {WeakMap<File, Verification>} A verdict is shown only while its file is the chosen one. */
+const verifications = new WeakMap();
+/** @type {{file?: File, visitCount: number}} */
+let choice = { visitCount: 0 };
 
 /** @type {View} */
 export const verifyView = {
@@ -30,19 +32,30 @@ export const verifyView = {
   icon: 'shield',
   renderContent: () => html.div({ class: 'case-columns' },
     html.div({ class: 'card' }, renderForm({ submitLabel: 'Verify', onSubmit: submitFile },
-      renderField('Proof or exported report', { name: 'report', type: 'file', required: true },
+      renderField('Proof or exported report', { name: 'report', type: 'file', required: true, onchange: recordChoice },
         'A member creates it with “Save proof”, or with “hush report ID” and --proof or --export. Verifying opens no case, and revealing a sender is audited.'))),
-    html.div({ role: 'status' }, verification && renderVerification(verification))),
+    html.div({ role: 'status' }, renderChosenVerification())),
 };
 
-/** @param {FormValues} values */
-async function submitFile(values) {
-  verification = null;
+/** @param {Event} event */
+function recordChoice(event) {
+  choice = { file: /** @type {HTMLInputElement} */ (event.target).files?.[0], visitCount: state.visitCount };
   renderPage();
-  const file = values.getFile('report');
+}
+
+async function submitFile() {
+  const { file } = choice;
+  if (!file) return;
+  verifications.delete(file);
+  renderPage();
   if (file.size > maxFileSize) throw new InputError('This file is too large to be a report.');
-  verification = await verifyFile(file);
+  verifications.set(file, await verifyFile(file));
   renderPage();
+}
+
+function renderChosenVerification() {
+  const verification = choice.visitCount === state.visitCount && choice.file && verifications.get(choice.file);
+  return verification && renderVerification(verification);
 }
 
 /** @param {Verification} result */

@@ -160,14 +160,17 @@ async function submitForm(form, onSubmit) {
     if (invalid) throw new InputError(invalid.value.trim() ? sharedStrings.invalid : sharedStrings.required);
     await onSubmit(new FormValues(form));
   } catch (error) {
-    if (error instanceof CallError) output?.replaceChildren(describeError(error));
-    else if (error instanceof InputError) output?.replaceChildren(error.message);
-    else throw error;
+    if (!(error instanceof CallError || error instanceof InputError)) throw error;
+    const text = error instanceof CallError ? describeError(error) : error.message;
+    if (!form.isConnected) return showToast(text, 'toast danger');
+    output?.replaceChildren(text);
+    if (!form.querySelector(':invalid:focus')) output?.scrollIntoView({ block: 'nearest' });
   }
 }
 
 /**
- * Opens a form in a dialog, which closes once options.onSubmit succeeds.
+ * Opens a form in a dialog, which closes once options.onSubmit succeeds. Closing it cannot undo a
+ * submission in progress, so the caller still gets that result.
  * @template Result
  * @param {string} title
  * @param {Omit<FormOptions, 'onSubmit'> & {onSubmit: (values: FormValues) => Promise<Result>}} options
@@ -175,17 +178,17 @@ async function submitForm(form, onSubmit) {
  * @returns {Promise<Result | undefined>} The result of options.onSubmit, or undefined if the user cancels.
  */
 export async function openFormDialog(title, options, ...fields) {
-  /** @type {Result | undefined} */
-  let result;
+  /** @type {Promise<Result> | undefined} */
+  let submission;
   await openDialog(title, (closeDialog) => renderForm({
     ...options,
     onCancel: closeDialog,
     onSubmit: async (values) => {
-      result = await options.onSubmit(values);
+      await (submission = options.onSubmit(values));
       closeDialog();
     },
   }, fields));
-  return result;
+  return submission?.catch(() => undefined); // submitForm shows the error.
 }
 
 /**

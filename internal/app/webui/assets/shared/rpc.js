@@ -1,5 +1,8 @@
 // Calls the local hush process.
 
+/** Three of package memberapi's heartbeat intervals. */
+const streamTimeoutMs = 6000;
+
 /** A failed call. The code "disconnected" means that the process did not answer, and "unauthorized" that it refused this tab's token. */
 export class CallError extends Error {
   /**
@@ -48,22 +51,33 @@ export async function postRequest(method, body) {
  * @returns {Promise<unknown>}
  */
 export async function postJSON(method, parameters) {
-  return (await postRequest(method, JSON.stringify(parameters))).json();
+  return (await postRequest(method, JSON.stringify(parameters))).json().catch(() => {
+    throw new CallError(method, 'disconnected', 'incomplete answer from hush');
+  });
 }
 
 /**
- * Yields the complete lines of each chunk of a response.
- * @param {Response} response
- * @returns {AsyncGenerator<string[]>}
+ * Follows a stream of JSON messages. It is a WebSocket, because all tabs share six HTTP connections.
+ * @param {string} method
+ * @param {(message: unknown) => void} onMessage
+ * @returns {Promise<void>} Resolves when the stream closes, or has been silent for streamTimeoutMs.
  */
-export async function* readLines(response) {
-  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-  let remainder = '';
-  for (let chunk; (chunk = await reader?.read()) && !chunk.done; ) {
-    const lines = (remainder + chunk.value).split('\n');
-    remainder = lines.pop() ?? '';
-    yield lines;
-  }
+export function followStream(method, onMessage) {
+  const socket = new WebSocket(`ws://${location.host}/api/${method}`, `bearer.${sessionStorage.getItem('token')}`);
+  return new Promise((resolve) => {
+    const closeStream = () => {
+      socket.onmessage = null;
+      socket.close();
+      resolve();
+    };
+    let timer = setTimeout(closeStream, streamTimeoutMs);
+    socket.onclose = closeStream;
+    socket.onmessage = ({ data }) => {
+      clearTimeout(timer);
+      timer = setTimeout(closeStream, streamTimeoutMs);
+      onMessage(JSON.parse(data));
+    };
+  });
 }
 
 /**

@@ -148,6 +148,9 @@ export const english = {
     removed: 'You were removed',
     returned: 'Needs another link',
   },
+  sendUnconfirmed: 'Hush has not confirmed this text. If you restart Hush, look for it in the chat before you send it again.',
+  textUnsent: 'Not sent',
+  sentBelowUnread: 'Your message is at the end of the chat, after the unread ones.',
   readOnlyCauses: {
     active: 'Only admins can post.',
     pending: 'You can read and post once an admin accepts your request.',
@@ -315,6 +318,7 @@ export const english = {
   alsoBlock: 'Also block the sender',
   reportAgain: 'Report again',
   sendReport: 'Send report',
+  reportHeld: 'Your report is saved. It is sent once a moderator reinstates you.',
   reportQueued: 'Your report is on its way. Follow it in Reports.',
   reportResolved: 'A moderator has decided one of your reports.',
   reports: 'Reports',

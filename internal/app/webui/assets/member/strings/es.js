@@ -146,6 +146,9 @@ export const spanish = {
     removed: 'Te quitaron del grupo',
     returned: 'Hace falta otro enlace',
   },
+  sendUnconfirmed: 'Hush no ha confirmado este texto. Si reinicias Hush, búscalo en el chat antes de enviarlo de nuevo.',
+  textUnsent: 'Sin enviar',
+  sentBelowUnread: 'Tu mensaje está al final del chat, después de los no leídos.',
   readOnlyCauses: {
     active: 'Solo los administradores pueden publicar.',
     pending: 'Podrás leer y publicar cuando un administrador acepte tu solicitud.',
@@ -310,6 +313,7 @@ export const spanish = {
   alsoBlock: 'Bloquear también al remitente',
   reportAgain: 'Denunciar de nuevo',
   sendReport: 'Enviar denuncia',
+  reportHeld: 'Tu denuncia está guardada. Se enviará cuando la moderación restablezca tu cuenta.',
   reportQueued: 'Tu denuncia va en camino. Síguela en Denuncias.',
   reportResolved: 'La moderación resolvió una de tus denuncias.',
   reports: 'Denuncias',

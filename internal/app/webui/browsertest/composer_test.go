@@ -1,0 +1,200 @@
+package browsertest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/memberapi"
+	"hushmarket.example/hush/internal/client/harness"
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// gatedChat is the open chat of a member who does not go online.
+type gatedChat struct {
+	*tab
+	api            *gatedAPI
+	member         *client.Client
+	conversationID string
+}
+
+func openGatedChat(t *testing.T, method string) *gatedChat {
+	_, console := startNetwork(t)
+	c := &gatedChat{member: joinMember(t, console, "Steward")}
+	c.conversationID = testutil.RequireValue(harness.Introduce(c.member, joinMember(t, console, "Treasurer")))
+	testutil.PanicOnError(c.member.SetLocalName(c.conversationID, "Treasurer"))
+	c.api = &gatedAPI{Handler: memberapi.New(t.TempDir(), c.member), method: method}
+	c.tab = openTab(t, webui.MemberPage, c.api)
+	c.openChat("Treasurer")
+	return c
+}
+
+// openAfterRestart opens the chat through an API that shares only the profile with the first.
+func (c *gatedChat) openAfterRestart() *tab {
+	page := openTab(c.t, webui.MemberPage, memberapi.New(c.t.TempDir(), c.member))
+	page.openChat("Treasurer")
+	return page
+}
+
+func (c *gatedChat) expectTexts(expected ...string) {
+	c.t.Helper()
+	var actual []string
+	for _, message := range testutil.RequireValue(c.member.ListMessages(c.conversationID, client.Page{})) {
+		actual = append(actual, message.Text)
+	}
+	if !slices.Equal(actual, expected) {
+		c.t.Errorf("the chat has the texts %q, expected %q", actual, expected)
+	}
+}
+
+func (b *tab) waitForDraft(text string) {
+	b.t.Helper()
+	b.waitUntil("findField('Write a message')?.value === %q", text)
+}
+
+func TestSendWithManyTabs(t *testing.T) {
+	chat := openGatedChat(t, "")
+	for range 7 {
+		evaluateScript[chromedp.Void](chat.tab, "void (window.newest = open('/'))")
+		chat.waitUntil("newest.document.querySelector('.banners .banner')")
+	}
+	chat.sendMessage("From the first of eight tabs")
+	chat.waitForText(".message", "eight tabs")
+}
+
+func TestSendWithLostResponseIsStoredOnce(t *testing.T) {
+	chat := openGatedChat(t, "sendMessage")
+	chat.api.dropsResponses.Store(true)
+	chat.sendMessage("Rent strike")
+	chat.waitUntil("hasText('.pending-send', 'has not confirmed') && findField('Write a message').value.trim() === ''")
+	restarted := chat.openAfterRestart()
+	restarted.waitForText(".message", "Rent strike")
+	restarted.waitForDraft("")
+
+	chat.api.dropsResponses.Store(false)
+	chat.waitUntil("!document.querySelector('.pending-send')")
+	chat.expectTexts("Rent strike")
+}
+
+func TestTextsAwaitingAPausedProgramAreShownInOrder(t *testing.T) {
+	chat := openGatedChat(t, "sendMessage")
+	chat.api.gate.Lock()
+	for _, text := range []string{"One", "Two", "Three"} {
+		chat.sendMessage(text)
+	}
+	chat.waitUntil("[...document.querySelectorAll('.pending-send bdi')].map((e) => e.textContent).join() === 'One,Two,Three'")
+	chat.waitForText(".pending-send:last-child", "Not sent")
+	chat.checkScreen("pending-sends")
+	chat.api.gate.Unlock()
+	chat.waitUntil("!document.querySelector('.pending-send')")
+	chat.expectTexts("One", "Two", "Three")
+}
+
+func TestRefusedReplyKeepsItsQuoteAndOrder(t *testing.T) {
+	chat := openGatedChat(t, "sendMessage")
+	chat.sendMessage("When?")
+	chat.clickControls("Reply")
+	longText := strings.Repeat("x", client.MaxTextSize+1)
+	chat.api.gate.Lock()
+	chat.sendMessage(longText)
+	chat.sendMessage("Second")
+	chat.fillField("Write a message", "Third")
+	chat.api.gate.Unlock()
+	chat.waitForDraft(longText + "\nSecond\nThird")
+	chat.waitForText(".composer .quote", "When?")
+	chat.expectTexts("When?")
+}
+
+func TestDraftSurvivesARestart(t *testing.T) {
+	chat := openGatedChat(t, "saveDraft")
+	chat.fillField("Write a message", "Half a thought")
+	nodetest.WaitUntil(t, "the page saves the draft", func() bool { return chat.api.callCount.Load() > 0 })
+	chat.openAfterRestart().waitForDraft("Half a thought")
+}
+
+func TestTabsShareADraft(t *testing.T) {
+	chat := openGatedChat(t, "saveDraft")
+	second := openTab(t, webui.MemberPage, chat.api.Handler)
+	second.openChat("Treasurer")
+	chat.fillField("Write a message", "Shared")
+	second.waitForDraft("Shared")
+	second.clickControls("Send")
+	chat.waitForDraft("")
+
+	// Neither of two concurrent edits is lost.
+	chat.api.gate.Lock()
+	chat.fillField("Write a message", "First tab")
+	second.fillField("Write a message", "Second tab")
+	chat.openAfterRestart().waitForDraft("Second tab")
+	chat.api.gate.Unlock()
+	chat.waitForDraft("Second tab\nFirst tab")
+	second.waitForDraft("Second tab\nFirst tab")
+	chat.expectTexts("Shared")
+}
+
+func TestReplyStartsNoTimerOfAnUnseenMessage(t *testing.T) {
+	const messageCount = 50
+	_, console := startNetwork(t)
+	steward, treasurer := joinMember(t, console, "Steward"), joinMember(t, console, "Treasurer")
+	conversationID := testutil.RequireValue(harness.Introduce(steward, treasurer))
+	testutil.PanicOnError(steward.SetLocalName(conversationID, "Treasurer"))
+	runMember(t, func() *client.Client { return treasurer })
+	page := openMemberTab(t, t.TempDir(), steward)
+	for _, member := range []*client.Client{steward, treasurer} {
+		member.Boost(stepTimeout)
+		testutil.PanicOnError(member.SetTimer(conversationID, time.Hour))
+	}
+	nodetest.WaitUntil(t, "the timer is agreed", func() bool {
+		return testutil.RequireValue(treasurer.FindConversation(conversationID)).PeerTimerSeconds > 0
+	})
+	for index := range messageCount {
+		testutil.RequireValue(treasurer.Send(conversationID, fmt.Sprintf("Text %d.", index)))
+	}
+	page.waitUntil("document.title === '(%d) Hush'", messageCount)
+	page.openChat("Treasurer")
+	page.waitUntil("isMessageInView('Text 0.')")
+	page.sendMessage("Answer")
+	page.waitForText(".message:last-child .metadata", "Delivered")
+	if unreadCount := testutil.RequireValue(steward.FindConversation(conversationID)).UnreadCount; unreadCount < messageCount/2 {
+		t.Errorf("%d messages are unread, expected at least %d", unreadCount, messageCount/2)
+	}
+}
+
+func TestReadOnlyChatKeepsTheDraftAndOffersNoRetry(t *testing.T) {
+	chat := openGatedChat(t, "")
+	chat.sendMessage("Withdrawn")
+	chat.clickControls("Cancel sending")
+	chat.waitForText(".message.cancelled", "Try again")
+	chat.fillField("Write a message", "Half a thought")
+	testutil.PanicOnError(chat.member.SetBlocked(testutil.RequireValue(chat.member.FindConversation(chat.conversationID)).Member, true))
+	chat.waitUntil("document.querySelector('.read-only') && hasText('main', 'Half a thought') && !findControl('Try again')")
+}
+
+func TestClosingTheBackupDialogStillSavesTheFile(t *testing.T) {
+	chat := openGatedChat(t, "createBackup")
+	chat.clickControls("Settings", "Save a backup")
+	chat.fillNewPassphrase()
+	chat.api.gate.Lock()
+	chat.clickControls("Save")
+	chat.runActions(chromedp.KeyEvent(kb.Escape))
+	chat.waitUntil("!document.querySelector('dialog')")
+	chat.api.gate.Unlock()
+	chat.waitForDownload("*.backup")
+}
+
+func TestSearchIgnoresSpacingAndEndsWhenRefused(t *testing.T) {
+	chat := openGatedChat(t, "")
+	testutil.RequireValue(chat.member.Send(chat.conversationID, "rent\nstrike  today"))
+	chat.fillField("Search", "\u0301")
+	chat.waitUntil("document.querySelector('.list-heading') && !hasText('.list-heading', 'Searching')")
+	chat.fillField("Search", "rent strike today")
+	chat.waitForText(".list-heading", "of 1")
+}
