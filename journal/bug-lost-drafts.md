@@ -1,0 +1,13 @@
+# Drafts were lost
+
+**Found by** a model that wrote none of the code, testing the pages.
+
+**Symptom.** A restart of the program lost every draft. One tab's send erased another's draft, and a sent draft stayed in the other tab.
+
+**Cause.** Drafts were only in the program's memory, and each tab overwrote them blindly.
+
+**Fix.** Drafts are in the encrypted profile, and tabs share them. A save names the text that it replaces, and a conflict keeps both texts. Backups omit drafts, which could otherwise return after they were sent.
+
+**Cost.** A new table in the profile, and up to four writes a second while the member types. A crash can lose the last 250 ms of typing.
+
+**Test.** `browsertest.TestDraftSurvivesARestart`, `browsertest.TestTabsShareADraft`, `client.TestDraftLifecycle`.
