@@ -25,8 +25,6 @@ const (
 	// and the backlog from which the owner reads them.
 	crowdedRecordCount = 128
 	reminderCount      = 192
-	// Half of the owner's samples are from the newest recentReminderCount reminders.
-	recentReminderCount = 64
 	// While reminders arrive or a search runs, the backlog has a turn in backlogTurnRounds.
 	backlogTurnRounds = 8
 	// A search reads at most maxSearchLength records. The others bound the searches of one link.
@@ -44,8 +42,7 @@ type reminder struct {
 
 // reminderSampler is the owner's state for one link. None of it is stored.
 type reminderSampler struct {
-	// recordCounts holds the last known sizes of the mailboxes of reminders.
-	recordCounts map[channel.Period]uint64
+	mailboxes map[channel.Period]*reminderSamples
 	// isSearched holds the member keys whose reminder has started a search.
 	isSearched map[[32]byte]bool
 	// growthRound is the newest round in which a sample showed more reminders.
@@ -88,13 +85,15 @@ func (l *linkReminders) appendReminderFlows(flows []schedule.Flow, r *reader) []
 		return flows
 	}
 	if link.sampler == nil {
-		link.sampler = &reminderSampler{recordCounts: map[channel.Period]uint64{}, isSearched: map[[32]byte]bool{}}
+		link.sampler = &reminderSampler{mailboxes: map[channel.Period]*reminderSamples{}, isSearched: map[[32]byte]bool{}}
 	}
 	sampler := link.sampler
 	sampler.searches = slices.DeleteFunc(sampler.searches, func(search *requestSearch) bool {
 		return len(search.indexes)+search.inFlightCount == 0 || l.requests.hasStoredRequest(search.MemberKey)
 	})
-	maps.DeleteFunc(sampler.recordCounts, func(period channel.Period, _ uint64) bool { return period.FirstRound < crowded[0].Period.FirstRound })
+	maps.DeleteFunc(sampler.mailboxes, func(period channel.Period, _ *reminderSamples) bool {
+		return period.FirstRound < crowded[0].Period.FirstRound
+	})
 	for _, search := range sampler.searches {
 		flows = append(flows, schedule.Flow{IsBulk: true, ServedRound: &search.servedRound, StartTask: func(*schedule.Plan) *schedule.Task { return l.startSearchRead(r, search) }})
 	}
@@ -111,14 +110,14 @@ func (l *linkReminders) yieldsToReminders(r *reader) bool {
 }
 
 func (l *linkReminders) startSample(link *linkRecord, sampler *reminderSampler, mailbox channel.Mailbox) *schedule.Task {
-	recordCount := max(sampler.recordCounts[mailbox.Period], 1)
-	span := recordCount
-	if random.N(2) == 0 {
-		span = min(span, recentReminderCount)
+	samples := sampler.mailboxes[mailbox.Period]
+	if samples == nil {
+		samples = &reminderSamples{}
+		sampler.mailboxes[mailbox.Period] = samples
 	}
-	return schedule.NewReadTask(mailbox.DeriveAddress(), recordCount-1-random.N(span), func(result *onion.Result) {
-		if result.Kind == onion.ResultRecords && result.RecordCount > sampler.recordCounts[mailbox.Period] {
-			sampler.recordCounts[mailbox.Period], sampler.growthRound = result.RecordCount, l.clock.FilledRound
+	return schedule.NewReadTask(mailbox.DeriveAddress(), samples.chooseIndex(), func(result *onion.Result) {
+		if result.Kind == onion.ResultRecords && result.RecordCount > samples.recordCount {
+			samples.recordCount, sampler.growthRound = result.RecordCount, l.clock.FilledRound
 		}
 		for _, stored := range result.Records {
 			if received, ok := l.openReminder(link, mailbox, stored); ok && !l.requests.hasStoredRequest(received.MemberKey) {
