@@ -26,6 +26,7 @@ func (c *Client) RetryMessage(messageID string) (Message, error) {
 
 // CancelMessage stops sending a text. The result is MessageCancelled, unless every fragment may
 // already be stored. The mailbox's answer then decides between that and MessageDelivered: see [Client.WaitMessage].
+// If no answer can prove that the recipient lacks the text, the result is MessageHeld.
 func (c *Client) CancelMessage(messageID string) (Message, error) {
 	return database.Evaluate(&c.db, func() (Message, error) { return c.outbox.cancelMessage(messageID) })
 }
@@ -101,5 +102,5 @@ func (c *Client) MarkRead(conversationID, lastMessageID string) error {
 
 // DeleteMessage erases a text and its evidence from this profile only.
 func (c *Client) DeleteMessage(messageID string) error {
-	return c.db.Run(func() error { return c.messages.deleteText(messageID) })
+	return c.db.Run(func() error { return c.inbox.deleteText(messageID) })
 }

@@ -15,6 +15,8 @@ type blockList struct {
 	conversations *conversationTable
 	outbox        *outbox
 	contacts      *contactSync
+
+	unconfirmed unconfirmedBlocks
 }
 
 func (l *blockList) changeBlock(member string, isBlocked bool) error {
@@ -22,7 +24,11 @@ func (l *blockList) changeBlock(member string, isBlocked bool) error {
 	if _, err := base32.StdEncoding.DecodeString(strings.ToUpper(member)); err != nil || len(member) != len(ownFingerprint) || member == ownFingerprint {
 		return fmt.Errorf("%w: %.40q is not the fingerprint of another member", ErrInvalidArgument, member)
 	}
-	l.setBlocked(member, isBlocked, max(l.network.RoundAt(l.clock.getNetworkTime()), l.clock.getCurrentRound()+1))
+	if slices.Contains(l.profile.BlockedMembers, member) != isBlocked {
+		round := max(l.network.RoundAt(l.clock.getNetworkTime()), l.clock.getCurrentRound()+1)
+		l.setBlocked(member, isBlocked, round)
+		l.recordUnconfirmed(member, isBlocked, round)
+	}
 	return nil
 }
 

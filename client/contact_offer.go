@@ -93,6 +93,9 @@ func (h *contactHandshake) receiveOffer(groupConversation *conversationRecord, s
 	if message == nil {
 		return false
 	}
+	if !h.requests.takeRequestQuota(message) {
+		return true
+	}
 	wasListed := conversation.isListed()
 	if !wasListed {
 		if h.requests.count >= MaxRequestCount+MaxGroupSize {

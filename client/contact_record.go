@@ -40,6 +40,8 @@ type contactRecord struct {
 	FirstShownRound, ProbedRound uint64 `cbor:",omitzero"`
 	// AcceptedRound is when this member last accepted a request of the contact.
 	AcceptedRound uint64 `cbor:",omitzero"`
+	// ActivatedRound is when the conversation last became active.
+	ActivatedRound uint64 `cbor:",omitzero"`
 	// IsFormerContact is set once this member has deleted the contact. The channel is then read in every state.
 	IsFormerContact bool `cbor:",omitzero"`
 	// ReadsPairs is false while the contact may run release 1.

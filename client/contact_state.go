@@ -61,7 +61,10 @@ func (s *contactSync) resynchronizeContact(conversation *conversationRecord) {
 
 func (s *contactSync) applyContactState(conversation *conversationRecord, state *hushpb.ContactState, sequence, round uint64) {
 	s.applyPeerTimer(conversation, state.TimerSeconds, state.TimerRound, sequence)
-	s.failUnshownTexts(conversation, state.FirstShownRound)
+	// A contact who asks again after the activation has lost a conversation that may have shown the texts.
+	if conversation.State != ConversationActive || state.FirstRound <= conversation.Contact.ActivatedRound {
+		s.failUnshownTexts(conversation, state.FirstShownRound)
+	}
 	if !conversation.isListed() {
 		return
 	}
@@ -108,7 +111,9 @@ func (s *contactSync) prepareContactChannel(conversation *conversationRecord) {
 
 // activateContact ends the handshake, and reads the daily mailboxes that the contact has written since firstRound.
 func (s *contactSync) activateContact(conversation *conversationRecord, firstRound uint64) {
-	conversation.State = ConversationActive
+	if conversation.State != ConversationActive {
+		conversation.State, conversation.Contact.ActivatedRound = ConversationActive, s.clock.getCurrentRound()
+	}
 	s.conversations.saveConversation(conversation)
 	s.readers.updateReaders(conversation)
 	s.completeOffer(conversation)

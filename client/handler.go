@@ -17,7 +17,9 @@ func (h sessionHandler) FillSlots(round uint64, keys *directory.Directory, slotC
 		}
 		if round > h.clock.FilledRound+1 {
 			h.blocks.clampBlockHistory(round)
+			h.contacts.reportExpiredTexts(round)
 		}
+		h.blocks.correctSlowClock(round)
 		if h.clock.CatchUpCredit > 0 {
 			h.clock.saveCatchUpCredit(h.session.GetCatchUpCredit())
 		}
@@ -31,6 +33,7 @@ func (h sessionHandler) HandleReceipt(receipt session.Receipt) error {
 			h.trace.Receipt(receipt.Round, receipt.SlotCount, receipt.Latency)
 		}
 		h.clock.recordReceipt(receipt.Round)
+		h.blocks.confirmBlockChanges(receipt.Round)
 		h.scheduler.rounds.ApplyReceipt(receipt.Round)
 		return nil
 	})
@@ -47,6 +50,9 @@ func (h sessionHandler) HandleOutcome(outcome session.Outcome) error {
 	return h.db.Run(func() error {
 		if h.trace.Outcome != nil {
 			h.trace.Outcome(outcome.Round, outcome.Kind.String())
+		}
+		if outcome.Kind == session.OutcomeAborted || outcome.Kind == session.OutcomeRefused {
+			h.outbox.discardAttempts(outcome.Round)
 		}
 		h.scheduler.finishRound(outcome.Round, outcome.Results)
 		return nil
@@ -70,6 +76,7 @@ func (h sessionHandler) HandleIndex(index session.Index) error {
 		if index.IsBroadcast {
 			h.index.applyBroadcastIndex(index)
 		} else {
+			h.outbox.markUncommittedAttempts(index)
 			h.index.applyBucketIndex(index)
 		}
 		return nil
@@ -85,7 +92,12 @@ func (h sessionHandler) HandleMembership(membership session.Membership) error {
 
 func (h sessionHandler) HandleStatus(status session.Status) error {
 	return h.db.Run(func() error {
+		wasSuspended := h.profile.IsSuspended
 		h.control.applyStatus(status)
+		h.blocks.correctSlowClock(status.SyncRound) // An index can precede the first slots.
+		if wasSuspended && !h.profile.IsSuspended {
+			h.sender.releaseName()
+		}
 		return nil
 	})
 }

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"math"
+	"slices"
+
 	"hushmarket.example/hush/client/internal/database"
 )
 
@@ -15,13 +18,26 @@ func (t *messageTable) markReceived(id identifier) {
 	database.PutTransient(&t.db, tableReceived.buildKey(id[:]), t.clock.getCurrentRound(), true)
 }
 
+// buildTombstoneKey hashes conversationID, so that the key does not reveal an erased conversation.
+func buildTombstoneKey(conversationID, messageID identifier) []byte {
+	return buildScopedKey(deriveIdentifier(slices.Concat([]byte("deleted text\x00"), conversationID[:], messageID[:])), identifier{})
+}
+
+// recordTombstone marks another member's deleted text as received, without expiry. An author who lacks the
+// acknowledgement writes the same envelope again, after any length of time.
+func (t *messageTable) recordTombstone(message *messageRecord) {
+	if conversation := t.conversations.byID[message.ConversationID]; conversation.Group == nil || hasMembership(conversation) {
+		database.PutTransient(&t.db, buildTombstoneKey(conversation.ID, message.ID), math.MaxUint64, true)
+	}
+}
+
 // isDuplicate reports whether an envelope of ownerID's channel was received before.
 //
 // A contact chooses the ID of a recovered text, and could choose that of a post which this member has
 // yet to read. So such a text gives way to another conversation's envelope, and gets a new ID.
 func (t *messageTable) isDuplicate(ownerID identifier, envelope *receivedEnvelope) bool {
 	if !t.isReceived(envelope.id) {
-		return false
+		return t.db.HasKey(buildTombstoneKey(ownerID, envelope.id))
 	}
 	switch message := t.findMessage(envelope.id); {
 	case message == nil:

@@ -172,6 +172,8 @@ func (t *messageTable) deleteMessage(message *messageRecord) {
 		if message.Seed != nil { // The contact would return it after a restore.
 			database.PutTransient(&t.db, tableReceived.buildKey(message.ID[:]), max(message.Round, t.clock.getCurrentRound()), true)
 		}
+	} else if message.Content.Kind == franking.KindText {
+		t.recordTombstone(message)
 	}
 }
 

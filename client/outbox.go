@@ -57,6 +57,10 @@ type outboxEntry struct {
 	LostRounds roundRange `cbor:",omitzero"`
 	// IsAnnouncement marks a text that carries this member's name and its proof for the group's current version.
 	IsAnnouncement bool `cbor:",omitzero"`
+	// WasHeld marks a text that may have been delivered before this entry was queued.
+	WasHeld bool `cbor:",omitzero"`
+	// HasStaleCopies means that recipients may hold every fragment, and lack only a timely head.
+	HasStaleCopies bool `cbor:",omitzero"`
 	// SealingKey is that of a request's link.
 	SealingKey []byte `cbor:",omitempty"`
 
@@ -83,6 +87,10 @@ type outboxFragment struct {
 	// StoredRound is valid while IsStored.
 	IsStored    bool
 	StoredRound uint64 `cbor:",omitzero"`
+	// UnansweredRounds holds a text's attempts that were neither acknowledged, refused nor aborted, in ascending order.
+	UnansweredRounds []uint64 `cbor:",omitempty"`
+	// MayBeRead means that a recipient may hold the fragment although the mailbox lacks it.
+	MayBeRead bool `cbor:",omitzero"`
 
 	isInFlight bool
 	retryRound uint64

@@ -77,8 +77,11 @@ func (o *outbox) markLost(rounds roundRange) []sentEnvelope {
 			o.db.SaveRecord(entry)
 		}
 		for _, fragment := range entry.Fragments {
+			if slices.ContainsFunc(fragment.UnansweredRounds, rounds.containsRound) {
+				fragment.MayBeRead = true
+			}
 			if fragment.IsStored && rounds.containsRound(fragment.StoredRound) {
-				fragment.IsStored = false // AttemptRound remains, so a query precedes a write to another mailbox.
+				fragment.IsStored, fragment.MayBeRead = false, true // AttemptRound remains, so a query precedes a write to another mailbox.
 				o.markRetrying(entry, fragment)
 				o.db.SaveRecord(entry)
 			}

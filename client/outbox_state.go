@@ -38,8 +38,7 @@ func (o *outbox) abandonTexts(entries []*outboxEntry, state MessageState) {
 
 // abandonEntry stops further writes of entry, which ends in state unless queries find every fragment stored.
 func (o *outbox) abandonEntry(entry *outboxEntry, state MessageState) {
-	isAbsent := func(fragment *outboxFragment) bool { return !fragment.IsStored && fragment.AttemptRound == 0 }
-	if entry.MessageID.isZero() || slices.ContainsFunc(entry.Fragments, isAbsent) {
+	if entry.MessageID.isZero() || slices.ContainsFunc(entry.Fragments, (*outboxFragment).isAbsent) {
 		o.finishEntry(entry, state)
 		return
 	}
@@ -84,6 +83,10 @@ func (o *outbox) markRetrying(entry *outboxEntry, fragment *outboxFragment) {
 }
 
 func (o *outbox) finishEntry(entry *outboxEntry, state MessageState) {
+	if state != MessageDelivered && entry.mayBeShown() {
+		o.holdEntry(entry)
+		return
+	}
 	o.removeEntries(entry)
 	if state == MessageDelivered && entry.findRenewedID().isZero() {
 		o.retainEnvelope(entry)
@@ -134,7 +137,7 @@ func (o *outbox) renewStaleFragments(entry *outboxEntry) (hasStaleFragment bool)
 	firstRound := o.clock.getFirstTimelyRound(entry.getCompletionRound())
 	for _, fragment := range entry.Fragments {
 		if fragment.StoredRound < firstRound {
-			fragment.IsStored, fragment.AttemptRound, hasStaleFragment = false, 0, true
+			fragment.IsStored, fragment.AttemptRound, entry.HasStaleCopies, hasStaleFragment = false, 0, true, true
 			o.markRetrying(entry, fragment)
 		}
 	}

@@ -98,6 +98,7 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 	isDuplicate := a.messages.isDuplicate(r.ownerID, envelope)
 	if isDuplicate && r.kind == channelGroup {
 		a.messages.confirmPost(conversation, envelope.id)
+		a.messages.trackPostFragments(r, envelope)
 	}
 	if len(data) == 0 || isDuplicate || !a.dispatcher.receiveEnvelope(r, envelope) {
 		return
@@ -107,6 +108,7 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 		conversation.OpenedRound = round
 		a.db.SaveRecord(conversation)
 	}
+	a.messages.trackPostFragments(r, envelope)
 	// In a group, a member could otherwise consume another's fragments with an envelope of its own.
 	if r.kind != channelGroup {
 		for _, digest := range digests {

@@ -95,6 +95,7 @@ func (s *messageSender) sendHeldMessage(message *messageRecord) (Message, error)
 		return Message{}, err
 	}
 	if entry := s.messages.takeHeldEntry(message); entry != nil {
+		entry.WasHeld = true
 		s.requeueEntry(entry)
 		message.State = MessageQueued
 		s.messages.putMessage(message)
@@ -125,6 +126,9 @@ func (s *messageSender) setDisplayName(name string) error {
 			s.announcer.announceRename(conversation)
 		} else if s.profile.checkCanSend(conversation) == nil {
 			s.composer.sendPayload(conversation, s.profile.newNamePayload())
+		} else if conversation.isListed() {
+			conversation.Contact.OwesName = true
+			s.db.SaveRecord(conversation)
 		}
 	}
 	return nil

@@ -149,7 +149,8 @@ const (
 	MessageFailed MessageState = "failed"
 	// MessageCancelled is MessageFailed after [Client.CancelMessage], or after blocking the recipient.
 	MessageCancelled MessageState = "cancelled"
-	// MessageHeld means that the message was unsent in a restored backup. The lost profile may have sent it.
+	// MessageHeld means that the client has stopped sending a message that the recipient may have: it was unsent in a
+	// restored backup, or it was cancelled and no answer can prove that it was never stored.
 	// [Client.RetryMessage] sends it without duplicating it, and [Client.DeleteMessage] discards it.
 	MessageHeld MessageState = "held"
 )

@@ -76,6 +76,9 @@ func (s *writeScheduler) startNextFragment(plan *schedule.Plan, conversation *co
 				continue
 			}
 			mailbox, canWrite := s.findMailbox(conversation, entry, plan.Round)
+			if entry.AbandonedState != "" && len(fragment.UnansweredRounds) > 0 && s.clock.IndexRound < max(fragment.AttemptRound, s.connection.status.SyncRound) {
+				continue // markUncommittedAttempts must precede the answer.
+			}
 			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && mailbox != fragment.Mailbox) {
 				return s.startOperation(plan, entry, fragment, onion.OperationQuery)
 			}
@@ -130,7 +133,9 @@ func (s *writeScheduler) startOperation(plan *schedule.Plan, entry *outboxEntry,
 
 func (s *writeScheduler) startWrite(plan *schedule.Plan, entry *outboxEntry, index int) *schedule.Task {
 	fragment := entry.Fragments[index]
-	fragment.AttemptRound = plan.Round
+	if fragment.AttemptRound = plan.Round; !entry.MessageID.isZero() {
+		fragment.recordAttempt(plan.Round, s.clock.IndexRound)
+	}
 	s.db.SaveRecord(entry)
 
 	started := s.startOperation(plan, entry, fragment, onion.OperationWrite)
@@ -178,6 +183,9 @@ func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFra
 		s.events.invalidateStatus()
 		s.outbox.markRetrying(entry, fragment)
 	case result.Kind == onion.ResultAbsent && kind == onion.OperationQuery:
+		if fragment.Mailbox.Period.FirstRound < s.clock.getFirstLiveRound(round) { // The record may have expired.
+			fragment.MayBeRead = true
+		}
 		fragment.AttemptRound = 0
 		s.db.SaveRecord(entry)
 		if entry.AbandonedState != "" {
@@ -191,6 +199,7 @@ func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFra
 
 // acknowledgeFragment checks the trailer exactly when the recipient does, so both reach the same result.
 func (s *writeScheduler) acknowledgeFragment(entry *outboxEntry, fragment *outboxFragment, result *onion.Result) {
+	fragment.UnansweredRounds = nil
 	s.db.SaveRecord(entry)
 	if fragment.Fragment.IsHead && len(entry.Content) > 0 {
 		if _, ok := s.verifier.verifyTrailer(result.Round, entry.Seed, entry.Content, result.Trailer, s.profile.MemberKey); !ok {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"hushmarket.example/hush/franking"
@@ -104,6 +106,12 @@ type Index struct {
 	Losses []*hushpb.AcceptedLoss
 	// Rounds is ascending. It omits the rounds that did not commit, which are those without hints.
 	Rounds []RoundHints
+}
+
+// IsUncommitted reports whether the index shows that round did not commit.
+func (i Index) IsUncommitted(round uint64) bool {
+	_, isCommitted := slices.BinarySearchFunc(i.Rounds, round, func(hints RoundHints, round uint64) int { return cmp.Compare(hints.Round, round) })
+	return !isCommitted && i.FirstRound <= round+i.IdleRoundCount && round <= i.LastRound
 }
 
 // RoundHints holds the hints of one round, dummies included.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"time"
@@ -21,9 +22,14 @@ import (
 
 const maxConcurrentCommands = 64
 
+// agentGracePeriod is how long after its --timeout a caller waits for the running client's own, more specific error.
+const agentGracePeriod = 3 * time.Second
+
 type agentRequest struct {
 	Arguments []string
 	Caller    caller
+	// CanAcknowledge means that the caller answers agentResponse.NeedsAcknowledgement.
+	CanAcknowledge bool
 }
 
 // forwardedKey is the context key of a forwardedCall.
@@ -32,6 +38,7 @@ type forwardedKey struct{}
 type forwardedCall struct {
 	member *client.Client
 	caller caller
+	stream *responseStream
 }
 
 // RunAgent keeps member online, and runs the commands that the user's other processes forward for
@@ -74,25 +81,28 @@ func answerCommand(ctx context.Context, connection net.Conn, member *client.Clie
 		return
 	}
 	connlimit.MarkAuthenticated(connection.LocalAddr())
-	if commandSlots.Acquire(ctx, 1) != nil {
-		return
-	}
-	defer commandSlots.Release(1)
 	var request agentRequest
 	if gob.NewDecoder(connection).Decode(&request) != nil {
 		return
 	}
+	stream := &responseStream{encoder: gob.NewEncoder(connection)}
+	if request.CanAcknowledge {
+		stream.acknowledgements = make(chan struct{}, 1)
+	}
 	go func() {
-		_, _ = connection.Read(make([]byte, 1)) // It returns when the caller exits.
+		stream.readAcknowledgements(connection)
 		cancel()
 	}()
-	stream := &responseStream{encoder: gob.NewEncoder(connection)}
+	if commandSlots.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer commandSlots.Release(1)
 	root := &cobra.Command{Use: "hush", SilenceErrors: true, SilenceUsage: true}
 	AddCommands(root, "")
 	root.SetArgs(request.Arguments)
 	root.SetOut(writerFunc(stream.writeOutput))
 	root.SetErr(writerFunc(stream.writeErrorOutput))
-	err := root.ExecuteContext(context.WithValue(cli.WithZone(ctx, request.Caller.Zone), forwardedKey{}, forwardedCall{member, request.Caller}))
+	err := root.ExecuteContext(context.WithValue(cli.WithZone(ctx, request.Caller.Zone), forwardedKey{}, forwardedCall{member, request.Caller, stream}))
 	response := agentResponse{IsFinal: true}
 	if err != nil {
 		response.Error = err.Error()
@@ -102,18 +112,34 @@ func answerCommand(ctx context.Context, connection net.Conn, member *client.Clie
 
 // forwardCommand runs call in the profile's running client. It returns false if there is none.
 func forwardCommand(home string, call *invocation) (isAnswered bool, err error) {
-	connection, err := dialAgent(call.command.Context(), home)
+	ctx, cancel := context.WithCancelCause(call.command.Context())
+	defer cancel(nil)
+	deadline := time.Now().Add(getTimeout(call.command)).Add(agentGracePeriod)
+	timer := time.AfterFunc(time.Until(deadline), func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	output := writerFunc(func(data []byte) (int, error) {
+		if len(data) > 0 && timer.Stop() { // A slow reader, such as a pager, does not use up the timeout.
+			defer func() { timer.Reset(max(time.Until(deadline), agentGracePeriod)) }()
+		}
+		return call.command.OutOrStdout().Write(data)
+	})
+	defer func() {
+		if errors.Is(context.Cause(ctx), context.DeadlineExceeded) && (err != nil || !isAnswered) {
+			isAnswered, err = true, explainUnanswered(fmt.Errorf("timed out after %v", getTimeout(call.command)))
+		}
+	}()
+	connection, err := dialAgent(ctx, home)
 	if err != nil {
 		return false, nil
 	}
 	defer connection.Close()
-	defer context.AfterFunc(call.command.Context(), func() { connection.Close() })()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	arguments := strings.Fields(call.command.CommandPath())[1:]
 	call.command.Flags().Visit(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
-	request := agentRequest{Arguments: append(append(arguments, "--"), call.arguments...), Caller: call.caller}
+	request := agentRequest{Arguments: append(append(arguments, "--"), call.arguments...), Caller: call.caller, CanAcknowledge: true}
 	request.Caller.Zone = cli.NewZone(time.Now())
 	if err := gob.NewEncoder(connection).Encode(request); err != nil {
 		return true, explainUnanswered(err)
 	}
-	return true, copyResponses(connection, call.command.OutOrStdout(), call.command.ErrOrStderr())
+	return true, copyResponses(connection, output, call.command.ErrOrStderr())
 }

@@ -1,6 +1,7 @@
 package membercli
 
 import (
+	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ type agentResponse struct {
 	// IsFinal means that the command has returned, with Error if it failed.
 	IsFinal bool
 	Error   string
+	// NeedsAcknowledgement asks the caller for one byte once it has written Output.
+	NeedsAcknowledgement bool
 }
 
 // responseStream sends a forwarded command's standard error as it is written. It buffers standard output,
@@ -22,6 +25,8 @@ type responseStream struct {
 	mutex   sync.Mutex
 	encoder *gob.Encoder
 	output  []byte
+	// acknowledgements is nil if the caller, of an earlier release, sends none.
+	acknowledgements chan struct{}
 }
 
 // writerFunc adapts a function to io.Writer.
@@ -51,8 +56,38 @@ func (s *responseStream) sendResponse(response agentResponse) error {
 	return s.encoder.Encode(response)
 }
 
+// readAcknowledgements returns when the caller exits.
+func (s *responseStream) readAcknowledgements(connection io.Reader) {
+	for {
+		if _, err := io.ReadFull(connection, make([]byte, 1)); err != nil {
+			return
+		}
+		select {
+		case s.acknowledgements <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// flushOutput returns nil once the user's own process has written the standard output of the command with ctx.
+func flushOutput(ctx context.Context) error {
+	call, isForwarded := ctx.Value(forwardedKey{}).(forwardedCall)
+	if !isForwarded || call.stream.acknowledgements == nil {
+		return nil
+	}
+	if err := call.stream.sendResponse(agentResponse{NeedsAcknowledgement: true}); err != nil {
+		return err
+	}
+	select {
+	case <-call.stream.acknowledgements:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // copyResponses writes each response from connection as it arrives, and returns the command's error.
-func copyResponses(connection io.Reader, output, errorOutput io.Writer) error {
+func copyResponses(connection io.ReadWriter, output, errorOutput io.Writer) error {
 	for decoder := gob.NewDecoder(connection); ; {
 		var response agentResponse
 		if err := decoder.Decode(&response); err != nil {
@@ -62,6 +97,11 @@ func copyResponses(connection io.Reader, output, errorOutput io.Writer) error {
 			return err
 		}
 		_, _ = errorOutput.Write(response.ErrorOutput) // A command that is not forwarded also ignores this error.
+		if response.NeedsAcknowledgement {
+			if _, err := connection.Write([]byte{0}); err != nil {
+				return explainUnanswered(err)
+			}
+		}
 		if response.Error != "" {
 			return errors.New(response.Error)
 		} else if response.IsFinal {

@@ -95,6 +95,9 @@ func cancelMessage(i *invocation) error {
 	if err == nil && message.State == client.MessageDelivered {
 		return errors.New("the message was delivered before the cancellation")
 	}
+	if err == nil && message.State == client.MessageHeld {
+		return explainHeld(message)
+	}
 	return i.confirmChange(err, "Cancelled. Nobody will see the message.")
 }
 
@@ -114,7 +117,14 @@ func (i *invocation) deliverMessage(message client.Message, err error) error {
 	if i.GetStatus().IsSuspended {
 		return client.ErrSuspended
 	}
+	if message.State == client.MessageHeld {
+		return explainHeld(message)
+	}
 	return fmt.Errorf("the message's state is %s, and the recipient will not see it: run 'hush message retry %s'", message.State, message.ID)
+}
+
+func explainHeld(message client.Message) error {
+	return fmt.Errorf("the message is held: it is no longer being sent, but the recipient may have it; to send it, run 'hush message retry %s'", message.ID)
 }
 
 func newReadCommand() *cobra.Command {
@@ -151,6 +161,9 @@ func readConversation(i *invocation, conversation client.Conversation) error {
 	events, err := i.ListHistoryEvents(conversation.ID, eventPage)
 	// Marking starts disappearing-message timers, so it must not cover a message that was not printed.
 	if err := i.printMessages(messages, err, events...); err != nil || len(messages) == 0 || countUnread(messages) < conversation.UnreadCount {
+		return err
+	}
+	if err := flushOutput(i.command.Context()); err != nil {
 		return err
 	}
 	return i.MarkRead(conversation.ID, messages[len(messages)-1].ID)

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
+)
+
+// deleteText is messageTable.deleteText, and also erases a post's fragments, or removes a former contact's text from its request.
+func (ri *requestInbox) deleteText(messageID string) error {
+	message := ri.messages.findMessage(parseIdentifier(messageID))
+	_, request, requestErr := ri.requests.getRequest(messageID)
+	err := ri.messages.deleteText(messageID)
+	if err == nil && ri.conversations.byID[message.ConversationID].Group != nil {
+		ri.messages.erasePostFragments(message)
+	}
+	if err == nil && requestErr == nil {
+		ri.requests.takeRequest(message.ConversationID, message.Author)
+		ids := append(slices.Clone(request.EarlierIDs), request.MessageID)
+		request.EarlierIDs = nil
+		for _, id := range ids {
+			if remaining := ri.messages.findMessage(id); remaining != nil {
+				ri.requests.putRequest(remaining, request)
+			}
+		}
+		if ri.requests.findRequest(message.ConversationID, message.Author) == nil {
+			ri.contacts.dismissContact(ri.conversations.byID[message.ConversationID])
+		}
+	}
+	return err
+}
+
+// postFragments names the fragments that remain in tableFragments after a post's assembly. They are plaintext.
+type postFragments struct {
+	Keys      [][]byte
+	IsDeleted bool
+}
+
+func buildPostFragmentsKey(groupID, postID identifier) []byte {
+	return buildScopedKey(groupID, deriveIdentifier(append([]byte("post fragments\x00"), postID[:]...)))
+}
+
+// trackPostFragments takes a valid or duplicate envelope of r. If its post has been deleted, it erases the fragments.
+func (t *messageTable) trackPostFragments(r *reader, envelope *receivedEnvelope) {
+	if r.kind != channelGroup || len(envelope.digests) == 0 {
+		return
+	}
+	key, stored := buildPostFragmentsKey(r.ownerID, envelope.id), database.Transient[postFragments]{}
+	t.db.LoadValue(key, &stored)
+	for _, digest := range envelope.digests {
+		fragmentKey := r.buildFragmentKey(tableFragments, envelope.head.Fragment, digest)
+		if stored.Value.IsDeleted {
+			t.db.Delete(fragmentKey)
+		} else if len(stored.Value.Keys) < channel.MaxEnvelopeSize/t.network.OnionLayout.RecordBodySize { // Any member can write copies.
+			stored.Value.Keys = append(stored.Value.Keys, fragmentKey)
+		}
+	}
+	database.PutTransient(&t.db, key, t.clock.getCurrentRound(), stored.Value)
+}
+
+func (t *messageTable) erasePostFragments(post *messageRecord) {
+	key := buildPostFragmentsKey(post.ConversationID, post.ID)
+	if fragments := database.FindTransient[postFragments](&t.db, key); fragments != nil {
+		for _, fragmentKey := range fragments.Keys {
+			t.db.Delete(fragmentKey)
+		}
+	}
+	database.PutTransient(&t.db, key, t.clock.getCurrentRound(), postFragments{IsDeleted: true})
+}
