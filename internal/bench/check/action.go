@@ -113,7 +113,15 @@ func (c *Checker) wasRestored(member int, at time.Duration) bool {
 	})
 }
 
-// isLossAnnounced reports whether a restore or a rollback followed the send, and a notice then told the author or the recipient.
+// isRewriteImpossible reports whether, after the send, the author gave up the message or its right to write it again.
+func (c *Checker) isRewriteImpossible(message *message, recipient int) bool {
+	return slices.ContainsFunc(c.getMember(message.sender).actions, func(a action) bool {
+		isSameConversation := a.group == message.group && (a.group != 0 || a.peer == recipient)
+		return message.sentAt <= a.finishedAt && (a.kind.IsRestore() || isSameConversation)
+	})
+}
+
+// isLossAnnounced reports whether a loss that no rewrite can repair followed the send, and a notice then told the author or the recipient.
 func (c *Checker) isLossAnnounced(message *message, recipient int) bool {
 	lostAt := never
 	for _, a := range c.getMember(recipient).actions {
@@ -122,7 +130,7 @@ func (c *Checker) isLossAnnounced(message *message, recipient int) bool {
 		}
 	}
 	for _, r := range c.rollbacks {
-		if message.sentAt <= r.finishedAt {
+		if message.sentAt <= r.finishedAt && c.isRewriteImpossible(message, recipient) {
 			lostAt = min(lostAt, r.startedAt)
 		}
 	}

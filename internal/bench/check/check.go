@@ -15,8 +15,9 @@
 //     refusal followed a receipt.
 //   - missing_outcome: a client was never told that its round had ended.
 //   - second_copy, second_tag: acknowledgements and reads disagree on the stored round or the tag.
-//   - duplicate_read, unread_message: a delivered message was not read exactly once by each entitled recipient. Only a
-//     restore or a rollback after the send, with a notice, excuses a loss.
+//   - duplicate_read, unread_message: a delivered message was not read exactly once by each entitled recipient. Only the
+//     recipient's restore excuses a loss, and it needs a notice. After a rollback the author must write the message
+//     again, unless it has since deleted the chat, blocked the recipient, left the group or restored its profile.
 //   - vanished_message, wrong_order: a final history lacks a message that was read, or has one author's messages out of
 //     order.
 //   - forbidden_read: a member read what was sent while it blocked the author, or was not in the group.

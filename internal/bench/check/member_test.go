@@ -89,7 +89,9 @@ func TestPlantedBugsInMembersViewsAreCaught(t *testing.T) {
 		"a restore loses a later message":    {"unread_message", []eventList{restore, buildMessage(1, 0, 45), buildNotice(1, 46)}},
 
 		"a rollback loses a message silently": {"unread_message", []eventList{rollback, buildMessage(1, 0, 25)}},
-		"a rollback is announced":             {"", []eventList{rollback, buildMessage(1, 0, 25), buildNotice(0, 35)}},
+		"a rollback is only announced":        {"unread_message", []eventList{rollback, buildMessage(1, 0, 25), buildNotice(0, 35)}},
+		"a lost message is written again":     {"", []eventList{rollback, buildMessage(1, 0, 25), buildNotice(0, 35), buildRead(1, 65, 36), buildListing(1)}},
+		"the author has deleted the chat":     {"", []eventList{rollback, buildMessage(1, 0, 15), buildAction(workload.ActionDeleteChat, 1, 2, 0), buildNotice(0, 35)}},
 		"a rollback loses a later message":    {"unread_message", []eventList{rollback, buildMessage(1, 0, 45), buildNotice(0, 46)}},
 
 		"a late message is listed in order": {"", []eventList{buildMessage(1, 0, 5), buildMessage(2, 0, 6), buildRead(2, 6, 7), buildRead(1, 5, 8), buildListing(1, 2)}},
