@@ -138,6 +138,6 @@ const (
 	DataNormal DataUsage = "normal"
 	// DataLow reads through the mix only, at two records a second, and uses at most 25 MB an hour.
 	DataLow DataUsage = "low"
-	// DataSaver keeps the background schedule, and uses under 15 MB a day.
+	// DataSaver keeps the background schedule, and uses about 14 MB a day, or more while the network is busy.
 	DataSaver DataUsage = "saver"
 )

@@ -19,7 +19,8 @@ const (
 )
 
 // Pair is two contents that one onion franks. Each has its own Report, which reveals nothing of the
-// other content, not even whether that is empty. A client franks a text together with its author's name.
+// other content, not even whether that is empty. A client franks a text together with its author's name,
+// and pairs a name with nothing else, so a name's report does show that some text came with it.
 type Pair struct {
 	// Secret is sent inside the end-to-end ciphertext, in place of a seed. No report holds it.
 	Secret Seed

@@ -37,7 +37,7 @@ func newRunCommand() *cobra.Command {
 			return errors.Join(explainDamage(RunAgent(command.Context(), options.Directory, member)), member.Close())
 		},
 	}
-	command.Flags().BoolVar(&isBackground, "background", false, "use far less data in this run; messages take up to 3 minutes ('hush profile data saver' lasts)")
+	command.Flags().BoolVar(&isBackground, "background", false, "use far less data in this run; messages take up to 3 minutes, and posts longer with over three groups ('hush profile data saver' lasts)")
 	return command
 }
 

@@ -19,8 +19,8 @@ func newClusterClockCommand() *cobra.Command {
 		Long: `Show or shift the wall clocks of this machine's nodes, to test expiry and clock skew. An offset is
 relative to the real time, reaches a running node within 2 s, and survives restarts.
 
-Moving a majority of an operator's clocks forward erases keys and records for good. If they are then
-moved back, no round commits until the time has caught up.`,
+While one operator's clocks are wrong, rounds may stall or abort. Moving every operator's clocks forward
+erases keys and records for good. If they are then moved back, no round commits until the time has caught up.`,
 		Example: "  hush cluster clock --dir ./cluster --offset 30d\n  hush cluster clock --dir ./cluster --offset -90s hop2-1",
 	}
 	offsetText := command.Flags().String("offset", "", "the `duration` to add to the real time, such as 15d, 1h30m or -5s")
