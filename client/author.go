@@ -12,8 +12,10 @@ import (
 type authorRecord struct {
 	// TextSequence and NameSequence are the highest sequence numbers of the author's texts and names.
 	TextSequence, NameSequence uint64
-	Name                       string
-	NameID                     identifier
+	// GroupNameSequence is the highest sequence number of the author's renames of a group.
+	GroupNameSequence uint64 `cbor:",omitzero"`
+	Name              string
+	NameID            identifier
 	// FirstName is set once the author has changed its name.
 	FirstName string `cbor:",omitzero"`
 	// Names is empty until the author is known to have had two names.

@@ -152,7 +152,7 @@ func (v *conversationViews) presentRequest(stored *messageRecord, record *reques
 		ID: message.ID, ConversationID: message.ConversationID, IsGroup: v.conversations.byID[stored.ConversationID].Group != nil,
 		Member: message.Sender, Name: message.SenderName, Note: message.Text, Time: message.Time,
 	}
-	request.WasRemoved = v.authors.loadAuthor(stored.ConversationID, stored.Author).WasRemoved
+	request.WasRemoved = v.authors.wasRemoved(v.conversations.byID[stored.ConversationID], stored.Author)
 	for _, id := range record.EarlierIDs {
 		if earlier := v.messages.findMessage(id); earlier != nil {
 			request.Earlier = append(request.Earlier, v.messages.presentMessage(earlier))

@@ -161,5 +161,7 @@ func newOwnGroupNamePayload(conversation *conversationRecord) *hushpb.Payload {
 	if conversation.DisplayName == "" || !conversation.DisplayNameID.isZero() {
 		return nil
 	}
-	return newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: conversation.DisplayName})
+	payload := newContentPayload(franking.Content{Kind: franking.KindGroupName, Text: conversation.DisplayName})
+	payload.NameRound = conversation.Group.NameRound
+	return payload
 }

@@ -112,7 +112,7 @@ func listGroupFuzzSeeds() [][]byte {
 		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupRefusal{GroupRefusal: hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED}}),
 		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupRequest{GroupRequest: &hushpb.GroupRequest{WelcomeKey: zeros, ReadRound: math.MaxUint64}}}),
 		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: &hushpb.GroupChange{EphemeralKey: zeros, RemovedMemberKeys: [][]byte{{1}}}}}),
-		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: &hushpb.GroupChange{DepartureCount: new(uint32(math.MaxUint32))}}}),
+		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: &hushpb.GroupChange{}}}),
 		hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_ContactOffer{ContactOffer: []byte{1}}}),
 		hushpb.Marshal(&hushpb.GroupSnapshot{Key: zeros, Version: math.MaxUint64}),
 	}

@@ -118,6 +118,7 @@ func (j *groupJoins) joinGroup(link, localName, note string) (*conversationRecor
 	if conversation.Group, conversation.Name = g, cmp.Or(localName, conversation.Name); g.state == nil {
 		conversation.State = ConversationPending
 	}
+	j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	j.readers.addConversation(conversation)
 	return conversation, nil
 }
@@ -169,11 +170,12 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 	joining.SnapshotKey, joining.Round, joining.SkipsVersions = channel.Key(welcome.SnapshotKey), welcome.Round, welcome.SkipsVersions
 	if conversation.State == ConversationPending {
 		conversation.DisplayName, conversation.DisplayNameID = "", identifier{} // A name from an earlier membership may be outdated.
+		conversation.Group.NameRound = 0
 	}
 	switch {
 	case name == nil:
 	case name.Content.Kind == franking.KindGroupName:
-		j.messages.insertGroupName(conversation, name)
+		j.messages.applyRepeatedGroupName(conversation, name, min(payload.NameRound, envelope.completionRound))
 	case name.Content.Kind == franking.KindDisplayName:
 		j.messages.insertName(conversation, name, name.Content.Text)
 	}
@@ -220,9 +222,12 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	}
 	if conversation.State == ConversationPending {
 		conversation.State = ConversationActive
+		j.notices.removeNotice(NoticeRemoved, conversation.ID)
+		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	}
 	g.Departed, g.MayBeStale, g.Divergence, g.WelcomerKey = nil, false, nil, joining.AdminKey
 	j.forks.clearSuccessions(conversation)
+	j.authors.storeRemovalTags(conversation, envelope.data)
 	j.versions.setGroupState(conversation, state, joining.Round)
 	if admin, isInRoster := state.FindMember(joining.AdminKey); isInRoster { // The welcome's MAC covers the snapshot.
 		j.authors.markAuthenticated(conversation, admin)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -38,29 +37,6 @@ func TestContactCannotHideAnotherMembersPost(t *testing.T) {
 	expectGroupIssue(t, "a contact can hide another member's post", len(reader.listTexts(id)), 1)
 }
 
-func TestLaterAdminKnowsOfARemoval(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Founder", "Removed")
-	founder, removed, later := s.members[0], s.members[1], s.addMember("Later")
-	testutil.PanicOnError(founder.RemoveGroupMember(id, removed.GetProfile().Member))
-	s.joinGroup(id, founder, later)
-	testutil.PanicOnError(founder.SetGroupAdmin(id, later.GetProfile().Member, true))
-	s.runUntilIdle()
-	s.requestToJoin(id, later, removed)
-	expectGroupIssue(t, "accept-all readmits a removed member", s.getOnlyRequest(later).WasRemoved, true)
-}
-
-func TestLaterRenameOfAGroupWins(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader")
-	for _, name := range []string{"Monday", "Tuesday"} {
-		testutil.PanicOnError(s.members[0].RenameGroup(id, name))
-	}
-	s.chooseFault = func(*member) fault { return faultFirstOnionDropped }
-	s.runRound()
-	s.chooseFault = nil
-	s.runUntilIdle()
-	expectGroupIssue(t, "the earlier of two renames can win", s.members[1].findConversation(id).DisplayName, "Tuesday")
-}
-
 func TestHeldPostIsShownAfterANewJoin(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
 	admin, author := s.members[0], s.members[1]
@@ -74,11 +50,4 @@ func TestHeldPostIsShownAfterANewJoin(t *testing.T) {
 	retried := testutil.RequireValue(author.RetryMessage(held.ID))
 	s.runUntilIdle()
 	expectGroupIssue(t, "a held post is not shown after a new join", len(admin.listTexts(id)) == 1, author.getState(retried) == MessageDelivered)
-}
-
-func TestSuspendedAdminCannotQueueARemoval(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
-	s.members[0].profile.IsSuspended = true
-	err := s.members[0].RemoveGroupMember(id, s.members[1].GetProfile().Member)
-	expectGroupIssue(t, "a suspended admin can queue changes", errors.Is(err, ErrSuspended), true)
 }

@@ -70,7 +70,7 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 	case g.IsDeleted && payload.GetContactOffer() != nil: // Other posts are kept until the departure counts, because it can fail.
 	case payload.GetContactOffer() != nil && author.MemberKey != p.profile.MemberKey && post.role != group.RoleNone:
 		return p.contactRequests.receiveOffer(conversation, author.MemberKey, payload.GetContactOffer(), envelope)
-	case len(payload.Content) == 0 || payload.GetIsRepeatedName() && conversation.DisplayName != "":
+	case len(payload.Content) == 0:
 	case post.role == group.RoleNone:
 		return false // These fragments may be copies of ones that precede the removal.
 	case p.profile.wasBlocked(author.MemberKey, envelope.head.Round):
@@ -137,18 +137,7 @@ func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post re
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.profile.MemberKey:
 		p.messages.insertName(conversation, message, message.Content.Text)
 	case message.Content.Kind == franking.KindGroupName:
-		if !post.payload.GetIsRepeatedName() && message.Content.Text != conversation.DisplayName {
-			p.timeline.insertEvent(conversation, message.Round, historyEventRecord{
-				Kind: HistoryGroupRenamed, Actor: p.authors.describeMember(conversation, message.Author), Text: message.Content.Text,
-			})
-		}
-		if g := conversation.Group; post.isCurrent || post.completionRound >= g.NameRound {
-			g.NameRound = post.completionRound
-			p.messages.insertGroupName(conversation, message)
-		}
-		if post.isCurrent { // Otherwise a member whom the change added lacks the name, and retryLostIntents repeats it.
-			p.outcomes.finishIntents(conversation, "", func(i intent) bool { return i.PostID == post.id })
-		}
+		p.applyGroupName(conversation, post, message)
 	}
 	return true
 }

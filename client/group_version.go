@@ -49,6 +49,7 @@ func (v *groupVersions) setGroupState(conversation *conversationRecord, state *g
 	g.state, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
 	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = identifier{}, nil, nil, nil
 	g.DepartureRound, g.IsChangeExpected = 0, false
+	v.authors.pruneRemovalTags(conversation)
 	v.outbox.removeEntries(v.outbox.listEntries(conversation, routeChange, routeNotice, routeCheck, routeRequest, routeReminder)...)
 	v.announcer.withdrawAnnouncements(conversation)
 	v.db.Put(tableGroupStates.buildKey(conversation.ID[:]), state.EncodeSnapshot())

@@ -27,7 +27,7 @@ func (w *groupWelcomer) sendWelcomes(conversation *conversationRecord, isMatch f
 	if len(intents) == 0 {
 		return
 	}
-	snapshot := g.state.EncodeSnapshot()
+	snapshot := w.authors.encodeSnapshot(conversation)
 	key := group.DeriveSnapshotKey(snapshot)
 	welcome := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound}
 	additionTimes, versionMs := w.timeline.mapEntryTimes(conversation), w.network.CloseTime(g.VersionRound).UnixMilli()

@@ -39,6 +39,8 @@ func (p *profileRecord) hasOtherAdmin(conversation *conversationRecord) bool {
 
 func (p *profileRecord) checkCanAdminister(conversation *conversationRecord) error {
 	switch {
+	case p.IsSuspended:
+		return ErrSuspended
 	case !p.isAdmin(conversation):
 		return fmt.Errorf("%w: you are not an admin of the group", ErrNotAllowed)
 	case conversation.Group.hasIntent(intentLeave):

@@ -92,6 +92,8 @@ type Payload struct {
 	IsPaired bool `protobuf:"varint,12,opt,name=is_paired,json=isPaired,proto3" json:"is_paired,omitempty"`
 	// In a paired post: the encoded franking.Content of its author's display name, or empty.
 	PairedName []byte `protobuf:"bytes,16,opt,name=paired_name,json=pairedName,proto3" json:"paired_name,omitempty"`
+	// With a group name in a welcome or with is_repeated_name: the round of the post that set the name, or 0.
+	NameRound uint64 `protobuf:"varint,17,opt,name=name_round,json=nameRound,proto3" json:"name_round,omitempty"`
 	// To a contact: the author verifies pairs. is_paired implies it.
 	ReadsPairs bool `protobuf:"varint,13,opt,name=reads_pairs,json=readsPairs,proto3" json:"reads_pairs,omitempty"`
 	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
@@ -187,6 +189,13 @@ func (x *Payload) GetPairedName() []byte {
 		return x.PairedName
 	}
 	return nil
+}
+
+func (x *Payload) GetNameRound() uint64 {
+	if x != nil {
+		return x.NameRound
+	}
+	return 0
 }
 
 func (x *Payload) GetReadsPairs() bool {
@@ -356,7 +365,7 @@ type Payload_GroupLeave struct {
 }
 
 type Payload_IsRepeatedName struct {
-	// The content is a group name that its author repeats for members who have none.
+	// The content is a group name that its author repeats for members who have none, or an earlier one.
 	IsRepeatedName bool `protobuf:"varint,11,opt,name=is_repeated_name,json=isRepeatedName,proto3,oneof"`
 }
 
@@ -788,7 +797,7 @@ type GroupSnapshot struct {
 	Guard []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
 	// They cover the first entries of roster, in order.
 	Subgroups []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
-	// For each member whom an admin has removed, oldest first: 8 bytes of a hash of its member key.
+	// For each former member whom the snapshot's author knows to have been removed: 8 bytes of a hash of its member key.
 	RemovalTags   []byte `protobuf:"bytes,12,opt,name=removal_tags,json=removalTags,proto3" json:"removal_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -959,11 +968,9 @@ type GroupChange struct {
 	// The guard of the next version. Required if base_version has one.
 	Guard []byte `protobuf:"bytes,10,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Those of the next version that base_version lacks.
-	Subgroups []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
-	// The number of removed_member_keys, from the first, whose members asked to leave. Earlier releases omit it.
-	DepartureCount *uint32 `protobuf:"varint,12,opt,name=departure_count,json=departureCount,proto3,oneof" json:"departure_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Subgroups     []*Subgroup `protobuf:"bytes,11,rep,name=subgroups,proto3" json:"subgroups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
@@ -1052,18 +1059,11 @@ func (x *GroupChange) GetSubgroups() []*Subgroup {
 	return nil
 }
 
-func (x *GroupChange) GetDepartureCount() uint32 {
-	if x != nil && x.DepartureCount != nil {
-		return *x.DepartureCount
-	}
-	return 0
-}
-
 var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x80\a\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x9f\a\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1071,7 +1071,9 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\breply_to\x18\x04 \x01(\fR\areplyTo\x12\x1b\n" +
 	"\tis_paired\x18\f \x01(\bR\bisPaired\x12\x1f\n" +
 	"\vpaired_name\x18\x10 \x01(\fR\n" +
-	"pairedName\x12\x1f\n" +
+	"pairedName\x12\x1d\n" +
+	"\n" +
+	"name_round\x18\x11 \x01(\x04R\tnameRound\x12\x1f\n" +
 	"\vreads_pairs\x18\r \x01(\bR\n" +
 	"readsPairs\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
@@ -1140,7 +1142,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rephemeral_key\x18\x02 \x01(\fR\fephemeralKey\x12'\n" +
 	"\x0fwrapped_secrets\x18\x03 \x01(\fR\x0ewrappedSecrets\x12\x1f\n" +
 	"\vcreator_key\x18\x04 \x01(\fR\n" +
-	"creatorKey\"\x81\x03\n" +
+	"creatorKey\"\xbf\x02\n" +
 	"\vGroupChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
 	"\x14is_announcement_only\x18\x02 \x01(\bR\x12isAnnouncementOnly\x12\x16\n" +
@@ -1150,9 +1152,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\x0fwrapped_secrets\x18\x06 \x01(\fR\x0ewrappedSecrets\x12\x14\n" +
 	"\x05guard\x18\n" +
 	" \x01(\fR\x05guard\x12/\n" +
-	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups\x12,\n" +
-	"\x0fdeparture_count\x18\f \x01(\rH\x00R\x0edepartureCount\x88\x01\x01B\x12\n" +
-	"\x10_departure_count*~\n" +
+	"\tsubgroups\x18\v \x03(\v2\x11.hush.v1.SubgroupR\tsubgroups*~\n" +
 	"\fGroupRefusal\x12\x1d\n" +
 	"\x19GROUP_REFUSAL_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14GROUP_REFUSAL_UNABLE\x10\x01\x12\x19\n" +
@@ -1220,7 +1220,6 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_GroupRefusal)(nil),
 		(*Payload_ChangeNotice)(nil),
 	}
-	file_hush_v1_conversation_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

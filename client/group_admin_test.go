@@ -1,0 +1,94 @@
+package client
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func (s *simulation) addAdmin(groupID string, inviter *member, name string) *member {
+	added := s.addMember(name)
+	s.joinGroup(groupID, inviter, added)
+	testutil.PanicOnError(inviter.SetGroupAdmin(groupID, added.GetProfile().Member, true))
+	s.runUntilIdle()
+	return added
+}
+
+func TestLaterAdminKnowsOfARemoval(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Founder", "Removed", "Leaver")
+	founder, removed, leaver := s.members[0], s.members[1], s.members[2]
+	testutil.PanicOnError(founder.RemoveGroupMember(id, removed.GetProfile().Member))
+	testutil.PanicOnError(leaver.LeaveGroup(id))
+	later := s.addAdmin(id, s.addAdmin(id, founder, "Second"), "Third")
+	s.restartMember(later)
+	expectRequest := func(requester *member, wasRemoved bool) {
+		t.Helper()
+		s.requestToJoin(id, later, requester)
+		expectEqual(t, "WasRemoved of "+requester.profile.Name, s.getOnlyRequest(later).WasRemoved, wasRemoved)
+		s.acceptRequests(later)
+	}
+	expectRequest(leaver, false)
+	expectRequest(removed, true)
+	testutil.PanicOnError(removed.LeaveGroup(id))
+	s.runUntilIdle()
+	expectRequest(removed, false)
+}
+
+func TestLaterRenameOfAGroupWins(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader")
+	for _, name := range []string{"Monday", "Tuesday"} {
+		testutil.PanicOnError(s.members[0].RenameGroup(id, name))
+	}
+	s.chooseFault = func(*member) fault { return faultFirstOnionDropped }
+	s.runRound()
+	s.chooseFault = nil
+	s.runUntilIdle()
+	for _, m := range s.members {
+		expectEqual(t, "name", m.findConversation(id).DisplayName, "Tuesday")
+	}
+}
+
+func TestNewMemberGetsTheRenameThatItsAdminHadNotRead(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second")
+	first, second, joiner := s.members[0], s.members[1], s.addMember("Joiner")
+	s.requestToJoin(id, first, joiner)
+	first.isOffline = true
+	s.startGarbageFlood(8*maxBacklogCount, s.buildPostGarbage(second.findPostReader(id)))
+	s.runRound()
+	s.listForeignWrites = nil
+	testutil.PanicOnError(second.RenameGroup(id, "Friday"))
+	s.runUntilIdle()
+	first.isOffline = false
+	testutil.RequireValue(first.AcceptRequest(s.getOnlyRequest(first).ID, ""))
+	s.runUntilIdle()
+	for _, m := range s.members {
+		expectEqual(t, "group name of "+m.profile.Name, m.findConversation(id).DisplayName, "Friday")
+	}
+}
+
+func TestSuspendedAdminCannotQueueAChange(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
+	admin, other := s.members[0], s.members[1].GetProfile().Member
+	s.requestToJoin(id, admin, s.addMember("Joiner"))
+	admin.profile.IsSuspended = true
+	for _, err := range []error{
+		admin.RemoveGroupMember(id, other), admin.SetGroupAdmin(id, other, true), admin.SetAnnouncementOnly(id, true), admin.RenameGroup(id, "Other"),
+		getError(admin.AcceptRequest(s.getOnlyRequest(admin).ID, "")),
+	} {
+		expectError(t, err, ErrSuspended)
+	}
+}
+
+func TestJoinRemovesTheNoticesOfEarlierAttempts(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Member")
+	first, second, m := s.members[0], s.members[1], s.members[2]
+	testutil.PanicOnError(first.RemoveGroupMember(id, m.GetProfile().Member))
+	s.runUntilIdle()
+	s.requestToJoin(id, first, m)
+	s.requestToJoin(id, second, m)
+	testutil.PanicOnError(first.SetGroupAdmin(id, second.GetProfile().Member, false))
+	s.runUntilIdle()
+	expectEqual(t, "both notices", m.hasNoticeKind(NoticeRemoved) && m.hasNoticeKind(NoticeRequestReturned), true)
+	s.acceptRequests(first)
+	expectEqual(t, "notices", m.formatNotices(), "")
+}

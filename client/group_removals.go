@@ -1,0 +1,84 @@
+package client
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// A member cannot read the changes from before its addition. So each snapshot lists the members who were removed.
+
+const labelRemovalTag = "hush/v1/group/removal-tag\x00"
+
+type removalTag [8]byte
+
+func deriveRemovalTag(conversation *conversationRecord, memberKey [32]byte) removalTag {
+	digest := sha256.Sum256(slices.Concat([]byte(labelRemovalTag), conversation.ID[:], memberKey[:]))
+	return removalTag(digest[:])
+}
+
+// buildRemovalTagsKey returns the key of the tags of the newest snapshot. closeGroup deletes it with the states.
+func buildRemovalTagsKey(conversation *conversationRecord) []byte {
+	return tableGroupStates.buildKey(conversation.ID[:], []byte{0})
+}
+
+func (t *authorTable) loadRemovalTags(conversation *conversationRecord) (tags []removalTag) {
+	t.db.LoadValue(buildRemovalTagsKey(conversation), &tags)
+	return tags
+}
+
+// wasRemoved reports whether an admin has removed the member with memberKey since its last addition to the group.
+func (t *authorTable) wasRemoved(conversation *conversationRecord, memberKey [32]byte) bool {
+	return t.loadAuthor(conversation.ID, memberKey).WasRemoved || slices.Contains(t.loadRemovalTags(conversation), deriveRemovalTag(conversation, memberKey))
+}
+
+// storeRemovalTags takes the encoded snapshot that this member is about to adopt.
+func (t *authorTable) storeRemovalTags(conversation *conversationRecord, encoded []byte) {
+	snapshot, _ := hushpb.Unmarshal[hushpb.GroupSnapshot](encoded) // group.ParseSnapshot has accepted it.
+	var tags []removalTag
+	for tag := range slices.Chunk(snapshot.GetRemovalTags(), len(removalTag{})) {
+		if len(tag) == len(removalTag{}) {
+			tags = append(tags, removalTag(tag))
+		}
+	}
+	t.db.PutValue(buildRemovalTagsKey(conversation), tags)
+}
+
+// pruneRemovalTags deletes the tags of the current roster's members.
+func (t *authorTable) pruneRemovalTags(conversation *conversationRecord) {
+	tags := t.loadRemovalTags(conversation)
+	if len(tags) == 0 {
+		return
+	}
+	isInRoster := map[removalTag]bool{}
+	for _, member := range conversation.Group.state.Roster {
+		isInRoster[deriveRemovalTag(conversation, member.MemberKey)] = true
+	}
+	t.db.PutValue(buildRemovalTagsKey(conversation), slices.DeleteFunc(tags, func(tag removalTag) bool { return isInRoster[tag] }))
+}
+
+// encodeSnapshot returns the current version with as many removal tags as fit an envelope, this member's own first.
+func (t *authorTable) encodeSnapshot(conversation *conversationRecord) []byte {
+	const fieldOverhead = 4
+	var tags []byte
+	prefix, isListed := tableAuthors.buildKey(conversation.ID[:]), map[removalTag]bool{}
+	snapshot := conversation.Group.state.EncodeSnapshot()
+	appendTag := func(tag removalTag) {
+		if !isListed[tag] && len(snapshot)+fieldOverhead+len(tags)+len(tag) <= channel.MaxEnvelopeSize {
+			tags, isListed[tag] = append(tags, tag[:]...), true
+		}
+	}
+	keys := t.db.ListKeys(prefix)
+	for index, author := range database.ListValues[authorRecord](&t.db, prefix) {
+		if author.WasRemoved {
+			appendTag(deriveRemovalTag(conversation, [32]byte(keys[index][len(prefix):])))
+		}
+	}
+	for _, tag := range t.loadRemovalTags(conversation) {
+		appendTag(tag)
+	}
+	return append(snapshot, hushpb.Marshal(&hushpb.GroupSnapshot{RemovalTags: tags})...)
+}
