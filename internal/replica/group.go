@@ -251,7 +251,7 @@ func (g *Group) stopOnError(err error) {
 	if err == nil || !g.stop() {
 		return
 	}
-	if errors.Is(err, ErrCorrupt) {
+	if err = classifyReadError(err, g.storage.directory, g.listMembers()); errors.Is(err, ErrCorrupt) {
 		err = errors.Join(err, markCorrupt(g.storage.directory))
 	}
 	g.logger.Error("replica stopped", "error", err)

@@ -25,7 +25,7 @@ var scrubInterval = 24 * time.Hour
 func (g *Group) runScrubber() error {
 	for delay := time.Duration(0); notify.Sleep(g.ctx, delay) == nil; {
 		timer := g.host.metrics.startTimer(g.name, "scrub")
-		switch err := g.storage.scrubFiles(g.newThrottle()); {
+		switch err := classifyReadError(g.storage.scrubFiles(g.newThrottle()), g.storage.directory, g.listMembers()); {
 		case err == nil:
 			timer.ObserveDuration()
 			g.isScrubbed.Store(true)

@@ -96,6 +96,7 @@ func openStorage(config GroupConfig, nodeName string, logger *slog.Logger) (*sto
 		if err == nil {
 			return s, stored, nil
 		}
+		err = classifyReadError(err, config.Directory, config.Members())
 		if err = errors.Join(err, s.close()); isRetry || !errors.Is(err, ErrCorrupt) {
 			return nil, nil, err
 		}

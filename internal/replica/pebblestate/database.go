@@ -41,6 +41,7 @@ type database struct {
 	// uncheckedFS and readerOptions let Scrub read files without Pebble's caches.
 	uncheckedFS   vfs.FS
 	readerOptions sstable.ReaderOptions
+	freezingFS    *freezingFS
 	// openViews holds a channel for each open pebble.Snapshot, which is closed after the snapshot.
 	openViews sync.Map
 	// failure is canceled with the first corruption or background error. Every later operation returns that error.
@@ -111,7 +112,7 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 	if err := errors.Join(options.Validate(), durable.MkdirAll(path)); err != nil {
 		return nil, err
 	}
-	// Pebble writes its manifest soon after Open, and panics if it cannot. A process that exits cannot report its status.
+	// Pebble writes its manifest soon after Open, so the database would fail at once.
 	if usage, err := options.FS.GetDiskUsage(path); err == nil {
 		if err := replica.CheckFreeSpace(usage); err != nil {
 			return nil, err
@@ -127,16 +128,19 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 	db.uncheckedFS, db.readerOptions = options.FS, options.MakeReaderOptions()
 	scheduler := newCompactionScheduler()
 	options.Experimental.CompactionScheduler = scheduler
-	options.Lock, options.ErrorIfNotExists, options.FS = db.lock, mustExist, checkedFS{bufferedFS{options.FS}, db}
+	db.freezingFS = &freezingFS{FS: bufferedFS{options.FS}, fail: db.fail}
+	options.Lock, options.ErrorIfNotExists, options.FS = db.lock, mustExist, checkedFS{db.freezingFS, db}
 	if db.DB, err = pebble.Open(path, options); err != nil {
 		// Pebble does not mark every parse error as corruption. With valid options and the lock held, an error that
 		// does not come from the operating system is about the files' content. It can quote keys.
-		if _, isSystemError := errors.AsType[syscall.Errno](err); mustExist && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
+		if db.freezingFS.checkFrozen() {
+			err = db.getFailure()
+		} else if _, isSystemError := errors.AsType[syscall.Errno](err); mustExist && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
 			err = fmt.Errorf("%w: %s", replica.ErrCorrupt, pebbleerrors.Redact(err))
 		}
 		return nil, errors.Join(err, db.lock.Close())
 	}
-	if err := db.checkBlobFilesExist(path, names); err != nil {
+	if err := db.checkError(db.checkBlobFilesExist(path, names)); err != nil {
 		return nil, errors.Join(err, db.close())
 	}
 	scheduler.start(db.failure, db.DB)
@@ -249,7 +253,7 @@ func (db *database) waitForOpenViews(ctx context.Context) error {
 // close blocks while a write is stalled, which on a full disk lasts until there is space.
 func (db *database) close() error {
 	db.users.Wait()
-	return errors.Join(db.Close(), db.lock.Close())
+	return errors.Join(db.Close(), db.freezingFS.removeUnlistedFiles(), db.lock.Close())
 }
 
 type pebbleLogger struct{ logger *slog.Logger }
@@ -261,8 +265,8 @@ func (l pebbleLogger) Errorf(format string, _ ...any) {
 	l.logger.Error("Pebble error", "format", format)
 }
 
-// Fatalf must not return. Pebble calls it when it cannot write its manifest or an invariant fails, and the process
-// ends. Of the arguments, it reports only system error numbers.
+// Fatalf must not return. Pebble calls it when an invariant fails, and the process ends.
+// Of the arguments, it reports only system error numbers.
 func (pebbleLogger) Fatalf(format string, arguments ...any) {
 	message := "Pebble: " + format
 	for _, argument := range arguments {

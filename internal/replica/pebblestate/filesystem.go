@@ -105,6 +105,9 @@ func (db *database) checkBlobFilesExist(directory string, names []string) error 
 
 // reportCorruption fails the database. The result does not satisfy pebble.IsCorruptionError.
 func (db *database) reportCorruption(path string) error {
+	if db.freezingFS.checkFrozen() {
+		return fmt.Errorf("%s is incomplete after a write error", path)
+	}
 	err := fmt.Errorf("%w: %s", replica.ErrCorrupt, path)
 	db.fail(err)
 	return err
