@@ -157,8 +157,9 @@ func (c *Control) abortOnTimeout(ctx context.Context) error {
 	round := head.PendingRounds[0].Open.Plan.Round
 	c.group.runUntil(ctx, func(head *controlstate.Head) bool { return head.LastDecision.GetRound() >= round }, func(roundContext context.Context) {
 		if c.env.Clock.WaitUntil(roundContext, c.getDeadline(round)) == nil {
-			c.env.Logger.Warn("aborting a round that exceeded round_timeout", "round", round)
-			err = c.abortRound(ctx, round)
+			if err = c.abortRound(ctx, round); err == nil {
+				c.env.Logger.Warn("aborting a round that exceeded round_timeout", "round", round)
+			}
 		}
 	})
 	return err
