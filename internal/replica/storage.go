@@ -22,6 +22,8 @@ const (
 	spillDirectoryName    = "spill"
 	stateDirectoryName    = "state"
 	corruptMarkerName     = "corrupt" // while it exists, everything else is to be deleted
+	// survivorMarkerName holds the incarnation that BootstrapSurvivor wrote. A start deletes it.
+	survivorMarkerName = "survivor"
 )
 
 // Bootstrap writes the initial state of a new group to directory. Call it once for each member, with the same
@@ -40,6 +42,7 @@ func Bootstrap(directory, nodeName string, members []string, incarnation uint64)
 // BootstrapSurvivor is Bootstrap for the one member that keeps its state after a majority of the disks is lost. Call
 // it for exactly one member, and Bootstrap for the others. The new incarnation starts with the survivor's whole log.
 // That can lack committed commands, so the result is equivalent to a rollback of every disk.
+// A call may be repeated until the replica starts.
 func BootstrapSurvivor(directory, nodeName string, members []string, incarnation uint64) error {
 	return writeFirstRecord(directory, nodeName, members, func(stored *hushpb.ReplicaRecord) (*hushpb.ReplicaRecord, error) {
 		if err := checkCorruptMarker(directory); err != nil {
@@ -50,10 +53,11 @@ func BootstrapSurvivor(directory, nodeName string, members []string, incarnation
 			return nil, fmt.Errorf("replica: directory %s holds no state of node %q", directory, nodeName)
 		}
 		record := consensus.NewSurvivorRecord(stored, members, incarnation)
-		if record.IncarnationId == stored.IncarnationId {
+		markerPath, marker := filepath.Join(directory, survivorMarkerName), fmt.Append(nil, record.IncarnationId)
+		if earlier, _ := os.ReadFile(markerPath); record.IncarnationId == stored.IncarnationId && !slices.Equal(earlier, marker) {
 			return nil, fmt.Errorf("replica: directory %s already belongs to incarnation %d, expected a new incarnation", directory, incarnation)
 		}
-		return record, nil
+		return record, durable.WriteFile(markerPath, marker)
 	})
 }
 
@@ -108,6 +112,11 @@ func openStorage(config GroupConfig, nodeName string, logger *slog.Logger) (*sto
 }
 
 func (s *storage) load(config GroupConfig, nodeName string) (stored *hushpb.ReplicaRecord, err error) {
+	if err := os.Remove(filepath.Join(s.directory, survivorMarkerName)); err == nil {
+		if err := durable.SyncDirectory(s.directory); err != nil {
+			return nil, err
+		}
+	}
 	if err := checkCorruptMarker(s.directory); err != nil {
 		return nil, err
 	}

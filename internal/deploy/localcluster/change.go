@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,14 +91,20 @@ func (c *Cluster) ChangeTopology(ctx context.Context, operator directory.Operato
 
 // ApplyTopology publishes an operator's editable topology to the running cluster. It then bootstraps
 // the new shards, starts the new nodes and stops the removed ones, which keep their data. Nodes on
-// other hosts are left to the caller. Calls for one operator must not overlap.
+// other hosts are left to the caller. Calls for one operator must not overlap. A call completes an interrupted one.
 func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator) error {
-	previous := c.Store.Topology(operator)
-	adminAddress, err := c.findControlReplica(ctx, previous)
+	previous, err := c.beginChange(operator)
 	if err != nil {
 		return err
 	}
-	if err := daemon.PublishTopology(ctx, adminAddress, c.Deployment, c.Store, operator); err != nil {
+	adminAddress, err := c.findControlReplica(ctx, previous)
+	if err == nil {
+		err = daemon.PublishTopology(ctx, adminAddress, c.Deployment, c.Store, operator)
+	}
+	if err != nil {
+		if c.Reload() == nil && c.Store.Topology(operator).Version == previous.Version {
+			err = errors.Join(err, c.endChange(operator))
+		}
 		return err
 	}
 	next := c.Store.Topology(operator)
@@ -114,14 +121,20 @@ func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator
 			err = errors.Join(err, c.StopNode(node.Name), os.RemoveAll(filepath.Dir(c.Deployment.GetNodeConfigPath(node.Name))))
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.endChange(operator)
 }
 
 func (c *Cluster) startNewNode(previous, next *directory.Topology, nodeName string) error {
+	if pid, err := c.FindProcess(nodeName); pid != 0 || err != nil {
+		return err
+	}
 	for _, group := range role.ListGroups(next, nodeName) {
 		if group.Shard != 0 && previous.FindShard(group.Shard) == nil {
 			options := daemon.BootstrapOptions{RaftGroups: []string{group.Name}, Incarnation: daemon.FirstIncarnation}
-			if err := c.bootstrapNode(nodeName, options); err != nil {
+			if err := c.bootstrapNode(nodeName, options); err != nil && !errors.Is(err, fs.ErrExist) {
 				return err
 			}
 		}

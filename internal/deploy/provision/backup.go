@@ -78,6 +78,9 @@ func (d Deployment) RestoreIdentity(operator directory.Operator, exported []byte
 func (d Deployment) restoreEditableTopology(topology *directory.Topology) error {
 	_, keyError := os.Stat(d.GetIdentityKeyPath(topology.Operator))
 	if _, err := os.Stat(d.GetTopologyPath(topology.Operator)); keyError == nil && os.IsNotExist(err) {
+		if err := d.saveOwnTopology(baseFileName, topology); err != nil {
+			return err
+		}
 		return d.WriteTopology(topology.Topology)
 	}
 	return nil

@@ -138,7 +138,11 @@ func (c *NodeConfig) LoadFiles() (files NodeFiles, err error) {
 	}
 	network, operator := files.Store.Network, files.Topology.Operator
 	files.Certificate, err = parseFile(c.CertificateFile, func(data []byte) (tls.Certificate, error) {
-		certificate, err := tls.X509KeyPair(data, data)
+		text, err := decodeText(data)
+		if err != nil {
+			return tls.Certificate{}, err
+		}
+		certificate, err := tls.X509KeyPair(text, text)
 		if err != nil {
 			return certificate, err
 		}

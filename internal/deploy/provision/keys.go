@@ -90,6 +90,9 @@ func decodePrivateKey(data []byte) (ed25519.PrivateKey, error) {
 }
 
 func decodeKey[K any](data []byte, blockType string, parse func([]byte) (any, error)) (key K, err error) {
+	if data, err = decodeText(data); err != nil {
+		return key, err
+	}
 	block, _ := pem.Decode(data)
 	if block == nil || block.Type != blockType {
 		return key, fmt.Errorf("expected a PEM block of type %q", blockType)

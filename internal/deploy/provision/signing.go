@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"hushmarket.example/hush/internal/base/durable"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -43,7 +42,11 @@ func (d Deployment) ListRetainedControl(current *directory.Topology) (nodeNames 
 
 // loadSignedTopology reads and verifies an operator's signed topology.
 func (d Deployment) loadSignedTopology(network *directory.Network, operator directory.Operator) (*directory.Topology, error) {
-	return parseFile(d.GetSignedTopologyPath(operator), func(data []byte) (*directory.Topology, error) {
+	return loadTopologyFile(d.GetSignedTopologyPath(operator), network, operator)
+}
+
+func loadTopologyFile(path string, network *directory.Network, operator directory.Operator) (*directory.Topology, error) {
+	return parseFile(path, func(data []byte) (*directory.Topology, error) {
 		signed, err := hushpb.Unmarshal[hushpb.Signed](data)
 		if err != nil {
 			return nil, err
@@ -77,8 +80,11 @@ func (d Deployment) SignTopology(network *directory.Network, operator directory.
 		return nil, err
 	}
 	previous, err := d.loadSignedTopology(network, operator)
-	if errors.Is(err, fs.ErrNotExist) {
+	isFirst := errors.Is(err, fs.ErrNotExist)
+	if isFirst {
 		previous, err = directory.NewStore(network).Topology(operator), d.verifyGenesis(network)
+	} else if err == nil {
+		previous, err = d.RebaseTopology(network, previous)
 	}
 	if err != nil {
 		return nil, err
@@ -103,6 +109,17 @@ func (d Deployment) SignTopology(network *directory.Network, operator directory.
 	if err != nil {
 		return nil, err
 	}
+	if isFirst {
+		err = d.MarkPublished(next)
+	} else {
+		err = d.validateUnpublishedChanges(network, previous, next)
+	}
+	if err == nil {
+		err = d.saveOwnTopology(baseFileName, next)
+	}
+	if err != nil {
+		return nil, err
+	}
 	return next, d.saveSignedTopology(next)
 }
 
@@ -116,12 +133,22 @@ func validateReplicaChange(groupName string, previous, next []string) error {
 	return nil
 }
 
-// validateChange refuses a change that would lose a shard's data or a group's quorum.
-func validateChange(previous, next *directory.Topology, occupiedShards []uint32) error {
+func validateQuorums(previous, next *directory.Topology) error {
 	problems := []error{validateReplicaChange("control", previous.Control, next.Control)}
 	for _, shard := range previous.Shards {
 		if kept := next.FindShard(shard.Number); kept != nil {
 			problems = append(problems, validateReplicaChange(fmt.Sprintf("shard %d", shard.Number), shard.Replicas, kept.Replicas))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// validateChange refuses a change that would lose a shard's data or a group's quorum.
+func validateChange(previous, next *directory.Topology, occupiedShards []uint32) error {
+	problems := []error{validateQuorums(previous, next)}
+	for _, shard := range previous.Shards {
+		if next.FindShard(shard.Number) != nil {
+			continue
 		} else if !shard.Draining {
 			problems = append(problems, fmt.Errorf("shard %d is still active: publish it with 'draining = true' before removing it", shard.Number))
 		} else if next.Operator == directory.Mailbox && len(occupiedShards) == 0 {
@@ -147,18 +174,12 @@ func (d Deployment) SaveTopologies(store *directory.Store) error {
 		return err
 	}
 	for _, operator := range directory.Operators {
-		topology, path := store.Topology(operator), d.GetTopologyPath(operator)
-		if err := d.restoreEditableTopology(saved.Topology(operator)); err != nil {
+		topology := store.Topology(operator)
+		if _, err := d.RebaseTopology(store.Network, topology); err != nil && !errors.Is(err, ErrOutdatedEdit) {
 			return err
 		}
 		if topology.Version <= saved.Topology(operator).Version {
 			continue
-		}
-		if err = durable.Rename(path, path+".old"); err == nil {
-			err = d.WriteTopology(topology.Topology)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
 		}
 		if err := d.saveSignedTopology(topology); err != nil {
 			return err

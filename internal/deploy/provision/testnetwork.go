@@ -87,6 +87,9 @@ func (d Deployment) AddTestNodes(network *directory.Network, topology *hushpb.To
 		if _, err := os.Stat(d.GetNodeConfigPath(node.Name)); err == nil {
 			continue
 		}
+		if err := os.RemoveAll(d.joinPath("nodes", node.Name, certificateFileName)); err != nil { // An interrupted call leaves it.
+			return err
+		}
 		config := NodeConfig{Name: node.Name, NetworkDirectory: root, DataDirectory: path.Join(root, "data", node.Name), EnablePprof: options.EnablePprof}
 		if needsIdentityKey(topology, node.Name) {
 			config.IdentityKeyFile = path.Join(root, directory.FormatOperator(topology.Operator), identityKeyFileName)

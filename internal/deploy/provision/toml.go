@@ -22,6 +22,9 @@ func newTextReader(data []byte) io.Reader {
 	return textfile.NewReader(bytes.NewReader(data))
 }
 
+// decodeText is newTextReader for a parser that takes bytes.
+func decodeText(data []byte) ([]byte, error) { return io.ReadAll(newTextReader(data)) }
+
 // DecodeTOML refuses unknown keys, and gives the line of each error.
 func DecodeTOML(data []byte, target any) error {
 	err := toml.NewDecoder(newTextReader(data)).DisallowUnknownFields().Decode(target)

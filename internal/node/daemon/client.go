@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -58,7 +59,13 @@ func SyncTopologies(ctx context.Context, adminAddress string, deployment provisi
 	if err := exchangeTopologies(ctx, adminAddress, store); err != nil {
 		return err
 	}
-	return deployment.SaveTopologies(store)
+	err := deployment.SaveTopologies(store)
+	for _, operator := range directory.Operators {
+		if err == nil {
+			err = deployment.MarkPublished(store.Topology(operator))
+		}
+	}
+	return err
 }
 
 // PublishTopology signs an operator's editable topology, and adds it to store, to its deployment and
@@ -74,13 +81,18 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if !status.Ready {
 		status.OccupiedShards = nil
 	}
-	baseVersion := store.Topology(operator).Version
-	if err := SyncTopologies(ctx, adminAddress, deployment, store); err != nil {
+	if err := exchangeTopologies(ctx, adminAddress, store); err != nil {
 		return err
 	}
-	if version := store.Topology(operator).Version; version != baseVersion {
-		return fmt.Errorf("%s was based on version %d, and now holds the network's version %d: repeat the edit, which is saved in topology.toml.old",
-			deployment.GetTopologyPath(operator), baseVersion, version)
+	current := store.Topology(operator)
+	_, rebaseErr := deployment.RebaseTopology(store.Network, current)
+	if err := cmp.Or(deployment.SaveTopologies(store), rebaseErr); err != nil {
+		return err
+	}
+	if status.TopologyVersions[directory.FormatOperator(operator)] >= current.Version {
+		if err := deployment.MarkPublished(current); err != nil {
+			return err
+		}
 	}
 	retained, err := deployment.ListRetainedControl(store.Topology(operator))
 	if err != nil {
@@ -96,5 +108,8 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if err := store.Merge(&hushpb.PublicState{Topologies: []*hushpb.Signed{topology.Signed}}); err != nil {
 		return err
 	}
-	return exchangeTopologies(ctx, adminAddress, store)
+	if err := exchangeTopologies(ctx, adminAddress, store); err != nil {
+		return err
+	}
+	return deployment.MarkPublished(topology)
 }

@@ -1,0 +1,46 @@
+package operatorcli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"hushmarket.example/hush/internal/deploy/localcluster"
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestRepeatedAndOutdatedChanges(t *testing.T) {
+	f := newFixture(t)
+	cluster, directoryFlag := f.startCluster()
+	outdated := provision.Deployment(t.TempDir())
+	testutil.PanicOnError(os.CopyFS(filepath.Join(string(outdated), "mailbox"), os.DirFS(filepath.Join(string(cluster.Deployment), "mailbox"))))
+
+	// A file in place of the third node's data directory ends the first run after it has published.
+	obstaclePath := cluster.GetDataDirectory("mailbox-6")
+	testutil.PanicOnError(os.WriteFile(obstaclePath, nil, 0o600))
+	if err := cluster.ChangeTopology(f.ctx, directory.Mailbox, func(topology *hushpb.Topology) {
+		topology.Shards = append(topology.Shards, &hushpb.Shard{Number: 2, Replicas: provision.AddNodes(topology, 3), Draining: true})
+	}); err == nil {
+		t.Fatal("the first run succeeded")
+	}
+	testutil.PanicOnError(os.Remove(obstaclePath))
+	testutil.PanicOnError(cluster.KillNode("mailbox-5"))
+	reopened := testutil.RequireValue(localcluster.Open(string(cluster.Deployment), localcluster.Options{Attached: true}))
+	testutil.PanicOnError(reopened.ApplyTopology(f.ctx, directory.Mailbox))
+	if pid := testutil.RequireValue(cluster.FindProcess("mailbox-6")); pid == 0 {
+		t.Fatal("the second run did not start mailbox-6")
+	}
+	testutil.PanicOnError(cluster.WaitReady(f.ctx))
+
+	testutil.PanicOnError(os.CopyFS(filepath.Join(string(outdated), "public"), os.DirFS(filepath.Join(string(cluster.Deployment), "public"))))
+	publish := []string{"operator", "publish", "mailbox", "--admin-address", testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "mailbox-1")).AdminAddress}
+	f.expectFailure("based on version 1", append(publish, "--dir", string(outdated))...)
+	f.runCommand(append(publish, "--dir", string(outdated))...)
+	f.runCommand(append(publish, directoryFlag)...)
+	if version := testutil.RequireValue(cluster.Deployment.LoadStore()).Topology(directory.Mailbox).Version; version != 2 {
+		t.Errorf("the network has version %d, expected 2", version)
+	}
+}

@@ -1,0 +1,94 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/base/durable"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// Operators overwrite public/ with each other's copies, so it tells neither which version an editable topology is
+// based on, nor which one the network has. An operator's subdirectory holds both, as signed topologies. In a
+// directory of an earlier release, they start as the one in public/.
+const (
+	baseFileName      = "base.topology"
+	publishedFileName = "published.topology"
+)
+
+// ErrOutdatedEdit means that an editable topology has been replaced, because it would have reverted a later change.
+var ErrOutdatedEdit = errors.New("repeat the edit, which is saved in topology.toml.old")
+
+func (d Deployment) saveOwnTopology(fileName string, topology *directory.Topology) error {
+	return writeFile(d.joinPath(directory.FormatOperator(topology.Operator), fileName), hushpb.Marshal(topology.Signed))
+}
+
+// loadOwnTopology returns the topology in fileName. If that file is missing, it saves initial there.
+func (d Deployment) loadOwnTopology(network *directory.Network, fileName string, initial *directory.Topology) (*directory.Topology, error) {
+	topology, err := loadTopologyFile(d.joinPath(directory.FormatOperator(initial.Operator), fileName), network, initial.Operator)
+	if errors.Is(err, fs.ErrNotExist) {
+		return initial, d.saveOwnTopology(fileName, initial)
+	}
+	return topology, err
+}
+
+// MarkPublished records that a running node holds topology. It does nothing if the deployment cannot edit that topology.
+func (d Deployment) MarkPublished(topology *directory.Topology) error {
+	if _, err := os.Stat(d.GetTopologyPath(topology.Operator)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return d.saveOwnTopology(publishedFileName, topology)
+}
+
+// RebaseTopology returns the newer of current and the base of the editable topology. If current supersedes that base,
+// it renames the editable topology to topology.toml.old, rewrites it, and returns ErrOutdatedEdit.
+func (d Deployment) RebaseTopology(network *directory.Network, current *directory.Topology) (*directory.Topology, error) {
+	saved, err := d.loadSignedTopology(network, current.Operator)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.restoreEditableTopology(saved); err != nil {
+		return nil, err
+	}
+	path := d.GetTopologyPath(current.Operator)
+	edited, err := parseFile(path, parseTopology)
+	if errors.Is(err, fs.ErrNotExist) {
+		return current, nil
+	} else if err == nil {
+		edited.Version = current.Version
+	}
+	base, err := d.loadOwnTopology(network, baseFileName, saved)
+	if err != nil || base.Version > current.Version || proto.Equal(base.Topology, current.Topology) {
+		return base, err
+	}
+	if proto.Equal(edited, current.Topology) {
+		return current, d.saveOwnTopology(baseFileName, current)
+	}
+	if err := durable.Rename(path, path+".old"); err != nil {
+		return nil, err
+	}
+	if err := d.WriteTopology(current.Topology); err != nil {
+		return nil, err
+	}
+	outdatedErr := fmt.Errorf("%s was based on version %d, and now holds the network's version %d: %w", path, base.Version, current.Version, ErrOutdatedEdit)
+	return nil, cmp.Or(d.MarkPublished(current), d.saveOwnTopology(baseFileName, current), outdatedErr)
+}
+
+// validateUnpublishedChanges applies the quorum check to all changes since the network's version together, since a
+// node may skip the versions in between.
+func (d Deployment) validateUnpublishedChanges(network *directory.Network, previous, next *directory.Topology) error {
+	published, err := d.loadOwnTopology(network, publishedFileName, previous)
+	if err != nil || next.Version == previous.Version {
+		return err
+	}
+	if err := validateQuorums(published, next); err != nil {
+		return fmt.Errorf("%w\nthe network may still have version %d: run 'hush operator sync', and wait until the new replicas are voters", err, published.Version)
+	}
+	return nil
+}
