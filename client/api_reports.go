@@ -64,11 +64,12 @@ func (c *Client) ListReports() ([]Report, error) {
 	return database.Evaluate(&c.db, c.reports.listReports)
 }
 
-// WaitVerdict blocks until a report has a verdict. It needs Run.
+// WaitVerdict blocks until a report has a verdict. It needs Run, and returns ErrSuspended while the entry refuses the
+// member. The report is still ReportSubmitted if moderation has no record of it and the report window has since closed.
 func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, error) {
-	if err := c.db.WaitUntil(ctx, func() bool {
+	if err := c.reports.waitForAnswers(ctx, &c.connection, func() bool {
 		report := c.reports.findReport(parseIdentifier(reportID))
-		return report == nil || report.hasVerdict()
+		return report == nil || report.isAnswered()
 	}); err != nil {
 		return Report{}, err
 	}
@@ -77,8 +78,9 @@ func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, erro
 
 // RefreshReports asks for the resolution of every verified report now, and blocks until each is
 // answered. It needs Run. A running client asks by itself, at random times that reveal less.
+// It returns ErrSuspended while the entry refuses the member.
 func (c *Client) RefreshReports(ctx context.Context) error {
-	return c.reports.refreshReports(ctx)
+	return c.reports.refreshReports(ctx, &c.connection)
 }
 
 // GetReportProof returns the signed evidence of a report's submission and of its answer. It is

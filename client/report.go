@@ -11,6 +11,8 @@ import (
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/onion"
 )
@@ -27,12 +29,19 @@ type reportRecord struct {
 	SubmittedRound, ResendRound uint64
 	NextProbeRound              uint64
 	NextAnswerIndex             uint64
+	// LastAnswerID is the write ID of the record before NextAnswerIndex. A probe reads that record again, because
+	// a mailbox reuses its indexes after an expiry or a rollback. If it is zero, the probe starts at index 0.
+	LastAnswerID [onion.WriteIDSize]byte `cbor:",omitzero"`
 	// Answer is the highest-ranking answer so far. It is never "unavailable".
 	Answer    reportwire.Answer
 	IsOverdue bool
 	// LostRound is when the client learned that a rollback may have lost the report's case, or began a renewal. It is 0
 	// again once a later attempt has a verdict.
 	LostRound uint64 `cbor:",omitzero"`
+	// IsAnswerLost holds while LostRound is set for another reason than a renewal, so that a resolution may be missing.
+	IsAnswerLost bool `cbor:",omitzero"`
+	// IsResendExpired holds once an attempt was too late for a verdict of its own, as each further one would be.
+	IsResendExpired bool `cbor:",omitzero"`
 	// IsDirectoryRequested holds once moderation has answered "unavailable".
 	IsDirectoryRequested bool `cbor:",omitzero"`
 	// FileKeysID names the keys of an exported report, for which this profile may have no directory.
@@ -41,6 +50,10 @@ type reportRecord struct {
 	TokenScope *reportwire.TokenScope `cbor:",omitempty"`
 
 	isProbing bool
+	// hasUnreadAnswers holds if the previous probe ended before the mailbox's last record.
+	hasUnreadAnswers bool
+	// No probe starts before progressRecord.IndexRound reaches requiredIndexRound.
+	requiredIndexRound uint64
 	// probedRound is the newest round in which a probe reached the end of the answers. While it is
 	// less than requestedProbeRound, probes do not wait.
 	probedRound, requestedProbeRound uint64
@@ -55,13 +68,29 @@ func (r *reportRecord) GetKey() []byte {
 
 func (r *reportRecord) hasVerdict() bool { return r.Answer.Signed != nil }
 
+// isAnswered reports whether moderation has decided an attempt.
+func (r *reportRecord) isAnswered() bool { return r.hasVerdict() || r.IsResendExpired }
+
 // isFiled reports whether the report needs no further attempt.
-func (r *reportRecord) isFiled() bool { return r.hasVerdict() && r.LostRound == 0 }
+func (r *reportRecord) isFiled() bool { return r.isAnswered() && r.LostRound == 0 }
+
+// isResendPending reports whether the attempt that follows markAnswerLost is incomplete, or was completed
+// less than verdictTimeout before the last probe. Its answer may be a resolution that the client has missed.
+func (r *reportRecord) isResendPending(network *directory.Network) bool {
+	return r.IsAnswerLost && (r.SubmittedRound < r.LostRound || r.probedRound < r.SubmittedRound+network.CountRoundsCeil(verdictTimeout))
+}
 
 // markLost makes a report with a verdict be sent again. It keeps its verdict and due date.
 func (r *reportRecord) markLost(round uint64) {
 	if r.isFiled() && !r.Answer.IsFinal() {
 		r.LostRound, r.ResendRound = round, round
+	}
+}
+
+// markAnswerLost makes a report be sent again from round on, so that moderation repeats its answer.
+func (r *reportRecord) markAnswerLost(round uint64) {
+	if !r.Answer.IsFinal() {
+		r.LostRound, r.ResendRound, r.IsAnswerLost = round, round, true
 	}
 }
 
@@ -150,13 +179,13 @@ func (t *reportTable) listReports() ([]Report, error) {
 }
 
 // refreshReports is Client.RefreshReports. It takes the profile lock itself.
-func (t *reportTable) refreshReports(ctx context.Context) error {
+func (t *reportTable) refreshReports(ctx context.Context, connection *connectionState) error {
 	var reports []*reportRecord
 	var previousRound uint64
 	if err := t.db.Run(func() error {
 		previousRound = t.clock.FilledRound
 		for _, report := range t.open {
-			if report.hasVerdict() {
+			if report.isAnswered() {
 				reports, report.requestedProbeRound = append(reports, report), previousRound+1
 			}
 		}
@@ -164,11 +193,37 @@ func (t *reportTable) refreshReports(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return t.db.WaitUntil(ctx, func() bool {
+	return t.waitForAnswers(ctx, connection, func() bool {
 		return !slices.ContainsFunc(reports, func(report *reportRecord) bool {
-			return !report.Answer.IsFinal() && report.probedRound <= previousRound
+			return !report.Answer.IsFinal() && (report.probedRound <= previousRound || report.isResendPending(t.network))
 		})
 	})
+}
+
+// waitForAnswers blocks until isComplete holds. It returns ErrSuspended while the entry refuses the member's probes.
+func (t *reportTable) waitForAnswers(ctx context.Context, connection *connectionState, isComplete func() bool) error {
+	var suspensionErr error
+	err := t.db.WaitUntil(ctx, func() bool {
+		if isComplete() {
+			return true
+		}
+		if connection.status.State == session.StateSuspended {
+			suspensionErr = ErrSuspended
+		}
+		return suspensionErr != nil
+	})
+	return cmp.Or(err, suspensionErr)
+}
+
+// recoverReports follows a loss of records up to lastRound, which may include answers to each unresolved report of that time.
+func (t *reportTable) recoverReports(lastRound uint64) {
+	for _, report := range t.open {
+		if report.Submitted != nil && report.SubmittedRound <= lastRound {
+			report.markAnswerLost(lastRound + 1)
+			report.probedRound = 0 // Each resend follows a probe at a random time, so that the exit cannot link them.
+			t.db.SaveRecord(report)
+		}
+	}
 }
 
 func (t *reportTable) findReport(id identifier) *reportRecord {

@@ -38,8 +38,8 @@ func findCompletionRound(network *directory.Network, acknowledgements []Acknowle
 	return lastRound, lastRound-firstRound < network.CountRounds(directory.MessageLifetime)
 }
 
-func (r *reportRecord) isProbeDue(round uint64) bool {
-	return r.Submitted != nil && !r.isProbing && (round >= r.NextProbeRound || r.probedRound < r.requestedProbeRound)
+func (r *reportRecord) isProbeDue(round, indexRound uint64) bool {
+	return r.Submitted != nil && !r.isProbing && indexRound >= r.requiredIndexRound && (round >= r.NextProbeRound || r.probedRound < r.requestedProbeRound)
 }
 
 // reportSender makes the flows and tasks that file reports and read their answers.
@@ -65,7 +65,9 @@ func (s *reportSender) appendReportFlows(flows []schedule.Flow, round uint64) []
 	if slices.ContainsFunc(s.reports.open, func(report *reportRecord) bool { return !report.isFiled() }) {
 		flows = append(flows, schedule.Flow{ServedRound: &s.verdictServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startReportTask(plan, false) }})
 	}
-	if slices.ContainsFunc(s.reports.open, func(report *reportRecord) bool { return report.isFiled() && report.isProbeDue(round) }) {
+	if slices.ContainsFunc(s.reports.open, func(report *reportRecord) bool {
+		return report.isFiled() && report.isProbeDue(round, s.clock.IndexRound)
+	}) {
 		flows = append(flows, schedule.Flow{IsBulk: true, ServedRound: &s.resolutionServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startReportTask(plan, true) }})
 	}
 	return flows
@@ -88,8 +90,8 @@ func (s *reportSender) startReportTask(plan *schedule.Plan, isFiled bool) *sched
 }
 
 func (s *reportSender) startReportWrite(report *reportRecord, plan *schedule.Plan) *schedule.Task {
-	// A resend waits for a probe, because the verdict may have arrived while the client was offline.
-	if report.isFiled() || report.Sending == nil && report.probedRound < report.ResendRound {
+	// A resend starts or continues only after a probe, because an answer may have arrived while the client was offline.
+	if report.isFiled() || report.probedRound < report.ResendRound {
 		return nil
 	}
 	// A directory that only this member was given would mark the report, so no attempt outlives its directory.
@@ -147,43 +149,71 @@ func (s *reportSender) completeAttempt(report *reportRecord) {
 }
 
 func (s *reportSender) startProbe(report *reportRecord, round uint64) *schedule.Task {
-	if spread := s.network.CountRoundsCeil(lateProbeSpread); report.isFiled() && !s.connection.isBackground && round > report.NextProbeRound+spread {
+	if spread := s.network.CountRoundsCeil(lateProbeSpread); report.isAnswered() && !s.connection.isBackground && round > report.NextProbeRound+spread {
 		report.NextProbeRound = round + random.N(spread)
 	}
-	if !report.isProbeDue(round) {
+	if !report.isProbeDue(round, s.clock.IndexRound) {
 		return nil
 	}
 	report.isProbing = true
-	address := report.Filing.Secret.DeriveAnswerSecret().DeriveAddress()
-	return schedule.NewReadTask(address, report.NextAnswerIndex, func(result *onion.Result) {
+	startIndex := report.NextAnswerIndex
+	if report.LastAnswerID == ([onion.WriteIDSize]byte{}) {
+		startIndex = 0
+	} else if !report.hasUnreadAnswers {
+		startIndex--
+	}
+	return schedule.NewReadTask(report.Filing.Secret.DeriveAnswerSecret().DeriveAddress(), startIndex, func(result *onion.Result) {
 		if report.isProbing = false; result.Kind == onion.ResultRecords {
-			s.finishProbe(report, round, result)
+			s.readAnswers(report, round, startIndex, result)
+			if s.db.SaveRecord(report); !report.hasUnreadAnswers {
+				s.finishProbe(report, round)
+			}
 		}
 	})
 }
 
-func (s *reportSender) finishProbe(report *reportRecord, round uint64, result *onion.Result) {
-	for _, stored := range result.Records {
-		report.NextAnswerIndex = stored.Index + 1
+// readAnswers applies the result of a probe from startIndex. If the last answer that was read has expired or was
+// rolled back, later ones may be missing too, so the report is resent and its mailbox is read from index 0.
+func (s *reportSender) readAnswers(report *reportRecord, round, startIndex uint64, result *onion.Result) {
+	records := result.Records
+	if startIndex < report.NextAnswerIndex {
+		isIDKnown := report.LastAnswerID != [onion.WriteIDSize]byte{}
+		if len(records) == 0 || isIDKnown && (records[0].Index != startIndex || records[0].WriteID != report.LastAnswerID) {
+			report.markAnswerLost(round)
+			report.NextAnswerIndex, report.LastAnswerID = 0, [onion.WriteIDSize]byte{}
+			report.hasUnreadAnswers = result.RecordCount > 0
+			return
+		}
+		if isIDKnown {
+			records = records[1:]
+		}
+	}
+	for _, stored := range records {
+		report.NextAnswerIndex, report.LastAnswerID = stored.Index+1, stored.WriteID
 		if answer, err := reportwire.OpenAnswer(s.network, report.Filing.Secret.DeriveAnswerSecret(), report.Filing.Report, stored.Body); err == nil {
 			s.applyAnswer(report, answer, round)
 		}
 	}
-	s.db.SaveRecord(report)
-	if len(result.Records) > 0 && report.NextAnswerIndex < result.RecordCount {
+	report.hasUnreadAnswers = len(result.Records) > 0 && report.NextAnswerIndex < result.RecordCount
+}
+
+// finishProbe follows a probe that reached the end of the answers.
+func (s *reportSender) finishProbe(report *reportRecord, round uint64) {
+	isNewlyOverdue := report.hasVerdict() && !report.Answer.IsFinal() && !report.IsOverdue && round > report.Answer.DueRound
+	if syncRound := s.connection.status.SyncRound; isNewlyOverdue && s.clock.IndexRound < syncRound {
+		report.requiredIndexRound = syncRound // The unread indexes may announce the loss of the resolution.
 		return
 	}
-	// A mailbox that was rolled back, or whose records have all expired, starts again at a lower index.
-	if result.RecordCount < report.NextAnswerIndex || s.tokens.isRenewalDue(report, round) {
+	if s.tokens.isRenewalDue(report, round) {
 		report.markLost(round)
 	}
-	report.NextAnswerIndex, report.probedRound = min(report.NextAnswerIndex, result.RecordCount), round
+	report.probedRound = round
 	interval := min((round-min(round, report.SubmittedRound))/4, s.network.CountRounds(maxProbeInterval))
 	if report.isFiled() {
 		interval = max(interval, s.network.CountRounds(minResolutionProbeInterval))
 	}
 	report.NextProbeRound = round + 1 + interval/2 + random.N(interval/2+2)
-	if report.hasVerdict() && !report.Answer.IsFinal() && !report.IsOverdue && round > report.Answer.DueRound {
+	if isNewlyOverdue && !report.isResendPending(s.network) {
 		report.IsOverdue = true
 		s.reports.saveReport(report)
 	}
@@ -195,7 +225,7 @@ func (s *reportSender) applyAnswer(report *reportRecord, answer reportwire.Answe
 		return // A round in the future would postpone the due date.
 	}
 	if report.LostRound != 0 && answer.ReportRound >= report.LostRound && answer.Verdict != franking.VerdictUnavailable {
-		report.LostRound, report.Sending = 0, nil
+		report.LostRound, report.IsAnswerLost, report.Sending = 0, false, nil
 	}
 	switch {
 	case answer.Verdict == franking.VerdictUnavailable:
@@ -203,7 +233,8 @@ func (s *reportSender) applyAnswer(report *reportRecord, answer reportwire.Answe
 		report.markLost(round)
 		report.ResendRound = min(report.ResendRound, round+s.network.CountRoundsCeil(time.Second<<min(report.Filing.Attempt, maxBackoffExponent)))
 	case isExpiredResend(s.network, report.Filing.Report, submittedRound, answer):
-		// Moderation still owes the verdict on the first attempt.
+		// Moderation repeats the answer to the first attempt if it has one, and may otherwise decide that attempt later.
+		report.IsResendExpired = true
 	case answer.Supersedes(report.Answer):
 		s.reports.setAnswer(report, answer)
 	}

@@ -28,6 +28,7 @@ type rollbackDetector struct {
 	outbox      *outbox
 	groupChecks *groupChecks
 	settings    *settingTable
+	reports     *reportTable
 
 	replyLog replyLog
 }
@@ -101,5 +102,6 @@ func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
 	}
 	d.groupChecks.recoverGroups(roundRange{firstRound, lastRound})
 	d.settings.relogSettings(roundRange{firstRound, lastRound})
+	d.reports.recoverReports(lastRound)
 	d.notices.addNotice(NoticeRollback, identifier{}, d.network.OpenTime(firstRound))
 }

@@ -254,7 +254,7 @@ func (l *receiveLayer) wireComponents(env *environment, tables *tableLayer, chan
 	}
 	l.rollback = rollbackDetector{
 		environment: env, notices: &tables.notices, timeline: &tables.timeline, readers: &channels.readers, outbox: &channels.outbox,
-		groupChecks: &groups.groupChecks, settings: &account.settings,
+		groupChecks: &groups.groupChecks, settings: &account.settings, reports: &tables.reports,
 	}
 	l.liveReceiver = liveReceiver{
 		environment: env, live: &channels.live, readers: &channels.readers, readPolicy: &channels.readPolicy, consumer: &l.consumer,

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
@@ -17,7 +18,7 @@ import (
 
 const deliveryInterval = 250 * time.Millisecond
 
-// deliverResolutions writes one batch of signed resolutions, and then forgets those reporters.
+// deliverResolutions writes one batch of signed resolutions, and then keeps only those reporters' answers.
 func (m *Moderation) deliverResolutions(ctx context.Context) (madeProgress bool, err error) {
 	command := new(hushpb.ModerationCommand_Deliveries)
 	if err := m.readState(func(view *state.View) {
@@ -38,13 +39,47 @@ func (m *Moderation) deliverResolutions(ctx context.Context) (madeProgress bool,
 	return true, m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_ConfirmDeliveries{ConfirmDeliveries: command}})
 }
 
+func (r *decidedReport) describeReporter() *hushpb.CaseReporter {
+	return &hushpb.CaseReporter{AnswerSecret: r.opened.AnswerSecret[:], Answer: r.answer}
+}
+
+// collectAnswers returns the verdicts on reports, which must have been filed. A resend gets its reporter's resolution in
+// place of a verdict. A resend that has expired while its case is unresolved also gets the first verdict again.
+func (m *Moderation) collectAnswers(reports []*decidedReport) (answers []*hushpb.AnswerRecord, err error) {
+	var genuine []*decidedReport
+	var reporters []*hushpb.CaseReporter
+	for _, report := range reports {
+		if report.opensCase() || report.Verdict == franking.VerdictExpired {
+			genuine, reporters = append(genuine, report), append(reporters, report.describeReporter())
+		} else if report.sealedAnswer != nil {
+			answers = append(answers, report.sealedAnswer)
+		}
+	}
+	var storedAnswers []*hushpb.ReportAnswer
+	if err := m.readState(func(view *state.View) { storedAnswers = view.FindStoredAnswers(reporters) }); err != nil {
+		return nil, err
+	}
+	for index, report := range genuine {
+		stored := storedAnswers[index]
+		if stored != nil && (stored.Resolution != 0 || !report.opensCase()) {
+			repeated := reportwire.SealAnswer(m.env.Network, report.opened.AnswerSecret, m.signDocument(stored))
+			repeated.VisibleRound = report.sealedAnswer.VisibleRound
+			answers = append(answers, repeated)
+		}
+		if stored.GetResolution() == 0 {
+			answers = append(answers, report.sealedAnswer)
+		}
+	}
+	return answers, nil
+}
+
 // writeAnswers returns once the mailbox has stored answers durably. It sorts them by address, so
 // that their order does not tell the mailbox which report each one answers.
 func (m *Moderation) writeAnswers(ctx context.Context, answers []*hushpb.AnswerRecord) error {
 	if len(answers) == 0 {
 		return nil
 	}
-	slices.SortFunc(answers, func(a, b *hushpb.AnswerRecord) int { return bytes.Compare(a.Address, b.Address) })
+	slices.SortStableFunc(answers, func(a, b *hushpb.AnswerRecord) int { return bytes.Compare(a.Address, b.Address) })
 	_, err := role.CallControl(ctx, m.env, directory.Mailbox,
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.WriteAnswersResponse, error) {
 			return hushpb.NewMailboxAnswersClient(connection).WriteAnswers(ctx, &hushpb.WriteAnswersRequest{Answers: answers})

@@ -163,11 +163,9 @@ func (m *Moderation) answerBatch(ctx context.Context, reports []*decidedReport) 
 		return err
 	}
 	// All verdicts of a batch leave in one call, so that their timing does not depend on their values.
-	var answers []*hushpb.AnswerRecord
-	for _, report := range reports {
-		if report.sealedAnswer != nil {
-			answers = append(answers, report.sealedAnswer)
-		}
+	answers, err := m.collectAnswers(reports)
+	if err != nil {
+		return err
 	}
 	if err := m.writeAnswers(ctx, answers); err != nil {
 		return err
@@ -249,7 +247,7 @@ func (r *decidedReport) buildFiledReport(network *directory.Network, withEvidenc
 			ReportedUnixMs: convertRoundToUnixMs(network, r.answer.ReportRound),
 			DueUnixMs:      convertRoundToUnixMs(network, r.answer.DueRound),
 		},
-		Reporter:           &hushpb.CaseReporter{AnswerSecret: r.opened.AnswerSecret[:], Answer: r.answer},
+		Reporter:           r.describeReporter(),
 		WrittenUnixMs:      uint64(network.CloseTime(r.answer.ReportRound).UnixMilli()),
 		TokenTag:           r.token.tag,
 		TokenExpiresUnixMs: r.token.expiresUnixMs,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -88,20 +89,33 @@ func newReportsCommand() *cobra.Command {
 	return action{use: "reports", short: "Show the status of your reports", example: "reports", addFlags: addOfflineFlag, run: listReports}.buildCommand()
 }
 
-func listReports(i *invocation) error {
-	if !i.getBool("offline") {
-		if err := i.RefreshReports(i.connectClient()); err != nil {
-			return err
-		}
-	}
-	reports, err := i.ListReports()
-	for index := 0; err == nil && index < len(reports) && !i.getBool("offline"); index++ {
-		reports[index], err = i.WaitVerdict(i.ctx, reports[index].ID)
-	}
-	if err != nil {
+// fetchAnswers waits for the resolutions that exist, and for every verdict.
+func (i *invocation) fetchAnswers() error {
+	if err := i.RefreshReports(i.connectClient()); err != nil {
 		return err
 	}
-	return cli.PrintTable(i.command, reports, "ID\tCATEGORY\tSTATE\tDUE\tRESOLUTION", func(report client.Report) []any {
-		return []any{report.ID, report.Category, report.State, i.caller.Zone.FormatTime(report.DueAt), cmp.Or(report.Resolution, "-")}
-	})
+	reports, err := i.ListReports()
+	for index := 0; err == nil && index < len(reports); index++ {
+		_, err = i.WaitVerdict(i.ctx, reports[index].ID)
+	}
+	return err
+}
+
+// listReports prints the stored reports even if it then fails because an answer did not arrive in time.
+func listReports(i *invocation) error {
+	var fetchErr error
+	if !i.getBool("offline") {
+		fetchErr = i.fetchAnswers()
+	}
+	if errors.Is(fetchErr, client.ErrSuspended) {
+		i.command.PrintErrln("A moderator has suspended this account, so no new answer arrives.", formatSanction(i.GetStatus().Suspension))
+		fetchErr = nil
+	}
+	reports, err := i.ListReports()
+	if err == nil {
+		err = cli.PrintTable(i.command, reports, "ID\tCATEGORY\tSTATE\tDUE\tRESOLUTION", func(report client.Report) []any {
+			return []any{report.ID, report.Category, report.State, i.caller.Zone.FormatTime(report.DueAt), cmp.Or(report.Resolution, "-")}
+		})
+	}
+	return cmp.Or(fetchErr, err)
 }

@@ -74,7 +74,7 @@ func (t *transaction) fileReports(reports []*hushpb.FiledReport) {
 	var keys [][]byte
 	for _, report := range reports {
 		sender := []byte(report.Case.Message.GetSender())
-		keys = append(keys, caseIDTable.buildKey([]byte(report.Case.Id)), memberTable.buildKey(sender), senderTable.buildKey(sender))
+		keys = append(keys, caseIDTable.buildKey([]byte(report.Case.Id)), memberTable.buildKey(sender), senderTable.buildKey(sender), buildAnswerKey(report.Reporter))
 	}
 	t.prefetchKeys(keys)
 	for _, report := range reports {
@@ -85,8 +85,9 @@ func (t *transaction) fileReports(reports []*hushpb.FiledReport) {
 // fileReport opens, joins or reopens a case. A report without evidence is dropped if its case has expired.
 func (t *transaction) fileReport(report *hushpb.FiledReport) {
 	t.spendToken(report)
-	filed := report.Case
+	filed, storedAnswer := report.Case, t.findStoredAnswer(report.Reporter)
 	switch previous := t.findCase(filed.Id); {
+	case t.isReporterResolved(previous, report.Reporter, storedAnswer):
 	case previous.GetState() == stateClosed:
 		t.fileLateReport(previous, report)
 	case previous != nil:
@@ -99,6 +100,11 @@ func (t *transaction) fileReport(report *hushpb.FiledReport) {
 			t.restoreMember(report.SenderKey)
 		}
 		t.replaceCase(nil, filed)
+	default:
+		return
+	}
+	if storedAnswer == nil {
+		t.storeAnswer(report.Reporter, 0)
 	}
 }
 

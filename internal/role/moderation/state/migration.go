@@ -1,15 +1,30 @@
 package state
 
-import "hushmarket.example/hush/internal/protocol/hushpb"
+import (
+	"encoding/binary"
 
-// migrateTables upgrades tables of version 1 at the first later command, so that every replica does
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// migrateTables upgrades the tables at the first command of a later version, so that every replica does
 // it at the same log index.
 func (t *transaction) migrateTables() {
-	if t.command.Version < 2 || t.getBytes(versionTable.buildKey()) != nil {
+	tableVersion, commandVersion := uint64(1), uint64(t.command.Version)
+	if stored := t.getBytes(versionTable.buildKey()); stored != nil {
+		tableVersion = binary.BigEndian.Uint64(stored)
+	}
+	if commandVersion <= tableVersion {
 		return
 	}
-	for _, value := range t.scanPrefix(inviteTable.buildKey()) {
-		t.indexInvite(decode[hushpb.Invite](t.View, value))
+	if tableVersion < 2 {
+		for _, value := range t.scanPrefix(inviteTable.buildKey()) {
+			t.indexInvite(decode[hushpb.Invite](t.View, value))
+		}
 	}
-	t.putBytes(versionTable.buildKey(), encodeUint64(2))
+	if tableVersion < 3 {
+		for _, value := range t.scanPrefix(reporterTable.buildKey()) {
+			t.storeAnswer(decode[hushpb.CaseReporter](t.View, value), 0)
+		}
+	}
+	t.putBytes(versionTable.buildKey(), encodeUint64(commandVersion))
 }

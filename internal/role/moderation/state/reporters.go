@@ -18,6 +18,15 @@ func (t *transaction) addReporter(reviewID string, reporter *hushpb.CaseReporter
 	return true
 }
 
+// isReporterResolved reports whether a closed review of c has answered reporter, or is about to. stored is
+// from findStoredAnswer. The resend of such a reporter is not a later report.
+func (v *View) isReporterResolved(c *hushpb.Case, reporter *hushpb.CaseReporter, stored *hushpb.ReportAnswer) bool {
+	if isResend := stored != nil && reporter.Answer.ReportRound != stored.ReportRound; !isResend {
+		return false
+	}
+	return stored.Resolution != 0 || c.GetState() == stateClosed && v.getBytes(buildReporterKey(formatReviewID(c), reporter.AnswerSecret)) != nil
+}
+
 // addLateReporter makes a reporter whom a closed review answers wait as long as the first reporter did. An
 // immediate resolution would tell a sender who reports their own message that a recipient had done so.
 func (t *transaction) addLateReporter(closed *hushpb.Case, report *hushpb.FiledReport) {
@@ -54,6 +63,7 @@ func (v *View) ListDueDeliveries(nowUnixMs uint64, limit int) (deliveries []*hus
 func (t *transaction) confirmDelivery(delivery *hushpb.ResolutionDelivery) {
 	for _, reporter := range delivery.Reporters {
 		t.deleteKey(buildReporterKey(delivery.CaseId, reporter.AnswerSecret))
+		t.storeAnswer(reporter, delivery.Resolution)
 	}
 	t.deleteKey(buildDeliveryKey(delivery))
 	if key, _ := findFirst(t.scanPrefix(buildReporterKey(delivery.CaseId, delivery.AnswerSecret))); key != nil {

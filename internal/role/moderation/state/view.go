@@ -45,6 +45,7 @@ const (
 	repeatTable     table = 'w' // earliest start, case ID -> Case with the ID and due time of a repeat review
 	tokenTable      table = 't' // expiry, tag of a spent priority token -> ()
 	reporterTable   table = 'r' // review ID, answer secret -> CaseReporter
+	answerTable     table = 'a' // hash of the answer secret and report -> ReportAnswer without report_hash
 	deliveryTable   table = 'd' // release time, review ID, answer secret or nothing -> ResolutionDelivery
 )
 
