@@ -94,6 +94,8 @@ type outboxFragment struct {
 
 	isInFlight bool
 	retryRound uint64
+	// unansweredWriteCount counts the writes without a result since the mailbox last lacked the fragment.
+	unansweredWriteCount int
 }
 
 // isAttempted reports whether a fragment may be stored.

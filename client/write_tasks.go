@@ -15,6 +15,10 @@ import (
 // maxBackoffRounds bounds the random delay of a retry.
 const maxBackoffRounds = 8
 
+// maxUnansweredWrites bounds the hints that an entry can draw from one fragment by withholding its replies.
+// Their bucket would show in the sizes of the indexes. A query has no hint.
+const maxUnansweredWrites = 4
+
 // refusalPauseRounds is the time between the attempts of a flow that a full mailbox shard refuses. Reads get the other slots.
 const refusalPauseRounds = 8
 
@@ -79,7 +83,7 @@ func (s *writeScheduler) startNextFragment(plan *schedule.Plan, conversation *co
 			if entry.AbandonedState != "" && len(fragment.UnansweredRounds) > 0 && s.clock.IndexRound < max(fragment.AttemptRound, s.connection.status.SyncRound) {
 				continue // markUncommittedAttempts must precede the answer.
 			}
-			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && mailbox != fragment.Mailbox) {
+			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && (mailbox != fragment.Mailbox || entry.hasExhaustedWrites(fragment))) {
 				return s.startOperation(plan, entry, fragment, onion.OperationQuery)
 			}
 			if canWrite {
@@ -89,6 +93,11 @@ func (s *writeScheduler) startNextFragment(plan *schedule.Plan, conversation *co
 		}
 	}
 	return nil
+}
+
+// hasExhaustedWrites is false after a loss on the servers, when a stored record may lack its hint.
+func (e *outboxEntry) hasExhaustedWrites(fragment *outboxFragment) bool {
+	return fragment.unansweredWriteCount >= maxUnansweredWrites && !e.IsResend && e.LostRounds == roundRange{}
 }
 
 // findMailbox returns the mailbox to which the route of entry leads in round, and false if the write must wait.
@@ -186,12 +195,15 @@ func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFra
 		if fragment.Mailbox.Period.FirstRound < s.clock.getFirstLiveRound(round) { // The record may have expired.
 			fragment.MayBeRead = true
 		}
-		fragment.AttemptRound = 0
+		fragment.AttemptRound, fragment.unansweredWriteCount = 0, 0
 		s.db.SaveRecord(entry)
 		if entry.AbandonedState != "" {
 			s.outbox.finishEntry(entry, entry.AbandonedState)
 		}
 	default:
+		if kind == onion.OperationWrite {
+			fragment.unansweredWriteCount++
+		}
 		fragment.retryRound = round + 1 + random.N(uint64(max(min(fragment.ReceiptCount, maxBackoffRounds), 1)))
 		s.outbox.markRetrying(entry, fragment)
 	}

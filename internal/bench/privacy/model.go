@@ -65,7 +65,7 @@ var scenarios = []scenario{
 	{"isolated, 1 write per second", 1, roundSeconds, 0, true},
 	{"isolated, 1 write in 10 s", 1, 0.1 * roundSeconds, 0, true},
 	{"isolated, 1 write in 100 s", 1, 0.01 * roundSeconds, 0, true},
-	// The entry can have one write repeated for as long as it likes, by aborting its rounds or withholding its replies.
+	// The entry can have a rewrite after a loss repeated for as long as it likes, by withholding its replies.
 	{"isolated, 1 write retried", 1, retryProbability, 0, true},
 	{"filled, 1 write retried, 2.7 others per second", 1, retryProbability, 2.7 * roundSeconds, true},
 	{"1 write retried, 2.7 others per second", 1, retryProbability, 2.7 * roundSeconds, false},
