@@ -420,8 +420,10 @@ type Case struct {
 	// The last closure answers the reports that were written up to this time. Unlike closed_unix_ms, it
 	// is never ahead of the mailbox tier's rounds. 0 after a closure by version 1 or 2.
 	ReviewedUnixMs uint64 `protobuf:"varint,27,opt,name=reviewed_unix_ms,json=reviewedUnixMs,proto3" json:"reviewed_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the newest of its reports was written. The console does not return this or reviewed_unix_ms.
+	LastWrittenUnixMs uint64 `protobuf:"varint,28,opt,name=last_written_unix_ms,json=lastWrittenUnixMs,proto3" json:"last_written_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
@@ -576,6 +578,13 @@ func (x *Case) GetPriorityDay() uint32 {
 func (x *Case) GetReviewedUnixMs() uint64 {
 	if x != nil {
 		return x.ReviewedUnixMs
+	}
+	return 0
+}
+
+func (x *Case) GetLastWrittenUnixMs() uint64 {
+	if x != nil {
+		return x.LastWrittenUnixMs
 	}
 	return 0
 }
@@ -1246,8 +1255,10 @@ type TakeActionRequest struct {
 	Reason uint32 `protobuf:"varint,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The cases as the moderator saw them. The action is refused if one of case_ids has changed since.
 	ExpectedCases []*ExpectedCase `protobuf:"bytes,6,rep,name=expected_cases,json=expectedCases,proto3" json:"expected_cases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Accepts a member of whom moderation has no record, as after a restore of every server.
+	AllowUnknownMember bool `protobuf:"varint,7,opt,name=allow_unknown_member,json=allowUnknownMember,proto3" json:"allow_unknown_member,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TakeActionRequest) Reset() {
@@ -1320,6 +1331,13 @@ func (x *TakeActionRequest) GetExpectedCases() []*ExpectedCase {
 		return x.ExpectedCases
 	}
 	return nil
+}
+
+func (x *TakeActionRequest) GetAllowUnknownMember() bool {
+	if x != nil {
+		return x.AllowUnknownMember
+	}
+	return false
 }
 
 // ExpectedCase holds the fields of a Case on which a ruling depends. report_count is not among them,
@@ -2220,10 +2238,12 @@ type Moderator struct {
 	// 1 to 64 letters, digits, dots, underscores and hyphens, stored in lower case. "admin" is reserved.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The moderator's own fingerprint, if they are a member.
-	Member        string `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
-	Senior        bool   `protobuf:"varint,3,opt,name=senior,proto3" json:"senior,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Member string `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	Senior bool   `protobuf:"varint,3,opt,name=senior,proto3" json:"senior,omitempty"`
+	// For AddModerator only, as in TakeActionRequest.
+	AllowUnknownMember bool `protobuf:"varint,4,opt,name=allow_unknown_member,json=allowUnknownMember,proto3" json:"allow_unknown_member,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Moderator) Reset() {
@@ -2273,6 +2293,13 @@ func (x *Moderator) GetMember() string {
 func (x *Moderator) GetSenior() bool {
 	if x != nil {
 		return x.Senior
+	}
+	return false
+}
+
+func (x *Moderator) GetAllowUnknownMember() bool {
+	if x != nil {
+		return x.AllowUnknownMember
 	}
 	return false
 }
@@ -2525,7 +2552,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\fR\x04text\x12\x14\n" +
 	"\x05round\x18\x05 \x01(\x04R\x05round\x12 \n" +
 	"\fsent_unix_ms\x18\x06 \x01(\x04R\n" +
-	"sentUnixMs\"\xa0\x05\n" +
+	"sentUnixMs\"\xd1\x05\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.hush.v1.ReportedMessageR\amessage\x12(\n" +
@@ -2547,7 +2574,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\tis_repeat\x18\x18 \x01(\bR\bisRepeat\x12!\n" +
 	"\frepeat_count\x18\x19 \x01(\rR\vrepeatCount\x12!\n" +
 	"\fpriority_day\x18\x1a \x01(\rR\vpriorityDay\x12(\n" +
-	"\x10reviewed_unix_ms\x18\x1b \x01(\x04R\x0ereviewedUnixMs\"d\n" +
+	"\x10reviewed_unix_ms\x18\x1b \x01(\x04R\x0ereviewedUnixMs\x12/\n" +
+	"\x14last_written_unix_ms\x18\x1c \x01(\x04R\x11lastWrittenUnixMs\"d\n" +
 	"\rHopCommitment\x12!\n" +
 	"\ffranking_key\x18\x01 \x01(\fR\vfrankingKey\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
@@ -2596,14 +2624,15 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\rsenior_ruling\x18\x05 \x01(\bR\fseniorRuling\"s\n" +
 	"\x15ListSuspendedResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.hush.v1.SuspendedMemberR\amembers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd9\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x8b\x02\n" +
 	"\x11TakeActionRequest\x12'\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x0f.hush.v1.ActionR\x06action\x12\x19\n" +
 	"\bcase_ids\x18\x02 \x03(\tR\acaseIds\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\tR\x06member\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\rR\x06reason\x12<\n" +
-	"\x0eexpected_cases\x18\x06 \x03(\v2\x15.hush.v1.ExpectedCaseR\rexpectedCases\"\xa3\x01\n" +
+	"\x0eexpected_cases\x18\x06 \x03(\v2\x15.hush.v1.ExpectedCaseR\rexpectedCases\x120\n" +
+	"\x14allow_unknown_member\x18\a \x01(\bR\x12allowUnknownMember\"\xa3\x01\n" +
 	"\fExpectedCase\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.hush.v1.CaseStateR\x05state\x12\x1a\n" +
@@ -2665,11 +2694,12 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x06active\x18\x04 \x01(\bR\x06active\"h\n" +
 	"\x13ListInvitesResponse\x12)\n" +
 	"\ainvites\x18\x01 \x03(\v2\x0f.hush.v1.InviteR\ainvites\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"O\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x81\x01\n" +
 	"\tModerator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x16\n" +
-	"\x06senior\x18\x03 \x01(\bR\x06senior\"6\n" +
+	"\x06senior\x18\x03 \x01(\bR\x06senior\x120\n" +
+	"\x14allow_unknown_member\x18\x04 \x01(\bR\x12allowUnknownMember\"6\n" +
 	"\x14AddModeratorResponse\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +

@@ -70,7 +70,7 @@ func (x *MemberCertificate) GetMemberKey() []byte {
 // Moderation signs it.
 type SuspensionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time of the last change in Unix milliseconds. The highest version wins.
+	// At least the time of the last change in Unix milliseconds. It never decreases, and the highest version wins.
 	Version   uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Standings []*MemberStanding `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
 	// The entry only stores these, so that a rollback of moderation revives nothing.
@@ -296,7 +296,9 @@ func (*GetHeldSuspensionsRequest) Descriptor() ([]byte, []int) {
 type GetHeldSuspensionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest signed SuspensionList that the shard has committed, if any.
-	List          *Signed `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	List *Signed `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	// The agreed time since which this replica has been running, or 0 if it is still starting.
+	StartUnixMs   uint64 `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *GetHeldSuspensionsResponse) GetList() *Signed {
 	return nil
 }
 
+func (x *GetHeldSuspensionsResponse) GetStartUnixMs() uint64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
 // MemberStanding is one member's sanctions. Two standings merge by their times, so the entry's copy
 // of the list repairs a rollback of moderation.
 type MemberStanding struct {
@@ -351,8 +360,10 @@ type MemberStanding struct {
 	// TakeActionRequest.reason of the last warning, and of the current suspension.
 	WarningReason    uint32 `protobuf:"varint,5,opt,name=warning_reason,json=warningReason,proto3" json:"warning_reason,omitempty"`
 	SuspensionReason uint32 `protobuf:"varint,6,opt,name=suspension_reason,json=suspensionReason,proto3" json:"suspension_reason,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set instead of member_key if moderation has lost the member's key.
+	Fingerprint   string `protobuf:"bytes,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStanding) Reset() {
@@ -425,6 +436,13 @@ func (x *MemberStanding) GetSuspensionReason() uint32 {
 		return x.SuspensionReason
 	}
 	return 0
+}
+
+func (x *MemberStanding) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
 }
 
 type PublishKeysRequest struct {
@@ -789,9 +807,10 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"Revocation\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x04R\rexpiresUnixMs\"\x1b\n" +
-	"\x19GetHeldSuspensionsRequest\"A\n" +
+	"\x19GetHeldSuspensionsRequest\"e\n" +
 	"\x1aGetHeldSuspensionsResponse\x12#\n" +
-	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\"\xef\x01\n" +
+	"\x04list\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04list\x12\"\n" +
+	"\rstart_unix_ms\x18\x02 \x01(\x04R\vstartUnixMs\"\x91\x02\n" +
 	"\x0eMemberStanding\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12\x1c\n" +
@@ -799,7 +818,8 @@ const file_hush_v1_moderation_proto_rawDesc = "" +
 	"\x0fchanged_unix_ms\x18\x03 \x01(\x04R\rchangedUnixMs\x12$\n" +
 	"\x0ewarned_unix_ms\x18\x04 \x01(\x04R\fwarnedUnixMs\x12%\n" +
 	"\x0ewarning_reason\x18\x05 \x01(\rR\rwarningReason\x12+\n" +
-	"\x11suspension_reason\x18\x06 \x01(\rR\x10suspensionReason\"9\n" +
+	"\x11suspension_reason\x18\x06 \x01(\rR\x10suspensionReason\x12 \n" +
+	"\vfingerprint\x18\a \x01(\tR\vfingerprint\"9\n" +
 	"\x12PublishKeysRequest\x12#\n" +
 	"\x04keys\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\x04keys\"8\n" +
 	"\x13PublishKeysResponse\x12!\n" +

@@ -30,7 +30,7 @@ type ModerationCommand struct {
 	// Set for a console call. Only the first command with a request_id is executed.
 	Moderator *Moderator `protobuf:"bytes,3,opt,name=moderator,proto3" json:"moderator,omitempty"`
 	RequestId []byte     `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Set with take_action: every report that was written up to this time has been filed.
+	// Set with take_action and confirm_deliveries: every report that was written up to this time has been filed.
 	IntakeUnixMs uint64 `protobuf:"varint,5,opt,name=intake_unix_ms,json=intakeUnixMs,proto3" json:"intake_unix_ms,omitempty"`
 	// Types that are valid to be assigned to Command:
 	//
@@ -50,6 +50,7 @@ type ModerationCommand struct {
 	//	*ModerationCommand_Audit
 	//	*ModerationCommand_SetContact
 	//	*ModerationCommand_RunTimers_
+	//	*ModerationCommand_ResolveHeartbeatGap
 	Command       isModerationCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -271,6 +272,15 @@ func (x *ModerationCommand) GetRunTimers() *ModerationCommand_RunTimers {
 	return nil
 }
 
+func (x *ModerationCommand) GetResolveHeartbeatGap() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*ModerationCommand_ResolveHeartbeatGap); ok {
+			return x.ResolveHeartbeatGap
+		}
+	}
+	return 0
+}
+
 type isModerationCommand_Command interface {
 	isModerationCommand_Command()
 }
@@ -341,6 +351,11 @@ type ModerationCommand_RunTimers_ struct {
 	RunTimers *ModerationCommand_RunTimers `protobuf:"bytes,40,opt,name=run_timers,json=runTimers,proto3,oneof"`
 }
 
+type ModerationCommand_ResolveHeartbeatGap struct {
+	// Decides the heartbeat gap. The value is GetHeldSuspensionsResponse.start_unix_ms.
+	ResolveHeartbeatGap uint64 `protobuf:"varint,41,opt,name=resolve_heartbeat_gap,json=resolveHeartbeatGap,proto3,oneof"`
+}
+
 func (*ModerationCommand_AddRatchets_) isModerationCommand_Command() {}
 
 func (*ModerationCommand_PublishKeys_) isModerationCommand_Command() {}
@@ -372,6 +387,8 @@ func (*ModerationCommand_Audit) isModerationCommand_Command() {}
 func (*ModerationCommand_SetContact) isModerationCommand_Command() {}
 
 func (*ModerationCommand_RunTimers_) isModerationCommand_Command() {}
+
+func (*ModerationCommand_ResolveHeartbeatGap) isModerationCommand_Command() {}
 
 // Ratchet is the state of a hash ratchet at one epoch.
 type Ratchet struct {
@@ -495,6 +512,9 @@ type ModerationTotals struct {
 	ListUnixMs uint64 `protobuf:"varint,40,opt,name=list_unix_ms,json=listUnixMs,proto3" json:"list_unix_ms,omitempty"`
 	// A rollback has lost joins, so some certified members are not in the tables.
 	HasLostMembers bool `protobuf:"varint,41,opt,name=has_lost_members,json=hasLostMembers,proto3" json:"has_lost_members,omitempty"`
+	// The interval without a heartbeat that is not yet known to be an outage or a rollback, or 0.
+	GapStartUnixMs uint64 `protobuf:"varint,42,opt,name=gap_start_unix_ms,json=gapStartUnixMs,proto3" json:"gap_start_unix_ms,omitempty"`
+	GapEndUnixMs   uint64 `protobuf:"varint,43,opt,name=gap_end_unix_ms,json=gapEndUnixMs,proto3" json:"gap_end_unix_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -618,6 +638,20 @@ func (x *ModerationTotals) GetHasLostMembers() bool {
 		return x.HasLostMembers
 	}
 	return false
+}
+
+func (x *ModerationTotals) GetGapStartUnixMs() uint64 {
+	if x != nil {
+		return x.GapStartUnixMs
+	}
+	return 0
+}
+
+func (x *ModerationTotals) GetGapEndUnixMs() uint64 {
+	if x != nil {
+		return x.GapEndUnixMs
+	}
+	return 0
 }
 
 type EpochDirectories struct {
@@ -1557,7 +1591,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xce\x11\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\x84\x12\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1584,7 +1618,8 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\vset_contact\x18\x18 \x01(\tH\x00R\n" +
 	"setContact\x12E\n" +
 	"\n" +
-	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x1a1\n" +
+	"run_timers\x18( \x01(\v2$.hush.v1.ModerationCommand.RunTimersH\x00R\trunTimers\x124\n" +
+	"\x15resolve_heartbeat_gap\x18) \x01(\x04H\x00R\x13resolveHeartbeatGap\x1a1\n" +
 	"\tRunTimers\x12$\n" +
 	"\x0eis_after_start\x18\x01 \x01(\bR\fisAfterStart\x1a_\n" +
 	"\vAddRatchets\x12,\n" +
@@ -1628,7 +1663,7 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tchain_key\x18\x02 \x01(\fR\bchainKey\"7\n" +
 	"\aKeyring\x12,\n" +
-	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\"\xbe\x04\n" +
+	"\bratchets\x18\x01 \x03(\v2\x10.hush.v1.RatchetR\bratchets\"\x90\x05\n" +
 	"\x10ModerationTotals\x12\x1f\n" +
 	"\vfloor_epoch\x18\x01 \x01(\x04R\n" +
 	"floorEpoch\x12%\n" +
@@ -1646,7 +1681,9 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\x19single_use_expiry_unix_ms\x18\x1f \x01(\x04R\x15singleUseExpiryUnixMs\x12 \n" +
 	"\flist_unix_ms\x18( \x01(\x04R\n" +
 	"listUnixMs\x12(\n" +
-	"\x10has_lost_members\x18) \x01(\bR\x0ehasLostMembers\"q\n" +
+	"\x10has_lost_members\x18) \x01(\bR\x0ehasLostMembers\x12)\n" +
+	"\x11gap_start_unix_ms\x18* \x01(\x04R\x0egapStartUnixMs\x12%\n" +
+	"\x0fgap_end_unix_ms\x18+ \x01(\x04R\fgapEndUnixMs\"q\n" +
 	"\x10EpochDirectories\x12*\n" +
 	"\bhop_keys\x18\x01 \x03(\v2\x0f.hush.v1.SignedR\ahopKeys\x121\n" +
 	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"K\n" +
@@ -1791,6 +1828,7 @@ func file_hush_v1_moderation_state_proto_init() {
 		(*ModerationCommand_Audit)(nil),
 		(*ModerationCommand_SetContact)(nil),
 		(*ModerationCommand_RunTimers_)(nil),
+		(*ModerationCommand_ResolveHeartbeatGap)(nil),
 	}
 	file_hush_v1_moderation_state_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

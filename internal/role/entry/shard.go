@@ -96,6 +96,7 @@ func (s *Shard) Run(ctx context.Context) error {
 		return nil
 	}
 	s.log.hasRecovered.Store(true)
+	s.log.startUnixMs.Store(uint64(s.env.Clock.Now().UnixMilli()))
 	for _, run := range []func(context.Context){
 		s.followPlans, s.log.followSuspensions, s.admitter.batchSubmissions, s.runner.startRounds,
 		s.runner.sendReports, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,

@@ -30,6 +30,8 @@ type shardLog struct {
 	uptime   *uptime
 	// hasRecovered is true once state includes everything committed before this replica started.
 	hasRecovered atomic.Bool
+	// startUnixMs is the agreed time at which hasRecovered was set, or 0.
+	startUnixMs atomic.Uint64
 }
 
 // getLane returns the lane to which this replica admits onions.

@@ -50,7 +50,7 @@ func (s suspensionService) GetHeldSuspensions(ctx context.Context, _ *hushpb.Get
 	if err := s.log.group.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	return &hushpb.GetHeldSuspensionsResponse{List: s.log.state.GetSuspensions().Signed}, nil
+	return &hushpb.GetHeldSuspensionsResponse{List: s.log.state.GetSuspensions().Signed, StartUnixMs: s.log.startUnixMs.Load()}, nil
 }
 
 // enforceSuspensions passes on warnings, and ends the connections of suspended members.

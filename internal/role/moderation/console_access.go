@@ -23,10 +23,7 @@ const (
 	maxContactSize               = 200
 )
 
-var (
-	moderatorNamePattern = regexp.MustCompile(`^[\pL\pN._-]{1,64}$`)
-	fingerprintPattern   = regexp.MustCompile(`^[a-z2-7]{32}$`)
-)
+var moderatorNamePattern = regexp.MustCompile(`^[\pL\pN._-]{1,64}$`)
 
 func (c *console) CreateInvite(ctx context.Context, request *hushpb.CreateInviteRequest) (*hushpb.CreateInviteResponse, error) {
 	if err := checkLimit("label size in bytes", len(request.Label), maxTextSize); err != nil {
@@ -81,14 +78,23 @@ func (c *console) AddModerator(ctx context.Context, moderator *hushpb.Moderator)
 	if err := requireAdministrator(ctx); err != nil {
 		return nil, err
 	}
+	hasMember := moderator.Member != ""
 	moderator.Name, moderator.Member = normalizeModeratorName(moderator.Name), normalizeIdentifier(moderator.Member)
 	if !moderatorNamePattern.MatchString(moderator.Name) || moderator.Name == administrator.Name {
 		return nil, status.Errorf(codes.InvalidArgument,
 			"name %q must have 1 to 64 letters, digits, dots, underscores or hyphens, and must not be %q", moderator.Name, administrator.Name)
 	}
-	if moderator.Member != "" && !fingerprintPattern.MatchString(moderator.Member) {
+	if hasMember && !state.FingerprintPattern.MatchString(moderator.Member) {
 		return nil, status.Errorf(codes.InvalidArgument, "member %q is not a fingerprint: expected 32 characters from a-z and 2-7", moderator.Member)
 	}
+	if hasMember {
+		var refusal error
+		err := c.readState(func(view *state.View) { refusal = view.CheckMember(moderator.Member, moderator.AllowUnknownMember) })
+		if err = cmp.Or(err, refusal); err != nil {
+			return nil, err
+		}
+	}
+	moderator.AllowUnknownMember = false
 	token := getCaller(ctx).deriveValue("moderator-token")
 	command := &hushpb.ModerationCommand_AddModerator{Moderator: moderator, TokenHash: hashToken(token[:])}
 	if _, err := c.executeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddModerator_{AddModerator: command}}); err != nil {

@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,7 +55,7 @@ func (m *Moderation) recoverState(ctx context.Context) error {
 	return m.checkHeartbeat(ctx)
 }
 
-// checkHeartbeat revokes the single-use invites if the state may be from a backup. importSeed has made the local state current.
+// checkHeartbeat records a gap if the state may be from a backup. importSeed has made the local state current.
 func (m *Moderation) checkHeartbeat(ctx context.Context) error {
 	var hasGap bool
 	if err := m.readState(func(view *state.View) { hasGap = view.HasHeartbeatGap(m.getNowUnixMs()) }); err != nil || !hasGap {
@@ -141,10 +142,21 @@ func (m *Moderation) fetchHeldList(ctx context.Context) error {
 		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
 			return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{})
 		})
-	if err == nil {
-		_, err = m.mergeHeldList(ctx, response.List)
+	if err != nil {
+		return err
 	}
-	return err
+	if _, err := m.mergeHeldList(ctx, response.List); err != nil {
+		return err
+	}
+	var hasGap bool
+	if err := m.readState(func(view *state.View) { hasGap = view.HasUnresolvedGap() }); err != nil || !hasGap {
+		return err
+	}
+	// The request ID stops a late copy of the command from resolving a later gap.
+	return m.proposeCommand(ctx, &hushpb.ModerationCommand{
+		RequestId: []byte(rand.Text()),
+		Command:   &hushpb.ModerationCommand_ResolveHeartbeatGap{ResolveHeartbeatGap: response.StartUnixMs},
+	})
 }
 
 // waitForRevocations must precede the read of an invite or a credential that grants access.

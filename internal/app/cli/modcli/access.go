@@ -1,6 +1,7 @@
 package modcli
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -99,10 +100,15 @@ func newInviteListCommand() *cobra.Command {
 	return addLimitFlag(command)
 }
 
+const forceUsage = "accept a --member of whom moderation has no record, after a restore of every server"
+
 func newModeratorCommand() *cobra.Command {
 	moderator := new(hushpb.Moderator)
 	add := newConsoleCommand("add NAME", "Print the secret credential of a new moderator, once",
 		`moderator add reviewer --member "$FINGERPRINT" --dir network > moderator.txt`, func(i invocation) error {
+			if i.command.Flags().Changed("member") && moderator.Member == "" {
+				return errors.New("--member is empty: give the moderator's fingerprint, or omit the flag if they are not a member")
+			}
 			moderator.Name = i.arguments[0]
 			response, err := i.AddModerator(i.ctx, moderator)
 			if err != nil {
@@ -111,6 +117,7 @@ func newModeratorCommand() *cobra.Command {
 			return i.printLine(map[string]string{"credential": response.Credential}, response.Credential)
 		})
 	add.Flags().StringVar(&moderator.Member, "member", "", "the moderator's own `fingerprint`, which hides the cases about them")
+	add.Flags().BoolVar(&moderator.AllowUnknownMember, "force", false, forceUsage)
 	add.Flags().BoolVar(&moderator.Senior, "senior", false, "allow closing escalated cases")
 	command := &cobra.Command{Use: "moderator", Short: "Add, list and revoke moderators, as the administrator", Example: add.Example}
 	command.AddCommand(add,

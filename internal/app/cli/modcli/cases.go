@@ -132,6 +132,7 @@ func newActionCommands() (commands []*cobra.Command) {
 		command.Flags().StringVar(&request.Note, "note", "", "a note for the audit log")
 		if definition.action == hushpb.Action_ACTION_WARN || definition.action == hushpb.Action_ACTION_SUSPEND {
 			command.Flags().StringVar(&request.Member, "member", "", "act on this `fingerprint`, without a case")
+			command.Flags().BoolVar(&request.AllowUnknownMember, "force", false, forceUsage)
 			command.Flags().StringVar(&reasonName, "reason", "", "tell the member why: threat, harassment or spam. Omit it if that would point to the reporter")
 		}
 		commands = append(commands, command)

@@ -89,6 +89,9 @@ func (i invocation) listActiveInvites(request *hushpb.TakeActionRequest) ([]*inv
 	response, err := i.ListSuspended(i.ctx, &hushpb.ListSuspendedRequest{MemberPrefix: request.Member})
 	for _, listed := range response.GetMembers() {
 		addInvite(listed.Invite)
+		if len(listed.Standing.GetMemberKey()) == 0 {
+			i.command.PrintErrln("Moderation has no record of this member, so it cannot detect a mistyped fingerprint. Check it.")
+		}
 	}
 	return active, err
 }

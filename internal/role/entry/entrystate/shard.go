@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
@@ -116,20 +117,29 @@ type SuspensionList struct {
 	// Contact is the signed ModerationContact, or nil.
 	Contact   *hushpb.Signed
 	standings map[string]*hushpb.MemberStanding
+	// standingsByFingerprint holds the standings that have no member key.
+	standingsByFingerprint map[string]*hushpb.MemberStanding
 }
 
 // NewSuspensionList indexes list, which is the payload of signed.
 func NewSuspensionList(signed *hushpb.Signed, list *hushpb.SuspensionList) *SuspensionList {
-	indexed := &SuspensionList{signed, list.Version, list.Contact, make(map[string]*hushpb.MemberStanding, len(list.Standings))}
+	indexed := &SuspensionList{signed, list.Version, list.Contact, make(map[string]*hushpb.MemberStanding, len(list.Standings)), map[string]*hushpb.MemberStanding{}}
 	for _, standing := range list.Standings {
-		indexed.standings[string(standing.MemberKey)] = standing
+		if len(standing.MemberKey) == 0 {
+			indexed.standingsByFingerprint[standing.Fingerprint] = standing
+		} else {
+			indexed.standings[string(standing.MemberKey)] = standing
+		}
 	}
 	return indexed
 }
 
 // FindStanding returns nil for a member without sanctions.
 func (l *SuspensionList) FindStanding(member MemberKey) *hushpb.MemberStanding {
-	return l.standings[string(member[:])]
+	if standing := l.standings[string(member[:])]; standing != nil || len(l.standingsByFingerprint) == 0 {
+		return standing
+	}
+	return l.standingsByFingerprint[franking.FormatFingerprint(member)]
 }
 
 // NewShard returns the state before any command. slotSize is the size of a tag, its signature and an onion.

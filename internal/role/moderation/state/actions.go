@@ -34,14 +34,14 @@ func (t *transaction) takeAction(request *hushpb.TakeActionRequest) error {
 }
 
 func (t *transaction) actOnMember(request *hushpb.TakeActionRequest) error {
-	switch {
+	switch memberError := t.CheckMember(request.Member, request.AllowUnknownMember && t.command.Version >= 3); {
 	case isSelf(t.command.Moderator, request.Member):
 		return status.Error(codes.PermissionDenied, "a moderator cannot change their own standing")
-	case t.getMemberKey(request.Member) == nil:
-		return status.Errorf(codes.NotFound, "no member has the fingerprint %q", request.Member)
+	case memberError != nil:
+		return memberError
 	case request.Action == hushpb.Action_ACTION_REINSTATE && !t.getStanding(request.Member).GetSuspended():
 		return status.Errorf(codes.FailedPrecondition, "member %s is not suspended", request.Member)
-	case t.command.Version >= 2 && !t.command.Moderator.GetSenior() && t.hasSeniorRuling(t.getStanding(request.Member), t.listRulings(request.Member)):
+	case t.command.Version >= 2 && !t.command.Moderator.GetSenior() && t.mayOverrideSenior(request):
 		return status.Errorf(codes.PermissionDenied, "a senior moderator has ruled on member %s: only a senior moderator can change that ruling", request.Member)
 	}
 	t.applySanction(request, request.Member)

@@ -54,6 +54,9 @@ func (t *transaction) addRatchets(command *hushpb.ModerationCommand_AddRatchets)
 		t.Totals.FloorEpoch = min(t.Totals.FloorEpoch, added.Epoch)
 		ratchets = append(slices.DeleteFunc(ratchets, func(held *hushpb.Ratchet) bool { return keyring.Derives(added, held) }), added)
 		t.restartIntake()
+		if !command.OnlyIfEmpty {
+			t.recordLostMembers()
+		}
 	}
 	t.putMessage(keyringTable.buildKey(), &hushpb.Keyring{Ratchets: ratchets})
 	if t.command.Moderator != nil {

@@ -4,9 +4,14 @@ package state
 // rollback has lost a join. It does not name the invite: the entry could then group the members by invite.
 //
 // If the entry is rolled back too, only a gap in the state's own time remains. So the state records a heartbeat
-// while a single-use invite is valid, and a replica that starts after a gap revokes the unused ones.
+// while a single-use invite is valid. A replica that starts after a gap revokes the unused ones, unless an entry
+// replica has run throughout that gap.
 
-import "hushmarket.example/hush/internal/protocol/hushpb"
+import (
+	"cmp"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
 
 const (
 	// admissionPublishIntervalMs bounds how often joins change the suspension list.
@@ -24,7 +29,7 @@ func (t *transaction) recordAdmissionTime() {
 }
 
 func (v *View) isAdmissionTimeDue(nowUnixMs uint64) bool {
-	return v.Totals.LastAdmissionUnixMs > v.Totals.ListedAdmissionUnixMs && nowUnixMs >= v.Totals.SuspensionVersion+admissionPublishIntervalMs
+	return v.Totals.LastAdmissionUnixMs > v.Totals.ListedAdmissionUnixMs && nowUnixMs >= v.getListTime()+admissionPublishIntervalMs
 }
 
 func (t *transaction) publishAdmissionTime() {
@@ -39,7 +44,13 @@ func (t *transaction) revokeUncountedInvites(admissionUnixMs uint64) {
 		return
 	}
 	t.Totals.LastAdmissionUnixMs, t.Totals.ListedAdmissionUnixMs = admissionUnixMs, admissionUnixMs
-	t.revokeUsableInvites(func(invite *hushpb.Invite) bool { return invite.CreatedUnixMs <= admissionUnixMs })
+	t.recordLostMembers()
+	t.revokeUsableInvites(func(invite *hushpb.Invite) bool { return t.mayPrecede(invite, admissionUnixMs) })
+}
+
+// mayPrecede reports whether invite was created up to unixMs, or by a clock that was ahead.
+func (t *transaction) mayPrecede(invite *hushpb.Invite, unixMs uint64) bool {
+	return invite.CreatedUnixMs <= unixMs || t.command.Version >= 3 && invite.CreatedUnixMs > t.command.UnixMs
 }
 
 func (t *transaction) revokeUsableInvites(isMatch func(*hushpb.Invite) bool) {
@@ -64,14 +75,36 @@ func (v *View) isHeartbeatDue(nowUnixMs uint64) bool {
 	return nowUnixMs < v.Totals.SingleUseExpiryUnixMs && max(nowUnixMs, last)-min(nowUnixMs, last) >= heartbeatIntervalMs
 }
 
-// HasHeartbeatGap reports whether a starting replica must propose RunTimers with IsAfterStart.
+// HasHeartbeatGap reports whether a starting replica must propose RunTimers with IsAfterStart. The
+// gap is measured from when the next heartbeat was due.
 func (v *View) HasHeartbeatGap(nowUnixMs uint64) bool {
-	return nowUnixMs < v.Totals.SingleUseExpiryUnixMs && nowUnixMs > v.Totals.HeartbeatUnixMs+maxHeartbeatGapMs
+	return v.exceedsHeartbeatAge(nowUnixMs, heartbeatIntervalMs+maxHeartbeatGapMs)
+}
+
+func (v *View) exceedsHeartbeatAge(nowUnixMs, maxAgeMs uint64) bool {
+	return nowUnixMs < v.Totals.SingleUseExpiryUnixMs && nowUnixMs > v.Totals.HeartbeatUnixMs+maxAgeMs
 }
 
 func (t *transaction) recordHeartbeat(isAfterStart bool) {
-	if isAfterStart && t.HasHeartbeatGap(t.command.UnixMs) {
+	switch {
+	case !isAfterStart:
+	case t.command.Version >= 3 && t.HasHeartbeatGap(t.command.UnixMs):
+		t.Totals.GapStartUnixMs, t.Totals.GapEndUnixMs = cmp.Or(t.Totals.GapStartUnixMs, t.Totals.HeartbeatUnixMs), t.command.UnixMs
+	case t.command.Version < 3 && t.exceedsHeartbeatAge(t.command.UnixMs, maxHeartbeatGapMs):
 		t.revokeUsableInvites(func(invite *hushpb.Invite) bool { return invite.UseLimit == 1 })
 	}
 	t.Totals.HeartbeatUnixMs = t.command.UnixMs
+}
+
+// HasUnresolvedGap reports whether ResolveHeartbeatGap must precede the next join.
+func (v *View) HasUnresolvedGap() bool { return v.Totals.GapEndUnixMs != 0 }
+
+// resolveHeartbeatGap follows the merge of the list of an entry replica that has run since entryStartUnixMs, which is 0 if unknown.
+func (t *transaction) resolveHeartbeatGap(entryStartUnixMs uint64) {
+	if t.HasUnresolvedGap() && (entryStartUnixMs == 0 || entryStartUnixMs > t.Totals.GapStartUnixMs) {
+		t.revokeUsableInvites(func(invite *hushpb.Invite) bool {
+			return invite.UseLimit == 1 && t.mayPrecede(invite, t.Totals.GapEndUnixMs)
+		})
+	}
+	t.Totals.GapStartUnixMs, t.Totals.GapEndUnixMs = 0, 0
 }

@@ -78,24 +78,17 @@ func (t *transaction) insertMember(memberKey []byte) {
 	t.Totals.MemberCount++
 }
 
-// restoreMember inserts a certified member whom a rollback may have lost.
-func (t *transaction) restoreMember(memberKey []byte) {
-	if t.getMemberKey(formatFingerprint(memberKey)) == nil {
-		t.insertMember(memberKey)
-	}
-}
-
 func (v *View) getStanding(fingerprint string) *hushpb.MemberStanding {
 	return get[hushpb.MemberStanding](v, standingTable.buildKey([]byte(fingerprint)))
 }
 
 // BuildSuspensionList returns the list whose version is Totals.SuspensionVersion.
 func (v *View) BuildSuspensionList() *hushpb.SuspensionList {
-	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion, Revocations: v.listRevocations(v.Totals.SuspensionVersion), Contact: v.getSignedContact()}
+	list := &hushpb.SuspensionList{Version: v.Totals.SuspensionVersion, Revocations: v.listRevocations(v.getListTime()), Contact: v.getSignedContact()}
 	list.LastAdmissionUnixMs = v.Totals.ListedAdmissionUnixMs
 	for _, value := range v.scanPrefix(standingTable.buildKey()) {
 		standing := decode[hushpb.MemberStanding](v, value)
-		if standing.ChangedUnixMs != 0 || standing.WarnedUnixMs+warningLifetimeMs > list.Version {
+		if standing.ChangedUnixMs != 0 || standing.WarnedUnixMs+warningLifetimeMs > v.getListTime() {
 			list.Standings = append(list.Standings, standing)
 		}
 	}
@@ -107,7 +100,7 @@ func (v *View) BuildSuspensionList() *hushpb.SuspensionList {
 func (v *View) FindLostStandings(list *hushpb.SuspensionList) *hushpb.SuspensionList {
 	lost := &hushpb.SuspensionList{Version: list.Version, LastAdmissionUnixMs: list.LastAdmissionUnixMs}
 	for _, standing := range list.Standings {
-		held := v.getStanding(formatFingerprint(standing.MemberKey))
+		held := v.getStanding(formatStandingMember(standing))
 		if standing.ChangedUnixMs > held.GetChangedUnixMs() || standing.WarnedUnixMs > held.GetWarnedUnixMs() {
 			lost.Standings = append(lost.Standings, standing)
 		}
@@ -138,19 +131,28 @@ func (t *transaction) mergeStandings(list *hushpb.SuspensionList) {
 	}
 	t.revokeUncountedInvites(lost.LastAdmissionUnixMs)
 	for _, other := range lost.Standings {
-		t.restoreMember(other.MemberKey)
-		t.updateStanding(formatFingerprint(other.MemberKey), func(standing *hushpb.MemberStanding) {
-			if other.ChangedUnixMs > standing.ChangedUnixMs {
-				standing.Suspended, standing.ChangedUnixMs, standing.SuspensionReason = other.Suspended, other.ChangedUnixMs, other.SuspensionReason
-			}
+		if len(other.MemberKey) > 0 {
+			t.restoreMember(other.MemberKey)
+		}
+		member := formatStandingMember(other)
+		t.updateStanding(member, func(standing *hushpb.MemberStanding) {
 			if other.WarnedUnixMs > standing.WarnedUnixMs {
 				standing.WarnedUnixMs, standing.WarningReason = other.WarnedUnixMs, other.WarningReason
+				t.auditLostRuling(auditWarn, member, other.WarningReason)
+			}
+			if other.ChangedUnixMs > standing.ChangedUnixMs {
+				standing.Suspended, standing.ChangedUnixMs, standing.SuspensionReason = other.Suspended, other.ChangedUnixMs, other.SuspensionReason
+				action := auditReinstate
+				if other.Suspended {
+					action = auditSuspend
+				}
+				t.auditLostRuling(action, member, other.SuspensionReason)
 			}
 		})
 	}
 }
 
-// applySanction applies the part of request that concerns a known member.
+// applySanction applies the part of request that concerns a member.
 func (t *transaction) applySanction(request *hushpb.TakeActionRequest, fingerprint string) {
 	switch request.Action {
 	case hushpb.Action_ACTION_WARN:
@@ -172,7 +174,10 @@ func (t *transaction) applySanction(request *hushpb.TakeActionRequest, fingerpri
 func (t *transaction) updateStanding(fingerprint string, update func(*hushpb.MemberStanding)) {
 	standing := t.getStanding(fingerprint)
 	if standing == nil {
-		standing = &hushpb.MemberStanding{MemberKey: t.getMemberKey(fingerprint)}
+		standing = new(hushpb.MemberStanding)
+	}
+	if standing.MemberKey, standing.Fingerprint = t.getMemberKey(fingerprint), ""; standing.MemberKey == nil {
+		standing.Fingerprint = fingerprint
 	}
 	update(standing)
 	t.putMessage(standingTable.buildKey([]byte(fingerprint)), standing)
@@ -182,4 +187,16 @@ func (t *transaction) updateStanding(fingerprint string, update func(*hushpb.Mem
 func (t *transaction) advanceListVersion() {
 	t.Totals.SuspensionVersion = max(t.command.UnixMs, t.Totals.SuspensionVersion+1)
 	t.Totals.ListedAdmissionUnixMs = t.Totals.LastAdmissionUnixMs
+	if t.command.Version >= 3 {
+		t.Totals.ListUnixMs = t.command.UnixMs
+	}
+}
+
+// getListTime returns the time at which the list's warnings and revocations are tested for expiry.
+func (v *View) getListTime() uint64 { return cmp.Or(v.Totals.ListUnixMs, v.Totals.SuspensionVersion) }
+
+// isListOutdated reports whether the clock was set back after the list's last change, or the list has no time. The
+// second gives every network a list whose version is above 0, without which an entry shard admits nobody.
+func (v *View) isListOutdated(nowUnixMs uint64) bool {
+	return v.Totals.ListUnixMs == 0 || v.Totals.ListUnixMs > nowUnixMs+admissionPublishIntervalMs
 }

@@ -56,8 +56,24 @@ func selectCurrentSuspensions(rulings []*hushpb.AuditEntry) (suspensions []*hush
 	return suspensions
 }
 
-// hasSeniorRuling reports whether an action on a member, without an open case, could override a
-// senior moderator. A suspension whose audit entry a rollback has lost may be a senior's.
+// auditLostRuling records a sanction that returned from the entry's list. Its entry names no moderator.
+func (t *transaction) auditLostRuling(action, member string, reason uint32) {
+	if t.command.Version >= 3 {
+		t.appendAudit(&hushpb.AuditEntry{Action: action, Member: member, Reason: reason})
+	}
+}
+
+// mayOverrideSenior reports whether request, which names a member and no case, could override a senior moderator.
+func (t *transaction) mayOverrideSenior(request *hushpb.TakeActionRequest) bool {
+	rulings := t.listRulings(request.Member)
+	if t.command.Version >= 3 && request.Action != hushpb.Action_ACTION_REINSTATE && t.includesSenior(rulings) {
+		return true
+	}
+	return t.hasSeniorRuling(t.getStanding(request.Member), rulings)
+}
+
+// hasSeniorRuling reports whether reinstating a suspended member, or sanctioning another without an open case, could
+// override a senior moderator. A suspension whose audit entry a rollback has lost may be a senior's.
 func (v *View) hasSeniorRuling(standing *hushpb.MemberStanding, rulings []*hushpb.AuditEntry) bool {
 	if standing.GetSuspended() {
 		if rulings = selectCurrentSuspensions(rulings); len(rulings) == 0 {
@@ -86,13 +102,19 @@ func (v *View) hasSeniorCaseRuling(c *hushpb.Case) bool {
 	return v.includesSenior(rulings)
 }
 
+// includesSenior counts a ruling that a rollback has lost as a senior's.
 func (v *View) includesSenior(rulings []*hushpb.AuditEntry) bool {
-	// Entries of version 1 do not record the role.
+	// Entries of version 1 do not record the role, and those of version 2 cannot be distinguished from them.
 	isSenior := map[string]bool{AdministratorName: true}
 	for _, moderator := range v.ListModerators() {
 		isSenior[moderator.Name] = moderator.Senior
 	}
-	return slices.ContainsFunc(rulings, func(ruling *hushpb.AuditEntry) bool { return ruling.Senior || isSenior[ruling.Moderator] })
+	return slices.ContainsFunc(rulings, func(ruling *hushpb.AuditEntry) bool {
+		if ruling.HasRole {
+			return ruling.Senior || ruling.Moderator == ""
+		}
+		return ruling.Senior || isSenior[ruling.Moderator]
+	})
 }
 
 // buildHistory merges a case's own entries with the newest sanctions of its sender. An action on
@@ -123,10 +145,10 @@ func (v *View) ListSuspended(viewer *hushpb.Moderator, request *hushpb.ListSuspe
 	hidden := v.listHiddenSequences(viewer)
 	members, token := readPage(v, standingTable.buildKey([]byte(request.MemberPrefix)), request.Page, func(value []byte) *hushpb.SuspendedMember {
 		standing := decode[hushpb.MemberStanding](v, value)
-		if !standing.Suspended || isSelf(viewer, formatFingerprint(standing.MemberKey)) {
+		if !standing.Suspended || isSelf(viewer, formatStandingMember(standing)) {
 			return nil
 		}
-		listed := &hushpb.SuspendedMember{Member: formatFingerprint(standing.MemberKey), Standing: standing}
+		listed := &hushpb.SuspendedMember{Member: formatStandingMember(standing), Standing: standing}
 		rulings := v.listRulings(listed.Member)
 		listed.Invite, listed.SeniorRuling = v.findAdmittingInvite(listed.Member), v.hasSeniorRuling(standing, rulings)
 		if suspensions := selectCurrentSuspensions(rulings); len(suspensions) > 0 {

@@ -105,6 +105,8 @@ func (t *transaction) executeCommand() error {
 		return t.revokeModerator(command.RevokeModerator)
 	case *hushpb.ModerationCommand_RunTimers_:
 		t.runTimers()
+	case *hushpb.ModerationCommand_ResolveHeartbeatGap:
+		t.resolveHeartbeatGap(command.ResolveHeartbeatGap)
 	case *hushpb.ModerationCommand_SetContact:
 		t.setContact(command.SetContact)
 	case *hushpb.ModerationCommand_Audit:
