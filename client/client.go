@@ -64,6 +64,7 @@ func (c *Client) startRun(cancel context.CancelFunc) (err error) {
 func (c *Client) Close() error {
 	err := c.db.Run(func() error {
 		c.clock.advanceResumeRound(c.index.receivedIndexRound)
+		c.recovery.releaseLeases()
 		return nil
 	})
 	return c.releaseProfile(err)

@@ -48,6 +48,8 @@ type contactRecord struct {
 	ReadsPairs bool `cbor:",omitzero"`
 	// OwesName is set once a ContactState has lacked the name because of a restore.
 	OwesName bool `cbor:",omitzero"`
+	// LeaseEndRound is 0, or the round before which a text to the contact needs no log entry: see recovery_lease.go.
+	LeaseEndRound uint64 `cbor:",omitzero"`
 	timerHistory
 
 	// stateEntry and requestEntry carry the newest ContactState and the newest request that this process has queued.

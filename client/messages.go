@@ -188,6 +188,7 @@ func (t *messageTable) markSpanRead(span store.Span, limit int) int {
 	for _, message := range messages {
 		t.clearUnread(message)
 		t.startTimer(message)
+		t.recordReadMark(message)
 		t.putMessage(message)
 	}
 	return len(messages)

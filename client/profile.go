@@ -50,9 +50,8 @@ type profileRecord struct {
 	// Replay and Restoration are normally nil.
 	Replay      *replayRecord
 	Restoration *restorationRecord
-
-	// timedTextRound is the round of the newest disappearing text that this run has received.
-	timedTextRound uint64
+	// ReadMarks is what this copy has read, and OtherReadMarks what the log shows of other copies.
+	ReadMarks, OtherReadMarks readMarks `cbor:",omitempty"`
 }
 
 func (*profileRecord) GetKey() []byte { return tableProfile.buildKey() }

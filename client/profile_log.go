@@ -32,8 +32,7 @@ const (
 	logHeaderSize = 1 + 8
 	// maxLogEntrySize is the size at which an entry takes no further setting.
 	maxLogEntrySize = 4 << 10
-	// logActivityInterval bounds the time for which direct texts can follow the newest entry. Files that
-	// were copied during a run learn from the next entry that they lack them.
+	// logActivityInterval is the length of a lease: see recovery_lease.go.
 	logActivityInterval = 10 * time.Minute
 	// logRefreshInterval is the age at which the permanent settings are logged again. They thus outlive
 	// a profile's last time online by directory.MessageLifetime less this interval.
@@ -75,8 +74,6 @@ type profileLog struct {
 	runID identifier
 	// needsEntry makes the next entry due even if no setting has changed.
 	needsEntry bool
-	// hasSentText is set by a direct text, until the next entry.
-	hasSentText bool
 	// firstRound is the round of this run's first entry, once that has been read back.
 	firstRound uint64
 	// write is the entry that is being written, or nil. After a crash, a new entry repeats its settings.
@@ -120,8 +117,7 @@ func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedu
 		l.db.SaveRecord(&l.profile)
 		l.settings.deleteExpiredSettings()
 	}
-	isActivityDue := (l.hasSentText || l.profile.timedTextRound > l.storedRound) && round >= l.storedRound+l.network.CountRounds(logActivityInterval)
-	if l.write == nil && (l.needsEntry || isActivityDue || len(l.settings.unloggedKeys) > 0) {
+	if l.write == nil && (l.needsEntry || len(l.settings.unloggedKeys) > 0) {
 		l.buildLogEntry(round)
 	}
 	if flows = l.appendRefreshFlow(flows, round); l.write == nil {
@@ -162,7 +158,7 @@ func (l *profileLog) buildLogEntry(round uint64) {
 	for _, key := range slices.Sorted(maps.Keys(l.settings.unloggedKeys)) {
 		unlogged = append(unlogged, l.settings.byKey[key].Setting)
 	}
-	l.write, l.needsEntry, l.hasSentText = l.buildLogWrite(round, unlogged), false, false
+	l.write, l.needsEntry = l.buildLogWrite(round, unlogged), false
 }
 
 // buildLogWrite returns an entry with the longest prefix of settings that maxLogEntrySize allows.
@@ -219,8 +215,6 @@ func (l *profileLog) openLogEntry(envelope *receivedEnvelope) (entry logEntry, o
 	plaintext, ok := symmetric.Open(l.profile.LogKey.advanceTo(day).Key, data[:logHeaderSize], data[logHeaderSize:])
 	return entry, ok && store.Decode(plaintext, &entry) == nil
 }
-
-func (l *profileLog) recordSentText() { l.hasSentText = true }
 
 // requestEntry makes the next entry due, even if no setting has changed.
 func (l *profileLog) requestEntry() { l.needsEntry = true }

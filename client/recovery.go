@@ -46,6 +46,7 @@ func (p *profileRecovery) loadRecoveryState() error {
 	if !p.profile.HasLog {
 		return nil
 	}
+	p.recoverLeasedTexts()
 	return p.log.enableProfileLog()
 }
 

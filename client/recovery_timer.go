@@ -1,16 +1,54 @@
 package client
 
-import "time"
+import (
+	"maps"
+	"time"
 
-// screenDisappearedText takes each new text of a contact, and reports whether it must not be shown: its timer may have
-// ended on the copy of the profile that this one replaces. That copy received none later than logActivityInterval after its last entry.
-func (t *messageTable) screenDisappearedText(conversation *conversationRecord, message *messageRecord) bool {
-	timer := time.Duration(conversation.Contact.selectTimer(message)) * time.Second
-	if timer == 0 {
-		return false
+	"hushmarket.example/hush/client/internal/store"
+)
+
+// The mailboxes keep a text after it has disappeared. So a profile logs how far it has read each contact's disappearing
+// texts, and a restored copy drops those whose timers have ended. It shows the unread ones, whose timers never started.
+
+// readMark holds the highest sequence number and the highest round of a contact's disappearing texts that have been read.
+type readMark struct {
+	_               struct{} `cbor:",toarray"`
+	Sequence, Round uint64
+}
+
+// readMarks maps the ID of a conversation to its readMark.
+type readMarks map[identifier]readMark
+
+// raiseMark also drops the marks before firstLiveRound.
+func (m *readMarks) raiseMark(conversationID identifier, mark readMark, firstLiveRound uint64) {
+	if *m == nil {
+		*m = readMarks{}
 	}
-	p := &t.profile
-	p.timedTextRound = max(p.timedTextRound, message.Round)
-	return p.OtherCopyRound != 0 && message.Round <= p.OtherCopyRound+t.network.CountRounds(logActivityInterval) &&
-		message.Round+t.network.CountRounds(timer) <= p.RestoredRound
+	previous := (*m)[conversationID]
+	(*m)[conversationID] = readMark{Sequence: max(previous.Sequence, mark.Sequence), Round: max(previous.Round, mark.Round)}
+	maps.DeleteFunc(*m, func(_ identifier, other readMark) bool { return other.Round < firstLiveRound })
+}
+
+// recordReadMark follows the start of an incoming text's timer.
+func (t *messageTable) recordReadMark(message *messageRecord) {
+	if message.TimerSeconds != 0 && t.profile.HasLog {
+		t.profile.ReadMarks.raiseMark(message.ConversationID, readMark{Sequence: message.Sequence, Round: message.Round}, t.clock.getFirstLiveRound(t.clock.IndexRound))
+		t.db.SaveRecord(&t.profile)
+	}
+}
+
+// mergeReadMark takes another copy's settingReadMark. Marks only rise, so their order is irrelevant.
+func (t *settingTable) mergeReadMark(other setting) {
+	var mark readMark
+	if id := other.Key[1:]; len(id) == len(identifier{}) && !other.IsDeleted && store.Decode(other.Value, &mark) == nil {
+		t.profile.OtherReadMarks.raiseMark(identifier([]byte(id)), mark, t.clock.getFirstLiveRound(t.clock.IndexRound))
+		t.db.SaveRecord(&t.profile)
+	}
+}
+
+// screenDisappearedText takes each new text of a contact, and reports whether it must not be shown: the copy of the
+// profile that this one replaces has read it, and its timer may have ended before the restore.
+func (t *messageTable) screenDisappearedText(conversation *conversationRecord, message *messageRecord) bool {
+	timer, mark := time.Duration(conversation.Contact.selectTimer(message))*time.Second, t.profile.OtherReadMarks[conversation.ID]
+	return timer != 0 && message.Sequence <= mark.Sequence && message.Round <= mark.Round && message.Round+t.network.CountRounds(timer) <= t.profile.RestoredRound
 }

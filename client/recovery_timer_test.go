@@ -39,20 +39,20 @@ func TestRestoreShowsNoTextThatMayHaveDisappeared(t *testing.T) {
 	}
 }
 
-func TestRestoreShowsADisappearingTextThatFollowedTheLoss(t *testing.T) {
+func TestRestoreShowsExactlyTheUnreadDisappearingTexts(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	for _, m := range []*member{alice, bob} {
 		testutil.PanicOnError(m.SetTimer(id, time.Minute))
 		s.runUntilIdle()
 	}
-	backup := bob.takeBackup()
+	bob.takeBackup()
 	s.runUntilIdle()
-	s.skipTime(time.Hour)
-	s.exchangeTexts(id, "received ", 1, alice)
-	s.runRounds(4)
+	backup := bob.takeBackup() // It holds every log entry of the run so far.
+	s.exchangeTexts(id, "read ", 1, alice)
+	testutil.PanicOnError(bob.MarkRead(id, ""))
+	texts := s.exchangeTexts(id, "received ", 1, alice)
 	bob.isOffline = true
-	s.skipTime(time.Hour)
-	texts := s.exchangeTexts(id, "never received ", 1, alice)
+	texts = append(texts, s.exchangeTexts(id, "never received ", 1, alice)...)
 	s.skipTime(time.Hour)
 	s.expectTexts(s.replaceProfile(bob, backup), id, texts...)
 }

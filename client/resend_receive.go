@@ -151,6 +151,9 @@ func (re *resender) applyReturnedText(conversation *conversationRecord, text *hu
 		TimeMs: re.network.CloseTime(text.Round).UnixMilli(), Round: text.Round, Tag: tag[:], Seed: payload.Seed, IsPaired: payload.IsPaired, IsRecovered: true,
 	}
 	copy(message.ReplyTo[:], payload.ReplyTo)
+	if text.Round > re.profile.RestoredRound { // No replay of the log has covered it.
+		re.notices.addNotice(NoticeOutdated, identifier{}, re.network.CloseTime(text.Round))
+	}
 	message.senderTimerSeconds = new(uint32) // A disappearing text is never returned.
 	re.messages.insertText(conversation, message)
 }

@@ -66,7 +66,7 @@ func (re *resender) receiveRenewal(conversation *conversationRecord, envelope *r
 		resend := re.resends.byConversation[conversation.ID]
 		re.applyResentText(conversation, unreadable, payload, renewed.head.Round)
 		// The sealing key stays, because the answer that accompanies the renewal may be unread.
-		if resend.DueRound = 0; resend.UnreadableCount == 0 && resend.LastRound == 0 {
+		if resend.DueRound = 0; resend.isFinished() {
 			re.resends.deleteResend(conversation.ID)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -25,7 +27,7 @@ const (
 
 	// maxResendIDCount keeps a request within one record.
 	maxResendIDCount = 32
-	// maxUnreadableCount bounds the stored heads of one conversation. Further envelopes count as lost.
+	// maxUnreadableCount bounds the stored heads of one conversation. Further envelopes stay in the mailbox: see rereadOverflow.
 	maxUnreadableCount = MaxOutboxSize
 	// firstResendTimeout doubles with each attempt.
 	firstResendTimeout = 30 * time.Second
@@ -96,6 +98,9 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 			request.DeadlineRound = min(cmp.Or(request.DeadlineRound, math.MaxUint64), re.findAnswerDeadline(conversation, unreadable))
 		}
 	}
+	if resend.UnreadableCount == 0 {
+		re.rereadOverflow(conversation, resend, r)
+	}
 	if len(request.EnvelopeIds) == 0 && request.LastRound == 0 {
 		re.resends.deleteResend(conversation.ID)
 		return
@@ -107,6 +112,26 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 	resend.Attempt++
 	re.db.SaveRecord(resend)
 	re.enqueueResendEnvelope(conversation, typeResendRequest, hushpb.Marshal(request), nil)
+}
+
+// rereadOverflow rewinds r's mailboxes to resend.OverflowRounds. Envelopes that have been received or settled are dropped as duplicates.
+func (re *resender) rereadOverflow(conversation *conversationRecord, resend *resendRecord, r *reader) {
+	overflow := resend.OverflowRounds
+	if resend.OverflowRounds = (roundRange{}); overflow == (roundRange{}) {
+		return
+	}
+	if re.clock.isExpired(overflow.FirstRound) {
+		re.timeline.recordLoss(conversation, overflow.FirstRound)
+	}
+	cursors := slices.Clone(r.cursors)
+	for _, idle := range database.ListValues[database.Transient[channel.Cursor]](&re.db, tableIdleCursors.buildKey(r.ownerID[:], r.key[:])) {
+		cursors = append(cursors, &idle.Value)
+	}
+	for _, cursor := range cursors {
+		if period := cursor.Period; period.FirstRound <= overflow.LastRound && overflow.FirstRound <= period.LastRound {
+			re.readers.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.Rewind(max(overflow.FirstRound, period.FirstRound)) })
+		}
+	}
 }
 
 func (re *resender) enqueueResendEnvelope(conversation *conversationRecord, envelopeType byte, body []byte, franked *hushpb.Payload) {

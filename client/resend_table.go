@@ -31,6 +31,12 @@ type resendRecord struct {
 	SealingKey ratchet.KeyPair
 	Attempt    uint32
 	DueRound   uint64
+	// OverflowRounds covers the envelopes that exceeded maxUnreadableCount. They are read again once the others are settled.
+	OverflowRounds roundRange `cbor:",omitzero"`
+}
+
+func (r *resendRecord) isFinished() bool {
+	return r.UnreadableCount == 0 && r.LastRound == 0 && r.OverflowRounds == roundRange{}
 }
 
 func (r *resendRecord) GetKey() []byte { return tableResends.buildKey(r.ConversationID[:]) }
@@ -79,7 +85,8 @@ func (t *resendTable) recordUnreadable(conversation *conversationRecord, envelop
 	}
 	resend := t.ensureResend(conversation)
 	if resend.UnreadableCount >= maxUnreadableCount {
-		t.timeline.recordLoss(conversation, envelope.head.Round)
+		overflow := &resend.OverflowRounds
+		*overflow = roundRange{min(cmp.Or(overflow.FirstRound, envelope.head.Round), envelope.head.Round), max(overflow.LastRound, envelope.completionRound)}
 		return
 	}
 	head := envelope.head
@@ -106,7 +113,7 @@ func (t *resendTable) requestHistory(conversation *conversationRecord, firstRoun
 // renewResend makes the next request due, or deletes resend if nothing is left to ask for.
 func (t *resendTable) renewResend(resend *resendRecord) {
 	resend.SealingKey, resend.Attempt, resend.DueRound = ratchet.GenerateKeyPair(), 0, 0
-	if t.db.SaveRecord(resend); resend.UnreadableCount == 0 && resend.LastRound == 0 {
+	if t.db.SaveRecord(resend); resend.isFinished() {
 		t.deleteResend(resend.ConversationID)
 	}
 }

@@ -68,7 +68,7 @@ func (s *messageSender) sendText(conversation *conversationRecord, text string, 
 	var seed []byte
 	if conversation.Contact != nil {
 		seed = payload.Seed
-		s.log.recordSentText()
+		s.log.recordSentText(conversation)
 		copy(seed[seedNonceSize:], s.profile.computeSeedMAC(conversation, payload))
 	}
 	isAnnouncement := conversation.Group != nil && s.announcer.attachAnnouncement(conversation, payload)

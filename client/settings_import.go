@@ -153,8 +153,23 @@ func (s *settingImporter) applyContactSetting(value contactSetting, endedTimers 
 	s.conversations.saveConversation(conversation)
 	if s.readers.findReader(conversation.ID, contact.ReceivingKey) == nil || len(contact.Sessions) == 0 {
 		s.readers.updateReaders(conversation)
-		s.readers.probeChannel(s.readers.findReader(conversation.ID, contact.ReceivingKey), firstRound, s.clock.IndexRound)
+		s.readers.probeChannel(s.readers.findReader(conversation.ID, contact.ReceivingKey), min(firstRound, s.findRequestRound(conversation)), s.clock.IndexRound)
 	}
+}
+
+// findRequestRound returns the round from which the contact may have written, with a request that this copy has not
+// answered or not yet read. Without one, it returns IndexRound.
+func (s *settingImporter) findRequestRound(conversation *conversationRecord) uint64 {
+	round := s.clock.IndexRound
+	if request := s.requests.findRequest(conversation.ID, conversation.Contact.MemberKey); request != nil && request.OfferedLink == "" {
+		return min(round, request.FirstRound)
+	}
+	for _, r := range s.readers.pending {
+		if r.kind == channelLink {
+			round = min(round, r.cursors[0].OldestRound)
+		}
+	}
+	return round
 }
 
 // applyRequestSetting removes a request that another copy has answered, or keeps it from being read.

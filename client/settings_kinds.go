@@ -20,6 +20,7 @@ const (
 	settingLink    settingKind = 6 // link -> linkRecord
 	// Every listed conversation has a settingLocalName, which may be empty.
 	settingLocalName settingKind = 7 // conversation -> conversationRecord.Name
+	settingReadMark  settingKind = 8 // conversation -> readMark
 )
 
 func (k settingKind) buildKey(id ...[]byte) string {
@@ -71,6 +72,9 @@ func (t *settingTable) collectSettings() map[string][]byte {
 	}
 	for member, intervals := range t.profile.BlockHistory {
 		settings[settingBlock.buildKey([]byte(member))] = store.Encode(intervals)
+	}
+	for id, mark := range t.profile.ReadMarks {
+		settings[settingReadMark.buildKey(id[:])] = store.Encode(mark)
 	}
 	for id, conversation := range scanByID(t.conversations.byID) {
 		if conversation.isListed() {

@@ -13,7 +13,9 @@ func (t *settingTable) mergeSettings(others []setting, round uint64) {
 		if other.Key == "" {
 			continue
 		}
-		if t.mergeSetting(other, round); settingKind(other.Key[0]) == settingContact {
+		if settingKind(other.Key[0]) == settingReadMark {
+			t.mergeReadMark(other)
+		} else if t.mergeSetting(other, round); settingKind(other.Key[0]) == settingContact {
 			t.mergeSetting(deriveLocalNameSetting(other), round)
 		}
 	}

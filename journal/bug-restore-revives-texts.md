@@ -4,6 +4,7 @@ Found by a model that wrote none of the code, testing restores on a real cluster
 
 - **Symptom:** A disappeared text returned without a timer. So did an own text that was deleted before the backup.
 - **Cause:** The backup’s ratchet decrypted the mailbox again, ended timers were not recovered, and a deletion left no record.
-- **Fix:** Ended timers are derived from the log. A text is dropped if the lost copy may have received it and its timer may have ended. A deleted own text’s ID is kept for 32 days.
-- **Cost and limits:** An unread disappearing text is dropped too, unless it was stored over 10 minutes after the lost copy’s last log entry. Receiving such texts causes at most one log entry in 10 minutes. Deletions after the backup are not replayed.
+- **Fix:** Ended timers are derived from the log. The log also holds how far each contact’s disappearing texts have been read, and a restored copy drops a text only if it was read and its timer may have ended. A deleted own text’s ID is kept for 32 days.
+- **What failed:** Dropping every disappearing text up to 10 minutes after the lost copy’s last log entry. Another model showed that this lost unread texts, and still revived one if the backup held the last entry.
+- **Cost and limits:** One log entry for each reading of disappearing texts, for which a one-shot `hush read` stays online. A text that was read after the profile was last online, or with an earlier release, returns as unread with its timer: nothing distinguishes it from an unread one. Deletions after the backup are not replayed.
 - **Tests:** `client/recovery_timer_test.go`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,15 +58,8 @@ func newChatCommand() *cobra.Command {
 // withConversation resolves an action's first argument, a name or an ID.
 func withConversation(run func(*invocation, client.Conversation) error) func(*invocation) error {
 	return func(i *invocation) error {
-		// A command with --wait sends something, so it must not use a nickname that has changed since the backup.
-		if i.command.Flag("wait") != nil && i.GetProfile().IsRecovering {
-			if found, err := i.FindConversation(i.arguments[0]); err != nil || found.ID != i.arguments[0] {
-				if err := i.Sync(i.connectClient()); errors.Is(err, context.DeadlineExceeded) {
-					return errors.New("nothing was queued: this restored profile has not yet recovered its nicknames\ntry again when it is online, or pass the ID from 'hush chat list --offline'")
-				} else if err != nil {
-					return err
-				}
-			}
+		if err := i.waitForNicknames(i.arguments[0]); err != nil {
+			return err
 		}
 		conversation, err := i.FindConversation(i.arguments[0])
 		if err != nil {
@@ -73,6 +67,23 @@ func withConversation(run func(*invocation, client.Conversation) error) func(*in
 		}
 		return run(i, conversation)
 	}
+}
+
+// waitForNicknames precedes the resolution of name. A restored profile's nicknames may have moved to other
+// members since the backup, so it first reads its log, unless name is an ID or a fingerprint, or --offline is set.
+func (i *invocation) waitForNicknames(name string) error {
+	if !i.GetProfile().IsRecovering || i.command.Flag("offline") != nil && i.getBool("offline") {
+		return nil
+	}
+	name = strings.TrimSpace(name)
+	if found, err := i.FindConversation(name); err == nil && strings.EqualFold(found.ID, name) || fingerprintPattern.MatchString(name) && !strings.EqualFold(found.Name, name) {
+		return nil
+	}
+	err := i.Sync(i.connectClient())
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrSuspended) {
+		return errors.New("nothing was done: this restored profile has not yet recovered its nicknames\ntry again when it is online, or pass the ID or the fingerprint from 'hush chat list --offline'")
+	}
+	return err
 }
 
 // withSyncedConversation is withConversation after a sync.

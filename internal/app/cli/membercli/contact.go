@@ -35,8 +35,8 @@ func newContactCommand() *cobra.Command {
 				addNoteFlag(flags)
 				addWaitFlag(flags)
 			},
-			run: withConversation(func(i *invocation, group client.Conversation) error {
-				_, err := i.RequestGroupContact(group.ID, i.resolveMember(i.arguments[1]), i.getString("note"))
+			run: withGroupMember(func(i *invocation, group client.Conversation, member string) error {
+				_, err := i.RequestGroupContact(group.ID, member, i.getString("note"))
 				return i.confirmSent(err, "Requested. The chat appears once they accept; until then 'hush contact links' lists the request.")
 			}),
 		},
@@ -98,14 +98,28 @@ func newDeclineAction(parentName string) action {
 }
 
 // resolveMember returns the fingerprint of the named contact, or else its argument.
-func (i *invocation) resolveMember(nameOrFingerprint string) string {
+func (i *invocation) resolveMember(nameOrFingerprint string) (string, error) {
+	if err := i.waitForNicknames(nameOrFingerprint); err != nil {
+		return "", err
+	}
 	// Only the local name and the ID count: a contact could choose another member's fingerprint as a display name.
 	contact, err := i.FindConversation(nameOrFingerprint)
 	typed := strings.TrimSpace(nameOrFingerprint)
 	if err == nil && !contact.IsGroup && (strings.EqualFold(contact.Name, typed) || strings.EqualFold(contact.ID, typed)) {
-		return contact.Member
+		return contact.Member, nil
 	}
-	return nameOrFingerprint
+	return nameOrFingerprint, nil
+}
+
+// withGroupMember resolves an action's first argument to a group, and its second to a member.
+func withGroupMember(run func(i *invocation, group client.Conversation, member string) error) func(*invocation) error {
+	return withConversation(func(i *invocation, group client.Conversation) error {
+		member, err := i.resolveMember(i.arguments[1])
+		if err != nil {
+			return err
+		}
+		return run(i, group, member)
+	})
 }
 
 func addLinkFlags(flags *pflag.FlagSet) {

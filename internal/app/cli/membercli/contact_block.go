@@ -16,11 +16,15 @@ var fingerprintPattern = regexp.MustCompile("^[a-z2-7]{32}$")
 type namedMember struct{ fingerprint, name string }
 
 func blockMember(i *invocation) error {
+	member, err := i.resolveMember(i.arguments[0])
+	if err != nil {
+		return err
+	}
 	known, err := i.listKnownMembers()
 	if err != nil {
 		return err
 	}
-	fingerprint, err := selectMember(known, i.resolveMember(i.arguments[0]))
+	fingerprint, err := selectMember(known, member)
 	if err != nil {
 		return err
 	}

@@ -52,15 +52,13 @@ func newGroupCommand() *cobra.Command {
 		action{use: "members GROUP", short: "List a group's members", example: "group members \"Building 4\"", addFlags: addOfflineFlag, run: withSyncedConversation(listGroupMembers)},
 		action{
 			use: "remove GROUP MEMBER", short: "Remove a member and change the group's key", example: "group remove \"Building 4\" \"$FINGERPRINT\" --wait", addFlags: addWaitFlag,
-			run: withConversation(func(i *invocation, group client.Conversation) error {
-				member := i.resolveMember(i.arguments[1])
+			run: withGroupMember(func(i *invocation, group client.Conversation, member string) error {
 				return i.confirmGroupChange(i.RemoveGroupMember(group.ID, member), group, client.ChangeRemove, member, "Removed.")
 			}),
 		},
 		action{
 			use: "admin GROUP MEMBER", short: "Make a member an admin", example: "group admin \"Building 4\" \"$FINGERPRINT\"", addFlags: addToggleFlags,
-			run: withConversation(func(i *invocation, group client.Conversation) error {
-				member := i.resolveMember(i.arguments[1])
+			run: withGroupMember(func(i *invocation, group client.Conversation, member string) error {
 				return i.confirmGroupChange(i.SetGroupAdmin(group.ID, member, !i.getBool("undo")), group, client.ChangeSetAdmin, member, "Saved.")
 			}),
 		},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -166,7 +167,22 @@ func readConversation(i *invocation, conversation client.Conversation) error {
 	if err := flushOutput(i.command.Context()); err != nil {
 		return err
 	}
-	return i.MarkRead(conversation.ID, messages[len(messages)-1].ID)
+	if err := i.MarkRead(conversation.ID, messages[len(messages)-1].ID); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(messages, func(message client.Message) bool { return message.IsUnread && message.TimerSeconds != 0 }) {
+		i.flushReadMark()
+	}
+	return nil
+}
+
+// flushReadMark lets a one-shot command log that timers have started, so that a restore does not return those texts.
+func (i *invocation) flushReadMark() {
+	if i.goOnline != nil && !i.getBool("offline") && !i.GetStatus().IsSuspended {
+		ctx, cancel := context.WithTimeout(i.connectClient(), oneShotSendTimeout)
+		defer cancel()
+		_ = i.Flush(ctx) // The next run logs the mark otherwise.
+	}
 }
 
 func countUnread(messages []client.Message) (count int) {

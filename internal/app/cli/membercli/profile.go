@@ -32,7 +32,7 @@ var noticeTexts = map[client.NoticeKind]string{
 	client.NoticeUndecryptable:   "A contact's message could not be decrypted, and they no longer have it. 'hush read' marks the gap.",
 	client.NoticeAwaitingResend:  "A contact's message could not be decrypted. It appears once they are online.",
 	client.NoticeRestored: "This profile was restored from a backup of that time. Later messages, contacts, groups, blocks and revocations are recovered " +
-		"as far as the network (30 days) and your contacts still have them. Disappearing messages and unsent changes to groups are not.",
+		"as far as the network (30 days) and your contacts still have them. Disappearing messages that you had read or sent, and unsent changes to groups, are not.",
 	client.NoticeSettingsExpired: "This profile was last online too long ago to recover your name, contacts and blocks from after this time. " +
 		"Check them, and add missing contacts again: until then, their messages do not reach you.",
 	client.NoticeOutdated:  "Another copy of this profile was in use, or this one was restored from copied files. Hush recovers what it can. Use only one copy. " + stolenProfileHint,
