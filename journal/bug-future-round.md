@@ -6,8 +6,10 @@
 
 **Cause.** Any one replica could confirm the entry's clock.
 
-**Fix.** A majority must.
+**Fix.** Replicas also report the mailbox tier's agreed time, and any one of those confirms.
 
-**Cost.** After a gap, a round waits for that majority.
+The first fix required a majority of the wall clocks. Another model, testing the core, then stopped the network with minority faults: after any gap, no round opened while the leader reached only one replica with a right clock. That rule now applies only to replicas that report no agreed time.
 
-**Test.** `server.TestOneFastMailboxClockConfirmsNoFutureRound`.
+**Cost.** One more field in gossip.
+
+**Test.** `TestOneFastMailboxClockConfirmsNoFutureRound` and `TestRoundsResumeAfterAGapDespiteMinorityFaults` in `internal/node/server`.

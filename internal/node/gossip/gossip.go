@@ -61,7 +61,11 @@ func New(env *role.Environment) *Gossip {
 
 // Sync implements hushpb.GossipServer.
 func (g *Gossip) Sync(_ context.Context, request *hushpb.SyncRequest) (*hushpb.SyncResponse, error) {
-	return &hushpb.SyncResponse{Missing: g.env.Store.Export(request), WallUnixNs: g.env.Clock.ReadWall().UnixNano()}, nil
+	response := &hushpb.SyncResponse{Missing: g.env.Store.Export(request), WallUnixNs: g.env.Clock.ReadWall().UnixNano()}
+	if g.env.Clock.IsAgreed() {
+		response.AgreedUnixNs = g.env.Clock.Now().UnixNano()
+	}
+	return response, nil
 }
 
 // Run implements role.Role.

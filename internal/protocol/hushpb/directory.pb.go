@@ -881,7 +881,9 @@ type SyncResponse struct {
 	// The documents that the caller lacks.
 	Missing *PublicState `protobuf:"bytes,1,opt,name=missing,proto3" json:"missing,omitempty"`
 	// The callee's own wall clock.
-	WallUnixNs    int64 `protobuf:"varint,2,opt,name=wall_unix_ns,json=wallUnixNs,proto3" json:"wall_unix_ns,omitempty"`
+	WallUnixNs int64 `protobuf:"varint,2,opt,name=wall_unix_ns,json=wallUnixNs,proto3" json:"wall_unix_ns,omitempty"`
+	// The agreed time of the callee's operator. It is 0 until the callee has one, and from earlier releases.
+	AgreedUnixNs  int64 `protobuf:"varint,3,opt,name=agreed_unix_ns,json=agreedUnixNs,proto3" json:"agreed_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +928,13 @@ func (x *SyncResponse) GetMissing() *PublicState {
 func (x *SyncResponse) GetWallUnixNs() int64 {
 	if x != nil {
 		return x.WallUnixNs
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetAgreedUnixNs() int64 {
+	if x != nil {
+		return x.AgreedUnixNs
 	}
 	return 0
 }
@@ -1000,11 +1009,12 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\vdirectories\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\vdirectories\"g\n" +
 	"\vSyncRequest\x12+\n" +
 	"\x11topology_versions\x18\x01 \x03(\x04R\x10topologyVersions\x12+\n" +
-	"\x11directory_serials\x18\x02 \x03(\x04R\x10directorySerials\"`\n" +
+	"\x11directory_serials\x18\x02 \x03(\x04R\x10directorySerials\"\x86\x01\n" +
 	"\fSyncResponse\x12.\n" +
 	"\amissing\x18\x01 \x01(\v2\x14.hush.v1.PublicStateR\amissing\x12 \n" +
 	"\fwall_unix_ns\x18\x02 \x01(\x03R\n" +
-	"wallUnixNs*\xb2\x01\n" +
+	"wallUnixNs\x12$\n" +
+	"\x0eagreed_unix_ns\x18\x03 \x01(\x03R\fagreedUnixNs*\xb2\x01\n" +
 	"\bOperator\x12\x18\n" +
 	"\x14OPERATOR_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOPERATOR_HOP1\x10\x01\x12\x11\n" +

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,35 +124,44 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	return nil
 }
 
-// confirmClock checks that round is not far ahead of the clocks of a majority of the mailbox control replicas.
-// Round numbers only ascend, so opening one by a wrong clock would stop the network until that time.
+// confirmClock checks that round is not far ahead of the mailbox tier's agreed time, which any one of its control replicas
+// knows. Round numbers only ascend, so opening one by a wrong clock would stop the network until that time.
+// An earlier release reports only its wall clock, of which a majority must confirm.
 func (o *opener) confirmClock(ctx context.Context, round uint64) (err error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	replicas := o.env.Store.Topology(directory.Mailbox).Control
-	results := make(chan error, len(replicas))
+	type comparison struct {
+		isAgreed bool
+		err      error
+	}
+	results := make(chan comparison, len(replicas))
 	for _, nodeName := range replicas {
-		calls.Go(func() { results <- o.compareClock(ctx, nodeName, round) })
+		calls.Go(func() {
+			isAgreed, err := o.compareClock(ctx, nodeName, round)
+			results <- comparison{isAgreed, err}
+		})
 	}
 	confirmedCount := 0
 	for range replicas {
-		if result := <-results; result != nil {
-			err = errors.Join(err, result)
-		} else if confirmedCount++; 2*confirmedCount > len(replicas) {
+		if result := <-results; result.err != nil {
+			err = errors.Join(err, result.err)
+		} else if confirmedCount++; result.isAgreed || 2*confirmedCount > len(replicas) {
 			return nil
 		}
 	}
 	return err
 }
 
-func (o *opener) compareClock(ctx context.Context, nodeName string, round uint64) error {
+// compareClock uses the agreed time of nodeName if it has one, and else its wall clock.
+func (o *opener) compareClock(ctx context.Context, nodeName string, round uint64) (isAgreed bool, err error) {
 	response, err := transport.Call(ctx, o.env.Pool, []string{nodeName}, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.SyncResponse, error) {
 		return hushpb.NewGossipClient(connection).Sync(ctx, o.env.Store.Summarize())
 	})
-	if err == nil && o.env.Network.OpenTime(round).Sub(time.Unix(0, response.WallUnixNs)) > o.env.Network.RoundTimeout {
+	if err == nil && o.env.Network.OpenTime(round).Sub(time.Unix(0, cmp.Or(response.AgreedUnixNs, response.WallUnixNs))) > o.env.Network.RoundTimeout {
 		err = fmt.Errorf("the entry's clock is more than %v ahead of that of %s", o.env.Network.RoundTimeout, nodeName)
 	}
-	return err
+	return response.GetAgreedUnixNs() != 0, err
 }
