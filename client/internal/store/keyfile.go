@@ -1,12 +1,16 @@
 package store
 
 import (
+	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/text/unicode/norm"
@@ -15,12 +19,13 @@ import (
 	"hushmarket.example/hush/internal/crypto/symmetric"
 )
 
-// A key file is version || salt || the database key, sealed under Argon2id(passphrase, salt).
+// A key file is version || salt || the database key, sealed under Argon2id(passphrase, salt) || CRC-32 of all that.
+// The checksum tells damage from a wrong passphrase, and ends the file in every version but 1, which lacks it.
 // The version also fixes the Argon2id parameters, the page cipher and the SQL schema.
 const (
-	keyFileVersion    = 1
+	keyFileVersion    = 2
 	keyFileHeaderSize = 1 + 16
-	keyFileSize       = keyFileHeaderSize + symmetric.Overhead + 32
+	keyFileBodySize   = keyFileHeaderSize + symmetric.Overhead + 32
 
 	argonPassCount = 3
 	argonMemoryKiB = 64 << 10
@@ -40,29 +45,44 @@ func generateDatabaseKey() (key [32]byte) {
 }
 
 func writeKeyFile(path, passphrase string, databaseKey [32]byte) error {
-	contents := make([]byte, keyFileSize)
-	header, sealed := contents[:keyFileHeaderSize], contents[keyFileHeaderSize:]
+	header := make([]byte, keyFileHeaderSize)
 	rand.Read(header)
-	header[0] = keyFileVersion
-	copy(sealed[symmetric.Overhead:], databaseKey[:])
-	symmetric.Seal(deriveWrappingKey(passphrase, header), header, sealed)
-	return durable.WriteFile(path, contents)
+	return durable.WriteFile(path, encodeKeyFile(header[1:], deriveWrappingKey(passphrase, header), databaseKey))
 }
 
+func encodeKeyFile(salt []byte, wrappingKey, databaseKey [32]byte) []byte {
+	body := slices.Concat([]byte{keyFileVersion}, salt, make([]byte, symmetric.Overhead), databaseKey[:])
+	symmetric.Seal(wrappingKey, body[:keyFileHeaderSize], body[keyFileHeaderSize:])
+	return appendChecksum(body)
+}
+
+func appendChecksum(body []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(body), crc32.ChecksumIEEE(body))
+}
+
+// readKeyFile also converts a file of version 1 to keyFileVersion.
 func readKeyFile(directory, passphrase string) (databaseKey [32]byte, err error) {
-	contents, err := os.ReadFile(filepath.Join(directory, keyFileName))
+	path := filepath.Join(directory, keyFileName)
+	contents, err := os.ReadFile(path)
+	isVersion1 := len(contents) == keyFileBodySize && contents[0] == 1
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return databaseKey, err
-	case len(contents) > 0 && contents[0] != keyFileVersion:
+	case isVersion1:
+	case len(contents) < keyFileBodySize+crc32.Size || !bytes.Equal(contents, appendChecksum(contents[:len(contents)-crc32.Size])):
+		return databaseKey, markDamaged(directory, keyFileName, fmt.Errorf("its %d bytes lack a valid checksum", len(contents)))
+	case contents[0] != keyFileVersion:
 		return databaseKey, fmt.Errorf("key file has version %d, expected %d", contents[0], keyFileVersion)
-	case len(contents) != keyFileSize:
-		return databaseKey, markDamaged(directory, keyFileName, fmt.Errorf("it has %d bytes, expected %d", len(contents), keyFileSize))
 	}
-	header, sealed := contents[:keyFileHeaderSize], contents[keyFileHeaderSize:]
-	plaintext, ok := symmetric.Open(deriveWrappingKey(passphrase, header), header, sealed)
+	header := contents[:keyFileHeaderSize]
+	wrappingKey := deriveWrappingKey(passphrase, header)
+	plaintext, ok := symmetric.Open(wrappingKey, header, slices.Clone(contents[keyFileHeaderSize:keyFileBodySize]))
 	if !ok {
 		return databaseKey, ErrWrongPassphrase
+	}
+	// ChangePassphrase takes no lock, and may have replaced the file during the derivation.
+	if current, _ := os.ReadFile(path); isVersion1 && bytes.Equal(current, contents) {
+		_ = durable.WriteFile(path, encodeKeyFile(header[1:], wrappingKey, [32]byte(plaintext))) // Version 1 stays readable.
 	}
 	return [32]byte(plaintext), nil
 }

@@ -3,7 +3,7 @@
 //
 // A profile's directory holds:
 //
-//	profile.key         version 1 || salt (16) || the database key, encrypted under Argon2id of the NFC passphrase
+//	profile.key         version 2 || salt (16) || the database key, encrypted under Argon2id of the NFC passphrase || CRC-32
 //	profile.db          SQLite, with every page checksummed and encrypted with Adiantum. client/tables.go lists the keys
 //	profile.lock        admits one process at a time
 //	profile.unfinished  an empty marker, with which a join or a restore replaces the store
