@@ -11,6 +11,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/client/session"
 )
 
@@ -55,6 +56,13 @@ func (c *Client) WriteBackup(output io.Writer, passphrase string) error {
 		}
 	}
 	return encrypted.Close()
+}
+
+// IsOwnBackup reports whether backup is one of this member's profile, under passphrase.
+func (c *Client) IsOwnBackup(backup io.Reader, passphrase string) bool {
+	items, _ := readBackup(backup, passphrase)
+	var profile profileRecord
+	return len(items) > 0 && store.Decode(items[0].Value, &profile) == nil && franking.FormatFingerprint(profile.MemberKey) == c.GetProfile().Member
 }
 
 // Restore creates a profile from a backup. Stop using the profile that the backup came from. If the

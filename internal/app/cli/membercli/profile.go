@@ -17,7 +17,6 @@ import (
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/cli"
 	"hushmarket.example/hush/internal/app/safetext"
-	"hushmarket.example/hush/internal/base/durable"
 )
 
 const backupPassphraseVariable = "HUSH_BACKUP_PASSPHRASE"
@@ -240,7 +239,9 @@ func writeBackup(i *invocation) error {
 	if err := i.WriteBackup(&backup, i.caller.Input); err != nil {
 		return err
 	}
-	return i.confirmChange(durable.WriteFile(i.resolvePath(i.arguments[0]), backup.Bytes()), "Backup written.")
+	isOwnBackup := func(existing io.Reader) bool { return i.IsOwnBackup(existing, i.caller.Input) }
+	err := writeOutputFile(i.resolvePath(i.arguments[0]), backup.Bytes(), "a backup of this profile under this passphrase", isOwnBackup)
+	return i.confirmChange(err, "Backup written.")
 }
 
 func restoreBackup(command *cobra.Command, arguments []string) error {
