@@ -114,12 +114,15 @@ func (r *receiver) publishMembership() {
 }
 
 func (r *receiver) handleWelcome(welcome *hushpb.Welcome) error {
+	knownRound := max(r.feed.lastDecidedRound, r.feed.nextIndexRound)
 	if welcome.LastDecision != nil {
 		if err := r.handleDecision(welcome.LastDecision); err != nil {
 			return err
 		}
 	}
-	if r.status.isOnline() {
+	// A process that was suspended has seen no time pass, and takes its reconnection for a failover.
+	maxFailoverRounds := r.member.network.CountRounds(ioTimeout+failoverTimeout) + 2*r.schedule.BackgroundRounds
+	if r.status.isOnline() && r.feed.lastDecidedRound <= knownRound+maxFailoverRounds {
 		return nil
 	}
 	if !r.member.shared.skipsCatchUp.Load() {
