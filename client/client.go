@@ -14,6 +14,8 @@ type Client struct {
 	environment
 	session *session.Session
 	running sync.WaitGroup
+	// closeMutex makes each Close return only once the profile is released.
+	closeMutex sync.Mutex
 
 	tableLayer
 	channelLayer
@@ -72,6 +74,8 @@ func (c *Client) Close() error {
 
 // releaseProfile stops c and commits nothing more. It adds saveErr to its result, unless c was already closed.
 func (c *Client) releaseProfile(saveErr error) error {
+	c.closeMutex.Lock()
+	defer c.closeMutex.Unlock()
 	var wasClosed bool
 	c.db.View(func() {
 		wasClosed = errors.Is(c.db.Err(), ErrClosed)

@@ -40,7 +40,7 @@ func openClient(options Options, mode store.Mode, initialize func(*Client, *sess
 		case errors.Is(err, errProfileExists): // A crash may have preceded Finish.
 			return errors.Join(err, file.Finish())
 		default:
-			if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {
+			if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, errInviteRedeemed) {
 				file.Discard()
 			}
 			return err

@@ -18,6 +18,8 @@ import (
 
 var errProfileExists = fmt.Errorf("a profile %w in this directory", ErrExists)
 
+var errInviteRedeemed = errors.New("the invite was accepted, and the profile was not saved; join again with the same directory and passphrase")
+
 var genesisKey, publicStateKey = tableDocuments.buildKey([]byte("genesis")), tableDocuments.buildKey([]byte("public-state"))
 
 // Join redeems an invite code and creates a profile with the given display name. It retries until
@@ -35,8 +37,16 @@ func Join(ctx context.Context, options Options, inviteCode, name string) (*Clien
 		if err != nil {
 			return err
 		}
-		return c.db.Run(func() error { return c.completeProfile(membership, shared) })
+		return c.storeMembership(membership, shared)
 	})
+}
+
+// storeMembership marks its error with errInviteRedeemed, because only this profile's member key can use the invite again.
+func (c *Client) storeMembership(membership session.Membership, shared *session.Shared) error {
+	if err := c.db.Run(func() error { return c.completeProfile(membership, shared) }); err != nil {
+		return fmt.Errorf("%w: %w", errInviteRedeemed, err)
+	}
+	return nil
 }
 
 // Open loads an existing profile, and locks it until Close. It does not use the network.
