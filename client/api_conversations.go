@@ -96,8 +96,8 @@ func (c *Client) ListLinks() ([]Link, error) {
 	return database.Evaluate(&c.db, c.links.listLinks)
 }
 
-// RevokeLink refuses a link's later requests. Its private keys are erased once the requests that the client
-// knows of have been read, so ending a flood loses none. Existing contacts stay.
+// RevokeLink refuses a link's later requests. Its private keys are erased once the earlier requests
+// have been read, so ending a flood loses none. Existing contacts stay.
 func (c *Client) RevokeLink(linkID string) error {
 	return c.db.Run(func() error { return c.links.requestRevocation(linkID) })
 }

@@ -50,7 +50,11 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 			l.conversations.saveConversation(conversation)
 			if isBlocked {
 				l.outbox.cancelTexts(conversation)
+				l.outbox.holdRequests(conversation)
 			} else {
+				if l.profile.Restoration == nil { // Otherwise confirmRestore does it.
+					l.outbox.releaseRequests(conversation)
+				}
 				l.contacts.resynchronizeContact(conversation)
 			}
 		}
@@ -59,6 +63,13 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 
 // clampBlockHistory corrects the rounds that a fast local clock put after openRound while the client was offline.
 func (l *blockList) clampBlockHistory(openRound uint64) {
+	openRound = max(openRound, l.clock.getCurrentRound()+1) // The session's clock is slow after the computer has slept.
+	for index, change := range l.loadUnconfirmed().Changes {
+		if change.Round > openRound { // correctSlowClock finds a bound by this round.
+			l.unconfirmed.Changes[index].Round = openRound
+			l.db.SaveRecord(&l.unconfirmed)
+		}
+	}
 	for _, intervals := range l.profile.BlockHistory {
 		for index, interval := range intervals {
 			clamped := blockInterval{min(interval.FirstRound, openRound), interval.EndRound}

@@ -82,7 +82,8 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 	h.conversations.trackConversation(conversation)
 	conversation.markOpened(h.clock.getCurrentRound())
 	h.contacts.prepareContactChannel(conversation)
-	if request := h.requests.takeRequest(conversation.ID, conversation.Contact.MemberKey); request != nil && request.OfferedLink == "" {
+	request := h.requests.takeRequest(conversation.ID, conversation.Contact.MemberKey)
+	if request != nil && request.OfferedLink == "" {
 		h.contacts.acceptContact(conversation, request.FirstRound)
 	} else {
 		// Until an answer, this member writes to the daily mailboxes, which the contact probes on accepting.
@@ -92,6 +93,9 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 		}
 	}
 	h.readers.addConversation(conversation)
+	if request != nil && request.OfferedLink != "" && len(request.EarlierIDs) > 0 { // Texts may have followed an earlier request through a link.
+		h.contacts.probeContactChannel(conversation, request.FirstRound)
+	}
 	conversation.Contact.requestEntry = h.outbox.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
 	conversation.Contact.requestEntry.SealingKey = header.SealingKey[:]
 	h.timeline.insertNote(conversation, h.network.RoundAt(h.clock.getNetworkTime()), h.profile.MemberKey, note, identifier{})

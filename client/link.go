@@ -78,8 +78,8 @@ func (t *linkTable) saveLink(link *linkRecord) {
 }
 
 func (t *linkTable) addLink(options LinkOptions) (_ *linkRecord, err error) {
-	if len(t.byID) >= MaxLinkCount {
-		return nil, fmt.Errorf("%w: the profile has %d links; revoke one first", ErrLimitExceeded, len(t.byID))
+	if links, _ := t.listLinks(); len(links) >= MaxLinkCount || len(t.byID) >= 2*MaxLinkCount {
+		return nil, fmt.Errorf("%w: the profile has %d links; revoke one first, and go online", ErrLimitExceeded, len(t.byID))
 	}
 	if options.Label != "" {
 		if options.Label, err = normalizeName(options.Label); err != nil {
@@ -116,11 +116,15 @@ func (t *linkTable) requestRevocation(linkID string) error {
 	if link == nil || link.IsRevoked {
 		return fmt.Errorf("link %.16q %w", linkID, ErrNotFound)
 	}
-	if len(t.readers.findLinkReader(link).cursors) == 0 || link.Offer != nil {
+	round := t.clock.getCurrentRound()
+	if !link.IsPaused { // The client may have been offline since requests were stored.
+		round = max(round, t.network.RoundAt(t.clock.getNetworkTime())-1)
+	}
+	if len(t.readers.findLinkReader(link).cursors) == 0 && t.clock.IndexRound >= round || link.Offer != nil {
 		t.revokeLink(link)
 		return nil
 	}
-	link.IsRevoked, link.IsPaused, link.RevokedRound = true, false, t.clock.getCurrentRound()
+	link.IsRevoked, link.IsPaused, link.RevokedRound = true, false, round
 	t.saveLink(link)
 	return nil
 }
@@ -179,8 +183,8 @@ func (t *linkTable) hasGroupLink(conversation *conversationRecord) bool {
 	return false
 }
 
-// eraseRevokedLinks finishes the revocations that waited for unread requests.
-func (t *linkTable) eraseRevokedLinks() {
+// eraseRevokedLinks finishes the revocations that waited for unread requests. It precedes the slots of openRound.
+func (t *linkTable) eraseRevokedLinks(openRound uint64) {
 	if !t.hasRevokedLinks {
 		return
 	}
@@ -189,7 +193,11 @@ func (t *linkTable) eraseRevokedLinks() {
 		if !link.IsRevoked {
 			continue
 		}
-		if r := t.readers.findLinkReader(link); r.hasPendingRecord(cmp.Or(link.RevokedRound, math.MaxUint64)) {
+		if lastRound := max(openRound-1, t.clock.getCurrentRound()); link.RevokedRound > lastRound { // The local clock was fast.
+			link.RevokedRound = lastRound
+			t.db.SaveRecord(link)
+		}
+		if r := t.readers.findLinkReader(link); t.clock.IndexRound < link.RevokedRound || r.hasPendingRecord(cmp.Or(link.RevokedRound, math.MaxUint64)) {
 			t.hasRevokedLinks = true
 		} else {
 			t.revokeLink(link)

@@ -13,11 +13,14 @@ func (m *messageRecord) buildExpiryKey() []byte {
 }
 
 // startTimer sets the expiry of a disappearing message. The caller stores the message.
-func (t *messageTable) startTimer(message *messageRecord) {
+func (t *messageTable) startTimer(message *messageRecord) { t.startTimerAtLeast(message, 0) }
+
+// startTimerAtLeast is startTimer with an expiry no sooner than minDuration from now.
+func (t *messageTable) startTimerAtLeast(message *messageRecord, minDuration time.Duration) {
 	if message.TimerSeconds == 0 {
 		return
 	}
-	message.ExpiryMs = t.clock.getLocalTime().Add(time.Duration(message.TimerSeconds) * time.Second).UnixMilli()
+	message.ExpiryMs = t.clock.getLocalTime().Add(max(time.Duration(message.TimerSeconds)*time.Second, minDuration)).UnixMilli()
 	id := message.ID
 	t.db.Put(message.buildExpiryKey(), id[:])
 	t.nextExpiryMs = min(t.nextExpiryMs, message.ExpiryMs)

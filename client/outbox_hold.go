@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/internal/client/session"
 )
 
@@ -59,4 +60,23 @@ func (o *outbox) holdEntry(entry *outboxEntry) {
 	o.db.PutValue(buildHeldKey(entry), &held)
 	o.setMessageState(entry, MessageHeld)
 	o.observer.handleFinishedEntry(entry, MessageHeld)
+}
+
+// holdRequests stops sending the requests to a blocked member, and keeps them for releaseRequests.
+func (o *outbox) holdRequests(conversation *conversationRecord) {
+	for _, entry := range o.listEntries(conversation, routeRequest, routeReminder) {
+		if o.removeEntries(entry); entry.Route.Kind == routeRequest {
+			o.db.PutValue(buildHeldKey(entry), entry)
+		}
+	}
+}
+
+// releaseRequests queues a direct conversation's held envelopes that are not texts.
+func (o *outbox) releaseRequests(conversation *conversationRecord) {
+	for _, entry := range database.ListValues[outboxEntry](&o.db, tableHeld.buildKey(conversation.ID[:])) {
+		if entry.MessageID.isZero() {
+			o.db.Delete(buildHeldKey(entry))
+			o.appendEntry(entry)
+		}
+	}
 }

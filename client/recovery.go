@@ -57,7 +57,7 @@ func (p *profileRecovery) advanceRecovery(round uint64) {
 		return
 	}
 	p.resender.sendResendRequests(round)
-	p.links.eraseRevokedLinks()
+	p.links.eraseRevokedLinks(round)
 }
 
 // noteOtherCopy follows an entry that another copy's run wrote to the log in round.
@@ -88,6 +88,10 @@ func (p *profileRecovery) finishReplay(round uint64) {
 	}
 	// The hints up to IndexRound were matched without the readers that the log adds.
 	lastRound, knownReaders := max(round, p.clock.IndexRound), p.readers.listAll()
+	// So were those of a contact whom this copy had blocked.
+	knownReaders = slices.DeleteFunc(knownReaders, func(r *reader) bool {
+		return r.kind == channelContact && p.profile.isBlocked(p.conversations.byID[r.ownerID].Contact.MemberKey)
+	})
 	p.profile.RestoredRound = round
 	p.settingImport.applySettings(firstRound)
 	p.profile.Replay = nil
@@ -100,7 +104,7 @@ func (p *profileRecovery) finishReplay(round uint64) {
 			continue
 		}
 		r := p.readers.findReader(conversation.ID, contact.ReceivingKey)
-		isNewReader := r != nil && !slices.Contains(knownReaders, r)
+		isNewReader := r != nil && !slices.Contains(knownReaders, r) && p.profile.findBlockEnd(contact.MemberKey, firstRound) != openEndRound
 		if isNewReader { // Its answer is not needed for the texts of the replay's last period.
 			period := channel.FindPeriod(p.network, lastRound, false)
 			p.readers.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.AddProbe(period.FirstRound, lastRound) })

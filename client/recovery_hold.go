@@ -44,9 +44,9 @@ func (p *profileRecovery) confirmRestore() error {
 	entries := database.ListValues[outboxEntry](&p.db, tableHeld.buildKey())
 	slices.SortFunc(entries, func(a, b *outboxEntry) int { return cmp.Compare(a.Number, b.Number) })
 	for _, entry := range entries {
-		if entry.MessageID.isZero() {
-			p.db.Delete(buildHeldKey(entry))
-			if conversation := p.conversations.byID[entry.ConversationID]; entry.Route.Kind != routePost || conversation.State == ConversationActive {
+		conversation := p.conversations.byID[entry.ConversationID]
+		if isBlocked := conversation.Contact != nil && p.profile.isBlocked(conversation.Contact.MemberKey); entry.MessageID.isZero() && !isBlocked {
+			if p.db.Delete(buildHeldKey(entry)); entry.Route.Kind != routePost || conversation.State == ConversationActive {
 				p.sender.requeueEntry(entry)
 			}
 		}

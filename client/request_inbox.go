@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+
+	"hushmarket.example/hush/internal/protocol/directory"
 )
 
 // requestInbox receives the requests on this member's links, and applies the member's answers.
@@ -45,6 +47,8 @@ func (ri *requestInbox) acceptRequest(requestID, localName string) (*conversatio
 	}
 	conversation := ri.conversations.byID[message.ConversationID]
 	switch {
+	case ri.profile.IsSuspended:
+		err = ErrSuspended
 	case ri.profile.isBlocked(message.Author):
 		err = fmt.Errorf("%w: the requester is blocked", ErrNotAllowed)
 	case conversation.Group != nil:
@@ -72,10 +76,19 @@ func (ri *requestInbox) declineRequest(requestID string) error {
 	}
 	ri.requests.takeRequest(message.ConversationID, message.Author)
 	if conversation := ri.conversations.byID[message.ConversationID]; conversation.Contact != nil {
-		ri.messages.markSpanRead(selectUnread(conversation.ID), math.MaxInt)
+		ri.markDeclinedTextsRead(conversation)
 		ri.contacts.dismissContact(conversation)
 	} else {
 		ri.conversations.saveConversation(conversation)
 	}
 	return nil
+}
+
+// markDeclinedTextsRead lets no timer end while its text can be reported.
+func (ri *requestInbox) markDeclinedTextsRead(conversation *conversationRecord) {
+	for _, message := range ri.messages.listReferencedMessages(selectUnread(conversation.ID), math.MaxInt) {
+		ri.messages.clearUnread(message)
+		ri.messages.startTimerAtLeast(message, ri.network.CloseTime(message.Round).Add(directory.ReportWindow).Sub(ri.clock.getNetworkTime()))
+		ri.messages.putMessage(message)
+	}
 }

@@ -161,7 +161,7 @@ func (s *settingImporter) applyContactSetting(value contactSetting, endedTimers 
 // answered or not yet read. Without one, it returns IndexRound.
 func (s *settingImporter) findRequestRound(conversation *conversationRecord) uint64 {
 	round := s.clock.IndexRound
-	if request := s.requests.findRequest(conversation.ID, conversation.Contact.MemberKey); request != nil && request.OfferedLink == "" {
+	if request := s.requests.findRequest(conversation.ID, conversation.Contact.MemberKey); request != nil {
 		return min(round, request.FirstRound)
 	}
 	for _, r := range s.readers.pending {
