@@ -74,7 +74,7 @@ export const english = {
     rollback: (/** @type {string} */ date) => `The servers lost messages that they stored after ${date}. Those are sent again when their authors are online, unless they deleted them or the group's members or rules change first. If you left a group since then, it may still list you: ask an admin to remove you.`,
     undecryptable: (/** @type {string} */ name) => `A message from ${name} could not be opened, and they no longer have it. Ask them what it said.`,
     awaiting_resend: (/** @type {string} */ name) => `A message from ${name} could not be opened. It appears once they are online.`,
-    restored: (/** @type {string} */ date) => `You restored a backup of ${date}. Hush recovers later messages, contacts, groups and blocks, as far as the network (30 days) and your contacts still have them. Disappearing messages and unsent changes to groups are not recovered.`,
+    restored: (/** @type {string} */ date) => `You restored a backup of ${date}. Hush recovers later messages, contacts, groups and blocks, as far as the network (30 days) and your contacts still have them. Disappearing messages that you had read or sent, and unsent changes to groups, are not recovered.`,
     outdated: (/** @type {string} */ date) => `Another copy of your profile was in use on ${date}, or you restored this one from copied files. Hush recovers what it can. Use only one copy. If it was not you, ask a moderator to suspend this account, and join again.`,
     other_copy: (/** @type {string} */ date) => `Another copy of your profile is in use (${date}). Stop Hush on one of the two devices, and do not use it there again. If it is not yours, ask a moderator to suspend this account, and join again.`,
     warning: (/** @type {string} */ date) => `A moderator warned you on ${date}.`,
@@ -233,7 +233,7 @@ export const english = {
     failed: 'Not delivered',
   },
   messageStateHints: {
-    held: 'It was unsent in your backup. Trying again will not send it twice.',
+    held: 'Hush stopped sending it, and cannot tell whether it arrived. Trying again will not show it twice.',
     queued: 'It is waiting on this device.',
     saved: 'The network has it, and it is on its way.',
     retrying: 'It is late. Hush keeps trying until it is in their mailbox.',

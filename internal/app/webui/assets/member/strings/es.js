@@ -72,7 +72,7 @@ export const spanish = {
     rollback: (date) => `Los servidores perdieron mensajes que guardaron después del ${date}. Se enviarán de nuevo cuando sus autores estén en línea, salvo que los hayan borrado o que antes cambien los miembros o las reglas del grupo. Si saliste de un grupo desde entonces, puede que sigas en su lista: pide a un administrador que te quite.`,
     undecryptable: (name) => `No se pudo abrir un mensaje de ${name}, y ya no lo tiene. Pregúntale qué decía.`,
     awaiting_resend: (name) => `No se pudo abrir un mensaje de ${name}. Aparecerá cuando se conecte.`,
-    restored: (date) => `Restauraste una copia del ${date}. Hush recupera los mensajes, contactos, grupos y bloqueos posteriores, si la red (30 días) y tus contactos aún los tienen. No recupera los mensajes temporales ni los cambios de grupo sin enviar.`,
+    restored: (date) => `Restauraste una copia del ${date}. Hush recupera los mensajes, contactos, grupos y bloqueos posteriores, si la red (30 días) y tus contactos aún los tienen. No recupera los mensajes temporales que ya leíste o enviaste, ni los cambios de grupo sin enviar.`,
     outdated: (date) => `Otra copia de tu perfil se usó el ${date}, o restauraste esta desde archivos copiados. Hush recupera lo que puede. Usa una sola copia. Si no fuiste tú, pide a moderación que suspenda esta cuenta y únete de nuevo.`,
     other_copy: (date) => `Otra copia de tu perfil está en uso (${date}). Cierra Hush en uno de los dos dispositivos y no vuelvas a usarlo allí. Si no es tuya, pide a moderación que suspenda esta cuenta y únete de nuevo.`,
     warning: (date) => `Recibiste una advertencia de la moderación el ${date}.`,
@@ -228,7 +228,7 @@ export const spanish = {
     failed: 'No entregado',
   },
   messageStateHints: {
-    held: 'Estaba sin enviar en tu copia. Reintentar no lo enviará dos veces.',
+    held: 'Hush dejó de enviarlo y no sabe si llegó. Reintentar no lo mostrará dos veces.',
     queued: 'Está esperando en este dispositivo.',
     saved: 'La red lo recibió y va en camino.',
     retrying: 'Lleva retraso. Hush lo intentará hasta que esté en su buzón.',
