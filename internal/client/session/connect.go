@@ -13,6 +13,7 @@ import (
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/protocol/memberlink"
 )
 
 // refusalError is a Refusal that ends a connection.
@@ -194,6 +195,7 @@ func (c *connector) serveConnection(ctx context.Context, connection *connection)
 		}
 		if !isAttached {
 			isAttached = true
+			c.sendDirectories(connection, frame.Welcome.MissingDirectorySerials)
 			c.attachConnection(connection, frame.Welcome, helloSentAt)
 		}
 		return c.receiver.handleFrame(connection, frame)
@@ -232,4 +234,12 @@ func (c *connector) detachConnection(cause error) (wasAttached, isReplaced bool)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.uplink.detachPrimary(cause), c.standby.promoteStandby()
+}
+
+func (c *connector) sendDirectories(connection *connection, serials []uint64) {
+	for _, serial := range serials[:min(len(serials), memberlink.MaxMissingDirectoryCount)] {
+		if found := c.member.store.FindDirectory(serial); found != nil {
+			connection.sendFrames(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Directory{Directory: found.Signed}})
+		}
+	}
 }

@@ -159,7 +159,8 @@ func validateChange(previous, next *directory.Topology, occupiedShards []uint32)
 	}
 	for _, shard := range next.Shards {
 		// A running node would start its replica empty, before it could be bootstrapped.
-		if previous.FindShard(shard.Number) == nil && slices.ContainsFunc(shard.Replicas, func(name string) bool { return previous.FindNode(name) != nil }) {
+		// An occupied shard is not new: a restore has undone its draining.
+		if previous.FindShard(shard.Number) == nil && !slices.Contains(occupiedShards, shard.Number) && slices.ContainsFunc(shard.Replicas, func(name string) bool { return previous.FindNode(name) != nil }) {
 			problems = append(problems, fmt.Errorf("shard %d is new, so its replicas must be new nodes", shard.Number))
 		}
 	}

@@ -78,7 +78,7 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if !status.IsControlReplica() {
 		return fmt.Errorf("node %s runs no control replica, so no other node would fetch the topology from it", status.Name)
 	}
-	if !status.Ready {
+	if !status.Ready && len(status.UnlistedShards) == 0 {
 		status.OccupiedShards = nil
 	}
 	if err := exchangeTopologies(ctx, adminAddress, store); err != nil {

@@ -44,6 +44,8 @@ type Status struct {
 	LostRound uint64 `json:"lost_round,omitempty"`
 	// OutlierLevel is positive while the node leaves its work to faster peers. It does not affect Ready.
 	OutlierLevel health.Level `json:"outlier_level,omitempty"`
+	// UnlistedShards holds those of OccupiedShards that the topology lacks, if the node is otherwise ready.
+	UnlistedShards []uint32 `json:"unlisted_shards,omitempty"`
 	// OccupiedShards lists, on a mailbox control replica, the shards that hold addresses.
 	OccupiedShards   []uint32          `json:"occupied_shards,omitempty"`
 	TopologyVersions map[string]uint64 `json:"topology_versions"`
@@ -107,6 +109,11 @@ func (d *daemon) getStatus() *Status {
 		}
 	}
 	status.Ready = current.Ready && status.LostRound == 0 && status.Failure == ""
+	if status.Ready {
+		isListed := func(shard uint32) bool { return d.store.Topology(directory.Mailbox).FindShard(shard) != nil }
+		status.UnlistedShards = slices.DeleteFunc(slices.Clone(status.OccupiedShards), isListed)
+		status.Ready = len(status.UnlistedShards) == 0
+	}
 	return status
 }
 
@@ -156,6 +163,9 @@ func (s *Status) ExplainRecovery() string {
 	}
 	if s.LostRound != 0 {
 		return fmt.Sprintf("halted, because it lost round %d: restore its disks, or publish accepted_loss_round = %d", s.LostRound, s.Round)
+	}
+	if len(s.UnlistedShards) > 0 {
+		return fmt.Sprintf("the topology lacks shard %d, which holds addresses: publish it again with its previous replicas and 'draining = true'", s.UnlistedShards[0])
 	}
 	cause := s.describeWait()
 	if len(s.Peers) > 0 {

@@ -98,6 +98,7 @@ type ClientFrame struct {
 	//	*ClientFrame_Submission
 	//	*ClientFrame_IndexRequest
 	//	*ClientFrame_Ping
+	//	*ClientFrame_Directory
 	Frame         isClientFrame_Frame `protobuf_oneof:"frame"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -185,6 +186,15 @@ func (x *ClientFrame) GetPing() *Ping {
 	return nil
 }
 
+func (x *ClientFrame) GetDirectory() *Signed {
+	if x != nil {
+		if x, ok := x.Frame.(*ClientFrame_Directory); ok {
+			return x.Directory
+		}
+	}
+	return nil
+}
+
 type isClientFrame_Frame interface {
 	isClientFrame_Frame()
 }
@@ -209,6 +219,11 @@ type ClientFrame_Ping struct {
 	Ping *Ping `protobuf:"bytes,5,opt,name=ping,proto3,oneof"`
 }
 
+type ClientFrame_Directory struct {
+	// One of Welcome.missing_directory_serials.
+	Directory *Signed `protobuf:"bytes,6,opt,name=directory,proto3,oneof"`
+}
+
 func (*ClientFrame_Join) isClientFrame_Frame() {}
 
 func (*ClientFrame_Hello) isClientFrame_Frame() {}
@@ -218,6 +233,8 @@ func (*ClientFrame_Submission) isClientFrame_Frame() {}
 func (*ClientFrame_IndexRequest) isClientFrame_Frame() {}
 
 func (*ClientFrame_Ping) isClientFrame_Frame() {}
+
+func (*ClientFrame_Directory) isClientFrame_Frame() {}
 
 // ServerFrame is what an entry shard replica sends to a member. One frame may set several fields;
 // the client processes them in field order.
@@ -539,9 +556,11 @@ type Welcome struct {
 	// Only in answer to a JoinRequest.
 	Genesis []byte `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// The newest signed Decision, if any.
-	LastDecision  *Signed `protobuf:"bytes,3,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastDecision *Signed `protobuf:"bytes,3,opt,name=last_decision,json=lastDecision,proto3" json:"last_decision,omitempty"`
+	// Directories of Hello that the entry lacks, as after a restore of every server. The member sends each of them.
+	MissingDirectorySerials []uint64 `protobuf:"varint,4,rep,packed,name=missing_directory_serials,json=missingDirectorySerials,proto3" json:"missing_directory_serials,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -591,6 +610,13 @@ func (x *Welcome) GetGenesis() []byte {
 func (x *Welcome) GetLastDecision() *Signed {
 	if x != nil {
 		return x.LastDecision
+	}
+	return nil
+}
+
+func (x *Welcome) GetMissingDirectorySerials() []uint64 {
+	if x != nil {
+		return x.MissingDirectorySerials
 	}
 	return nil
 }
@@ -1155,7 +1181,7 @@ var File_hush_v1_member_proto protoreflect.FileDescriptor
 
 const file_hush_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\x84\x02\n" +
+	"\x14hush/v1/member.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xb5\x02\n" +
 	"\vClientFrame\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.hush.v1.JoinRequestH\x00R\x04join\x12&\n" +
 	"\x05hello\x18\x02 \x01(\v2\x0e.hush.v1.HelloH\x00R\x05hello\x125\n" +
@@ -1163,7 +1189,8 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"submission\x18\x03 \x01(\v2\x13.hush.v1.SubmissionH\x00R\n" +
 	"submission\x12<\n" +
 	"\rindex_request\x18\x04 \x01(\v2\x15.hush.v1.IndexRequestH\x00R\findexRequest\x12#\n" +
-	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04pingB\a\n" +
+	"\x04ping\x18\x05 \x01(\v2\r.hush.v1.PingH\x00R\x04ping\x12/\n" +
+	"\tdirectory\x18\x06 \x01(\v2\x0f.hush.v1.SignedH\x00R\tdirectoryB\a\n" +
 	"\x05frame\"\xe9\x05\n" +
 	"\vServerFrame\x12*\n" +
 	"\awelcome\x18\x01 \x01(\v2\x10.hush.v1.WelcomeR\awelcome\x127\n" +
@@ -1193,11 +1220,12 @@ const file_hush_v1_member_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
 	"\x10topology_version\x18\x03 \x01(\x04R\x0ftopologyVersion\x12+\n" +
 	"\x11directory_serials\x18\x04 \x03(\x04R\x10directorySerials\x12\x18\n" +
-	"\astandby\x18\x05 \x01(\bR\astandby\"r\n" +
+	"\astandby\x18\x05 \x01(\bR\astandby\"\xae\x01\n" +
 	"\aWelcome\x12\x17\n" +
 	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\x12\x18\n" +
 	"\agenesis\x18\x02 \x01(\fR\agenesis\x124\n" +
-	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\"\x06\n" +
+	"\rlast_decision\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\flastDecision\x12:\n" +
+	"\x19missing_directory_serials\x18\x04 \x03(\x04R\x17missingDirectorySerials\"\x06\n" +
 	"\x04Ping\"\x1f\n" +
 	"\x04Pong\x12\x17\n" +
 	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\"\xad\x02\n" +
@@ -1281,8 +1309,8 @@ var file_hush_v1_member_proto_goTypes = []any{
 	(*Sanction)(nil),     // 12: hush.v1.Sanction
 	(*Replies)(nil),      // 13: hush.v1.Replies
 	(*IndexRequest)(nil), // 14: hush.v1.IndexRequest
-	(*PublicState)(nil),  // 15: hush.v1.PublicState
-	(*Signed)(nil),       // 16: hush.v1.Signed
+	(*Signed)(nil),       // 15: hush.v1.Signed
+	(*PublicState)(nil),  // 16: hush.v1.PublicState
 }
 var file_hush_v1_member_proto_depIdxs = []int32{
 	3,  // 0: hush.v1.ClientFrame.join:type_name -> hush.v1.JoinRequest
@@ -1290,27 +1318,28 @@ var file_hush_v1_member_proto_depIdxs = []int32{
 	8,  // 2: hush.v1.ClientFrame.submission:type_name -> hush.v1.Submission
 	14, // 3: hush.v1.ClientFrame.index_request:type_name -> hush.v1.IndexRequest
 	6,  // 4: hush.v1.ClientFrame.ping:type_name -> hush.v1.Ping
-	5,  // 5: hush.v1.ServerFrame.welcome:type_name -> hush.v1.Welcome
-	15, // 6: hush.v1.ServerFrame.public_state:type_name -> hush.v1.PublicState
-	7,  // 7: hush.v1.ServerFrame.pong:type_name -> hush.v1.Pong
-	9,  // 8: hush.v1.ServerFrame.receipt:type_name -> hush.v1.Receipt
-	11, // 9: hush.v1.ServerFrame.refusal:type_name -> hush.v1.Refusal
-	16, // 10: hush.v1.ServerFrame.decisions:type_name -> hush.v1.Signed
-	16, // 11: hush.v1.ServerFrame.indexes:type_name -> hush.v1.Signed
-	13, // 12: hush.v1.ServerFrame.replies:type_name -> hush.v1.Replies
-	16, // 13: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
-	12, // 14: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
-	16, // 15: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
-	16, // 16: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
-	16, // 17: hush.v1.Receipt.root:type_name -> hush.v1.Signed
-	0,  // 18: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
-	12, // 19: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
-	16, // 20: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 5: hush.v1.ClientFrame.directory:type_name -> hush.v1.Signed
+	5,  // 6: hush.v1.ServerFrame.welcome:type_name -> hush.v1.Welcome
+	16, // 7: hush.v1.ServerFrame.public_state:type_name -> hush.v1.PublicState
+	7,  // 8: hush.v1.ServerFrame.pong:type_name -> hush.v1.Pong
+	9,  // 9: hush.v1.ServerFrame.receipt:type_name -> hush.v1.Receipt
+	11, // 10: hush.v1.ServerFrame.refusal:type_name -> hush.v1.Refusal
+	15, // 11: hush.v1.ServerFrame.decisions:type_name -> hush.v1.Signed
+	15, // 12: hush.v1.ServerFrame.indexes:type_name -> hush.v1.Signed
+	13, // 13: hush.v1.ServerFrame.replies:type_name -> hush.v1.Replies
+	15, // 14: hush.v1.ServerFrame.certificates:type_name -> hush.v1.Signed
+	12, // 15: hush.v1.ServerFrame.warning:type_name -> hush.v1.Sanction
+	15, // 16: hush.v1.Hello.certificate:type_name -> hush.v1.Signed
+	15, // 17: hush.v1.Welcome.last_decision:type_name -> hush.v1.Signed
+	15, // 18: hush.v1.Receipt.root:type_name -> hush.v1.Signed
+	0,  // 19: hush.v1.Refusal.reason:type_name -> hush.v1.Refusal.Reason
+	12, // 20: hush.v1.Refusal.suspension:type_name -> hush.v1.Sanction
+	15, // 21: hush.v1.Sanction.contact:type_name -> hush.v1.Signed
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_member_proto_init() }
@@ -1325,6 +1354,7 @@ func file_hush_v1_member_proto_init() {
 		(*ClientFrame_Submission)(nil),
 		(*ClientFrame_IndexRequest)(nil),
 		(*ClientFrame_Ping)(nil),
+		(*ClientFrame_Directory)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

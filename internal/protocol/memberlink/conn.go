@@ -29,6 +29,8 @@ import (
 const (
 	// Protocol is the ALPN name, and so the version, of the link.
 	Protocol = "hush-member/1"
+	// MaxMissingDirectoryCount bounds Welcome.MissingDirectorySerials.
+	MaxMissingDirectoryCount = 8
 	// MaxClientFrameSize bounds an encoded ClientFrame.
 	MaxClientFrameSize = 128 << 10
 	// MaxServerFrameSize bounds an encoded ServerFrame.

@@ -32,6 +32,8 @@ type connection struct {
 	isStandby bool
 	// lastDemandRound is the last round in whose demand the connection was counted. The reader owns it.
 	lastDemandRound uint64
+	// missingDirectoryCount is the number of directories that the member may still send. The reader owns it.
+	missingDirectoryCount int
 
 	mutex sync.Mutex
 	// unsent holds the frames of the next write. If there are any, it is due at flushDeadline.

@@ -140,6 +140,8 @@ func (s *memberServer) handleRequest(ctx context.Context, conn *connection, fram
 		s.admitter.receiveSubmission(ctx, conn, request.Submission)
 	case *hushpb.ClientFrame_IndexRequest:
 		s.indexes.subscribeToIndex(ctx, conn, request.IndexRequest)
+	case *hushpb.ClientFrame_Directory:
+		return receiveDirectory(s.env.Store, conn, request.Directory)
 	case *hushpb.ClientFrame_Ping:
 		conn.sendFrames(&hushpb.ServerFrame{Pong: &hushpb.Pong{UnixNs: s.env.Clock.Now().UnixNano()}})
 	default:

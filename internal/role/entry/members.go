@@ -134,6 +134,10 @@ func (m *memberRegistry) ownsMember(topology *directory.Topology, member entryst
 func (m *memberRegistry) sendWelcome(conn *connection, genesis []byte, held *hushpb.SyncRequest) uint32 {
 	frames := buildWelcomeFrames(m.env, m.decisions, genesis, held)
 	frames[0].SlotAllowance, frames[0].SlotBudget = m.slotAllowance.Load(), uint64(m.log.state.GetBudget(conn.member))
+	if !conn.isStandby {
+		missing := listMissingDirectories(m.env.Store, held.GetDirectorySerials())
+		frames[0].Welcome.MissingDirectorySerials, conn.missingDirectoryCount = missing, len(missing)
+	}
 	conn.sendFrames(frames...)
 	return frames[0].SlotAllowance
 }
