@@ -12,7 +12,8 @@ import (
 // dismissContact hides a direct conversation, and keeps its messages.
 func (s *contactSync) dismissContact(conversation *conversationRecord) {
 	if conversation.isListed() {
-		conversation.Contact.IsFormerContact = true
+		contact := conversation.Contact
+		contact.IsFormerContact, contact.WasPending = true, conversation.State == ConversationPending
 	}
 	conversation.State = conversationDismissed
 	s.conversations.saveConversation(conversation)

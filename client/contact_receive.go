@@ -33,11 +33,17 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 	}
 	decryption, err := contact.Sessions.Decrypt(d.profile.getParties(contact), preKeys, envelope.data)
 	if err != nil && envelope.head.Round < contact.PeerFirstRound {
-		return false // The contact has since deleted the conversation in which it wrote this.
+		// The contact has since deleted the conversation in which it wrote this.
+		d.contacts.timeline.addGap(conversation, gapRecord{GapLost, envelope.head.Round, envelope.head.Round})
+		return false
 	}
 	if err != nil {
 		// Only the contact can write on this channel, so one side has lost its ratchet state.
 		d.resends.recordUnreadable(conversation, envelope)
+		if conversation.State == ConversationPending { // Or this member has revoked the link whose prekey the contact used.
+			contact.AcceptedRound = d.clock.getCurrentRound()
+			d.db.SaveRecord(conversation)
+		}
 		if d.clock.getCurrentRound() >= contact.NextResetRound {
 			d.contacts.resetSessions(conversation)
 		}

@@ -38,12 +38,14 @@ type contactRecord struct {
 	// FirstShownRound is the oldest round whose texts could be shown when this member began to read the channel.
 	// ProbedRound is the newest FirstRound of the contact from which this member has probed.
 	FirstShownRound, ProbedRound uint64 `cbor:",omitzero"`
-	// AcceptedRound is when this member last accepted a request of the contact.
+	// AcceptedRound is when this member last accepted a request of the contact, or failed to decrypt an envelope while pending.
 	AcceptedRound uint64 `cbor:",omitzero"`
 	// ActivatedRound is when the conversation last became active.
 	ActivatedRound uint64 `cbor:",omitzero"`
 	// IsFormerContact is set once this member has deleted the contact. The channel is then read in every state.
 	IsFormerContact bool `cbor:",omitzero"`
+	// WasPending means that this member's request was unanswered when it last deleted the contact.
+	WasPending bool `cbor:",omitzero"`
 	// ReadsPairs is false while the contact may run release 1.
 	ReadsPairs bool `cbor:",omitzero"`
 	// OwesName is set once a ContactState has lacked the name because of a restore.

@@ -110,3 +110,13 @@ func (g *groupRecord) isCurrentChannel(key channel.Key) bool {
 func (g *groupRecord) getAuthorKeyPair() deniable.KeyPair {
 	return deniable.KeyPair{Seed: g.AuthorSeed, Public: franking.DerivePublicKey(g.AuthorSeed)}
 }
+
+// isPostValid reports whether the current version has the author key that signed entry. A new membership has a new key.
+func (r *conversationRecord) isPostValid(entry *outboxEntry) bool {
+	var envelope []byte
+	for _, fragment := range entry.Fragments {
+		envelope = append(envelope, fragment.Fragment.Data...)
+	}
+	_, _, ok := r.Group.state.VerifyPost(r.ID[:], envelope)
+	return ok
+}

@@ -93,7 +93,7 @@ func (f *indexFollower) matchHints(index session.Index, previousRound uint64) {
 	}
 }
 
-// probeBroadcastChannels replaces the broadcast hints up to lastRound, which the client did not stream, with probes.
+// probeBroadcastChannels replaces the broadcast hints up to lastRound, which the client did not stream, with probes of each channel.
 func (f *indexFollower) probeBroadcastChannels(lastRound uint64) {
 	firstRound := f.clock.BroadcastRound + 1
 	for _, r := range f.readers.broadcast.list {

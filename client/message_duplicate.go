@@ -14,8 +14,24 @@ func (t *messageTable) isReceived(id identifier) bool {
 	return t.db.HasKey(tableReceived.buildKey(id[:])) || t.db.HasKey(tableMessageKeys.buildKey(id[:]))
 }
 
+// receivedMark is a database.Transient with another value. ContactID is the direct conversation whose envelope or text has the ID, or zero.
+type receivedMark struct {
+	Round     uint64
+	ContactID identifier `cbor:",omitzero"`
+}
+
 func (t *messageTable) markReceived(id identifier) {
 	database.PutTransient(&t.db, tableReceived.buildKey(id[:]), t.clock.getCurrentRound(), true)
+}
+
+// markReceivedFrom is markReceived for an ID of round from ownerID's channel. A contact can copy another conversation's
+// envelope, or choose the ID of a returned text, so its mark counts only in its own conversation.
+func (t *messageTable) markReceivedFrom(ownerID, id identifier, round uint64) {
+	mark := receivedMark{Round: max(round, t.clock.getCurrentRound())}
+	if conversation := t.conversations.byID[ownerID]; conversation != nil && conversation.Contact != nil {
+		mark.ContactID = ownerID
+	}
+	t.db.PutValue(tableReceived.buildKey(id[:]), mark)
 }
 
 // buildTombstoneKey hashes conversationID, so that the key does not reveal an erased conversation.
@@ -41,6 +57,9 @@ func (t *messageTable) isDuplicate(ownerID identifier, envelope *receivedEnvelop
 	}
 	switch message := t.findMessage(envelope.id); {
 	case message == nil:
+		var mark receivedMark
+		t.db.LoadValue(tableReceived.buildKey(envelope.id[:]), &mark)
+		return mark.ContactID.isZero() || mark.ContactID == ownerID || t.db.HasKey(buildTombstoneKey(ownerID, envelope.id))
 	case message.ConversationID == ownerID:
 		t.settleHeldMessage(message, envelope.head.Round)
 	case message.IsRecovered && t.conversations.byID[message.ConversationID].Contact != nil:

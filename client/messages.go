@@ -170,7 +170,7 @@ func (t *messageTable) deleteMessage(message *messageRecord) {
 	if message.Author == t.profile.MemberKey {
 		t.db.Delete(buildSentEnvelopeKey(message.ConversationID, message.ID))
 		if message.Seed != nil { // The contact would return it after a restore.
-			database.PutTransient(&t.db, tableReceived.buildKey(message.ID[:]), max(message.Round, t.clock.getCurrentRound()), true)
+			t.markReceivedFrom(message.ConversationID, message.ID, message.Round)
 		}
 	} else if message.Content.Kind == franking.KindText {
 		t.recordTombstone(message)

@@ -118,8 +118,11 @@ func (w *modelWorld) applyAction(action modelAction) {
 		o.hasBlocked[modelPair{actor, target}] = true
 		o.blocks[modelPair{actor, target}] = &modelBlock{isBlocked: isBlocked}
 	case "deleteChat":
+		isUnknown := findModelConversation(actor, chatID).State == ConversationPending && findModelConversation(target, chatID).ID == ""
 		if w.recordCall(actor.DeleteConversation(chatID), "%v deletes the chat with %v", getModelName(actor), getModelName(target)) {
-			o.recordDeletion(actor, chatID)
+			if o.recordDeletion(actor, chatID); isUnknown {
+				o.recordWithdrawal(actor, target)
+			}
 		}
 	case "addContact":
 		w.addContact(actor, target, action.parameter%2 == 0, action.parameter%3 != 0)

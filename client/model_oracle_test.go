@@ -67,7 +67,8 @@ type modelDelivery struct {
 }
 
 // modelBlock is a member's last choice. isSettled means that the member has been online and idle since.
-type modelBlock struct{ isBlocked, isSettled bool }
+// isUncertain means that a restore preceded that, so the profile log may or may not hold the choice.
+type modelBlock struct{ isBlocked, isSettled, isUncertain bool }
 
 type modelOracle struct {
 	// hasBlocked holds the pairs whose first member has blocked the second, and so may have ignored a request to resend.
@@ -169,6 +170,19 @@ func (o *modelOracle) recordDeletion(m *member, conversationID string) {
 	}
 }
 
+// recordWithdrawal follows the deletion of a pending chat that the recipient lacks. The author knew that its
+// texts were not accepted, and no longer has them. The recipient may accept only a later request.
+func (o *modelOracle) recordWithdrawal(author, recipient *member) {
+	if slices.ContainsFunc(testutil.RequireValue(recipient.ListRequests()), func(request Request) bool { return request.ConversationID == o.chatIDs[modelPair{author, recipient}] }) {
+		return
+	}
+	for _, message := range o.messages {
+		if message.author == author && message.wasPending && message.conversationID == o.chatIDs[modelPair{author, recipient}] {
+			message.deliveries[recipient].isOwed = false
+		}
+	}
+}
+
 // recordRemoval keeps the removed member's entitlement to the posts that are already delivered.
 func (o *modelOracle) recordRemoval(admin, removed *member) {
 	o.hasChanged[removed], o.hasDeparted[removed] = true, true
@@ -201,7 +215,7 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int) {
 	maps.Copy(o.isChanging, o.hasChanged) // The restored profile has yet to read those changes.
 	for _, other := range o.network.members {
 		if block := o.blocks[modelPair{m, other}]; block != nil && !block.isSettled {
-			delete(o.blocks, modelPair{m, other})
+			block.isUncertain = true
 		}
 		delete(o.removals, modelPair{m, other})
 	}
@@ -345,6 +359,7 @@ func (o *modelOracle) observeBlocks(m *member) {
 		case len(blocked) > 0 && slices.Contains(blocked, message.author.GetProfile().Member):
 			if choice := o.blocks[modelPair{m, message.author}]; choice != nil && !choice.isBlocked {
 				delivery.blockedRoundCount = -1 // A restored profile has yet to read that the block has ended.
+				delivery.isOwed = delivery.isOwed && !choice.isUncertain
 			} else {
 				delivery.isOwed = false
 			}
@@ -385,6 +400,9 @@ func (o *modelOracle) checkSettledMembers() {
 		o.checkHistories(m)
 	}
 	for pair, block := range o.blocks {
+		if block.isUncertain && !pair.first.isOffline {
+			block.isBlocked, block.isUncertain = isModelBlocking(pair.first, pair.second), false
+		}
 		if block.isSettled = block.isSettled || !pair.first.isOffline; !pair.first.isOffline && isModelBlocking(pair.first, pair.second) != block.isBlocked {
 			reportModelViolation("undone_block", "%s chose %t for its block of %s", getModelName(pair.first), block.isBlocked, getModelName(pair.second))
 		}

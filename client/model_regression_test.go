@@ -11,6 +11,21 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
+// TestModelRegressions runs the schedules that have failed.
+func TestModelRegressions(t *testing.T) {
+	t.Parallel()
+	for mix, seeds := range map[string][]uint64{
+		"members":          {3100030},
+		"restores":         {800057},
+		"contactRestores":  {700052, 950129, 3100085},
+		"contactRollbacks": {3100042},
+	} {
+		for _, seed := range seeds {
+			runModelSeed(t, mix, seed)
+		}
+	}
+}
+
 func TestUnreadableTextWithRenewedHeadIsShown(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	items := bob.takeBackup()

@@ -160,12 +160,17 @@ func TestModel(t *testing.T) {
 	t.Parallel()
 	for name := range modelMixes {
 		for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
-			for reads, hasLiveReads := range map[string]bool{"mix": false, "live": true} {
-				t.Run(fmt.Sprintf("%s/%d/%s", name, seed, reads), func(t *testing.T) {
-					t.Parallel()
-					modelCase{name, seed, hasLiveReads}.runInProcess(t)
-				})
-			}
+			runModelSeed(t, name, seed)
 		}
+	}
+}
+
+// runModelSeed starts a parallel subtest with live reads, and one without.
+func runModelSeed(t *testing.T, mix string, seed uint64) {
+	for reads, hasLiveReads := range map[string]bool{"mix": false, "live": true} {
+		t.Run(fmt.Sprintf("%s/%d/%s", mix, seed, reads), func(t *testing.T) {
+			t.Parallel()
+			modelCase{mix, seed, hasLiveReads}.runInProcess(t)
+		})
 	}
 }

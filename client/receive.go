@@ -103,7 +103,7 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 	if len(data) == 0 || isDuplicate || !a.dispatcher.receiveEnvelope(r, envelope) {
 		return
 	}
-	a.messages.markReceived(envelope.id)
+	a.messages.markReceivedFrom(r.ownerID, envelope.id, round)
 	if r.kind == channelSnapshot {
 		conversation.OpenedRound = round
 		a.db.SaveRecord(conversation)

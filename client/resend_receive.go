@@ -42,7 +42,7 @@ func (re *resender) receiveResendAnswer(conversation *conversationRecord, envelo
 	for _, id := range answer.LostIds {
 		switch unreadable := re.resends.settleUnreadable(resend, id); {
 		case unreadable == nil:
-		case conversation.State != ConversationPending && unreadable.Head.Round > max(conversation.OpenedRound, contact.AcceptedRound):
+		case (conversation.State == ConversationActive || !conversation.isListed() && !contact.WasPending) && unreadable.Head.Round > max(conversation.OpenedRound, contact.AcceptedRound):
 			re.timeline.recordLoss(conversation, unreadable.Head.Round)
 		default: // It preceded the acceptance, and its author has deleted it, which needs no warning of a restore.
 			re.timeline.addGap(conversation, gapRecord{GapLost, unreadable.Head.Round, unreadable.Head.Round})

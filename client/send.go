@@ -44,6 +44,11 @@ func (s *messageSender) retryMessage(messageID string) (Message, error) {
 	if failed.State != MessageFailed && failed.State != MessageCancelled {
 		return Message{}, fmt.Errorf("%w: the message is %s, not failed", ErrNotAllowed, failed.State)
 	}
+	return s.replaceText(failed)
+}
+
+// replaceText sends the content of failed as a new text.
+func (s *messageSender) replaceText(failed *messageRecord) (Message, error) {
 	message, err := s.sendText(s.conversations.byID[failed.ConversationID], failed.Content.Text, failed.ReplyTo)
 	if err == nil {
 		s.messages.deleteMessage(failed)
@@ -95,6 +100,9 @@ func (s *messageSender) sendHeldMessage(message *messageRecord) (Message, error)
 		return Message{}, err
 	}
 	if entry := s.messages.takeHeldEntry(message); entry != nil {
+		if conversation := s.conversations.byID[message.ConversationID]; conversation.Group != nil && !conversation.isPostValid(entry) {
+			return s.replaceText(message)
+		}
 		entry.WasHeld = true
 		s.requeueEntry(entry)
 		message.State = MessageQueued

@@ -1,21 +1,10 @@
 package client
 
 import (
-	"fmt"
 	"testing"
 
 	"hushmarket.example/hush/internal/testutil"
 )
-
-// expectGroupIssue takes the result of a check whose correct result is expected.
-func expectGroupIssue[T comparable](t *testing.T, knownIssue string, actual, expected T) {
-	t.Helper()
-	var err error
-	if actual != expected {
-		err = fmt.Errorf("the result is %v, expected %v", actual, expected)
-	}
-	testutil.ExpectFailure(t, knownIssue, err)
-}
 
 func TestContactCannotHideAnotherMembersPost(t *testing.T) {
 	s, reader, contact, contactID := newContactPair(t)
@@ -34,7 +23,7 @@ func TestContactCannotHideAnotherMembersPost(t *testing.T) {
 	s.runUntilIdle()
 	author.isOffline = false
 	s.runUntilIdle()
-	expectGroupIssue(t, "a contact can hide another member's post", len(reader.listTexts(id)), 1)
+	s.expectTexts(reader, id, "post")
 }
 
 func TestHeldPostIsShownAfterANewJoin(t *testing.T) {
@@ -49,5 +38,7 @@ func TestHeldPostIsShownAfterANewJoin(t *testing.T) {
 	s.joinGroup(id, admin, author)
 	retried := testutil.RequireValue(author.RetryMessage(held.ID))
 	s.runUntilIdle()
-	expectGroupIssue(t, "a held post is not shown after a new join", len(admin.listTexts(id)) == 1, author.getState(retried) == MessageDelivered)
+	expectEqual(t, "state", author.getState(retried), MessageDelivered)
+	s.expectTexts(admin, id, "held")
+	s.expectTexts(author, id, "held")
 }
