@@ -45,7 +45,11 @@ func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
 	if err != nil {
 		return ProofSummary{}, fmt.Errorf("the proof has an invalid directory: %w", err)
 	}
-	summary, err := p.verifySubmission(network, directories)
+	filing, err := p.parseFiling()
+	if err != nil {
+		return ProofSummary{}, err
+	}
+	summary, err := p.verifySubmission(network, filing, directories)
 	if err != nil {
 		return ProofSummary{}, err
 	}
@@ -60,14 +64,22 @@ func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
 	}
 	var answer reportwire.Answer
 	signed, err := hushpb.Unmarshal[hushpb.Signed](p.Answer)
+	if err == nil && !hushpb.IsExactEncoding(p.Answer, signed) {
+		err = errors.New("it has bytes that no signature covers")
+	}
 	if err == nil {
 		answer, err = reportwire.VerifyAnswer(network, p.Report, signed)
 	}
 	if err != nil {
 		return ProofSummary{}, fmt.Errorf("the proof has an invalid answer: %w", err)
 	}
-	if submittedRound, _ := findCompletionRound(network, p.Acknowledgements); isExpiredResend(network, p.Report, submittedRound, answer) {
+	switch submittedRound, _ := findCompletionRound(network, p.Acknowledgements); {
+	case isExpiredResend(network, p.Report, submittedRound, answer):
 		return ProofSummary{}, errors.New("the proof's answer is to a later attempt than its acknowledgements")
+	case answer.IsForOtherFiling(filing), mayAnswerEarlierReport(submittedRound, answer) && p.Attempt == 0:
+		return ProofSummary{}, errors.New("the proof's answer is to another report of the same message")
+	case mayAnswerEarlierReport(submittedRound, answer):
+		return summary, nil // An earlier attempt may have lost its acknowledgements, so the proof is valid without the answer.
 	}
 	summary.Verdict = answer.Verdict.String()
 	if answer.DueRound != 0 {
@@ -79,10 +91,27 @@ func (p ReportProof) Verify(networkID [32]byte) (ProofSummary, error) {
 	return summary, nil
 }
 
+// mayAnswerEarlierReport reports whether answer names no filing, and precedes the attempt that was completed in
+// submittedRound. A rejection is excluded, because it is true or false of every report of the message.
+func mayAnswerEarlierReport(submittedRound uint64, answer reportwire.Answer) bool {
+	return !answer.HasFilingHash() && answer.ReportRound < submittedRound && answer.Verdict != franking.VerdictRejected
+}
+
+func (p ReportProof) parseFiling() (reportwire.Filing, error) {
+	category, err := reportwire.ParseCategory(string(p.Category))
+	if err != nil || len(p.Secret) != len(reportwire.Secret{}) {
+		return reportwire.Filing{}, errors.New("the proof has an invalid category or secret")
+	}
+	return reportwire.Filing{Secret: reportwire.Secret(p.Secret), Attempt: p.Attempt, Category: category, Report: p.Report, Attachments: p.Attachments}, nil
+}
+
 func parseDirectories(network *directory.Network, encoded []byte) ([]*directory.Directory, error) {
 	documents, err := hushpb.Unmarshal[hushpb.PublicState](encoded)
 	if err != nil {
 		return nil, err
+	}
+	if !hushpb.IsExactEncoding(encoded, &hushpb.PublicState{Directories: documents.Directories}) {
+		return nil, errors.New("the list has bytes that no signature covers")
 	}
 	directories := make([]*directory.Directory, len(documents.Directories))
 	for index, signed := range documents.Directories {
@@ -94,14 +123,13 @@ func parseDirectories(network *directory.Network, encoded []byte) ([]*directory.
 }
 
 // verifySubmission seals the report again, and checks the acknowledgement of every fragment.
-func (p ReportProof) verifySubmission(network *directory.Network, directories []*directory.Directory) (ProofSummary, error) {
+func (p ReportProof) verifySubmission(network *directory.Network, filing reportwire.Filing, directories []*directory.Directory) (ProofSummary, error) {
 	index := slices.IndexFunc(directories, func(keys *directory.Directory) bool { return keys.Serial == p.DirectorySerial })
-	category, err := reportwire.ParseCategory(string(p.Category))
-	if err != nil || index < 0 || len(p.Secret) != len(reportwire.Secret{}) {
-		return ProofSummary{}, errors.New("the proof has an invalid category, directory_serial or secret")
+	if index < 0 {
+		return ProofSummary{}, errors.New("the proof has an invalid directory_serial")
 	}
 	recipient := directories[index]
-	writes, err := reportwire.Filing{Secret: reportwire.Secret(p.Secret), Attempt: p.Attempt, Category: category, Report: p.Report, Attachments: p.Attachments}.Seal(network, recipient)
+	writes, err := filing.Seal(network, recipient)
 	if err != nil {
 		return ProofSummary{}, err
 	}
@@ -121,5 +149,5 @@ func (p ReportProof) verifySubmission(network *directory.Network, directories []
 	if oldestEpoch := network.EpochOf(lastRound - min(lastRound, network.CountRounds(directory.ReportWindow))); recipient.Epoch < oldestEpoch {
 		return ProofSummary{}, fmt.Errorf("the report is sealed to the expired key of epoch %d, expected epoch %d or later", recipient.Epoch, oldestEpoch)
 	}
-	return ProofSummary{Category: Category(category.String()), SubmittedAt: network.CloseTime(lastRound)}, nil
+	return ProofSummary{Category: Category(filing.Category.String()), SubmittedAt: network.CloseTime(lastRound)}, nil
 }

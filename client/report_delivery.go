@@ -221,8 +221,8 @@ func (s *reportSender) finishProbe(report *reportRecord, round uint64) {
 
 func (s *reportSender) applyAnswer(report *reportRecord, answer reportwire.Answer, round uint64) {
 	submittedRound, _ := findCompletionRound(s.network, report.Submitted.Acknowledgements)
-	if answer.ReportRound > round {
-		return // A round in the future would postpone the due date.
+	if answer.ReportRound > round || answer.IsForOtherFiling(report.Filing) {
+		return // A round in the future would postpone the due date, and another filing's hash would invalidate the proof.
 	}
 	if report.LostRound != 0 && answer.ReportRound >= report.LostRound && answer.Verdict != franking.VerdictUnavailable {
 		report.LostRound, report.IsAnswerLost, report.Sending = 0, false, nil

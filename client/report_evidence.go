@@ -86,7 +86,7 @@ func (t *reportTable) buildProof(reportID string) (ReportProof, error) {
 		Report: bytes.Clone(filing.Report), Category: Category(filing.Category.String()), Secret: filing.Secret[:], Attempt: report.Submitted.Number,
 		DirectorySerial: recipient.Serial, Attachments: bytes.Clone(report.Submitted.Attachments), Acknowledgements: slices.Clone(report.Submitted.Acknowledgements),
 	}
-	if report.hasVerdict() {
+	if submittedRound, _ := findCompletionRound(t.network, proof.Acknowledgements); report.hasVerdict() && !mayAnswerEarlierReport(submittedRound, report.Answer) {
 		proof.Answer = hushpb.Marshal(report.Answer.Signed)
 	}
 	return proof, nil

@@ -2,6 +2,7 @@
 package hushpb
 
 import (
+	"bytes"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -27,4 +28,10 @@ func Unmarshal[M any, P interface {
 		return nil, fmt.Errorf("decode %s: %w", proto.MessageName(P(message)).Name(), err)
 	}
 	return message, nil
+}
+
+// IsExactEncoding reports whether encoded is the output of Marshal for the known fields of message.
+func IsExactEncoding(encoded []byte, message proto.Message) bool {
+	known := message.ProtoReflect().New().Interface()
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(Marshal(message), known) == nil && bytes.Equal(encoded, Marshal(known))
 }

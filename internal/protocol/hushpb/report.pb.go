@@ -160,7 +160,9 @@ type ReportAnswer struct {
 	// The round by which a moderator must resolve the case. 0 if the verdict opens no case.
 	DueRound uint64 `protobuf:"varint,4,opt,name=due_round,json=dueRound,proto3" json:"due_round,omitempty"`
 	// A reportwire.Resolution. 0 in the first answer.
-	Resolution    uint32 `protobuf:"varint,5,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	Resolution uint32 `protobuf:"varint,5,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	// reportwire.HashFiling of the answered report's secret and category. The first two releases omit it.
+	FilingHash    []byte `protobuf:"bytes,6,opt,name=filing_hash,json=filingHash,proto3" json:"filing_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *ReportAnswer) GetResolution() uint32 {
 	return 0
 }
 
+func (x *ReportAnswer) GetFilingHash() []byte {
+	if x != nil {
+		return x.FilingHash
+	}
+	return nil
+}
+
 var File_hush_v1_report_proto protoreflect.FileDescriptor
 
 const file_hush_v1_report_proto_rawDesc = "" +
@@ -242,7 +251,7 @@ const file_hush_v1_report_proto_rawDesc = "" +
 	"\rPriorityToken\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xa9\x01\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xca\x01\n" +
 	"\fReportAnswer\x12\x1f\n" +
 	"\vreport_hash\x18\x01 \x01(\fR\n" +
 	"reportHash\x12!\n" +
@@ -251,7 +260,9 @@ const file_hush_v1_report_proto_rawDesc = "" +
 	"\tdue_round\x18\x04 \x01(\x04R\bdueRound\x12\x1e\n" +
 	"\n" +
 	"resolution\x18\x05 \x01(\rR\n" +
-	"resolutionB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
+	"resolution\x12\x1f\n" +
+	"\vfiling_hash\x18\x06 \x01(\fR\n" +
+	"filingHashB2Z0hushmarket.example/hush/internal/protocol/hushpbb\x06proto3"
 
 var (
 	file_hush_v1_report_proto_rawDescOnce sync.Once

@@ -28,6 +28,9 @@ const (
 	// The labels carry the format version.
 	labelAnswerAddress = "hush/v1/answer-address\x00"
 	labelAnswerKey     = "hush/v1/answer-key\x00"
+	labelFilingHash    = "hush/v1/filing-hash\x00"
+
+	filingHashSize = 16
 )
 
 // ErrInvalidAnswer means that a record is not moderation's answer to this report. Skip it and read on.
@@ -53,6 +56,16 @@ type Answer struct {
 	// DueRound is not 0 if the report joined a case. A resolution then follows.
 	DueRound   uint64
 	Resolution Resolution
+	// FilingHash is zero in an answer of the first two releases.
+	FilingHash [filingHashSize]byte `cbor:",omitzero"`
+}
+
+// HasFilingHash reports whether a names the secret and category of its report.
+func (a Answer) HasFilingHash() bool { return a.FilingHash != [filingHashSize]byte{} }
+
+// IsForOtherFiling reports whether a names another secret or category than filing's.
+func (a Answer) IsForOtherFiling(filing Filing) bool {
+	return a.HasFilingHash() && !bytes.Equal(a.FilingHash[:], HashFiling(filing.Secret.DeriveAnswerSecret(), filing.Category))
 }
 
 // IsFinal reports whether no further answer follows.
@@ -92,6 +105,12 @@ func HashReport(report []byte) []byte {
 	return sum[:]
 }
 
+// HashFiling returns the FilingHash of an answer. It tells apart the reports of one message, whose encodings are equal.
+func HashFiling(secret AnswerSecret, category Category) []byte {
+	sum := symmetric.ComputeMAC(secret[:], []byte(labelFilingHash), []byte{byte(category)})
+	return sum[:filingHashSize]
+}
+
 // SealAnswer returns the mailbox record that carries a signed hushpb.ReportAnswer. It is
 // deterministic, so the mailbox stores a repeated answer once. The caller sets VisibleRound.
 func SealAnswer(network *directory.Network, secret AnswerSecret, signed *hushpb.Signed) *hushpb.AnswerRecord {
@@ -129,7 +148,9 @@ func VerifyAnswer(network *directory.Network, report []byte, signed *hushpb.Sign
 	if document.DueRound != ComputeDueRound(network, verdict, document.ReportRound) || document.DueRound == 0 && document.Resolution != 0 {
 		return Answer{}, ErrInvalidAnswer
 	}
-	return Answer{signed, verdict, document.ReportRound, document.DueRound, Resolution(document.Resolution)}, nil
+	answer := Answer{Signed: signed, Verdict: verdict, ReportRound: document.ReportRound, DueRound: document.DueRound, Resolution: Resolution(document.Resolution)}
+	copy(answer.FilingHash[:], document.FilingHash)
+	return answer, nil
 }
 
 // ComputeAnswerRound returns the first round in which the verdict on a report that was completed in

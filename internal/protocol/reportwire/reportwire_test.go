@@ -101,11 +101,11 @@ func TestAcknowledgementBindsAddressBodyAndRound(t *testing.T) {
 
 func TestOpenAnswer(t *testing.T) {
 	report, secret := []byte("report"), NewSecret().DeriveAnswerSecret()
-	largest := &hushpb.ReportAnswer{ReportHash: HashReport(report), ReportRound: math.MaxUint64 - testNetwork.CountRounds(ReviewPeriod), Verdict: 1, DueRound: math.MaxUint64, Resolution: 3}
+	largest := &hushpb.ReportAnswer{FilingHash: HashFiling(AnswerSecret{}, CategoryThreat), ReportHash: HashReport(report), ReportRound: math.MaxUint64 - testNetwork.CountRounds(ReviewPeriod), Verdict: 1, DueRound: math.MaxUint64, Resolution: 3}
 	signed := testNetwork.Sign(moderationtest.DeriveIdentityKey(directory.Moderation), largest)
 	record := SealAnswer(testNetwork, secret, signed)
 	answer, err := OpenAnswer(testNetwork, secret, report, record.Body)
-	if expected := (Answer{answer.Signed, franking.VerdictVerified, largest.ReportRound, largest.DueRound, ResolutionSuspended}); err != nil || answer != expected {
+	if expected := (Answer{answer.Signed, franking.VerdictVerified, largest.ReportRound, largest.DueRound, ResolutionSuspended, [filingHashSize]byte(largest.FilingHash)}); err != nil || answer != expected {
 		t.Fatalf("OpenAnswer = %+v, %v", answer, err)
 	}
 	if len(record.Body) != testNetwork.OnionLayout.RecordBodySize || [32]byte(record.Address) != secret.DeriveAddress() || secret.DeriveAddress() == secret {

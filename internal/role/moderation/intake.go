@@ -201,6 +201,7 @@ func (m *Moderation) decideRecords(verifier verifier, records []*hushpb.ReportRe
 	for index, found := range verifier.decideReports(written) {
 		answers[index] = &hushpb.ReportAnswer{
 			ReportHash:  reportwire.HashReport(written[index].encoded),
+			FilingHash:  reportwire.HashFiling(answerable[index].opened.AnswerSecret, answerable[index].opened.Category),
 			ReportRound: written[index].round,
 			Verdict:     uint32(found.Verdict),
 			DueRound:    reportwire.ComputeDueRound(network, found.Verdict, written[index].round),

@@ -33,6 +33,9 @@ func TestResendGetsTheAnswerThatItsReporterMissed(t *testing.T) {
 	lateRound := n.Network.CountRounds(directory.ReportWindow + day)
 	n.mailbox.commitRound(report)
 	verdict := n.waitForAnswer(report, 0)
+	if verdict.IsForOtherFiling(report.Filing) || !verdict.IsForOtherFiling(lateReport.Filing) {
+		t.Fatalf("the verdict has the filing hash %x, expected that of its own report", verdict.FilingHash)
+	}
 
 	n.mailbox.resendReport(report, lateRound)
 	if answer := n.waitForAnswer(report, 0); !proto.Equal(answer.Signed, verdict.Signed) {

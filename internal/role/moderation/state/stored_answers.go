@@ -5,6 +5,7 @@ package state
 // only a resend reproduces. The row names no case, message or address.
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
 
@@ -36,9 +37,10 @@ func (v *View) FindStoredAnswers(reporters []*hushpb.CaseReporter) []*hushpb.Rep
 // findStoredAnswer returns the resolution that reporter was sent, or else its first verdict, or nil if its report was never filed.
 func (v *View) findStoredAnswer(reporter *hushpb.CaseReporter) *hushpb.ReportAnswer {
 	stored := get[hushpb.ReportAnswer](v, buildAnswerKey(reporter))
-	if stored != nil {
-		stored.ReportHash = reporter.Answer.GetReportHash()
+	if stored == nil || len(stored.FilingHash) > 0 && !bytes.Equal(stored.FilingHash, reporter.Answer.GetFilingHash()) {
+		return nil // A report with another category is not a resend.
 	}
+	stored.ReportHash = reporter.Answer.GetReportHash()
 	return stored
 }
 

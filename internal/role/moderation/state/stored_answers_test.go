@@ -54,3 +54,15 @@ func TestAnswerOfVersion2IsStoredAndOutlivesItsCase(t *testing.T) {
 	}
 	m.expectStoredAnswer(10, reportwire.ResolutionWarned)
 }
+
+func TestSameSecretWithAnotherCategoryIsALaterReport(t *testing.T) {
+	m := newTestMachine(t)
+	for index, category := range []reportwire.Category{spam, threat} {
+		report := m.buildAttempt(uint64(10 + index))
+		report.Case.Category, report.Reporter.Answer.FilingHash = uint32(category), []byte{byte(category)}
+		m.expectCode(codes.OK, buildFileCommand(report))
+		m.expectQueue(1)
+		m.expectCode(codes.OK, buildCaseAction(senior, dismiss, 1))
+		m.expectResolutions(map[int]reportwire.Resolution{1: reportwire.ResolutionDismissed})
+	}
+}
