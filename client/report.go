@@ -149,6 +149,9 @@ func (t *reportTable) repeatReport(existing *reportRecord, category Category) (R
 
 func (t *reportTable) submitEncodedReport(encoded []byte, category Category) (Report, error) {
 	report, attachments := reportwire.ParseFile(encoded)
+	if reportwire.HasInvalidDirectory(t.network, attachments) {
+		report, attachments = encoded, nil // An altered file is sent whole, which moderation rejects.
+	}
 	return t.addReport(&reportRecord{ID: generateIdentifier(), FileKeysID: attachments.GetKeysId()}, bytes.Clone(report), category)
 }
 

@@ -4,6 +4,7 @@ package reportfile
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"io"
@@ -26,40 +27,48 @@ const MaxSize = 4 << 20
 // ErrNotProof means that a file is not a whole client.ReportProof.
 var ErrNotProof = errors.New("this file is not a proof, or is incomplete: expected a file from 'Save proof' or 'hush report ID --proof FILE'")
 
-// ParseProof decodes a proof without verifying it.
+// ParseProof decodes a proof without verifying it. It refuses an unknown field, which may be an altered name of a known one.
 func ParseProof(contents string) (proof client.ReportProof, err error) {
-	if json.Unmarshal([]byte(contents), &proof) != nil || len(proof.Report) == 0 {
+	decoder := json.NewDecoder(strings.NewReader(contents))
+	if decoder.DisallowUnknownFields(); !json.Valid([]byte(contents)) || decoder.Decode(&proof) != nil || len(proof.Report) == 0 {
 		return client.ReportProof{}, ErrNotProof
 	}
 	return proof, nil
 }
 
-// readReport returns either file as an exported report. That starts with its version byte, which is
-// neither a byte order mark nor a brace.
-func readReport(file io.Reader) ([]byte, error) {
+// readReport returns either file as an exported report, and the proof if the file is one. An exported
+// report starts with its version byte, which is neither a byte order mark nor a brace.
+func readReport(file io.Reader) ([]byte, *client.ReportProof, error) {
 	contents, err := textfile.Read(file, MaxSize)
 	if err != nil || !strings.HasPrefix(strings.TrimSpace(contents), "{") {
-		return []byte(contents), err
+		return []byte(contents), nil, err
 	}
 	proof, err := ParseProof(contents)
 	if attachments, parseErr := hushpb.Unmarshal[hushpb.ReportAttachments](proof.Attachments); parseErr == nil && attachments.KeysId != 0 {
-		return reportwire.EncodeFile(proof.Report, &hushpb.ReportAttachments{KeysId: attachments.KeysId, Directory: attachments.Directory}), err
+		return reportwire.EncodeFile(proof.Report, &hushpb.ReportAttachments{KeysId: attachments.KeysId, Directory: attachments.Directory}), &proof, err
 	}
-	return proof.Report, err
+	return proof.Report, &proof, err
 }
 
-// Verify returns moderation's verdict on the report in file. An unreadable file gives InvalidArgument.
+// Verify returns moderation's verdict on the report in file, or rejected if file is an invalid proof. An
+// unreadable file gives InvalidArgument.
 func Verify(ctx context.Context, console hushpb.ModerationConsoleClient, file io.Reader, options ...grpc.CallOption) (*hushpb.VerifyReportResponse, error) {
-	report, err := readReport(file)
+	report, proof, err := readReport(file)
 	if err != nil {
 		return nil, modclient.NewError(codes.InvalidArgument, err.Error())
 	}
-	if len(report) > reportwire.MaxFileSize {
+	request, isValid := &hushpb.VerifyReportRequest{Report: report}, len(report) <= reportwire.MaxFileSize
+	if proof != nil {
+		networkID := sha256.Sum256(proof.Genesis) // Moderation compares it with its own.
+		_, proofErr := proof.Verify(networkID)
+		request.NetworkId, isValid = networkID[:], isValid && proofErr == nil
+	}
+	if !isValid {
 		return &hushpb.VerifyReportResponse{Verdict: uint32(franking.VerdictRejected)}, nil
 	}
-	response, err := console.VerifyReport(ctx, &hushpb.VerifyReportRequest{Report: report}, options...)
+	response, err := console.VerifyReport(ctx, request, options...)
 	// A version 1 file names no keys, so its invalid chain may be valid under a lost directory.
-	if _, parseErr := franking.ParseReport(report); parseErr == nil && response.GetVerdict() == uint32(franking.VerdictRejected) {
+	if _, parseErr := franking.ParseReport(report); parseErr == nil && response.GetVerdict() == uint32(franking.VerdictRejected) && !response.IsRoundFollowed {
 		response.Verdict = uint32(franking.VerdictUnavailable)
 	}
 	return response, err

@@ -1747,7 +1747,9 @@ func (x *IntakeInterval) GetCounts() []uint64 {
 type VerifyReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An exported report of any version.
-	Report        []byte `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	Report []byte `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	// For the report of a proof: the network under which the proof is valid. Another network's is rejected.
+	NetworkId     []byte `protobuf:"bytes,2,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,14 +1791,23 @@ func (x *VerifyReportRequest) GetReport() []byte {
 	return nil
 }
 
+func (x *VerifyReportRequest) GetNetworkId() []byte {
+	if x != nil {
+		return x.NetworkId
+	}
+	return nil
+}
+
 type VerifyReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A franking.Verdict. The other fields are set only for verified and entry_fault.
-	Verdict       uint32           `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Message       *ReportedMessage `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Commitments   []*HopCommitment `protobuf:"bytes,3,rep,name=commitments,proto3" json:"commitments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A franking.Verdict. message and commitments are set only for verified and entry_fault.
+	Verdict     uint32           `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Message     *ReportedMessage `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Commitments []*HopCommitment `protobuf:"bytes,3,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	// For a rejected file of version 1: moderation followed its message's round, so it lacks no directory of that round.
+	IsRoundFollowed bool `protobuf:"varint,4,opt,name=is_round_followed,json=isRoundFollowed,proto3" json:"is_round_followed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VerifyReportResponse) Reset() {
@@ -1848,6 +1859,13 @@ func (x *VerifyReportResponse) GetCommitments() []*HopCommitment {
 		return x.Commitments
 	}
 	return nil
+}
+
+func (x *VerifyReportResponse) GetIsRoundFollowed() bool {
+	if x != nil {
+		return x.IsRoundFollowed
+	}
+	return false
 }
 
 type Invite struct {
@@ -2662,13 +2680,16 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\tintervals\x18\x01 \x03(\v2\x17.hush.v1.IntakeIntervalR\tintervals\"L\n" +
 	"\x0eIntakeInterval\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x04R\vstartUnixMs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"-\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"L\n" +
 	"\x13VerifyReportRequest\x12\x16\n" +
-	"\x06report\x18\x01 \x01(\fR\x06report\"\x9e\x01\n" +
+	"\x06report\x18\x01 \x01(\fR\x06report\x12\x1d\n" +
+	"\n" +
+	"network_id\x18\x02 \x01(\fR\tnetworkId\"\xca\x01\n" +
 	"\x14VerifyReportResponse\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x122\n" +
 	"\amessage\x18\x02 \x01(\v2\x18.hush.v1.ReportedMessageR\amessage\x128\n" +
-	"\vcommitments\x18\x03 \x03(\v2\x16.hush.v1.HopCommitmentR\vcommitments\"\xec\x01\n" +
+	"\vcommitments\x18\x03 \x03(\v2\x16.hush.v1.HopCommitmentR\vcommitments\x12*\n" +
+	"\x11is_round_followed\x18\x04 \x01(\bR\x0fisRoundFollowed\"\xec\x01\n" +
 	"\x06Invite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x18\n" +

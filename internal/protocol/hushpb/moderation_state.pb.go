@@ -1424,11 +1424,13 @@ func (x *ModerationCommand_FileReports) GetReports() []*FiledReport {
 
 // AdvanceCursor is refused unless previous is the shard's stored cursor.
 type ModerationCommand_AdvanceCursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Previous      *IntakeCursor          `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
-	Round         uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
-	Counts        []*IntakeInterval      `protobuf:"bytes,4,rep,name=counts,proto3" json:"counts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Previous *IntakeCursor          `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	Round    uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Counts   []*IntakeInterval      `protobuf:"bytes,4,rep,name=counts,proto3" json:"counts,omitempty"`
+	// The rounds since previous are too few to hold a restore of the servers.
+	IsContiguous  bool `protobuf:"varint,5,opt,name=is_contiguous,json=isContiguous,proto3" json:"is_contiguous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1489,6 +1491,13 @@ func (x *ModerationCommand_AdvanceCursor) GetCounts() []*IntakeInterval {
 		return x.Counts
 	}
 	return nil
+}
+
+func (x *ModerationCommand_AdvanceCursor) GetIsContiguous() bool {
+	if x != nil {
+		return x.IsContiguous
+	}
+	return false
 }
 
 type ModerationCommand_Deliveries struct {
@@ -1591,7 +1600,7 @@ var File_hush_v1_moderation_state_proto protoreflect.FileDescriptor
 
 const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\x84\x12\n" +
+	"\x1ehush/v1/moderation_state.proto\x12\ahush.v1\x1a\x15hush/v1/console.proto\x1a\x17hush/v1/directory.proto\x1a\x18hush/v1/moderation.proto\x1a\x14hush/v1/report.proto\"\xa9\x12\n" +
 	"\x11ModerationCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\x120\n" +
@@ -1643,12 +1652,13 @@ const file_hush_v1_moderation_state_proto_rawDesc = "" +
 	"member_key\x18\x02 \x01(\fR\tmemberKey\x12!\n" +
 	"\fpriority_key\x18\x03 \x01(\fR\vpriorityKey\x1a=\n" +
 	"\vFileReports\x12.\n" +
-	"\areports\x18\x01 \x03(\v2\x14.hush.v1.FiledReportR\areports\x1a\x9f\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x14.hush.v1.FiledReportR\areports\x1a\xc4\x01\n" +
 	"\rAdvanceCursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\bprevious\x18\x02 \x01(\v2\x15.hush.v1.IntakeCursorR\bprevious\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12/\n" +
-	"\x06counts\x18\x04 \x03(\v2\x17.hush.v1.IntakeIntervalR\x06counts\x1aI\n" +
+	"\x06counts\x18\x04 \x03(\v2\x17.hush.v1.IntakeIntervalR\x06counts\x12#\n" +
+	"\ris_contiguous\x18\x05 \x01(\bR\fisContiguous\x1aI\n" +
 	"\n" +
 	"Deliveries\x12;\n" +
 	"\n" +

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -43,8 +44,17 @@ func ParseFile(file []byte) (report []byte, attachments *hushpb.ReportAttachment
 		return file, nil
 	}
 	attachments, err := hushpb.Unmarshal[hushpb.ReportAttachments](file[fileHeaderSize:end])
-	if err != nil || attachments.KeysId == 0 {
+	if err != nil || attachments.KeysId == 0 || attachments.Token != nil || !hushpb.IsExactEncoding(file[fileHeaderSize:end], attachments) {
 		return file, nil
 	}
 	return file[end:], attachments
+}
+
+// HasInvalidDirectory reports whether a file's attachments hold a directory that moderation has not signed, or one without the named keys.
+func HasInvalidDirectory(network *directory.Network, attachments *hushpb.ReportAttachments) bool {
+	if attachments.GetDirectory() == nil {
+		return false
+	}
+	keys, err := network.ParseDirectory(attachments.Directory)
+	return err != nil || ComputeKeysID(keys) != attachments.KeysId
 }

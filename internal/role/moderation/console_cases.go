@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
 	"hushmarket.example/hush/internal/role/moderation/state"
@@ -91,30 +90,4 @@ func (c *console) GetIntakeChart(ctx context.Context, request *hushpb.GetIntakeC
 		chart = view.BuildIntakeChart(getCaller(ctx).moderator, c.getNowUnixMs(), minutes, count)
 	})
 	return chart, err
-}
-
-func (c *console) VerifyReport(ctx context.Context, request *hushpb.VerifyReportRequest) (*hushpb.VerifyReportResponse, error) {
-	verifier, err := c.loadVerifier(ctx)
-	if err != nil {
-		return nil, err
-	}
-	encoded, attachments := reportwire.ParseFile(request.Report)
-	c.mergeSuppliedDirectory(attachments)
-	written := writtenReport{encoded: encoded, round: verifier.currentRound, keysID: attachments.GetKeysId(), isRoundLocal: true}
-	found := verifier.decideReport(written)
-	if found.Verdict == franking.VerdictExpired {
-		// All of this operator's clocks may be ahead, so expiry also needs another operator's round.
-		committedRound, err := c.fetchCommittedRound(ctx)
-		if err != nil {
-			return nil, err
-		}
-		written.round = min(committedRound, written.round)
-		found = verifier.decideReport(written)
-	}
-	response := &hushpb.VerifyReportResponse{Verdict: uint32(found.Verdict)}
-	if !found.opensCase() {
-		return response, nil
-	}
-	response.Message, response.Commitments = found.describeMessage(c.env.Network), found.listCommitments()
-	return response, c.appendAudit(ctx, &hushpb.AuditEntry{Action: "verify_report", Target: found.formatCaseID(), Member: response.Message.Sender})
 }

@@ -32,6 +32,8 @@ const (
 	maxPendingBatches = 4
 	// cursorInterval bounds the work that a new leader repeats.
 	cursorInterval = time.Second
+	// maxContiguousStep is less than the time in which a directory can be issued, used, and lost in a restore of every server.
+	maxContiguousStep = 5 * time.Second
 	// intakeIdleRounds is the number of silent rounds after which another shard replica is tried.
 	intakeIdleRounds = 4
 )
@@ -265,6 +267,7 @@ func (f *shardFollower) saveCursor(ctx context.Context, completeRound uint64) er
 		return err
 	}
 	command := &hushpb.ModerationCommand_AdvanceCursor{Shard: f.shard, Previous: f.cursor, Round: completeRound}
+	command.IsContiguous = completeRound-f.cursor.Round <= f.env.Network.CountRoundsCeil(maxContiguousStep)
 	maps.DeleteFunc(f.counts, func(round uint64, counts *hushpb.IntakeInterval) bool {
 		if round <= completeRound {
 			command.Counts = append(command.Counts, counts)

@@ -37,6 +37,9 @@ func (t *transaction) advanceCursor(command *hushpb.ModerationCommand_AdvanceCur
 	if !proto.Equal(cursor, command.Previous) || command.Round <= cursor.Round {
 		return status.Errorf(codes.Unavailable, "the intake cursor of shard %d has moved", command.Shard)
 	}
+	if command.IsContiguous {
+		t.addFollowedRounds(command.Shard, cursor.Round, command.Round)
+	}
 	cursor.Round = command.Round
 	t.putMessage(buildCursorKey(command.Shard), cursor)
 	for _, added := range command.Counts {

@@ -34,6 +34,7 @@ const (
 	auditTable       table = 'L' // ^sequence -> AuditEntry
 	memberAuditTable table = 'N' // fingerprint, 0, sequence -> ()
 	cursorTable      table = 'U' // shard number -> IntakeCursor
+	followedTable    table = 'F' // shard number, last round -> first round of a range that the intake has followed
 	chartTable       table = 'H' // start of a minute -> IntakeInterval
 
 	caseTable       table = 'c' // state, time, case ID -> Case
