@@ -381,9 +381,11 @@ type WatchShardRoundsResponse struct {
 	// Sent when it changes.
 	PartitionMap *PartitionMap `protobuf:"bytes,2,opt,name=partition_map,json=partitionMap,proto3" json:"partition_map,omitempty"`
 	// Sent once for each undecided round in which the shard takes part.
-	Assignment    *RoundAssignment `protobuf:"bytes,3,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Assignment *RoundAssignment `protobuf:"bytes,3,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	// Sent with decisions: control may have lost decisions before this round. 0 if it has never resumed after a loss.
+	ControlLossRound uint64 `protobuf:"varint,4,opt,name=control_loss_round,json=controlLossRound,proto3" json:"control_loss_round,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchShardRoundsResponse) Reset() {
@@ -435,6 +437,13 @@ func (x *WatchShardRoundsResponse) GetAssignment() *RoundAssignment {
 		return x.Assignment
 	}
 	return nil
+}
+
+func (x *WatchShardRoundsResponse) GetControlLossRound() uint64 {
+	if x != nil {
+		return x.ControlLossRound
+	}
+	return 0
 }
 
 // RoundAssignment tells a shard what to stage.
@@ -2283,8 +2292,10 @@ type MailboxShardCommand_Decide struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Decisions         []*Decision            `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	AcceptedLossRound uint64                 `protobuf:"varint,2,opt,name=accepted_loss_round,json=acceptedLossRound,proto3" json:"accepted_loss_round,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in WatchShardRoundsResponse. The proposer's topology, and so accepted_loss_round, can be older than the decisions.
+	ControlLossRound uint64 `protobuf:"varint,3,opt,name=control_loss_round,json=controlLossRound,proto3" json:"control_loss_round,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MailboxShardCommand_Decide) Reset() {
@@ -2327,6 +2338,13 @@ func (x *MailboxShardCommand_Decide) GetDecisions() []*Decision {
 func (x *MailboxShardCommand_Decide) GetAcceptedLossRound() uint64 {
 	if x != nil {
 		return x.AcceptedLossRound
+	}
+	return 0
+}
+
+func (x *MailboxShardCommand_Decide) GetControlLossRound() uint64 {
+	if x != nil {
+		return x.ControlLossRound
 	}
 	return 0
 }
@@ -2549,13 +2567,14 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\b \x03(\v2\x15.hush.v1.AnswerRecordR\aanswers\"g\n" +
 	"\x17WatchShardRoundsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x126\n" +
-	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\"\xc1\x01\n" +
+	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\"\xef\x01\n" +
 	"\x18WatchShardRoundsResponse\x12/\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x02 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x128\n" +
 	"\n" +
 	"assignment\x18\x03 \x01(\v2\x18.hush.v1.RoundAssignmentR\n" +
-	"assignment\"\xcf\x01\n" +
+	"assignment\x12,\n" +
+	"\x12control_loss_round\x18\x04 \x01(\x04R\x10controlLossRound\"\xcf\x01\n" +
 	"\x0fRoundAssignment\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12-\n" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12/\n" +
@@ -2686,7 +2705,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"roundCount\x1a>\n" +
 	"\x10StagerNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa1\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x06\n" +
 	"\x13MailboxShardCommand\x12:\n" +
 	"\x05stage\x18\x01 \x01(\v2\".hush.v1.MailboxShardCommand.StageH\x00R\x05stage\x12=\n" +
 	"\x06decide\x18\x02 \x01(\v2#.hush.v1.MailboxShardCommand.DecideH\x00R\x06decide\x12<\n" +
@@ -2698,10 +2717,11 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\v2\x1f.hush.v1.MailboxShardHead.RoundR\x05round\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\rR\n" +
 	"chunkIndex\x12\x18\n" +
-	"\arecords\x18\x03 \x01(\fR\arecords\x1ai\n" +
+	"\arecords\x18\x03 \x01(\fR\arecords\x1a\x97\x01\n" +
 	"\x06Decide\x12/\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12.\n" +
-	"\x13accepted_loss_round\x18\x02 \x01(\x04R\x11acceptedLossRound\x1a\xc1\x01\n" +
+	"\x13accepted_loss_round\x18\x02 \x01(\x04R\x11acceptedLossRound\x12,\n" +
+	"\x12control_loss_round\x18\x03 \x01(\x04R\x10controlLossRound\x1a\xc1\x01\n" +
 	"\x06Import\x12!\n" +
 	"\fmigration_id\x18\x01 \x01(\x04R\vmigrationId\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.hush.v1.ExportRecordsRequestR\arequest\x12:\n" +

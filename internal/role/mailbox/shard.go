@@ -97,7 +97,7 @@ func (s *Shard) followControl(ctx context.Context) error {
 		},
 		func(response *hushpb.WatchShardRoundsResponse) error {
 			if len(response.Decisions) > 0 {
-				return s.applyDecisions(ctx, response.Decisions)
+				return s.applyDecisions(ctx, response)
 			}
 			if response.PartitionMap.GetVersion() > s.group.head.Load().PartitionMap.GetVersion() {
 				return s.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_PartitionMap{PartitionMap: response.PartitionMap}})
@@ -119,10 +119,12 @@ func (s *Shard) proposeCommand(ctx context.Context, command *shardstate.Command)
 	return s.group.proposeCommand(ctx, command)
 }
 
-func (s *Shard) applyDecisions(ctx context.Context, decisions []*hushpb.Decision) error {
+func (s *Shard) applyDecisions(ctx context.Context, response *hushpb.WatchShardRoundsResponse) error {
 	for {
 		timer := prometheus.NewTimer(s.stepDuration.WithLabelValues("apply"))
-		decide := &hushpb.MailboxShardCommand_Decide{Decisions: decisions, AcceptedLossRound: s.env.Topology().AcceptedLossRound}
+		decide := &hushpb.MailboxShardCommand_Decide{
+			Decisions: response.Decisions, AcceptedLossRound: s.env.Topology().AcceptedLossRound, ControlLossRound: response.ControlLossRound,
+		}
 		if err := s.proposeCommand(ctx, &shardstate.Command{Command: &hushpb.MailboxShardCommand_Decide_{Decide: decide}}); err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ func (c *ShardCursor) ReadNext(reader *kv.Reader, head *Head) *hushpb.WatchShard
 	c.DecidedRound = max(c.DecidedRound, cmp.Or(head.FirstCommittedRounds[c.Shard], head.LastDecision.GetRound(), 1)-1)
 	if decisions := ListDecisions(reader, c.DecidedRound, maxDecisionBatch); len(decisions) > 0 {
 		c.DecidedRound = decisions[len(decisions)-1].Round
-		return &hushpb.WatchShardRoundsResponse{Decisions: decisions}
+		return &hushpb.WatchShardRoundsResponse{Decisions: decisions, ControlLossRound: head.AcceptedLossRound}
 	}
 	if version := head.PartitionMap.GetVersion(); version > c.mapVersion {
 		c.mapVersion = version

@@ -61,7 +61,8 @@ func (t transaction) applyDecisions(decide *hushpb.MailboxShardCommand_Decide) {
 		if decision.Round <= t.head.LastDecision.GetRound() {
 			continue
 		}
-		if decision.PreviousRound > t.head.LastDecision.GetRound() && decision.Round <= decide.AcceptedLossRound {
+		precedesControlLoss := t.head.LastDecision != nil && t.head.LastDecision.Round < decide.ControlLossRound
+		if decision.PreviousRound > t.head.LastDecision.GetRound() && (precedesControlLoss || decision.Round <= decide.AcceptedLossRound) {
 			t.recordSkippedRounds(decision.PreviousRound) // Control has lost the decisions in between.
 		}
 		if slices.Contains(decision.MailboxShards, t.Shard) {
