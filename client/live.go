@@ -47,7 +47,7 @@ func (l *liveReads) updateLiveReads() {
 }
 
 func (l *liveReads) isLive() bool {
-	return l.isEnabled && l.tracker.IsHealthy(l.clock.IndexRound)
+	return l.isEnabled && l.tracker.IsWorking(l.clock.IndexRound)
 }
 
 func (l *liveReads) addLiveChannels(r *reader) {

@@ -72,8 +72,8 @@ func TestEachLiveFaultLosesNoMessage(t *testing.T) {
 			t.Errorf("fault %d: 10 texts took %d rounds, expected at most 20", injected, roundCount)
 		}
 		s.expectTexts(bob, id, expected...)
-		hasAnswers := injected != liveFaultDisconnected && injected != liveFaultAnswerLost && injected != liveFaultAnswerEmpty
-		expectEqual(t, fmt.Sprint("IsLive with fault ", injected), bob.GetStatus().IsLive, hasAnswers)
+		isWorking := injected != liveFaultDisconnected && injected != liveFaultAnswerLost && injected != liveFaultAnswerEmpty && injected != liveFaultKeysWithheld
+		expectEqual(t, fmt.Sprint("IsLive with fault ", injected), bob.GetStatus().IsLive, isWorking)
 	}
 }
 

@@ -32,6 +32,7 @@ func (t *Tracker) AddOutcomes(outcomes []*hushpb.LiveOutcome) (needsOpening bool
 		held := &t.outcomes[added.Round%MaxRowAge]
 		*held = outcome{round: added.Round, isCommitted: len(added.RoundKey) == len(held.key)}
 		copy(held.key[:], added.RoundKey)
+		t.outcomeRound.Store(max(t.outcomeRound.Load(), added.Round))
 	}
 	return t.startOpening()
 }

@@ -50,7 +50,9 @@ type Tracker struct {
 	store *directory.Store
 	// answeredRound is the newest round whose answer was not empty, whatever its slots held.
 	answeredRound atomic.Uint64
-	cadence       cadence
+	// outcomeRound is the newest round that has an outcome.
+	outcomeRound atomic.Uint64
+	cadence      cadence
 
 	// mutex is never held during a signature check or a callback, other than Channel.FindMailbox.
 	mutex sync.Mutex
@@ -149,6 +151,11 @@ func (t *Tracker) PauseChannel(channel Channel, resumeRound uint64) {
 func (t *Tracker) IsHealthy(decidedRound uint64) bool {
 	answeredRound := t.answeredRound.Load()
 	return answeredRound != 0 && max(answeredRound, t.cadence.skippedRound.Load())+graceRounds >= decidedRound
+}
+
+// IsWorking is IsHealthy, and also requires the outcomes, without whose keys no row opens, to keep pace.
+func (t *Tracker) IsWorking(decidedRound uint64) bool {
+	return t.IsHealthy(decidedRound) && t.outcomeRound.Load()+graceRounds >= decidedRound
 }
 
 func (t *Tracker) findWatch(channel Channel) *watch {
