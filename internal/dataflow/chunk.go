@@ -13,15 +13,16 @@ var errMalformedPart = errors.New("chunk does not match its header or the part's
 
 // chunk is one frame of a fetch's response: a length-prefixed FetchResponse, then the elements.
 type chunk struct {
-	isOverdue bool
-	manifest  *hushpb.Manifest
-	elements  [][]byte
+	// isIsolated implies isOverdue.
+	isOverdue, isIsolated bool
+	manifest              *hushpb.Manifest
+	elements              [][]byte
 	// frame ends with flat, the concatenation of elements. Both are nil unless the chunk was parsed or generated.
 	frame, flat []byte
 }
 
 func (c *chunk) encodeHeader() []byte {
-	header := &hushpb.FetchResponse{Overdue: c.isOverdue, Manifest: c.manifest, Lengths: make([]uint32, len(c.elements))}
+	header := &hushpb.FetchResponse{Overdue: c.isOverdue, Isolated: c.isIsolated, Manifest: c.manifest, Lengths: make([]uint32, len(c.elements))}
 	for index, element := range c.elements {
 		header.Lengths[index] = uint32(len(element))
 	}
@@ -46,7 +47,7 @@ func parseChunk(frame []byte) (*chunk, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed := &chunk{isOverdue: header.Overdue, manifest: header.Manifest, elements: make([][]byte, len(header.Lengths)), frame: frame, flat: data}
+	parsed := &chunk{isOverdue: header.Overdue, isIsolated: header.Isolated, manifest: header.Manifest, elements: make([][]byte, len(header.Lengths)), frame: frame, flat: data}
 	for index, length := range header.Lengths {
 		if int64(length) > int64(len(data)) {
 			return nil, errMalformedPart

@@ -77,8 +77,8 @@ func (e *execution) measureComputeTime() time.Duration {
 	return time.Since(e.lastInputTime)
 }
 
-// wait returns the task's result, or errRoundExpired. It makes at most one report: that the compute time exceeds
-// getTimeout(), or that the node is isolated.
+// wait returns the task's result, or errRoundExpired. It reports at most once each that the compute time exceeds
+// getTimeout(), and that the node is isolated.
 func (e *execution) wait(ctx context.Context, getTimeout func() time.Duration, reportOverdue, reportIsolated func()) (Output, error) {
 	timer := time.NewTimer(max(getTimeout()-e.measureComputeTime(), time.Millisecond))
 	defer timer.Stop()
@@ -100,7 +100,6 @@ func (e *execution) wait(ctx context.Context, getTimeout func() time.Duration, r
 			if remaining := getTimeout() - e.measureComputeTime(); remaining > 0 {
 				timer.Reset(remaining)
 			} else {
-				isolated = nil
 				reportOverdue()
 			}
 		}

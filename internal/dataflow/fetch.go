@@ -105,8 +105,10 @@ func (e *Engine) fetchPart(ctx context.Context, placed placement, source source,
 		request := &hushpb.FetchRequest{
 			Plan: plan, Stage: task.Stage, Partition: task.Partition, Selector: source.selector, StripeCount: uint32(stripeCount), TimeoutMs: getTimeoutMs(ctx),
 		}
-		reportOverdue := func() {
-			if plan.Round >= e.nextSlowHedgeRound.Load() && slowAttempt.CompareAndSwap(nil, attempt) {
+		reportOverdue := func(isIsolated bool) {
+			if isIsolated {
+				attempt.MarkSlow() // Load is not the cause, so neither copyGate nor the backoff applies.
+			} else if plan.Round >= e.nextSlowHedgeRound.Load() && slowAttempt.CompareAndSwap(nil, attempt) {
 				context.AfterFunc(copyGate, attempt.MarkSlow)
 			}
 		}
@@ -131,7 +133,7 @@ func ListTasks(operator directory.Operator, stage hushpb.Stage, partitionCount u
 	return tasks
 }
 
-func (e *Engine) fetchLocal(ctx context.Context, request *hushpb.FetchRequest, reportOverdue func(), target *download) error {
+func (e *Engine) fetchLocal(ctx context.Context, request *hushpb.FetchRequest, reportOverdue func(isIsolated bool), target *download) error {
 	part, err := e.computePart(ctx, request, reportOverdue)
 	if err != nil {
 		return err

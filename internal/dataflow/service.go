@@ -53,9 +53,9 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 			return err
 		}
 	}
-	part, err := e.computePart(ctx, request, func() {
+	part, err := e.computePart(ctx, request, func(isIsolated bool) {
 		// A later write reports a broken connection.
-		_ = response.WriteFrame((&chunk{isOverdue: true}).encodeHeader())
+		_ = response.WriteFrame((&chunk{isOverdue: true, isIsolated: isIsolated}).encodeHeader())
 		_ = response.Flush()
 	})
 	if err != nil {
@@ -71,13 +71,13 @@ func (e *Engine) serveFetch(ctx context.Context, encoded []byte, response *trans
 }
 
 // computePart returns the requested part of a task on this node, with a complete manifest.
-func (e *Engine) computePart(ctx context.Context, request *hushpb.FetchRequest, reportOverdue func()) (Part, error) {
+func (e *Engine) computePart(ctx context.Context, request *hushpb.FetchRequest, reportOverdue func(isIsolated bool)) (Part, error) {
 	execution, err := e.startTask(request.Plan, Task{e.operator, request.Stage, request.Partition}, request.TimeoutMs)
 	if err != nil {
 		return Part{}, err
 	}
 	getTimeout := func() time.Duration { return e.scaleOverdueTimeout(execution) }
-	output, err := execution.wait(ctx, getTimeout, reportOverdue, reportOverdue)
+	output, err := execution.wait(ctx, getTimeout, func() { reportOverdue(false) }, func() { reportOverdue(true) })
 	if err != nil {
 		return Part{}, err
 	}

@@ -52,9 +52,9 @@ func runConcurrently(ctx context.Context, count int, run func(ctx context.Contex
 	return group.Wait()
 }
 
-func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hushpb.FetchRequest, reportOverdue func(), target *download) error {
+func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hushpb.FetchRequest, reportOverdue func(isIsolated bool), target *download) error {
 	// A stripe is stalled if the node has begun its answer, and then no chunk arrives for stripeTimeout.
-	stallTimer := time.AfterFunc(stripeTimeout, reportOverdue)
+	stallTimer := time.AfterFunc(stripeTimeout, func() { reportOverdue(false) })
 	stallTimer.Stop()
 	defer stallTimer.Stop()
 	// An announced digest is bound while the elements arrive. The whole frame is checked again.
@@ -70,11 +70,12 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 			if err != nil {
 				return nil, err
 			}
-			if received, err := parseChunk(frame); err != nil || !received.isOverdue {
+			received, err := parseChunk(frame)
+			if err != nil || !received.isOverdue {
 				stallTimer.Reset(stripeTimeout)
 				return received, err
 			}
-			reportOverdue()
+			reportOverdue(received.isIsolated)
 		}
 	}
 	// A stripe that needs a new connection waits for the manifest of stripe 0, because it may be empty.

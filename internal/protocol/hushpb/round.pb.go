@@ -448,7 +448,9 @@ type FetchResponse struct {
 	// Set in the first frame of a stripe that is not overdue. That frame has no elements if the stripe has none.
 	Manifest *Manifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// The length of each element of the chunk.
-	Lengths       []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Lengths []uint32 `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	// Set with overdue: the task cannot finish, because this node reaches no source of an input, or no control replica.
+	Isolated      bool `protobuf:"varint,4,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (x *FetchResponse) GetLengths() []uint32 {
 		return x.Lengths
 	}
 	return nil
+}
+
+func (x *FetchResponse) GetIsolated() bool {
+	if x != nil {
+		return x.Isolated
+	}
+	return false
 }
 
 // Manifest describes one part. Summed over a hop's partitions, input_count = output_count + dropped_count.
@@ -624,11 +633,12 @@ const file_hush_v1_round_proto_rawDesc = "" +
 	"\bSelector\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
 	"\x12address_partitions\x18\x02 \x01(\fR\x11addressPartitions\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"r\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\x8e\x01\n" +
 	"\rFetchResponse\x12\x18\n" +
 	"\aoverdue\x18\x01 \x01(\bR\aoverdue\x12-\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x11.hush.v1.ManifestR\bmanifest\x12\x18\n" +
-	"\alengths\x18\x03 \x03(\rR\alengths\"\xdf\x01\n" +
+	"\alengths\x18\x03 \x03(\rR\alengths\x12\x1a\n" +
+	"\bisolated\x18\x04 \x01(\bR\bisolated\"\xdf\x01\n" +
 	"\bManifest\x12#\n" +
 	"\relement_count\x18\x01 \x01(\rR\felementCount\x12\x1f\n" +
 	"\vinput_count\x18\x02 \x01(\rR\n" +
