@@ -323,6 +323,86 @@ func (x *WatchDecisionsResponse) GetRoundKey() []byte {
 	return nil
 }
 
+type GetLastOpenedRoundRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLastOpenedRoundRequest) Reset() {
+	*x = GetLastOpenedRoundRequest{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLastOpenedRoundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLastOpenedRoundRequest) ProtoMessage() {}
+
+func (x *GetLastOpenedRoundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLastOpenedRoundRequest.ProtoReflect.Descriptor instead.
+func (*GetLastOpenedRoundRequest) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{4}
+}
+
+type GetLastOpenedRoundResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLastOpenedRoundResponse) Reset() {
+	*x = GetLastOpenedRoundResponse{}
+	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLastOpenedRoundResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLastOpenedRoundResponse) ProtoMessage() {}
+
+func (x *GetLastOpenedRoundResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLastOpenedRoundResponse.ProtoReflect.Descriptor instead.
+func (*GetLastOpenedRoundResponse) Descriptor() ([]byte, []int) {
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetLastOpenedRoundResponse) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 type AbortRoundRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -332,7 +412,7 @@ type AbortRoundRequest struct {
 
 func (x *AbortRoundRequest) Reset() {
 	*x = AbortRoundRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +424,7 @@ func (x *AbortRoundRequest) String() string {
 func (*AbortRoundRequest) ProtoMessage() {}
 
 func (x *AbortRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[4]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +437,7 @@ func (x *AbortRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRoundRequest.ProtoReflect.Descriptor instead.
 func (*AbortRoundRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AbortRoundRequest) GetRound() uint64 {
@@ -375,7 +455,7 @@ type AbortRoundResponse struct {
 
 func (x *AbortRoundResponse) Reset() {
 	*x = AbortRoundResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +467,7 @@ func (x *AbortRoundResponse) String() string {
 func (*AbortRoundResponse) ProtoMessage() {}
 
 func (x *AbortRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[5]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +480,7 @@ func (x *AbortRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRoundResponse.ProtoReflect.Descriptor instead.
 func (*AbortRoundResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{7}
 }
 
 type GetIndexesRequest struct {
@@ -415,7 +495,7 @@ type GetIndexesRequest struct {
 
 func (x *GetIndexesRequest) Reset() {
 	*x = GetIndexesRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +507,7 @@ func (x *GetIndexesRequest) String() string {
 func (*GetIndexesRequest) ProtoMessage() {}
 
 func (x *GetIndexesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[6]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +520,7 @@ func (x *GetIndexesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexesRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexesRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetIndexesRequest) GetBucketPrefix() uint32 {
@@ -475,7 +555,7 @@ type GetIndexesResponse struct {
 
 func (x *GetIndexesResponse) Reset() {
 	*x = GetIndexesResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +567,7 @@ func (x *GetIndexesResponse) String() string {
 func (*GetIndexesResponse) ProtoMessage() {}
 
 func (x *GetIndexesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[7]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +580,7 @@ func (x *GetIndexesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexesResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexesResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetIndexesResponse) GetIndexes() []*Signed {
@@ -531,7 +611,7 @@ type ReportAcknowledgement struct {
 
 func (x *ReportAcknowledgement) Reset() {
 	*x = ReportAcknowledgement{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +623,7 @@ func (x *ReportAcknowledgement) String() string {
 func (*ReportAcknowledgement) ProtoMessage() {}
 
 func (x *ReportAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[8]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +636,7 @@ func (x *ReportAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAcknowledgement.ProtoReflect.Descriptor instead.
 func (*ReportAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportAcknowledgement) GetBodyHash() []byte {
@@ -590,7 +670,7 @@ type WatchReportsRequest struct {
 
 func (x *WatchReportsRequest) Reset() {
 	*x = WatchReportsRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +682,7 @@ func (x *WatchReportsRequest) String() string {
 func (*WatchReportsRequest) ProtoMessage() {}
 
 func (x *WatchReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[9]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +695,7 @@ func (x *WatchReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReportsRequest.ProtoReflect.Descriptor instead.
 func (*WatchReportsRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{9}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchReportsRequest) GetShard() uint32 {
@@ -644,7 +724,7 @@ type WatchReportsResponse struct {
 
 func (x *WatchReportsResponse) Reset() {
 	*x = WatchReportsResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +736,7 @@ func (x *WatchReportsResponse) String() string {
 func (*WatchReportsResponse) ProtoMessage() {}
 
 func (x *WatchReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[10]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +749,7 @@ func (x *WatchReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReportsResponse.ProtoReflect.Descriptor instead.
 func (*WatchReportsResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{10}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchReportsResponse) GetRecords() []*ReportRecord {
@@ -702,7 +782,7 @@ type ReportRecord struct {
 
 func (x *ReportRecord) Reset() {
 	*x = ReportRecord{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +794,7 @@ func (x *ReportRecord) String() string {
 func (*ReportRecord) ProtoMessage() {}
 
 func (x *ReportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[11]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +807,7 @@ func (x *ReportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRecord.ProtoReflect.Descriptor instead.
 func (*ReportRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{11}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReportRecord) GetRound() uint64 {
@@ -768,7 +848,7 @@ type WriteAnswersRequest struct {
 
 func (x *WriteAnswersRequest) Reset() {
 	*x = WriteAnswersRequest{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +860,7 @@ func (x *WriteAnswersRequest) String() string {
 func (*WriteAnswersRequest) ProtoMessage() {}
 
 func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[12]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +873,7 @@ func (x *WriteAnswersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersRequest.ProtoReflect.Descriptor instead.
 func (*WriteAnswersRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{12}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteAnswersRequest) GetAnswers() []*AnswerRecord {
@@ -817,7 +897,7 @@ type AnswerRecord struct {
 
 func (x *AnswerRecord) Reset() {
 	*x = AnswerRecord{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +909,7 @@ func (x *AnswerRecord) String() string {
 func (*AnswerRecord) ProtoMessage() {}
 
 func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[13]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +922,7 @@ func (x *AnswerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerRecord.ProtoReflect.Descriptor instead.
 func (*AnswerRecord) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{13}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AnswerRecord) GetAddress() []byte {
@@ -881,7 +961,7 @@ type WriteAnswersResponse struct {
 
 func (x *WriteAnswersResponse) Reset() {
 	*x = WriteAnswersResponse{}
-	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +973,7 @@ func (x *WriteAnswersResponse) String() string {
 func (*WriteAnswersResponse) ProtoMessage() {}
 
 func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_mailbox_proto_msgTypes[14]
+	mi := &file_hush_v1_mailbox_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +986,7 @@ func (x *WriteAnswersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAnswersResponse.ProtoReflect.Descriptor instead.
 func (*WriteAnswersResponse) Descriptor() ([]byte, []int) {
-	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{14}
+	return file_hush_v1_mailbox_proto_rawDescGZIP(), []int{16}
 }
 
 var File_hush_v1_mailbox_proto protoreflect.FileDescriptor
@@ -942,7 +1022,10 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\bdecision\x18\x01 \x01(\v2\x0f.hush.v1.SignedR\bdecision\x12)\n" +
 	"\aindexes\x18\x02 \x03(\v2\x0f.hush.v1.SignedR\aindexes\x128\n" +
 	"\x0fbroadcast_index\x18\x03 \x01(\v2\x0f.hush.v1.SignedR\x0ebroadcastIndex\x12\x1b\n" +
-	"\tround_key\x18\x04 \x01(\fR\broundKey\")\n" +
+	"\tround_key\x18\x04 \x01(\fR\broundKey\"\x1b\n" +
+	"\x19GetLastOpenedRoundRequest\"2\n" +
+	"\x1aGetLastOpenedRoundResponse\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\")\n" +
 	"\x11AbortRoundRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\"\x14\n" +
 	"\x12AbortRoundResponse\"x\n" +
@@ -981,12 +1064,13 @@ const file_hush_v1_mailbox_proto_rawDesc = "" +
 	"\rvisible_round\x18\x04 \x01(\x04R\fvisibleRound\"\x16\n" +
 	"\x14WriteAnswersResponse2g\n" +
 	"\x10MailboxDecisions\x12S\n" +
-	"\x0eWatchDecisions\x12\x1e.hush.v1.WatchDecisionsRequest\x1a\x1f.hush.v1.WatchDecisionsResponse0\x012\x9d\x01\n" +
+	"\x0eWatchDecisions\x12\x1e.hush.v1.WatchDecisionsRequest\x1a\x1f.hush.v1.WatchDecisionsResponse0\x012\xfc\x01\n" +
 	"\rMailboxRounds\x12E\n" +
 	"\n" +
 	"AbortRound\x12\x1a.hush.v1.AbortRoundRequest\x1a\x1b.hush.v1.AbortRoundResponse\x12E\n" +
 	"\n" +
-	"GetIndexes\x12\x1a.hush.v1.GetIndexesRequest\x1a\x1b.hush.v1.GetIndexesResponse2^\n" +
+	"GetIndexes\x12\x1a.hush.v1.GetIndexesRequest\x1a\x1b.hush.v1.GetIndexesResponse\x12]\n" +
+	"\x12GetLastOpenedRound\x12\".hush.v1.GetLastOpenedRoundRequest\x1a#.hush.v1.GetLastOpenedRoundResponse2^\n" +
 	"\rMailboxIntake\x12M\n" +
 	"\fWatchReports\x12\x1c.hush.v1.WatchReportsRequest\x1a\x1d.hush.v1.WatchReportsResponse0\x012]\n" +
 	"\x0eMailboxAnswers\x12K\n" +
@@ -1004,45 +1088,49 @@ func file_hush_v1_mailbox_proto_rawDescGZIP() []byte {
 	return file_hush_v1_mailbox_proto_rawDescData
 }
 
-var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_hush_v1_mailbox_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_hush_v1_mailbox_proto_goTypes = []any{
-	(*Index)(nil),                  // 0: hush.v1.Index
-	(*AcceptedLoss)(nil),           // 1: hush.v1.AcceptedLoss
-	(*WatchDecisionsRequest)(nil),  // 2: hush.v1.WatchDecisionsRequest
-	(*WatchDecisionsResponse)(nil), // 3: hush.v1.WatchDecisionsResponse
-	(*AbortRoundRequest)(nil),      // 4: hush.v1.AbortRoundRequest
-	(*AbortRoundResponse)(nil),     // 5: hush.v1.AbortRoundResponse
-	(*GetIndexesRequest)(nil),      // 6: hush.v1.GetIndexesRequest
-	(*GetIndexesResponse)(nil),     // 7: hush.v1.GetIndexesResponse
-	(*ReportAcknowledgement)(nil),  // 8: hush.v1.ReportAcknowledgement
-	(*WatchReportsRequest)(nil),    // 9: hush.v1.WatchReportsRequest
-	(*WatchReportsResponse)(nil),   // 10: hush.v1.WatchReportsResponse
-	(*ReportRecord)(nil),           // 11: hush.v1.ReportRecord
-	(*WriteAnswersRequest)(nil),    // 12: hush.v1.WriteAnswersRequest
-	(*AnswerRecord)(nil),           // 13: hush.v1.AnswerRecord
-	(*WriteAnswersResponse)(nil),   // 14: hush.v1.WriteAnswersResponse
-	(*Signed)(nil),                 // 15: hush.v1.Signed
+	(*Index)(nil),                      // 0: hush.v1.Index
+	(*AcceptedLoss)(nil),               // 1: hush.v1.AcceptedLoss
+	(*WatchDecisionsRequest)(nil),      // 2: hush.v1.WatchDecisionsRequest
+	(*WatchDecisionsResponse)(nil),     // 3: hush.v1.WatchDecisionsResponse
+	(*GetLastOpenedRoundRequest)(nil),  // 4: hush.v1.GetLastOpenedRoundRequest
+	(*GetLastOpenedRoundResponse)(nil), // 5: hush.v1.GetLastOpenedRoundResponse
+	(*AbortRoundRequest)(nil),          // 6: hush.v1.AbortRoundRequest
+	(*AbortRoundResponse)(nil),         // 7: hush.v1.AbortRoundResponse
+	(*GetIndexesRequest)(nil),          // 8: hush.v1.GetIndexesRequest
+	(*GetIndexesResponse)(nil),         // 9: hush.v1.GetIndexesResponse
+	(*ReportAcknowledgement)(nil),      // 10: hush.v1.ReportAcknowledgement
+	(*WatchReportsRequest)(nil),        // 11: hush.v1.WatchReportsRequest
+	(*WatchReportsResponse)(nil),       // 12: hush.v1.WatchReportsResponse
+	(*ReportRecord)(nil),               // 13: hush.v1.ReportRecord
+	(*WriteAnswersRequest)(nil),        // 14: hush.v1.WriteAnswersRequest
+	(*AnswerRecord)(nil),               // 15: hush.v1.AnswerRecord
+	(*WriteAnswersResponse)(nil),       // 16: hush.v1.WriteAnswersResponse
+	(*Signed)(nil),                     // 17: hush.v1.Signed
 }
 var file_hush_v1_mailbox_proto_depIdxs = []int32{
 	1,  // 0: hush.v1.Index.losses:type_name -> hush.v1.AcceptedLoss
-	15, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
-	15, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
-	15, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
-	15, // 4: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
-	11, // 5: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
-	13, // 6: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
+	17, // 1: hush.v1.WatchDecisionsResponse.decision:type_name -> hush.v1.Signed
+	17, // 2: hush.v1.WatchDecisionsResponse.indexes:type_name -> hush.v1.Signed
+	17, // 3: hush.v1.WatchDecisionsResponse.broadcast_index:type_name -> hush.v1.Signed
+	17, // 4: hush.v1.GetIndexesResponse.indexes:type_name -> hush.v1.Signed
+	13, // 5: hush.v1.WatchReportsResponse.records:type_name -> hush.v1.ReportRecord
+	15, // 6: hush.v1.WriteAnswersRequest.answers:type_name -> hush.v1.AnswerRecord
 	2,  // 7: hush.v1.MailboxDecisions.WatchDecisions:input_type -> hush.v1.WatchDecisionsRequest
-	4,  // 8: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
-	6,  // 9: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
-	9,  // 10: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
-	12, // 11: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
-	3,  // 12: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
-	5,  // 13: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
-	7,  // 14: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
-	10, // 15: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
-	14, // 16: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
+	6,  // 8: hush.v1.MailboxRounds.AbortRound:input_type -> hush.v1.AbortRoundRequest
+	8,  // 9: hush.v1.MailboxRounds.GetIndexes:input_type -> hush.v1.GetIndexesRequest
+	4,  // 10: hush.v1.MailboxRounds.GetLastOpenedRound:input_type -> hush.v1.GetLastOpenedRoundRequest
+	11, // 11: hush.v1.MailboxIntake.WatchReports:input_type -> hush.v1.WatchReportsRequest
+	14, // 12: hush.v1.MailboxAnswers.WriteAnswers:input_type -> hush.v1.WriteAnswersRequest
+	3,  // 13: hush.v1.MailboxDecisions.WatchDecisions:output_type -> hush.v1.WatchDecisionsResponse
+	7,  // 14: hush.v1.MailboxRounds.AbortRound:output_type -> hush.v1.AbortRoundResponse
+	9,  // 15: hush.v1.MailboxRounds.GetIndexes:output_type -> hush.v1.GetIndexesResponse
+	5,  // 16: hush.v1.MailboxRounds.GetLastOpenedRound:output_type -> hush.v1.GetLastOpenedRoundResponse
+	12, // 17: hush.v1.MailboxIntake.WatchReports:output_type -> hush.v1.WatchReportsResponse
+	16, // 18: hush.v1.MailboxAnswers.WriteAnswers:output_type -> hush.v1.WriteAnswersResponse
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1060,7 +1148,7 @@ func file_hush_v1_mailbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_mailbox_proto_rawDesc), len(file_hush_v1_mailbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

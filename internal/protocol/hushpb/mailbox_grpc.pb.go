@@ -130,8 +130,9 @@ var MailboxDecisions_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	MailboxRounds_AbortRound_FullMethodName = "/hush.v1.MailboxRounds/AbortRound"
-	MailboxRounds_GetIndexes_FullMethodName = "/hush.v1.MailboxRounds/GetIndexes"
+	MailboxRounds_AbortRound_FullMethodName         = "/hush.v1.MailboxRounds/AbortRound"
+	MailboxRounds_GetIndexes_FullMethodName         = "/hush.v1.MailboxRounds/GetIndexes"
+	MailboxRounds_GetLastOpenedRound_FullMethodName = "/hush.v1.MailboxRounds/GetLastOpenedRound"
 )
 
 // MailboxRoundsClient is the client API for MailboxRounds service.
@@ -146,6 +147,8 @@ type MailboxRoundsClient interface {
 	// later). They are split only at multiples of 1024 rounds and where the directory changes.
 	// A response is bounded, so it may end before last_round.
 	GetIndexes(ctx context.Context, in *GetIndexesRequest, opts ...grpc.CallOption) (*GetIndexesResponse, error)
+	// Returns the last round that the mailbox tier has opened, from which the entry detects its own rollback.
+	GetLastOpenedRound(ctx context.Context, in *GetLastOpenedRoundRequest, opts ...grpc.CallOption) (*GetLastOpenedRoundResponse, error)
 }
 
 type mailboxRoundsClient struct {
@@ -176,6 +179,16 @@ func (c *mailboxRoundsClient) GetIndexes(ctx context.Context, in *GetIndexesRequ
 	return out, nil
 }
 
+func (c *mailboxRoundsClient) GetLastOpenedRound(ctx context.Context, in *GetLastOpenedRoundRequest, opts ...grpc.CallOption) (*GetLastOpenedRoundResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetLastOpenedRoundResponse)
+	err := c.cc.Invoke(ctx, MailboxRounds_GetLastOpenedRound_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MailboxRoundsServer is the server API for MailboxRounds service.
 // All implementations must embed UnimplementedMailboxRoundsServer
 // for forward compatibility.
@@ -188,6 +201,8 @@ type MailboxRoundsServer interface {
 	// later). They are split only at multiples of 1024 rounds and where the directory changes.
 	// A response is bounded, so it may end before last_round.
 	GetIndexes(context.Context, *GetIndexesRequest) (*GetIndexesResponse, error)
+	// Returns the last round that the mailbox tier has opened, from which the entry detects its own rollback.
+	GetLastOpenedRound(context.Context, *GetLastOpenedRoundRequest) (*GetLastOpenedRoundResponse, error)
 	mustEmbedUnimplementedMailboxRoundsServer()
 }
 
@@ -203,6 +218,9 @@ func (UnimplementedMailboxRoundsServer) AbortRound(context.Context, *AbortRoundR
 }
 func (UnimplementedMailboxRoundsServer) GetIndexes(context.Context, *GetIndexesRequest) (*GetIndexesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetIndexes not implemented")
+}
+func (UnimplementedMailboxRoundsServer) GetLastOpenedRound(context.Context, *GetLastOpenedRoundRequest) (*GetLastOpenedRoundResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLastOpenedRound not implemented")
 }
 func (UnimplementedMailboxRoundsServer) mustEmbedUnimplementedMailboxRoundsServer() {}
 func (UnimplementedMailboxRoundsServer) testEmbeddedByValue()                       {}
@@ -261,6 +279,24 @@ func _MailboxRounds_GetIndexes_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MailboxRounds_GetLastOpenedRound_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLastOpenedRoundRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MailboxRoundsServer).GetLastOpenedRound(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MailboxRounds_GetLastOpenedRound_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MailboxRoundsServer).GetLastOpenedRound(ctx, req.(*GetLastOpenedRoundRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MailboxRounds_ServiceDesc is the grpc.ServiceDesc for MailboxRounds service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -275,6 +311,10 @@ var MailboxRounds_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetIndexes",
 			Handler:    _MailboxRounds_GetIndexes_Handler,
+		},
+		{
+			MethodName: "GetLastOpenedRound",
+			Handler:    _MailboxRounds_GetLastOpenedRound_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -31,6 +32,8 @@ type Control struct {
 	decisions *decisionFeed
 	reports   reportTable
 	metrics   controlMetrics
+	// roundOpenedBeforeStart is nil until the mailbox tier has told this process its last opened round.
+	roundOpenedBeforeStart atomic.Pointer[uint64]
 
 	// Every replica runs the governor, so a new leader continues with its predecessor's estimates.
 	governorMutex    sync.Mutex
@@ -66,6 +69,7 @@ func (c *Control) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { c.decisions.followDecisions(ctx, false, nil) })
+	workers.Go(func() { c.env.RetryStep(ctx, "check for a rollback", c.fetchOpenedRound) })
 	workers.Go(func() {
 		_ = c.decisions.WaitUntil(ctx, func() bool {
 			if !c.group.Status().IsLeader {

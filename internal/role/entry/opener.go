@@ -77,12 +77,13 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 	reports := o.reports.listReports(exclusionTimeout)
 	shards := slices.DeleteFunc(topology.ListActiveShards(), func(shard uint32) bool { return len(reports[shard]) == 0 })
 	roundDirectory := o.env.Store.FindNewestDirectory(round)
-	if len(shards) == 0 || roundDirectory == nil {
+	mailboxRound := o.roundOpenedBeforeStart.Load()
+	if len(shards) == 0 || roundDirectory == nil || mailboxRound == nil {
 		return nil
 	}
-	lastShardRound := reports.findLastRound()
+	lastKnownRound := max(reports.findLastRound(), *mailboxRound)
 	timeoutRounds := network.CountRounds(network.RoundTimeout) + 1
-	if lastShardRound > state.LastRound && round <= lastShardRound+timeoutRounds {
+	if lastKnownRound > state.LastRound && round <= lastKnownRound+timeoutRounds {
 		return nil // This group was rolled back, and the rounds that it lost may still be undecided.
 	}
 	if round > state.LastRound+timeoutRounds {

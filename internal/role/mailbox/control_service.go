@@ -114,6 +114,13 @@ func (s controlService) AbortRound(ctx context.Context, request *hushpb.AbortRou
 	return &hushpb.AbortRoundResponse{}, s.abortRound(ctx, request.Round)
 }
 
+func (s controlService) GetLastOpenedRound(ctx context.Context, _ *hushpb.GetLastOpenedRoundRequest) (*hushpb.GetLastOpenedRoundResponse, error) {
+	if err := s.group.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return &hushpb.GetLastOpenedRoundResponse{Round: controlstate.GetLastOpenedRound(s.group.head.Load())}, nil
+}
+
 func (s controlService) WriteAnswers(ctx context.Context, request *hushpb.WriteAnswersRequest) (*hushpb.WriteAnswersResponse, error) {
 	bodySize := s.env.Network.OnionLayout.RecordBodySize
 	if len(request.Answers) > maxAnswerBatch || slices.ContainsFunc(request.Answers, func(answer *hushpb.AnswerRecord) bool {
