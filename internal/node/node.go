@@ -3,7 +3,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -44,7 +43,7 @@ type Config struct {
 	IdentityKey   ed25519.PrivateKey
 	Certificate   tls.Certificate
 	DataDirectory string
-	// ListenAddress and PublicListenAddress default to the node's addresses in the topology.
+	// ListenAddress and PublicListenAddress default to the node's addresses in the topology, and so do their ports.
 	ListenAddress       string
 	PublicListenAddress string
 	// Listen defaults to net.Listen.
@@ -136,7 +135,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	listener, err := config.Listen("tcp", cmp.Or(config.ListenAddress, self.Address))
+	listener, err := config.Listen("tcp", resolveListenAddress(config.ListenAddress, self.Address))
 	if err != nil {
 		return err
 	}
@@ -218,7 +217,7 @@ func (n *Node) runRoles(ctx context.Context, env *role.Environment, initial *dir
 }
 
 func (n *Node) getPublicListenAddress(topology *directory.Topology) string {
-	return cmp.Or(n.config.PublicListenAddress, topology.FindNode(n.config.Name).GetPublicAddress())
+	return resolveListenAddress(n.config.PublicListenAddress, topology.FindNode(n.config.Name).GetPublicAddress())
 }
 
 func haveSameRoles(a, b *directory.Topology, nodeName string) bool {

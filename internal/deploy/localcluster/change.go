@@ -114,6 +114,8 @@ func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator
 	for _, node := range next.Nodes {
 		if c.isLocal(node) && previous.FindNode(node.Name) == nil {
 			err = errors.Join(err, c.startNewNode(previous, next, node.Name))
+		} else if c.isLocal(node) && len(role.ListGroups(previous, node.Name)) == 0 && len(role.ListGroups(next, node.Name)) > 0 {
+			err = errors.Join(err, c.StopNode(node.Name), c.StartNode(node.Name)) // A node reads its identity key only at its start.
 		}
 	}
 	for _, node := range previous.Nodes {

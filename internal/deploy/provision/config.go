@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -37,7 +38,7 @@ type NodeConfig struct {
 	AdminAddress        string     `toml:"admin_address" comment:"Metrics, health and status, over HTTP without authentication."`
 	EnablePprof         bool       `toml:"pprof" comment:"Serve /debug/pprof/ on admin_address."`
 	LogLevel            slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
-	ListenAddress       string     `toml:"listen_address" comment:"Addresses to bind, such as ':7400'. Empty means the address in the topology."`
+	ListenAddress       string     `toml:"listen_address" comment:"Addresses to bind, such as ':7400'. Empty means the address in the topology, and ':' its port on all interfaces."`
 	PublicListenAddress string     `toml:"public_listen_address"`
 }
 
@@ -60,7 +61,7 @@ func (c *NodeConfig) validate() error {
 		}
 	}
 	for _, optional := range []setting{{"listen_address", c.ListenAddress}, {"public_listen_address", c.PublicListenAddress}} {
-		if optional.value != "" {
+		if _, port, err := net.SplitHostPort(optional.value); optional.value != "" && (err != nil || port != "") {
 			problems = append(problems, validateAddress(optional.key, optional.value, false))
 		}
 	}
@@ -162,9 +163,13 @@ func (c *NodeConfig) LoadFiles() (files NodeFiles, err error) {
 	return files, nil
 }
 
+// setListenAddresses names no port, so that the node follows a change in the topology.
 func (c *NodeConfig) setListenAddresses(node *hushpb.Node) {
-	if listenAddress := chooseListenAddress(node.Address); listenAddress != node.Address {
-		c.ListenAddress, c.PublicListenAddress = listenAddress, chooseListenAddress(node.PublicAddress)
+	if chooseListenAddress(node.Address) != node.Address {
+		c.ListenAddress = ":"
+	}
+	if publicAddress := cmp.Or(node.PublicAddress, node.Address); chooseListenAddress(publicAddress) != publicAddress {
+		c.PublicListenAddress = ":"
 	}
 }
 

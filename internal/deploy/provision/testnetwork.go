@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -77,14 +79,22 @@ func (d Deployment) CreateTestNetwork(options TestNetwork) error {
 }
 
 // AddTestNodes writes the configuration and certificate of each node of topology that has none.
+// It gives the identity key to each existing node that now needs it.
 func (d Deployment) AddTestNodes(network *directory.Network, topology *hushpb.Topology, options TestNetwork) error {
 	identityKey, err := d.LoadIdentityKey(network, topology.Operator)
 	if err != nil {
 		return err
 	}
 	const root = "../.."
+	identityKeyFile := path.Join(root, directory.FormatOperator(topology.Operator), identityKeyFileName)
 	for _, node := range topology.Nodes {
 		if _, err := os.Stat(d.GetNodeConfigPath(node.Name)); err == nil {
+			if needsIdentityKey(topology, node.Name) {
+				err = addIdentityKeyFile(d.GetNodeConfigPath(node.Name), identityKeyFile)
+			}
+			if err != nil {
+				return err
+			}
 			continue
 		}
 		if err := os.RemoveAll(d.joinPath("nodes", node.Name, certificateFileName)); err != nil { // An interrupted call leaves it.
@@ -92,7 +102,7 @@ func (d Deployment) AddTestNodes(network *directory.Network, topology *hushpb.To
 		}
 		config := NodeConfig{Name: node.Name, NetworkDirectory: root, DataDirectory: path.Join(root, "data", node.Name), EnablePprof: options.EnablePprof}
 		if needsIdentityKey(topology, node.Name) {
-			config.IdentityKeyFile = path.Join(root, directory.FormatOperator(topology.Operator), identityKeyFileName)
+			config.IdentityKeyFile = identityKeyFile
 		}
 		if config.AdminAddress, err = options.allocateAddress(node); err != nil {
 			return err
@@ -107,4 +117,18 @@ func (d Deployment) AddTestNodes(network *directory.Network, topology *hushpb.To
 		}
 	}
 	return nil
+}
+
+// addIdentityKeyFile sets identity_key_file in the node.toml at configPath, unless it is set.
+func addIdentityKeyFile(configPath, identityKeyFile string) error {
+	config, err := parseFile(configPath, parseNodeConfig)
+	if err != nil || config.IdentityKeyFile != "" {
+		return err
+	}
+	config.IdentityKeyFile = identityKeyFile
+	encoded, err := toml.Marshal(config)
+	if err != nil {
+		return err
+	}
+	return writeFile(configPath, encoded)
 }

@@ -7,6 +7,7 @@ import (
 
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/node/nodetest"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
@@ -43,4 +44,22 @@ func TestRepeatedAndOutdatedChanges(t *testing.T) {
 	if version := testutil.RequireValue(cluster.Deployment.LoadStore()).Topology(directory.Mailbox).Version; version != 2 {
 		t.Errorf("the network has version %d, expected 2", version)
 	}
+}
+
+func TestApplyMakesAWorkerAReplica(t *testing.T) {
+	f := newFixture(t)
+	cluster, _ := f.startCluster()
+	for _, edit := range []func(*hushpb.Topology){
+		func(topology *hushpb.Topology) {
+			topology.Workers = append(topology.Workers, provision.AddNodes(topology, 1)...)
+		},
+		func(topology *hushpb.Topology) { topology.Control = topology.Workers },
+	} {
+		testutil.PanicOnError(cluster.ChangeTopology(f.ctx, directory.Hops[1], edit))
+		testutil.PanicOnError(cluster.WaitReady(f.ctx))
+	}
+	nodetest.WaitUntil(t, "hop2-4 is a voter", func() bool {
+		detail := testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "hop2-4")).Detail
+		return detail != nil && len(detail.Replicas) == 1 && len(detail.Replicas[0].Voters) == 4
+	})
 }
