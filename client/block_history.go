@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // blockInterval is the range of rounds from FirstRound to just before EndRound in which a member was
@@ -64,6 +65,14 @@ func (p *profileRecord) isBlocked(memberKey [32]byte) bool {
 // judged by its round alone, because the lost profile may have shown it before the block.
 func (p *profileRecord) wasBlocked(memberKey [32]byte, round uint64) bool {
 	return round > p.RestoredRound && p.isBlocked(memberKey) || p.findBlockEnd(memberKey, round) != 0
+}
+
+// wasWrittenDuringBlock reports whether the member wrote payload during a block, whichever round stored it.
+// It takes the author's word, so it only keeps an honest client's queue or resend from ending a block early.
+func (p *profileRecord) wasWrittenDuringBlock(memberKey [32]byte, payload *hushpb.Payload) bool {
+	round := getSequenceRound(payload.GetSequence())
+	endRound := p.findBlockEnd(memberKey, round)
+	return payload.GetIsDated() && endRound != openEndRound && round+clockToleranceRounds < endRound
 }
 
 // findBlockEnd returns the EndRound of the member's block that contains round, or 0.

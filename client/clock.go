@@ -22,6 +22,9 @@ type progressRecord struct {
 	// A new session asks for the indexes after ResumeRound, which the entry sees. It advances only periodically and on
 	// Close, because after a crash IndexRound is the round of the last message (I10).
 	ResumeRound uint64 `cbor:",omitzero"`
+	// ClockLagRounds is how far the local clock was behind the last receipt's round, if HasClockLag. It may be negative.
+	ClockLagRounds int64 `cbor:",omitzero"`
+	HasClockLag    bool  `cbor:",omitzero"`
 }
 
 func (*progressRecord) GetKey() []byte { return tableProgress.buildKey() }
@@ -134,7 +137,28 @@ func (c *roundClock) hasDayEnded() bool {
 	return channel.FindPeriod(c.network, c.IndexRound, true).FirstRound > c.BroadcastRound+1
 }
 
-func (c *roundClock) recordReceipt(round uint64) { c.receiptRound = max(c.receiptRound, round) }
+func (c *roundClock) recordReceipt(round uint64) {
+	c.receiptRound = max(c.receiptRound, round)
+	lag := int64(round) - int64(c.network.RoundAt(c.getLocalTime()))
+	if !c.HasClockLag || max(lag-c.ClockLagRounds, c.ClockLagRounds-lag) > clockToleranceRounds {
+		c.ClockLagRounds, c.HasClockLag = lag, true
+		c.saveProgress()
+	}
+}
+
+// clockToleranceRounds is the difference up to which two estimates of the current round agree.
+const clockToleranceRounds = 2
+
+// estimateWritingRound returns the round that dates a new payload. isReliable is false if that may be too early: the
+// local clock is wrong, or the session's has stopped during a sleep.
+func (c *roundClock) estimateWritingRound() (round uint64, isReliable bool) {
+	round = c.network.RoundAt(c.getNetworkTime())
+	correctedRound := max(uint64(max(int64(c.network.RoundAt(c.getLocalTime()))+c.ClockLagRounds, 0)), c.getCurrentRound())
+	if _, isKnown := c.session.Now(); !isKnown && round > correctedRound+2*clockToleranceRounds {
+		return correctedRound + 1, false // A sequence number from the future would outrank those of a restored profile.
+	}
+	return max(round, c.getCurrentRound()+1), c.HasClockLag && round+clockToleranceRounds >= correctedRound
+}
 
 func (c *roundClock) recordReply(round uint64) { c.replyRound = max(c.replyRound, round) }
 

@@ -90,7 +90,10 @@ func (c *composer) sealPayload(conversation *conversationRecord, payload *hushpb
 // encodePayload gives payload the conversation's next sequence number. Sequence numbers keep pace
 // with the round number, so they still increase after a restore.
 func (c *composer) encodePayload(conversation *conversationRecord, payload *hushpb.Payload) []byte {
-	conversation.Sequence = max(conversation.Sequence+1, c.network.RoundAt(c.clock.getNetworkTime())*directory.MaxSlotsPerRound)
+	round, isReliable := c.clock.estimateWritingRound()
+	conversation.Sequence = max(conversation.Sequence+1, round*directory.MaxSlotsPerRound)
+	content, _ := franking.ParseContent(payload.Content)
+	payload.IsDated = isReliable && (content.Kind == franking.KindText || content.Kind == franking.KindContactRequest)
 	payload.Sequence, payload.ReadsPairs = conversation.Sequence, conversation.Contact != nil && !payload.IsPaired
 	return hushpb.Marshal(payload)
 }

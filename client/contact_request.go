@@ -33,7 +33,7 @@ func (h *contactHandshake) resolveContactLink(link string) (conversation *conver
 	if conversation, err = h.conversations.newContactConversation(header.MemberKey, body.IdentityKey, header.BucketValue); err != nil {
 		return nil, header, body, ErrMalformedLink
 	}
-	conversation.State, conversation.Contact.AwaitsProof, conversation.Contact.ReadsPairs = conversationDismissed, true, true
+	conversation.State, conversation.Contact.AwaitsProof = conversationDismissed, true
 	if conversation = cmp.Or(h.conversations.byID[conversation.ID], conversation); conversation.Contact == nil {
 		return nil, header, body, ErrMalformedLink
 	}

@@ -146,7 +146,7 @@ func (s *contactSync) applyContactPayload(conversation *conversationRecord, payl
 		if payload.IsPaired {
 			message.Seed, message.IsPaired = payload.Seed, true
 		}
-		if s.messages.screenDisappearedText(conversation, message) {
+		if s.profile.wasWrittenDuringBlock(message.Author, payload) || s.messages.screenDisappearedText(conversation, message) {
 			break
 		}
 		s.messages.insertText(conversation, message)

@@ -101,7 +101,7 @@ func TestReadsEqualWrites(t *testing.T) {
 	s, alice, bob, id := newContactPair(t)
 	texts := []string{bob.sendText(id, "ends the handshake").Text}
 	s.runUntilIdle()
-	for _, test := range []struct{ size, expectedRecordCount int }{{1, 1}, {416, 1}, {425, 2}, {MaxTextSize, 17}} {
+	for _, test := range []struct{ size, expectedRecordCount int }{{1, 1}, {413, 1}, {422, 2}, {MaxTextSize, 17}} {
 		clear(alice.operationCount)
 		clear(bob.operationCount)
 		texts = append(texts, strings.Repeat("\xff\x00\r\n ", MaxTextSize)[:test.size])

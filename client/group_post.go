@@ -73,7 +73,7 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 	case len(payload.Content) == 0:
 	case post.role == group.RoleNone:
 		return false // These fragments may be copies of ones that precede the removal.
-	case p.profile.wasBlocked(author.MemberKey, envelope.head.Round):
+	case p.profile.wasBlocked(author.MemberKey, envelope.head.Round), p.profile.wasWrittenDuringBlock(author.MemberKey, payload):
 	case !isAuthenticated:
 		p.timeline.recordWithheld(conversation, author, envelope.completionRound)
 		return false

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -192,32 +191,91 @@ func TestTextOfAnAbortedRoundIsCancelled(t *testing.T) {
 }
 
 func TestTextQueuedDuringABlockIsNotShown(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	alice.setMemberBlocked(bob, true)
-	bob.isOffline = true
-	s.runRounds(10)
-	bob.sendText(id, "during the block")
-	s.runRounds(10)
-	alice.setMemberBlocked(bob, false)
-	s.runRounds(10)
-	bob.isOffline = false
-	s.runUntilIdle()
-	var err error
-	if len(alice.listTexts(id)) > 0 {
-		err = errors.New("a text that was written during the block is shown")
+	for _, isGroup := range []bool{false, true} {
+		s, alice, bob, id := newContactPair(t)
+		if isGroup {
+			id = s.createGroup(alice, bob)
+		}
+		alice.setMemberBlocked(bob, true)
+		bob.isOffline = true
+		s.runRounds(10)
+		bob.sendText(id, "during the block")
+		s.runRounds(10)
+		alice.setMemberBlocked(bob, false)
+		bob.sendText(id, "after the block")
+		s.runRounds(10)
+		bob.isOffline = false
+		s.runUntilIdle()
+		s.expectTexts(alice, id, "after the block")
 	}
-	testutil.ExpectFailure(t, "a block covers only the texts that are stored during it", err)
+}
+
+func TestTextFromABlockIsNotShownAfterARollback(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backupRound := s.round
+	alice.setMemberBlocked(bob, true)
+	s.runRounds(4)
+	s.exchangeTexts(id, "during ", 1, bob)
+	s.runRounds(4)
+	alice.setMemberBlocked(bob, false)
+	s.runUntilIdle()
+	s.rollBackServers(backupRound)
+	s.skipTime(time.Minute)
+	s.runRounds(20)
+	expectEqual(t, "Bob's notices", bob.formatNotices(), "rollback")
+	s.expectTexts(alice, id)
+}
+
+func TestSendersSlowClockHidesNoTextAfterABlock(t *testing.T) {
+	for _, isLagKnown := range []bool{true, false} {
+		s, alice, bob, id := newContactPair(t)
+		alice.setMemberBlocked(bob, true)
+		s.skipTime(2 * time.Hour)
+		s.runRounds(4)
+		bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
+		if isLagKnown {
+			s.runRounds(4)
+			bob.isOffline = true
+			s.skipTime(90 * time.Minute)
+		}
+		alice.setMemberBlocked(bob, false)
+		bob.sendText(id, "after the block")
+		bob.isOffline = false
+		s.runUntilIdle()
+		s.expectTexts(alice, id, "after the block")
+	}
+}
+
+func TestFastClockDoesNotOutrankARestoredProfile(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(time.Hour) }
+	s.runRounds(4)
+	testutil.PanicOnError(bob.SetTimer(id, time.Minute))
+	bob = s.replaceProfile(bob, backup)
+	testutil.PanicOnError(bob.SetTimer(id, 0))
+	s.runUntilIdle()
+	expectEqual(t, "PeerTimerSeconds", alice.findConversation(id).PeerTimerSeconds, 0)
 }
 
 func TestFirstTextIsReadableByAnOwnerOnRelease1(t *testing.T) {
 	s := newSimulation(t)
 	owner, requester := s.addMember("Owner"), s.addMember("Requester")
 	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
-	message := requester.sendText(id, "text")
+	first := requester.sendText(id, "before the acceptance")
 	s.acceptRequests(owner)
-	var err error
-	if owner.parseReport(message.ID).Opening != nil {
-		err = errors.New("the text is paired before the owner's release is known")
-	}
-	testutil.ExpectFailure(t, "release 1 discards the texts of an upgraded requester", err)
+	second := requester.sendText(id, "after the acceptance")
+	s.runUntilIdle()
+	expectEqual(t, "pairing of the two texts", [2]bool{owner.parseReport(first.ID).Opening != nil, owner.parseReport(second.ID).Opening != nil}, [2]bool{false, true})
+}
+
+func TestSlowClockDoesNotReorderARestoredProfilesPosts(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	id := s.createGroup(alice, bob)
+	backup := bob.takeBackup()
+	s.skipTime(2 * time.Hour)
+	texts := s.exchangeTexts(id, "before the restore ", 1, bob)
+	bob = s.replaceProfile(bob, backup)
+	bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
+	s.expectTexts(alice, id, append(texts, s.exchangeTexts(id, "correction ", 1, bob)...)...)
 }

@@ -126,12 +126,16 @@ func (c *Client) loadProfile(shared *session.Shared) error {
 	if err := c.createSession(shared); err != nil {
 		return err
 	}
-	if c.profile.FirstProofRound == 0 {
+	isFromRelease1 := c.profile.FirstProofRound == 0
+	if isFromRelease1 {
 		c.profile.FirstProofRound = c.network.RoundAt(c.clock.getLocalTime())
 		c.db.SaveRecord(&c.profile)
 	}
 	for _, conversation := range database.ListValues[conversationRecord](&c.db, tableConversations.buildKey()) {
-		c.conversations.trackConversation(conversation)
+		if c.conversations.trackConversation(conversation); isFromRelease1 && conversation.Contact != nil {
+			conversation.Contact.OwesProof = true // The contact may have upgraded before it added this member.
+			c.db.SaveRecord(conversation)
+		}
 		if err := c.versions.loadGroupState(conversation); err != nil {
 			return err
 		}

@@ -73,7 +73,8 @@ func (v *contentVerifier) verifyTrailer(round uint64, seed franking.Seed, conten
 
 // verifyRequest is verifyContent for a request that claims to be from memberKey.
 func (v *contentVerifier) verifyRequest(envelope *receivedEnvelope, payload *hushpb.Payload, memberKey []byte) *messageRecord {
-	if len(memberKey) != 32 || [32]byte(memberKey) == v.profile.MemberKey || v.profile.wasBlocked([32]byte(memberKey), envelope.head.Round) {
+	if len(memberKey) != 32 || [32]byte(memberKey) == v.profile.MemberKey || v.profile.wasBlocked([32]byte(memberKey), envelope.head.Round) ||
+		v.profile.wasWrittenDuringBlock([32]byte(memberKey), payload) {
 		return nil
 	}
 	message := v.verifyContent(envelope, payload, [32]byte(memberKey))

@@ -1,13 +1,13 @@
 # A text from during a block appears after the unblocking
 
-**Found by** a model that wrote none of the code, testing direct chats.
+**Found by** models that wrote none of the code, testing direct chats, the page and restores of the servers.
 
-**How it showed.** The member's clock was slow, or the computer had slept.
+**How it showed.** The member's clock was slow, or the computer had slept. Or the blocked contact's client queued the text, or wrote it again after a restore of the servers, and it was stored after the unblocking.
 
-**Cause.** That clock dated the end of the block.
+**Cause.** That clock dated the end of the block, and a text was judged only by the round that stored it.
 
-**Fix.** On connecting, the client dates each change by the current round less the local time since. One case is open: a text that is written during the block and stored after it. Only its sender's clock dates that, and a slow one would make the recipient discard later texts.
+**Fix.** On connecting, the client dates each change by the current round less the local time since. The correction for a fast clock no longer trusts the session's clock, which stops during a sleep. A text or a request is also judged by the round in its sequence number, if its author marks that `is_dated`: the author's clock agreed with its last receipt. Without that mark, a slow sender would lose texts from after the block.
 
-**Cost.** One more record in the profile.
+**Cost.** 3 bytes in each text, so one record carries 412 bytes of direct text. A text of an earlier release, or from a wrong clock, is still judged only by the round that stored it.
 
-**Test.** `TestSlowClockDoesNotShortenABlock`. `TestTextQueuedDuringABlockIsNotShown` is expected to fail.
+**Test.** `TestSlowClockDoesNotShortenABlock`, `TestSlowSessionClockDoesNotShortenABlock`, `TestTextQueuedDuringABlockIsNotShown`, `TestTextFromABlockIsNotShownAfterARollback` and `TestSendersSlowClockHidesNoTextAfterABlock`.

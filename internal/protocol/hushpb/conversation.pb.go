@@ -96,6 +96,8 @@ type Payload struct {
 	NameRound uint64 `protobuf:"varint,17,opt,name=name_round,json=nameRound,proto3" json:"name_round,omitempty"`
 	// To a contact: the author verifies pairs. is_paired implies it.
 	ReadsPairs bool `protobuf:"varint,13,opt,name=reads_pairs,json=readsPairs,proto3" json:"reads_pairs,omitempty"`
+	// In a text or a request: the author's clock agreed with the entry's, so sequence gives the round in which it was written.
+	IsDated bool `protobuf:"varint,19,opt,name=is_dated,json=isDated,proto3" json:"is_dated,omitempty"`
 	// In a group: proves that the author key belongs to the member key, to the roster of the channel's version.
 	AuthorProof []byte `protobuf:"bytes,14,opt,name=author_proof,json=authorProof,proto3" json:"author_proof,omitempty"`
 	// Each is last in the encoding when it is added, and authenticates the preceding bytes to one recipient.
@@ -201,6 +203,13 @@ func (x *Payload) GetNameRound() uint64 {
 func (x *Payload) GetReadsPairs() bool {
 	if x != nil {
 		return x.ReadsPairs
+	}
+	return false
+}
+
+func (x *Payload) GetIsDated() bool {
+	if x != nil {
+		return x.IsDated
 	}
 	return false
 }
@@ -1063,7 +1072,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x9f\a\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xba\a\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1075,7 +1084,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
 	"name_round\x18\x11 \x01(\x04R\tnameRound\x12\x1f\n" +
 	"\vreads_pairs\x18\r \x01(\bR\n" +
-	"readsPairs\x12!\n" +
+	"readsPairs\x12\x19\n" +
+	"\bis_dated\x18\x13 \x01(\bR\aisDated\x12!\n" +
 	"\fauthor_proof\x18\x0e \x01(\fR\vauthorProof\x12#\n" +
 	"\rpairwise_macs\x18\x0f \x03(\fR\fpairwiseMacs\x12B\n" +
 	"\x0fcontact_request\x18\x05 \x01(\v2\x17.hush.v1.ContactRequestH\x00R\x0econtactRequest\x12%\n" +
