@@ -46,8 +46,9 @@ func TestQueueMatchesModel(parent *testing.T) {
 				if expected := model[number]; expected.State != stateClosed {
 					m.nowUnixMs++
 					report.WrittenUnixMs = m.nowUnixMs
-					expected.Category, expected.ReportCount = max(expected.Category, category), expected.ReportCount+1
+					expected.Category = max(expected.Category, category)
 				}
+				model[number].ReportCount++
 				history = append(history, buildFileCommand(report))
 				m.expectCode(codes.OK, history[len(history)-1])
 			},

@@ -30,6 +30,11 @@ func (v *View) isReporterResolved(c *hushpb.Case, reporter *hushpb.CaseReporter,
 // addLateReporter makes a reporter whom a closed review answers wait as long as the first reporter did. An
 // immediate resolution would tell a sender who reports their own message that a recipient had done so.
 func (t *transaction) addLateReporter(closed *hushpb.Case, report *hushpb.FiledReport) {
+	// A report with a stored answer is filed again after a change of leader, and was counted before.
+	if t.command.Version >= 3 && t.findStoredAnswer(report.Reporter) == nil {
+		closed.ReportCount++
+		t.replaceCase(closed, closed)
+	}
 	if t.addReporter(formatReviewID(closed), report.Reporter) {
 		t.putDelivery(&hushpb.ResolutionDelivery{
 			CaseId:        formatReviewID(closed),
