@@ -3,6 +3,7 @@
 package reportfile
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -48,6 +49,15 @@ func readReport(file io.Reader) ([]byte, *client.ReportProof, error) {
 		return reportwire.EncodeFile(proof.Report, &hushpb.ReportAttachments{KeysId: attachments.KeysId, Directory: attachments.Directory}), &proof, err
 	}
 	return proof.Report, &proof, err
+}
+
+// HaveSameReport reports whether both files are exports or proofs of one message.
+func HaveSameReport(a, b io.Reader) bool {
+	exportA, _, errA := readReport(a)
+	exportB, _, errB := readReport(b)
+	reportA, _ := reportwire.ParseFile(exportA)
+	reportB, _ := reportwire.ParseFile(exportB)
+	return errA == nil && errB == nil && bytes.Equal(reportA, reportB)
 }
 
 // Verify returns moderation's verdict on the report in file, or rejected if file is an invalid proof. An

@@ -1,10 +1,12 @@
 package membercli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,8 +14,8 @@ import (
 
 	"hushmarket.example/hush/client"
 	"hushmarket.example/hush/internal/app/cli"
+	"hushmarket.example/hush/internal/app/reportfile"
 	"hushmarket.example/hush/internal/app/safetext"
-	"hushmarket.example/hush/internal/base/durable"
 )
 
 func newReportCommand() *cobra.Command {
@@ -82,7 +84,9 @@ func (i *invocation) writeEvidence(path string, encoded []byte, err error) error
 	if err != nil {
 		return err
 	}
-	return i.confirmChange(durable.WriteFile(i.resolvePath(path), encoded), "Written. The file holds the message's text, unencrypted.")
+	isSameReport := func(existing io.Reader) bool { return reportfile.HaveSameReport(existing, bytes.NewReader(encoded)) }
+	err = writeOutputFile(i.resolvePath(path), encoded, "an export or a proof of this message", isSameReport)
+	return i.confirmChange(err, "Written. The file holds the message's text, unencrypted.")
 }
 
 func newReportsCommand() *cobra.Command {
