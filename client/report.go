@@ -29,6 +29,8 @@ type reportRecord struct {
 	SubmittedRound, ResendRound uint64
 	NextProbeRound              uint64
 	NextAnswerIndex             uint64
+	// LastProbeRound is probedRound, kept across restarts. It orders the probes of a refresh.
+	LastProbeRound uint64 `cbor:",omitzero"`
 	// LastAnswerID is the write ID of the record before NextAnswerIndex. A probe reads that record again, because
 	// a mailbox reuses its indexes after an expiry or a rollback. If it is zero, the probe starts at index 0.
 	LastAnswerID [onion.WriteIDSize]byte `cbor:",omitzero"`
@@ -133,8 +135,20 @@ func (t *reportTable) submitPreviewedReport(messageID string, category Category,
 	return t.addReport(&reportRecord{ID: id, MessageID: id, Preview: preview}, bytes.Clone(evidence), category)
 }
 
+// parseReportCategory takes an empty category for CategoryOther.
+func parseReportCategory(category Category) (reportwire.Category, error) {
+	wireCategory, err := reportwire.ParseCategory(string(cmp.Or(category, CategoryOther)))
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	}
+	return wireCategory, nil
+}
+
 func (t *reportTable) repeatReport(existing *reportRecord, category Category) (Report, error) {
-	wireCategory, _ := reportwire.ParseCategory(string(category))
+	wireCategory, err := parseReportCategory(category)
+	if err != nil {
+		return Report{}, err
+	}
 	if wireCategory <= existing.Filing.Category && existing.Answer.Verdict != franking.VerdictRejected {
 		return t.presentReport(existing), nil
 	}
@@ -156,10 +170,10 @@ func (t *reportTable) submitEncodedReport(encoded []byte, category Category) (Re
 }
 
 func (t *reportTable) addReport(report *reportRecord, encoded []byte, category Category) (Report, error) {
-	wireCategory, err := reportwire.ParseCategory(string(cmp.Or(category, CategoryOther)))
+	wireCategory, err := parseReportCategory(category)
 	switch {
 	case err != nil:
-		return Report{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+		return Report{}, err
 	case len(encoded) > franking.MaxReportSize:
 		return Report{}, fmt.Errorf("%w: the report has %d bytes, and the limit is %d", ErrLimitExceeded, len(encoded), franking.MaxReportSize)
 	case len(t.open) >= MaxOutboxSize:
@@ -187,6 +201,8 @@ func (t *reportTable) refreshReports(ctx context.Context, connection *connection
 	var previousRound uint64
 	if err := t.db.Run(func() error {
 		previousRound = t.clock.FilledRound
+		// A refresh that follows an interrupted one starts with the reports that were not reached.
+		slices.SortStableFunc(t.open, func(a, b *reportRecord) int { return cmp.Compare(a.LastProbeRound, b.LastProbeRound) })
 		for _, report := range t.open {
 			if report.isAnswered() {
 				reports, report.requestedProbeRound = append(reports, report), previousRound+1

@@ -73,7 +73,7 @@ func (s *reportSender) appendReportFlows(flows []schedule.Flow, round uint64) []
 	return flows
 }
 
-// startReportTask serves the oldest of the reports that are, or are not, filed.
+// startReportTask serves the first of the reports that are, or are not, filed.
 func (s *reportSender) startReportTask(plan *schedule.Plan, isFiled bool) *schedule.Task {
 	for _, report := range s.reports.open {
 		if report.isFiled() != isFiled {
@@ -207,7 +207,7 @@ func (s *reportSender) finishProbe(report *reportRecord, round uint64) {
 	if s.tokens.isRenewalDue(report, round) {
 		report.markLost(round)
 	}
-	report.probedRound = round
+	report.probedRound, report.LastProbeRound = round, round
 	interval := min((round-min(round, report.SubmittedRound))/4, s.network.CountRounds(maxProbeInterval))
 	if report.isFiled() {
 		interval = max(interval, s.network.CountRounds(minResolutionProbeInterval))
