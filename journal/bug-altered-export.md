@@ -14,4 +14,4 @@ For version 1, moderation records the ranges of rounds that its intake has follo
 
 **Cost.** One row for each gap of each shard's intake, in state machine version 3. An altered file of version 1 is `unavailable` for about a second after its message, and for a message from before the upgrade.
 
-**Tests.** `moderation.TestAlteredHeaderOfAnExportIsRejected`, `moderation.TestAlteredProofIsRejected`, `moderation.TestAlteredFileOfVersion1IsRejectedUnlessItsRoundWasMissed`. `TestExportedReportIsNotRejectedForALostDirectory` shows the other side.
+**Tests.** `moderation.TestAlteredHeaderOfAnExportIsRejected`, `moderation.TestAlteredProofIsRejected`, `moderation.TestAlteredFileOfVersion1IsRejectedUnlessItsRoundWasMissed`. `TestExportedReportIsNotRejectedForALostDirectory` shows the other side, and `TestForgedReportThatNamesUnknownKeysIsRejected` is expected to fail.

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/crypto/ratelimit"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/reportwire"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// issueCredential gives the directory a priority key, and m a credential under it.
+func (s *simulation) issueCredential(m *member) {
+	issuer := ratelimit.NewIssuer([]byte("issuer"))
+	s.keys.PriorityKey = issuer.EncodeKey()
+	testutil.PanicOnError(m.db.Run(func() error {
+		m.tokens.storePriority(priorityRecord{Credential: issuer.IssueCredential(ratelimit.NewHolder(m.profile.MemberSeed[:]).EncodeKey())})
+		return nil
+	}))
+}
+
+// reportThreat has reporter report a new text of sender, and returns what moderation received and verified.
+func (s *simulation) reportThreat(sender, reporter *member, conversationID string) receivedReport {
+	message, index := sender.sendText(conversationID, "threat"), len(s.intake)
+	s.runUntilIdle()
+	testutil.RequireValue(reporter.SubmitReport(message.ID, CategoryThreat))
+	s.runUntilIdle()
+	s.answerReport(index, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
+	s.runRounds(20)
+	return s.intake[index]
+}
+
+func TestFirstThreatAfterARenewalHasTheFirstToken(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.issueCredential(bob)
+	expectEqual(t, "rank of the first report", s.reportThreat(alice, bob, id).Attachments.Token.Rank, 0)
+	s.skipTime(48 * time.Hour)
+	s.runUntil(func() bool { return len(s.intake) == 2 })
+	s.answerReport(1, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
+	var err error
+	if rank := s.reportThreat(alice, bob, id).Attachments.Token.Rank; rank != 0 {
+		err = fmt.Errorf("the day's first new threat has rank %d, expected 0", rank)
+	}
+	testutil.ExpectFailure(t, "a renewal takes the day's first priority token", err)
+}
+
+func TestRefusedCredentialDoesNotMarkAReporter(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.issueCredential(alice)
+	var err error
+	if (s.reportThreat(bob, alice, id).Attachments.Token == nil) != (s.reportThreat(alice, bob, id).Attachments.Token == nil) {
+		err = errors.New("only the report of the member with a credential has a token")
+	}
+	testutil.ExpectFailure(t, "dishonest moderation can recognize a reporter", err)
+}
+
+func TestRefusedSubmissionsDoNotIdentifyAReporter(t *testing.T) {
+	countAttempts := func(isReporterRefused bool) int {
+		s, reporter, _ := newSubmittedReport(t)
+		s.chooseFault = func(m *member) fault {
+			if (m == reporter) == isReporterRefused {
+				return faultRefused
+			}
+			return faultNone
+		}
+		s.runRounds(2 * int(s.network.CountRoundsCeil(verdictTimeout)))
+		return len(s.intake)
+	}
+	var err error
+	if refusedCount, admittedCount := countAttempts(true), countAttempts(false); refusedCount != admittedCount {
+		err = fmt.Errorf("moderation got %d attempts while the entry refused the reporter, and %d while it refused the other member", refusedCount, admittedCount)
+	}
+	testutil.ExpectFailure(t, "dishonest moderation can recognize a reporter", err)
+}
