@@ -76,12 +76,12 @@ func TestSilentMachineDelaysTextsByAboutOneSecondAtMost(t *testing.T) {
 			phase, maxDelay time.Duration
 		}{
 			{"worker that also serves shares", func() string { return s.store.Topology(hop3).Workers[0] }, 50 * time.Millisecond, time.Second},
-			{"entry shard leader", findLeader(directory.Entry, role.ShardGroup(1)), 450 * time.Millisecond, time.Second},
-			{"hop control leader", findLeader(hop3, role.ControlGroup), 50 * time.Millisecond, time.Second},
-			{"mailbox shard leader", findLeader(directory.Mailbox, role.ShardGroup(1)), 100 * time.Millisecond, time.Second},
-			{"entry control leader", findLeader(directory.Entry, role.RoundsGroup), 450 * time.Millisecond, time.Second},
-			{"mailbox control leader", findLeader(directory.Mailbox, role.ControlGroup), 100 * time.Millisecond, time.Second},
-			{"entry shard follower", func() string { return s.findReplica(directory.Entry, role.ShardGroup(2), false) }, 450 * time.Millisecond, time.Second},
+			{"entry shard leader", findLeader(directory.Entry, role.ShardGroup(1)), 450 * time.Millisecond, 800 * time.Millisecond},
+			{"hop control leader", findLeader(hop3, role.ControlGroup), 50 * time.Millisecond, 800 * time.Millisecond},
+			{"mailbox shard leader", findLeader(directory.Mailbox, role.ShardGroup(1)), 100 * time.Millisecond, 800 * time.Millisecond},
+			{"entry control leader", findLeader(directory.Entry, role.RoundsGroup), 450 * time.Millisecond, 800 * time.Millisecond},
+			{"mailbox control leader", findLeader(directory.Mailbox, role.ControlGroup), 100 * time.Millisecond, 800 * time.Millisecond},
+			{"entry shard follower", func() string { return s.findReplica(directory.Entry, role.ShardGroup(2), false) }, 450 * time.Millisecond, 800 * time.Millisecond},
 			{"relay front", func() string { return s.store.Topology(directory.Entry).Fronts[2] }, 100 * time.Millisecond, 1300 * time.Millisecond},
 		} {
 			s.waitForPhase(fault.phase)
