@@ -168,6 +168,13 @@ func (m *Moderation) proposeCommand(ctx context.Context, command *hushpb.Moderat
 
 func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.ModerationCommand) (output []byte, err error) {
 	command.Version, command.UnixMs = state.Version, m.getNowUnixMs()
+	if command.GetTakeAction() != nil || command.GetConfirmDeliveries() != nil {
+		if err := m.readState(func(view *state.View) {
+			command.IntakeUnixMs = convertRoundToUnixMs(m.env.Network, m.findDrainedRound(view))
+		}); err != nil {
+			return nil, err
+		}
+	}
 	result, err := m.group.Propose(ctx, hushpb.Marshal(command))
 	if err != nil {
 		return nil, err

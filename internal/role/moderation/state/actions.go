@@ -82,8 +82,8 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 		updated.State = stateEscalated
 		if resolution, isClosing := resolutions[request.Action]; isClosing {
 			updated.State, updated.Resolution = stateClosed, uint32(resolution)
-			updated.ClosedUnixMs = max(t.command.UnixMs, updated.ReportedUnixMs)
-			t.putDelivery(&hushpb.ResolutionDelivery{CaseId: formatReviewID(updated), Resolution: updated.Resolution, ReleaseUnixMs: t.command.UnixMs})
+			t.recordClosureTime(updated)
+			t.putDelivery(&hushpb.ResolutionDelivery{CaseId: formatReviewID(updated), Resolution: updated.Resolution, ReleaseUnixMs: t.getConfirmedTime()})
 		}
 		t.replaceCase(previous, updated)
 		// Once for each sender: the time of a warning must not reveal the number of cases.

@@ -94,6 +94,7 @@ func (t *transaction) fileReport(report *hushpb.FiledReport) {
 		t.joinCase(previous, report)
 	case report.Evidence != nil:
 		filed.State, filed.ReportCount = stateOpen, 1
+		t.recordWrittenTime(filed, report)
 		t.putMessage(buildEvidenceKey(filed), report.Evidence)
 		t.putMessage(buildReporterKey(filed.Id, report.Reporter.AnswerSecret), report.Reporter)
 		if filed.Message.Sender != "" {
@@ -112,10 +113,11 @@ func (t *transaction) fileReport(report *hushpb.FiledReport) {
 func (t *transaction) joinCase(previous *hushpb.Case, report *hushpb.FiledReport) {
 	updated, filed, isReopened := proto.CloneOf(previous), report.Case, previous.ReopenCount > 0
 	// A report of an earlier review is filed again after a change of leader, and was counted then.
-	if t.addReporter(formatReviewID(updated), report.Reporter) && (!isReopened || report.WrittenUnixMs > previous.PreviousClosedUnixMs) {
+	if t.addReporter(formatReviewID(updated), report.Reporter) && (!isReopened || report.WrittenUnixMs > getReviewedTime(previous)) {
 		updated.ReportCount++
 	}
 	raiseUrgency(updated, filed)
+	t.recordWrittenTime(updated, report)
 	if !isReopened {
 		updated.ReportedUnixMs = min(updated.ReportedUnixMs, filed.ReportedUnixMs)
 		updated.DueUnixMs = min(updated.DueUnixMs, filed.DueUnixMs)

@@ -72,7 +72,7 @@ func (t *transaction) confirmDelivery(delivery *hushpb.ResolutionDelivery) {
 	}
 	t.deleteKey(buildDeliveryKey(delivery))
 	if key, _ := findFirst(t.scanPrefix(buildReporterKey(delivery.CaseId, delivery.AnswerSecret))); key != nil {
-		delivery.Reporters, delivery.ReleaseUnixMs = nil, t.command.UnixMs
+		delivery.Reporters, delivery.ReleaseUnixMs = nil, t.getConfirmedTime()
 		t.putDelivery(delivery)
 	}
 }

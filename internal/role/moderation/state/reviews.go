@@ -29,7 +29,7 @@ func formatReviewID(c *hushpb.Case) string {
 // The first is not delayed, because a delay would tell a sender who reports their own message that a
 // recipient had done so.
 func buildRepeatKey(closed *hushpb.Case) []byte {
-	return repeatTable.buildKey(encodeUint64(closed.ClosedUnixMs+min(uint64(closed.RepeatCount), 1)*maxLateDelayMs), []byte(closed.Id))
+	return repeatTable.buildKey(encodeUint64(getReviewedTime(closed)+min(uint64(closed.RepeatCount), 1)*maxLateDelayMs), []byte(closed.Id))
 }
 
 // fileLateReport handles a report of a closed case.
@@ -44,8 +44,9 @@ func (t *transaction) fileLateReport(closed *hushpb.Case, report *hushpb.FiledRe
 			reopened.ReportCount++
 		}
 		raiseUrgency(reopened, filed)
+		t.recordWrittenTime(reopened, report)
 		t.replaceCase(closed, reopened)
-	case isDismissed && report.WrittenUnixMs > closed.ClosedUnixMs:
+	case isDismissed && report.WrittenUnixMs > getReviewedTime(closed):
 		t.scheduleRepeatReview(closed, report)
 	default:
 		t.addLateReporter(closed, report)
@@ -59,6 +60,7 @@ func (t *transaction) scheduleRepeatReview(closed *hushpb.Case, report *hushpb.F
 		return
 	}
 	closed.ReportCount++
+	t.recordWrittenTime(closed, report)
 	t.replaceCase(closed, closed)
 	if key := buildRepeatKey(closed); t.getBytes(key) == nil {
 		t.putMessage(key, next)

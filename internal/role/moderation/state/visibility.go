@@ -19,7 +19,7 @@ func isSelf(moderator *hushpb.Moderator, fingerprint string) bool {
 // removeAuditSequences prepares a case for a response, and returns it. c is nil after a storage failure.
 func removeAuditSequences(c *hushpb.Case) *hushpb.Case {
 	if c != nil {
-		c.AuditSequences = nil
+		c.AuditSequences, c.ReviewedUnixMs, c.LastWrittenUnixMs = nil, 0, 0
 	}
 	return c
 }
