@@ -76,6 +76,7 @@ type generation struct {
 	env     *role.Environment
 	metrics *prometheus.Registry
 	gossip  *gossip.Gossip
+	roles   []role.Role
 }
 
 // New validates config.
@@ -184,7 +185,7 @@ func (n *Node) runGeneration(ctx context.Context) error {
 	serverContext, stopServer := context.WithCancel(context.WithoutCancel(ctx))
 	var server errgroup.Group
 	server.Go(func() error { return env.Server.Serve(serverContext, listener) })
-	n.current.Store(&generation{env, metrics, documents})
+	n.current.Store(&generation{env, metrics, documents, roles})
 	err = n.runRoles(ctx, env, topology, append(sharedRoles, roles...))
 	n.current.Store(nil)
 	err = errors.Join(err, env.Replicas.Close())

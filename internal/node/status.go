@@ -9,12 +9,13 @@ import (
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/node/gossip"
 	"hushmarket.example/hush/internal/replica"
+	"hushmarket.example/hush/internal/role"
 )
 
 // Status is a node's own view of its health.
 type Status struct {
 	// Ready means that the node has the agreed time and the current directory, and that all of
-	// its replicas have recovered.
+	// its replicas have recovered, and that no role waits.
 	Ready  bool
 	Round  uint64
 	Groups []replica.Status
@@ -22,6 +23,8 @@ type Status struct {
 	// Failure is the recent error since which the node has not become ready.
 	Failure                     string
 	HasAgreedTime, HasDirectory bool
+	// RoleWait is the first role.Waiter.DescribeWait that is not empty.
+	RoleWait string
 	gossip.Unreachable
 }
 
@@ -34,7 +37,12 @@ func (n *Node) GetStatus() (status Status) {
 		env := current.env
 		status = Status{Round: env.CurrentRound(), Groups: env.Replicas.Statuses(), Tasks: env.Dataflow.ListRunningTasks(), Unreachable: current.gossip.ListUnreachable()}
 		status.HasAgreedTime, status.HasDirectory = env.Clock.IsAgreed() && !current.gossip.IsIsolated(), env.Store.FindNewestDirectory(status.Round) != nil
-		status.Ready = status.HasAgreedTime && status.HasDirectory && !slices.ContainsFunc(status.Groups, func(group replica.Status) bool { return !group.Ready })
+		for _, hosted := range current.roles {
+			if waiter, isWaiter := hosted.(role.Waiter); isWaiter && status.RoleWait == "" {
+				status.RoleWait = waiter.DescribeWait()
+			}
+		}
+		status.Ready = status.RoleWait == "" && status.HasAgreedTime && status.HasDirectory && !slices.ContainsFunc(status.Groups, func(group replica.Status) bool { return !group.Ready })
 	}
 	if last := n.lastFailure.Load(); last != nil && !status.Ready && time.Since(last.time) < failureRetention {
 		status.Failure = last.cause.Error()

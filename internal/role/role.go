@@ -33,6 +33,12 @@ type ShardUser interface {
 	NeedsShard(number uint32) bool
 }
 
+// Waiter is a Role whose node is not ready while the role lacks something.
+type Waiter interface {
+	// DescribeWait completes a sentence that starts with the node's name, or returns "" if nothing is lacking.
+	DescribeWait() string
+}
+
 // Environment holds what the roles of one node share.
 type Environment struct {
 	NodeName string

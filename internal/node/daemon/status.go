@@ -27,6 +27,8 @@ type Status struct {
 	// Ready means that the node has the agreed time and the current directory, and that all of its
 	// replicas have recovered and none is halted, and that its disk is not full.
 	Ready bool `json:"ready"`
+	// RoleWait is as in node.Status.
+	RoleWait string `json:"role_wait,omitempty"`
 	// Failure names a full disk, or the recent error since which the node has not become ready.
 	Failure       string `json:"failure,omitempty"`
 	HasAgreedTime bool   `json:"has_agreed_time"`
@@ -85,7 +87,7 @@ func (t TaskStatus) String() string {
 func (d *daemon) getStatus() *Status {
 	current := d.node.GetStatus()
 	status := &Status{
-		Name: d.config.Name, NetworkID: hex.EncodeToString(d.store.Network.ID[:]), Failure: current.Failure,
+		Name: d.config.Name, NetworkID: hex.EncodeToString(d.store.Network.ID[:]), Failure: current.Failure, RoleWait: current.RoleWait,
 		Round: current.Round, DecidedRound: d.rounds.decidedRound.Load(), CommittedRound: d.rounds.committedRound.Load(),
 		Version: version.Get(), HasAgreedTime: current.HasAgreedTime, HasDirectory: current.HasDirectory, Unreachable: current.Unreachable,
 		TopologyVersions: map[string]uint64{},
@@ -193,6 +195,9 @@ func (s *Status) describeWait() string {
 	}
 	if !s.HasAgreedTime {
 		return "waits for a majority of its control replicas to answer, with clocks within 1 s of each other"
+	}
+	if s.HasDirectory && s.RoleWait != "" {
+		return s.RoleWait
 	}
 	return "waits for the current directory, which moderation issues once all five hops run ('hush node status' on a control replica names those that do not)"
 }

@@ -368,11 +368,12 @@ func TestSuspensionEndsConnectionsAndSurvivesRestart(t *testing.T) {
 		moderation.list.Store(cluster.Network.Sign(cluster.IdentityKeys[directory.Moderation], list))
 	}
 	isWarning := func(frame *hushpb.ServerFrame) bool { return frame.WarnedUnixMs == 77 }
+	moderation.list.Store(cluster.Network.Sign(cluster.IdentityKeys[directory.Moderation], &hushpb.SuspensionList{Version: 1}))
 	link := member.connectNode("hop1-1")
-	publishStanding(1, false)
+	publishStanding(2, false)
 	link.takeFrame(isWarning)
 	member.connectNode("hop1-1").takeFrame(isWarning)
-	publishStanding(2, true)
+	publishStanding(3, true)
 	link.expectRefusal(0, hushpb.Refusal_REASON_SUSPENDED)
 
 	moderation.list.Store(nil)
@@ -381,7 +382,7 @@ func TestSuspensionEndsConnectionsAndSurvivesRestart(t *testing.T) {
 	if _, answer := member.sendHello("hop1-2"); answer.Refusal.GetReason() != hushpb.Refusal_REASON_SUSPENDED {
 		t.Fatalf("answer after a restart is %v, expected SUSPENDED", answer)
 	}
-	publishStanding(3, false)
+	publishStanding(4, false)
 	nodetest.WaitUntil(t, "the member is reinstated", func() bool {
 		_, answer := member.sendHello("hop1-3")
 		return answer.Welcome != nil

@@ -6,13 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/netpoll"
-	"hushmarket.example/hush/internal/net/transport"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/memberlink"
 	"hushmarket.example/hush/internal/role"
@@ -76,20 +72,11 @@ func (d *DedicatedFront) Run(ctx context.Context) error {
 }
 
 func (d *DedicatedFront) loadSuspensions(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	replicas := d.env.Topology().AssignShard([]byte(d.env.NodeName)).Replicas
-	response, err := transport.Call(ctx, d.env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
-		return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, new(hushpb.GetHeldSuspensionsRequest))
-	})
-	list := new(hushpb.SuspensionList)
-	if err == nil && response.List != nil {
-		err = d.env.Network.Verify(directory.Moderation, response.List, list)
-	}
+	signed, list, err := fetchHeldSuspensions(ctx, d.env, d.env.Topology().AssignShard([]byte(d.env.NodeName)).Replicas)
 	if err != nil {
 		return err
 	}
-	return d.storeSuspensions(response.List, list)
+	return d.storeSuspensions(signed, list)
 }
 
 func (d *DedicatedFront) storeSuspensions(signed *hushpb.Signed, list *hushpb.SuspensionList) error {

@@ -20,7 +20,7 @@ func (m *memberRegistry) monitorHealth(ctx context.Context) {
 		} else if m.env.Pool.IsIsolatedFrom(m.env.Topology().FindShard(m.log.number).GetReplicas()) {
 			timeout = isolatedEvictionTimeout
 		}
-		isServing := time.Since(lastHealthy) < timeout && m.env.Outlier.GetLevel() != health.LevelEjected
+		isServing := m.log.hasSuspensions() && time.Since(lastHealthy) < timeout && m.env.Outlier.GetLevel() != health.LevelEjected
 		m.isServing.Store(isServing)
 		if !isServing {
 			for _, conn := range m.members.listConnections() {

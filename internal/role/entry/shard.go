@@ -98,13 +98,21 @@ func (s *Shard) Run(ctx context.Context) error {
 	s.log.hasRecovered.Store(true)
 	s.log.startUnixMs.Store(uint64(s.env.Clock.Now().UnixMilli()))
 	for _, run := range []func(context.Context){
-		s.followPlans, s.log.followSuspensions, s.admitter.batchSubmissions, s.runner.startRounds,
+		s.followPlans, s.log.followSuspensions, s.log.copyPeerSuspensions, s.admitter.batchSubmissions, s.runner.startRounds,
 		s.runner.sendReports, s.registry.monitorHealth, s.registry.publishPublicState, s.registry.enforceSuspensions,
 		s.registry.announceStalls,
 	} {
 		s.workers.Go(func() { run(ctx) })
 	}
 	return nil
+}
+
+// DescribeWait implements role.Waiter.
+func (s *Shard) DescribeWait() string {
+	if s.log.hasSuspensions() {
+		return ""
+	}
+	return suspensionWait
 }
 
 // publishDecision serves the front first, because its answers wait for the round key.

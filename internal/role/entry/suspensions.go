@@ -2,9 +2,12 @@ package entry
 
 import (
 	"context"
+	"errors"
+	"sync"
 
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/internal/base/notify"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -12,11 +15,59 @@ import (
 	"hushmarket.example/hush/internal/role/entry/entrystate"
 )
 
+// suspensionWait is the role.Waiter.DescribeWait of a shard without a suspension list.
+const suspensionWait = "waits for the suspension list, from moderation or from an entry shard that holds it"
+
 // followSuspensions copies moderation's suspension list into the log, where it outlives restarts.
 func (l *shardLog) followSuspensions(ctx context.Context) {
 	followSuspensions(ctx, l.env, l.state.GetSuspensions, func(signed *hushpb.Signed, _ *hushpb.SuspensionList) error {
-		return l.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: signed}})
+		return l.proposeSuspensions(ctx, signed)
 	})
+}
+
+func (l *shardLog) proposeSuspensions(ctx context.Context, signed *hushpb.Signed) error {
+	return l.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Suspensions{Suspensions: signed}})
+}
+
+// hasSuspensions is false for a new or wiped shard, which must not admit members yet.
+func (l *shardLog) hasSuspensions() bool { return l.state.GetSuspensions().Signed != nil }
+
+// copyPeerSuspensions adopts any newer list of another shard, because moderation may be down while this one is new,
+// wiped or rolled back. It asks each other shard once, and repeats that while this one has no list.
+func (l *shardLog) copyPeerSuspensions(ctx context.Context) {
+	for {
+		var calls sync.WaitGroup
+		for _, shard := range l.env.Topology().Shards {
+			if shard.Number != l.number {
+				calls.Go(func() {
+					if signed, list, err := fetchHeldSuspensions(ctx, l.env, shard.Replicas); err == nil && list.Version > l.state.GetSuspensions().Version {
+						_ = l.proposeSuspensions(ctx, signed) // Without a list, the next pass repeats it.
+					}
+				})
+			}
+		}
+		calls.Wait()
+		if l.hasSuspensions() || notify.Sleep(ctx, resubscribeDelay) != nil {
+			return
+		}
+	}
+}
+
+// fetchHeldSuspensions returns the verified list of the shard with replicas, or an error if it has none.
+func fetchHeldSuspensions(ctx context.Context, env *role.Environment, replicas []string) (*hushpb.Signed, *hushpb.SuspensionList, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := transport.Call(ctx, env.Pool, replicas, func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
+		return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, new(hushpb.GetHeldSuspensionsRequest))
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if response.List == nil {
+		return nil, nil, errors.New("the entry shard holds no suspension list")
+	}
+	list := new(hushpb.SuspensionList)
+	return response.List, list, env.Network.Verify(directory.Moderation, response.List, list)
 }
 
 // followSuspensions passes each verified list that is newer than getHeld's to storeList, until ctx ends.

@@ -1,0 +1,53 @@
+package entry_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/node/nodetest"
+	"hushmarket.example/hush/internal/node/server"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/role"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestEmptyShardAdmitsNoSuspendedMember(t *testing.T) {
+	t.Parallel()
+	moderation := new(fakeModeration)
+	cluster := nodetest.Start(t, nodetest.Options{ShardCount: 2, BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		if env.Operator == directory.Entry {
+			return server.BuildRoles(env)
+		}
+		hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
+		return nil, nil
+	}})
+	members := []*testMember{newMember(t, cluster, 1), newMember(t, cluster, 2)}
+	expectSuspension := func(member *testMember, nodeName string) {
+		t.Helper()
+		if _, answer := member.sendHello(nodeName); answer.Refusal.GetReason() != hushpb.Refusal_REASON_SUSPENDED {
+			t.Fatalf("%s answered %v, expected SUSPENDED", nodeName, answer)
+		}
+	}
+	list := &hushpb.SuspensionList{Version: 1}
+	for _, member := range members {
+		key := member.getPublicKey()
+		list.Standings = append(list.Standings, &hushpb.MemberStanding{MemberKey: key[:], Suspended: true})
+	}
+
+	// No shard has a list until moderation answers.
+	signed := cluster.Network.Sign(cluster.IdentityKeys[directory.Moderation], list)
+	defer time.AfterFunc(3*time.Second, func() { moderation.list.Store(signed) }).Stop()
+	expectSuspension(members[0], firstShard[0])
+	expectSuspension(members[1], secondShard[0])
+
+	runOnNodes(cluster.ListNodes(directory.Moderation), cluster.StopNode)
+	runOnNodes(secondShard, cluster.StopNode)
+	for _, name := range secondShard {
+		testutil.RequireNoError(t, os.RemoveAll(cluster.GetDataDirectory(name)))
+		testutil.RequireNoError(t, role.ShardGroup(2).Bootstrap(cluster.Store.Topology(directory.Entry), name, cluster.GetDataDirectory(name), 2))
+	}
+	runOnNodes(secondShard, cluster.StartNode)
+	expectSuspension(members[1], secondShard[0])
+}
