@@ -21,6 +21,9 @@ const (
 	NonceSize   = 32
 )
 
+// AddressesHeader is the response metadata that lists the public address of each replica.
+const AddressesHeader = "hush-addresses-bin"
+
 const (
 	credentialVersion = 1
 	// The payload is identity key || token || addresses separated by spaces.
@@ -39,12 +42,16 @@ type Credential struct {
 
 // NewCredential returns the credential for token on the network of store.
 func NewCredential(store *directory.Store, token [TokenSize]byte) Credential {
-	credential := Credential{IdentityKey: store.Network.IdentityKey(directory.Moderation), Token: token}
+	return Credential{IdentityKey: store.Network.IdentityKey(directory.Moderation), Token: token, Addresses: ListAddresses(store)}
+}
+
+// ListAddresses returns the public address of each of moderation's replicas.
+func ListAddresses(store *directory.Store) (addresses []string) {
 	topology := store.Topology(directory.Moderation)
 	for _, name := range topology.Control {
-		credential.Addresses = append(credential.Addresses, topology.FindNode(name).PublicAddress)
+		addresses = append(addresses, topology.FindNode(name).PublicAddress)
 	}
-	return credential
+	return addresses
 }
 
 // DeriveAdminToken returns the administrator's token from moderation's private identity key.

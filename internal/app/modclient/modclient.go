@@ -49,13 +49,16 @@ type Client struct {
 
 // New returns a client. It does not wait for the network.
 func New(credential Credential, options ...grpc.DialOption) (*Client, error) {
+	return NewWithCache(credential, "", options...)
+}
+
+// NewWithCache is New for a client that keeps moderation's addresses in cacheDirectory once they differ from those of credential.
+func NewWithCache(credential Credential, cacheDirectory string, options ...grpc.DialOption) (*Client, error) {
 	if len(credential.Addresses) == 0 {
 		return nil, errors.New("the moderator credential lists no address")
 	}
-	replicas := &replicaSet{token: credential.Token}
-	client := &Client{hushpb.NewModerationConsoleClient(replicas), replicas}
-	for _, address := range credential.Addresses {
-		connection, err := grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
+	addresses, err := newAddressBook(credential, cacheDirectory, func(address string) (*grpc.ClientConn, error) {
+		return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
 			grpc.WithTransportCredentials(credentials.NewTLS(transport.NewClientTLSConfig(credential.IdentityKey, ""))),
 			grpc.WithNoProxy(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
@@ -64,21 +67,16 @@ func New(credential Credential, options ...grpc.DialOption) (*Client, error) {
 				MinConnectTimeout: defaultCallTimeout,
 			}),
 		}, options...)...)
-		if err != nil {
-			return nil, errors.Join(err, client.Close())
-		}
-		replicas.connections = append(replicas.connections, connection)
+	})
+	if err != nil {
+		return nil, err
 	}
-	return client, nil
+	replicas := &replicaSet{token: credential.Token, addresses: addresses}
+	return &Client{hushpb.NewModerationConsoleClient(replicas), replicas}, nil
 }
 
 // Close closes the connections.
-func (c *Client) Close() (err error) {
-	for _, connection := range c.replicas.connections {
-		err = errors.Join(err, connection.Close())
-	}
-	return err
-}
+func (c *Client) Close() error { return c.replicas.addresses.closeConnections() }
 
 // NewError returns a gRPC status whose text is only message.
 func NewError(code codes.Code, message string) error { return statusError{status.New(code, message)} }
@@ -89,10 +87,10 @@ type FailFast struct{ grpc.EmptyCallOption }
 
 // replicaSet is a grpc.ClientConnInterface with failover.
 type replicaSet struct {
-	token       [TokenSize]byte
-	connections []*grpc.ClientConn
-	// preferredIndex is the connection that last answered.
-	preferredIndex atomic.Int64
+	token     [TokenSize]byte
+	addresses *addressBook
+	// preferred is the connection that last answered.
+	preferred atomic.Pointer[grpc.ClientConn]
 }
 
 func (r *replicaSet) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
@@ -110,22 +108,28 @@ func (r *replicaSet) Invoke(ctx context.Context, method string, request, respons
 	ctx = metadata.AppendToOutgoingContext(ctx, TokenHeader, string(r.token[:]), NonceHeader, string(nonce[:]))
 	isFailFast := slices.ContainsFunc(options, func(option grpc.CallOption) bool { return option == FailFast{} })
 	var isSent bool
-	for index, timeout := int(r.preferredIndex.Load()), initialAttemptTimeout; ; index = (index + 1) % len(r.connections) {
+	connections := r.addresses.listConnections()
+	if len(connections) == 0 {
+		return newUnavailableError(false) // The client is closed.
+	}
+	for index, timeout := max(slices.Index(connections, r.preferred.Load()), 0), initialAttemptTimeout; ; index = (index + 1) % len(connections) {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		var replica peer.Peer
-		err := r.connections[index].Invoke(attemptContext, method, request, response, append(slices.Clip(options), grpc.Peer(&replica))...)
+		var header metadata.MD
+		err := connections[index].Invoke(attemptContext, method, request, response, append(slices.Clip(options), grpc.Peer(&replica), grpc.Header(&header))...)
 		cancel()
+		r.addresses.learnAddresses(header.Get(AddressesHeader))
 		isSent = isSent || replica.Addr != nil
 		switch outcome := status.Convert(err); {
 		case err == nil:
-			r.preferredIndex.Store(int64(index))
+			r.preferred.Store(connections[index])
 			return nil
 		case transport.IsFinal(err) || outcome.Code() == codes.NotFound:
-			r.preferredIndex.Store(int64(index))
+			r.preferred.Store(connections[index])
 			return statusError{outcome}
 		case outcome.Code() == codes.ResourceExhausted || outcome.Code() == codes.Unimplemented:
 			return NewError(codes.InvalidArgument, outcome.Message())
-		case isFailFast && r.isUnreachable() || notify.Sleep(ctx, retryDelay) != nil:
+		case isFailFast && areUnreachable(connections) || notify.Sleep(ctx, retryDelay) != nil:
 			return newUnavailableError(isSent)
 		case outcome.Code() == codes.DeadlineExceeded:
 			timeout *= 2
@@ -133,8 +137,8 @@ func (r *replicaSet) Invoke(ctx context.Context, method string, request, respons
 	}
 }
 
-func (r *replicaSet) isUnreachable() bool {
-	return !slices.ContainsFunc(r.connections, func(connection *grpc.ClientConn) bool { return connection.GetState() != connectivity.TransientFailure })
+func areUnreachable(connections []*grpc.ClientConn) bool {
+	return !slices.ContainsFunc(connections, func(connection *grpc.ClientConn) bool { return connection.GetState() != connectivity.TransientFailure })
 }
 
 func newUnavailableError(isSent bool) error {

@@ -7,8 +7,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"hushmarket.example/hush/internal/app/modclient"
 	"hushmarket.example/hush/internal/net/connlimit"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -58,6 +60,9 @@ func (m *Moderation) newConsoleHandler(handleMethod grpc.MethodHandler) grpc.Str
 		}
 		connection, _ := peer.FromContext(ctx)
 		connlimit.MarkAuthenticated(connection.LocalAddr)
+		if err := stream.SetHeader(metadata.MD{modclient.AddressesHeader: modclient.ListAddresses(m.env.Store)}); err != nil {
+			return err
+		}
 		response, err := handleMethod(service, ctx, stream.RecvMsg, m.authenticateCall)
 		if err != nil {
 			return err

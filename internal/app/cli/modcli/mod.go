@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -103,6 +104,9 @@ func openConsole(command *cobra.Command) (*modclient.Client, error) {
 	credential, err := modclient.ParseCredential(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", source, err)
+	}
+	if cacheDirectory, err := os.UserCacheDir(); err == nil {
+		return modclient.NewWithCache(credential, filepath.Join(cacheDirectory, "hush"))
 	}
 	return modclient.New(credential)
 }
