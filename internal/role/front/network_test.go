@@ -354,7 +354,7 @@ func checkSuspension(t *testing.T, options nodetest.Options) {
 	}
 
 	standings := []*hushpb.MemberStanding{{MemberKey: member.key[ed25519.SeedSize:], Suspended: true}}
-	n.moderation.list.Store(n.Network.Sign(n.IdentityKeys[directory.Moderation], &hushpb.SuspensionList{Version: 1 << 40, Standings: standings}))
+	n.moderation.list.Store(n.Network.Sign(n.IdentityKeys[directory.Moderation], &hushpb.SuspensionList{Version: 1 << 62, Standings: standings}))
 	n.StartNode(n.ListNodes(directory.Moderation)[0])
 	if reason := readRefusal(t, link, nil); reason != hushpb.Refusal_REASON_SUSPENDED {
 		t.Errorf("the session ended with %v, expected SUSPENDED", reason)
