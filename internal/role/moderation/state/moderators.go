@@ -102,7 +102,7 @@ func (t *transaction) appendAudit(entry *hushpb.AuditEntry) (sequence uint64) {
 	t.Totals.LastAuditSequence++
 	entry.Sequence, entry.UnixMs, entry.Moderator = t.Totals.LastAuditSequence, t.command.UnixMs, t.command.Moderator.GetName()
 	entry.Senior = t.command.Version >= 2 && t.command.Moderator.GetSenior()
-	entry.HasRole = t.command.Version >= 3
+	entry.HasRole = t.command.Version >= 3 && t.command.Moderator != nil
 	t.putMessage(buildAuditKey(entry.Sequence), entry)
 	if entry.Member != "" {
 		t.putBytes(append(buildMemberAuditPrefix(entry.Member), encodeUint64(entry.Sequence)...), nil)

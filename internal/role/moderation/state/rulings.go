@@ -102,19 +102,23 @@ func (v *View) hasSeniorCaseRuling(c *hushpb.Case) bool {
 	return v.includesSenior(rulings)
 }
 
-// includesSenior counts a ruling that a rollback has lost as a senior's.
+// includesSenior counts a ruling whose role is unknown as a senior's.
 func (v *View) includesSenior(rulings []*hushpb.AuditEntry) bool {
-	// Entries of version 1 do not record the role, and those of version 2 cannot be distinguished from them.
+	if v.getTableVersion() >= 3 {
+		return slices.ContainsFunc(rulings, func(ruling *hushpb.AuditEntry) bool { return ruling.Senior || !ruling.HasRole })
+	}
+	// Entries of version 1 do not record the role.
+	isSenior := v.mapSeniority()
+	return slices.ContainsFunc(rulings, func(ruling *hushpb.AuditEntry) bool { return ruling.Senior || isSenior[ruling.Moderator] })
+}
+
+// mapSeniority returns the current role of each moderator and the administrator, by name.
+func (v *View) mapSeniority() map[string]bool {
 	isSenior := map[string]bool{AdministratorName: true}
 	for _, moderator := range v.ListModerators() {
 		isSenior[moderator.Name] = moderator.Senior
 	}
-	return slices.ContainsFunc(rulings, func(ruling *hushpb.AuditEntry) bool {
-		if ruling.HasRole {
-			return ruling.Senior || ruling.Moderator == ""
-		}
-		return ruling.Senior || isSenior[ruling.Moderator]
-	})
+	return isSenior
 }
 
 // buildHistory merges a case's own entries with the newest sanctions of its sender. An action on

@@ -47,3 +47,44 @@ func TestPromotionDoesNotChangeEarlierRulings(t *testing.T) {
 	m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddModerator_{AddModerator: promotion}})
 	m.expectCode(codes.OK, buildMemberAction(junior, reinstate, 1))
 }
+
+func TestRulingsOfEarlierVersionsKeepTheirRole(t *testing.T) {
+	m := newTestMachine(t)
+	administrator := &hushpb.Moderator{Name: AdministratorName, Senior: true}
+	applyAs := func(version uint32, command *hushpb.ModerationCommand) {
+		command.Version, command.UnixMs = version, m.nowUnixMs
+		m.expectCode(codes.OK, command)
+	}
+	addModerator := func(version uint32, moderator *hushpb.Moderator) {
+		added := &hushpb.ModerationCommand_AddModerator{Moderator: moderator, TokenHash: []byte(moderator.Name)}
+		applyAs(version, &hushpb.ModerationCommand{Moderator: administrator, Command: &hushpb.ModerationCommand_AddModerator_{AddModerator: added}})
+	}
+	revokeModerator := func(version uint32, name string) {
+		applyAs(version, &hushpb.ModerationCommand{Moderator: administrator, Command: &hushpb.ModerationCommand_RevokeModerator{RevokeModerator: name}})
+	}
+	tests := []struct {
+		moderator                    *hushpb.Moderator
+		rulingVersion, revokeVersion uint32
+		expected                     codes.Code
+	}{
+		{&hushpb.Moderator{Name: "senior revoked after the upgrade", Senior: true}, 1, Version, codes.PermissionDenied},
+		{&hushpb.Moderator{Name: "senior revoked before it", Senior: true}, 1, 1, codes.PermissionDenied},
+		{&hushpb.Moderator{Name: "junior of version 1"}, 1, Version, codes.OK},
+		{&hushpb.Moderator{Name: "junior of version 2"}, 2, 2, codes.OK},
+	}
+	for member, test := range tests {
+		addModerator(test.rulingVersion, test.moderator)
+		applyAs(test.rulingVersion, buildFileCommand(m.buildReport(member, member, 0, spam, "text")))
+		applyAs(test.rulingVersion, buildCaseAction(test.moderator, suspend, member))
+		if test.revokeVersion < Version {
+			revokeModerator(test.revokeVersion, test.moderator.Name)
+		}
+	}
+	for member, test := range tests {
+		if test.revokeVersion == Version {
+			revokeModerator(Version, test.moderator.Name)
+		}
+		addModerator(Version, &hushpb.Moderator{Name: test.moderator.Name, Senior: !test.moderator.Senior})
+		m.expectCode(test.expected, buildMemberAction(junior, reinstate, member))
+	}
+}
