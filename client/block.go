@@ -47,6 +47,7 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 		if contact := conversation.Contact; contact == nil {
 			l.conversations.saveConversation(conversation)
 		} else if franking.FormatFingerprint(contact.MemberKey) == member {
+			contact.RecoversBeforeBlock = false
 			l.conversations.saveConversation(conversation)
 			if isBlocked {
 				l.outbox.cancelTexts(conversation)

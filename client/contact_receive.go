@@ -17,6 +17,9 @@ type directReceiver struct {
 
 func (d *directReceiver) receiveFromContact(conversation *conversationRecord, envelope *receivedEnvelope) bool {
 	contact := conversation.Contact
+	if d.profile.isBlockedEnvelope(contact, envelope) {
+		return false
+	}
 	switch envelope.data[0] {
 	case typeResendRequest:
 		return d.resender.answerResendRequest(conversation, envelope)
@@ -50,6 +53,10 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 		return false
 	}
 	if contact.AwaitsProof && !d.profile.verifyContactMAC(decryption.Plaintext, contact.MemberKey, contact.IdentityKey) {
+		// Release 1 sends no proof. Its answer has one after an upgrade, and the member is told meanwhile.
+		if unproven, _ := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext); isTextPayload(unproven) {
+			d.resends.recordUnreadable(conversation, envelope)
+		}
 		return false
 	}
 	payload, err := hushpb.Unmarshal[hushpb.Payload](decryption.Plaintext)

@@ -52,6 +52,8 @@ type contactRecord struct {
 	OwesName bool `cbor:",omitzero"`
 	// LeaseEndRound is 0, or the round before which a text to the contact needs no log entry: see recovery_lease.go.
 	LeaseEndRound uint64 `cbor:",omitzero"`
+	// RecoversBeforeBlock is set from a restore until the end of a block that began after the backup: see recovery_block.go.
+	RecoversBeforeBlock bool `cbor:",omitzero"`
 	timerHistory
 
 	// stateEntry and requestEntry carry the newest ContactState and the newest request that this process has queued.

@@ -96,6 +96,9 @@ func (s *contactSync) failUnshownTexts(conversation *conversationRecord, firstSh
 
 // answerContact sends this member's state, unless an unsent copy is queued. So a contact cannot fill the outbox.
 func (s *contactSync) answerContact(conversation *conversationRecord) {
+	if s.profile.isBlocked(conversation.Contact.MemberKey) {
+		return // The unblocking sends the state.
+	}
 	queued := conversation.Contact.stateEntry
 	if queued == nil || !slices.Contains(s.outbox.entries, queued) || queued.Fragments[0].AttemptRound != 0 {
 		s.sendContactState(conversation, false)

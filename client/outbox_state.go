@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 )
 
@@ -108,6 +109,11 @@ func (o *outbox) setMessageState(entry *outboxEntry, state MessageState) {
 		case MessageDelivered:
 			tag := entry.Seed.ComputeTag(entry.StoredRound, entry.Content)
 			message.Round, message.Tag = entry.StoredRound, tag[:]
+			for _, fragment := range entry.Fragments {
+				if entry.Route.Kind == routeContact && channel.FindPeriod(o.network, fragment.StoredRound, false) != channel.FindPeriod(o.network, message.Round, false) {
+					message.FragmentRounds = append(message.FragmentRounds, fragment.StoredRound)
+				}
+			}
 			o.messages.startTimer(message)
 		case MessageFailed:
 			o.messages.addFailure(message)

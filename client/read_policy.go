@@ -12,6 +12,7 @@ type readPolicy struct {
 	*environment
 	conversations *conversationTable
 	requests      *requestTable
+	resends       *resendTable
 	connection    *connectionState
 	readers       *readerTable
 	links         *linkTable
@@ -23,7 +24,8 @@ func (p *readPolicy) isPaused(r *reader) bool {
 
 // isReaderBlocked reports whether r reads a blocked contact. It then keeps its cursors, and reads nothing.
 func (p *readPolicy) isReaderBlocked(r *reader) bool {
-	return len(p.profile.BlockedMembers) > 0 && r.kind == channelContact && p.profile.isBlocked(p.conversations.byID[r.ownerID].Contact.MemberKey)
+	return len(p.profile.BlockedMembers) > 0 && r.kind == channelContact && p.profile.isBlocked(p.conversations.byID[r.ownerID].Contact.MemberKey) &&
+		!p.isReadingBeforeBlock(r)
 }
 
 // findReaderBlockEnd is findBlockEnd for the only writer of r's channel. It returns 0 unless that is a contact.
@@ -31,7 +33,7 @@ func (p *readPolicy) findReaderBlockEnd(r *reader, round uint64) uint64 {
 	if r.kind != channelContact {
 		return 0
 	}
-	return p.profile.findBlockEnd(p.conversations.byID[r.ownerID].Contact.MemberKey, round)
+	return p.limitBlockEnd(r, round, p.profile.findBlockEnd(p.conversations.byID[r.ownerID].Contact.MemberKey, round))
 }
 
 // awaitsLog reports whether r's records must wait, because the log may hold a newer block, name or revocation.

@@ -103,6 +103,7 @@ func (p *profileRecovery) finishReplay(round uint64) {
 		if contact == nil {
 			continue
 		}
+		contact.RecoversBeforeBlock = conversation.isListed() && p.profile.isBlocked(contact.MemberKey) && p.profile.findBlockEnd(contact.MemberKey, firstRound) != openEndRound
 		r := p.readers.findReader(conversation.ID, contact.ReceivingKey)
 		isNewReader := r != nil && !slices.Contains(knownReaders, r) && p.profile.findBlockEnd(contact.MemberKey, firstRound) != openEndRound
 		if isNewReader { // Its answer is not needed for the texts of the replay's last period.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -10,10 +11,13 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
+// maxPageSize is the size at which an answer takes no further text, even of ResendRequest.FirstSequence.
+const maxPageSize = maxAnswerSize + 3*MaxTextSize
+
 // answerResendRequest sends at most one answer. Without one, the contact asks again later.
 func (re *resender) answerResendRequest(conversation *conversationRecord, envelope *receivedEnvelope) bool {
 	request, err := hushpb.Unmarshal[hushpb.ResendRequest](envelope.data[1:])
-	if err != nil || len(request.EnvelopeIds) > maxResendIDCount {
+	if err != nil || len(request.EnvelopeIds) > maxResendIDCount || re.profile.isBlocked(conversation.Contact.MemberKey) {
 		return false
 	}
 	// One answer serves all the attempts that accumulated while this member was offline.
@@ -93,17 +97,19 @@ func (re *resender) answerEnvelopeID(conversation *conversationRecord, builder *
 func (re *resender) answerHistory(conversation *conversationRecord, builder *answerBuilder, request *hushpb.ResendRequest) {
 	answer := builder.answer
 	for _, message := range re.listTextsOfRounds(conversation, request) {
-		if builder.size >= maxAnswerSize {
+		// The next page must start after FirstSequence, so this one takes that number's texts: one of each honest member.
+		if builder.size >= maxAnswerSize && message.Sequence > request.FirstSequence || builder.size >= maxPageSize {
 			answer.NextSequence = max(message.Sequence, request.FirstSequence+1)
 			return
 		}
 		if message.Author == re.profile.MemberKey {
-			// The last fragments of a text may be in the next period.
+			// An earlier release kept no FragmentRounds, and its last fragments may be in the next period.
 			period := channel.FindPeriod(re.network, message.Round, false)
 			if answer.WrittenRounds = append(answer.WrittenRounds, message.Round); len(message.Content.Text) > re.network.OnionLayout.RecordBodySize/2 {
 				answer.WrittenRounds = append(answer.WrittenRounds, period.LastRound+1)
 			}
-			builder.size += resentTextOverhead
+			answer.WrittenRounds = append(answer.WrittenRounds, message.FragmentRounds...)
+			builder.size += resentTextOverhead + len(message.FragmentRounds)*binary.MaxVarintLen64
 		} else if report, err := franking.ParseReport(re.messages.loadEvidence(message)); err == nil && message.TimerSeconds == 0 {
 			seed := report.Seed[:]
 			if message.IsPaired {

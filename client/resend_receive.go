@@ -22,7 +22,7 @@ func (re *resender) receiveResendAnswer(conversation *conversationRecord, envelo
 	if err != nil || !re.profile.verifyContactMAC(plaintext, contact.MemberKey, contact.IdentityKey) {
 		return false
 	}
-	if state := answer.State; state.GetContactState() != nil {
+	if state := answer.State; state.GetContactState() != nil && !re.profile.isBlocked(contact.MemberKey) {
 		name := re.verifier.verifyContent(envelope, state, contact.MemberKey)
 		if len(state.Content) > 0 && (name == nil || name.Content.Kind != franking.KindDisplayName) {
 			return false // The contact repeats an answer whose trailer is invalid.

@@ -57,7 +57,8 @@ func (re *resender) isResendDue(resend *resendRecord, round uint64) bool {
 		return false
 	}
 	conversation := re.conversations.byID[resend.ConversationID]
-	return re.readers.findReader(conversation.ID, conversation.Contact.ReceivingKey) != nil && !re.profile.isBlocked(conversation.Contact.MemberKey)
+	return re.readers.findReader(conversation.ID, conversation.Contact.ReceivingKey) != nil &&
+		(conversation.Contact.RecoversBeforeBlock || !re.profile.isBlocked(conversation.Contact.MemberKey))
 }
 
 func (re *resender) sendResendRequests(round uint64) {

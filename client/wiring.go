@@ -82,7 +82,7 @@ func (l *channelLayer) wireComponents(env *environment, s *session.Session, tabl
 	l.groupOrder = groupOrder{environment: env, conversations: &tables.conversations, readers: &l.readers, links: &l.links}
 	l.readPolicy = readPolicy{
 		environment: env, conversations: &tables.conversations, requests: &tables.requests, connection: &l.connection, readers: &l.readers,
-		links: &l.links,
+		links: &l.links, resends: &tables.resends,
 	}
 	l.outbox = outbox{environment: env, conversations: &tables.conversations, messages: &tables.messages, observer: observer}
 	l.composer = composer{environment: env, outbox: &l.outbox}
