@@ -7,10 +7,15 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
+// maxTasksPerWorker bounds the tasks of a stage on one worker. A hop has P² streams, so the entry's partition_count
+// could otherwise exhaust the memory of another operator's workers.
+const maxTasksPerWorker = 8
+
 // ApplyRosters adds each hop's roster to plan, and lowers its partition count until every task has its own
 // available worker. A worker with two tasks would double its hop's time, and one partition fewer costs far less.
 // A roster can name only its own hop's workers. getTopology may return nil.
 func ApplyRosters(plan *hushpb.RoundPlan, getTopology func(directory.Operator) *directory.Topology, getRoster func(directory.Operator) *hushpb.Roster) {
+	configuredCount := plan.PartitionCount
 	var stragglers []string
 	var topologies []*directory.Topology
 	for _, hop := range directory.Hops {
@@ -22,8 +27,11 @@ func ApplyRosters(plan *hushpb.RoundPlan, getTopology func(directory.Operator) *
 		plan.UnavailableWorkers = append(plan.UnavailableWorkers, filterWorkers(topology, roster.GetUnavailableWorkers())...)
 		plan.SlowWorkers = append(plan.SlowWorkers, slow...)
 		stragglers = append(stragglers, slow[:min(int(roster.GetStragglerCount()), len(slow))]...)
+		if len(topology.Workers) > 0 {
+			plan.PartitionCount = min(plan.PartitionCount, uint32(maxTasksPerWorker*len(topology.Workers)))
+		}
 		// An operator who has fewer workers than partitions has chosen to give them several tasks.
-		if len(topology.Workers) >= int(plan.PartitionCount) {
+		if len(topology.Workers) >= int(configuredCount) {
 			topologies = append(topologies, topology)
 		}
 	}
