@@ -82,7 +82,7 @@ func (f *joinForwarder) forwardJoins(ctx context.Context, source net.Addr, seale
 	if slices.ContainsFunc(sealedRequests, func(sealed []byte) bool { return !invite.HasValidSize(sealed) }) {
 		return nil, errJoinSize
 	}
-	limiter := f.limiters[maphash.Comparable(f.seed, connlimit.FindSource(source))%joinSourceCount]
+	limiter := f.findLimiter(source)
 	if limiter.Tokens() < 1 {
 		return nil, errJoinRate
 	}
@@ -100,10 +100,22 @@ func (f *joinForwarder) forwardJoins(ctx context.Context, source net.Addr, seale
 	}
 	for _, result := range results {
 		if result.Certificate == nil {
-			limiter.Reserve()
+			chargeRefusedJoin(limiter)
 		}
 	}
 	return results, nil
+}
+
+func (f *joinForwarder) findLimiter(source net.Addr) *rate.Limiter {
+	return f.limiters[maphash.Comparable(f.seed, connlimit.FindSource(source))%joinSourceCount]
+}
+
+// chargeRefusedJoin limits the debt to one frame's. Other sources share the limiter, and concurrent frames could
+// otherwise exclude them for days after the last refusal.
+func chargeRefusedJoin(limiter *rate.Limiter) {
+	if limiter.Tokens() > -invite.MaxRequestsPerFrame {
+		limiter.Reserve()
+	}
 }
 
 // serveQueue makes the calls to moderation until ctx ends.
