@@ -87,12 +87,11 @@ func (r *drafter) discardDraft() {
 }
 
 // requestFill leaves a round to cover if it is far ahead of every signed round. Otherwise a wrong
-// clock at the entry could advance lastFilledRound without bound.
+// clock at the entry could advance lastFilledRound, and so silence the member after its correction.
 func (r *drafter) requestFill(d *draft) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maxRound := max(r.feed.lastDecidedRound, r.feed.nextIndexRound) + r.member.network.CountRoundsCeil(maxUnsignedLead)
-	if r.isRunning && r.lastFilledRound < d.round && d.round <= maxRound && r.dispatcher.hasCapacity() {
+	if r.isRunning && r.lastFilledRound < d.round && d.round <= r.feed.findMaxPlausibleRound() && r.dispatcher.hasCapacity() {
 		r.lastFilledRound = d.round
 		r.dispatcher.enqueueCall(func() error { return r.fillSlots(d) })
 	}

@@ -23,6 +23,9 @@ type roundFeed struct {
 	schedule   *schedule
 
 	lastDecidedRound uint64
+	// decidedOffset is the most by which a decided round's close time, in Unix time, has exceeded the instant of its
+	// arrival. Unlike the entry's clock, it is signed. It is 0 before the first decision.
+	decidedOffset time.Duration
 	// nextIndexRound and nextBroadcastRound are the first rounds not yet given to the Handler.
 	nextIndexRound, nextBroadcastRound uint64
 }
@@ -39,12 +42,23 @@ func (f *roundFeed) handleDecision(signed *hushpb.Signed) (*hushpb.Decision, err
 	}
 	if decision.Round > f.lastDecidedRound {
 		f.lastDecidedRound = decision.Round
+		f.decidedOffset = max(f.decidedOffset, time.Duration(f.member.network.CloseTime(decision.Round).UnixNano())-readMonotonic())
 		f.dispatcher.deferCall(func() error { return f.dispatcher.handler.HandleDecision(decision) })
 	}
 	if decision.Committed {
 		f.status.recordCommit(decision.Round)
 	}
 	return decision, nil
+}
+
+// findMaxPlausibleRound returns the last round that can be open now, judging by signed rounds and the local monotonic clock.
+func (f *roundFeed) findMaxPlausibleRound() uint64 {
+	network := f.member.network
+	maxRound := max(f.lastDecidedRound, f.nextIndexRound) + network.CountRoundsCeil(maxUnsignedLead)
+	if f.decidedOffset == 0 {
+		return maxRound
+	}
+	return min(maxRound, network.RoundAt(time.Unix(0, int64(f.decidedOffset+readMonotonic()+network.RoundTimeout+outcomeTimeout))))
 }
 
 // handleIndex gives the Handler the rounds of an index that it has not yet seen.

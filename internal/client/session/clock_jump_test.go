@@ -1,0 +1,30 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
+)
+
+// A filled round is never filled again, so filling one under the wrong clock would silence the member until that time.
+func TestJumpOfTheEntryClockFillsNoRound(t *testing.T) {
+	t.Parallel()
+	entry := startFakeEntry(t)
+	entry.startMember(0, fillRead)
+	receiveRealSubmission(t, entry)
+	entry.clockOffset.Store(int64(maxUnsignedLead / 2))
+	for futureCount := 0; futureCount < 3; {
+		next := testutil.ReceiveValue(t, entry.submissions)
+		next.link.sendFrame(&hushpb.ServerFrame{Refusal: &hushpb.Refusal{Round: next.message.Round, Reason: hushpb.Refusal_REASON_ROUND_CLOSED}})
+		if time.Until(entry.network.CloseTime(next.message.Round)) < maxUnsignedLead/4 {
+			continue
+		}
+		futureCount++
+		if operations, _ := entry.mixSubmission(next.message, onion.Result{}); operations[0].Kind != onion.OperationNoop {
+			t.Fatalf("round %d, which only the entry's clock has reached, holds a real slot", next.message.Round)
+		}
+	}
+}
