@@ -60,5 +60,19 @@ func (t transaction) eraseExpired() {
 	if t.head.EraseKey != nil {
 		return
 	}
-	t.DeleteRange([]byte{reportTable}, kv.BuildKey(reportTable, subtractRounds(t.head.EraseEndRound, t.ReportRounds-t.LifetimeRounds)))
+	t.eraseReports(subtractRounds(t.head.EraseEndRound, t.ReportRounds-t.LifetimeRounds))
+}
+
+// eraseReports deletes the reports that any shard first stored before endRound.
+func (t transaction) eraseReports(endRound uint64) {
+	t.DeleteRange([]byte{reportTable}, kv.BuildKey(reportTable, endRound))
+	var expiryKeys [][]byte
+	for key := range t.Scan([]byte{expiryTable}, kv.BuildKey(expiryTable, endRound)) {
+		expiryKeys = append(expiryKeys, bytes.Clone(key))
+	}
+	for _, key := range expiryKeys {
+		_, reportKey := kv.ParseKey(key)
+		t.Delete(reportKey)
+		t.Delete(key)
+	}
 }

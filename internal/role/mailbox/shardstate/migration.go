@@ -189,6 +189,9 @@ func (t transaction) importRecords(batch *hushpb.MailboxShardCommand_Import) {
 		if report.OriginShard == 0 && t.version >= reportOriginVersion {
 			report.OriginShard = source
 		}
-		t.Set(buildReportKey(t.head.LastDecision.GetRound()+1, address(report.Address), report.Round), hushpb.Marshal(report))
+		key := buildReportKey(t.head.LastDecision.GetRound()+1, address(report.Address), report.Round)
+		if t.Set(key, hushpb.Marshal(report)); t.version >= reportOriginVersion {
+			t.Set(kv.BuildKey(expiryTable, report.Round, key), nil)
+		}
 	}
 }

@@ -13,6 +13,7 @@
 //	address                                    the mailbox's index range, and links to its last 8 records
 //	address and index; address and write ID    each older link of a longer mailbox
 //	intake round, address, round               a complete report
+//	round, key of a report                     nothing: an imported report expires by the round that first stored it
 //
 // So most writes add one small key, and most reads take two lookups. The bytes of a duplicate write or of a restarted
 // import stay on disk until they expire.
@@ -38,6 +39,7 @@ const Version = 3
 
 // Key tables.
 const (
+	expiryTable  = 'e' // round, key in reportTable: empty
 	mailboxTable = 'm' // address: mailbox
 	pageTable    = 'p' // round, batch, page number: records
 	reportTable  = 'r' // intake round, address, round: ReportRecord
