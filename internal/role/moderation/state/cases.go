@@ -72,12 +72,25 @@ func buildEvidenceKey(c *hushpb.Case) []byte {
 // fileReports prefetches the rows that a new case reads, which are otherwise half of its serial cost.
 func (t *transaction) fileReports(reports []*hushpb.FiledReport) {
 	var keys [][]byte
-	for _, report := range reports {
+	copyKeys := make([][]byte, len(reports))
+	for index, report := range reports {
+		if t.command.Version >= 3 {
+			copyKeys[index] = buildCopyKey(report.Case.Message, report.Evidence)
+		}
+		if copyKeys[index] != nil {
+			keys = append(keys, copyKeys[index])
+		}
 		sender := []byte(report.Case.Message.GetSender())
 		keys = append(keys, caseIDTable.buildKey([]byte(report.Case.Id)), memberTable.buildKey(sender), senderTable.buildKey(sender), buildAnswerKey(report.Reporter))
 	}
 	t.prefetchKeys(keys)
-	for _, report := range reports {
+	caseIDs := map[string]string{} // Only a command's first report of a message has evidence.
+	for index, report := range reports {
+		id := report.Case.Id
+		if caseIDs[id] == "" {
+			caseIDs[id] = t.resolveCaseID(report, copyKeys[index])
+		}
+		report.Case.Id = caseIDs[id]
 		t.fileReport(report)
 	}
 }
@@ -211,6 +224,7 @@ func (t *transaction) deleteClosedCases(beforeUnixMs uint64) {
 			continue
 		}
 		t.replaceCase(closed, nil)
+		t.deleteCopyKey(closed)
 		t.deleteKey(buildEvidenceKey(closed))
 		if deletedCount++; deletedCount == maxDeletedCases {
 			return
