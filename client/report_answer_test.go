@@ -101,3 +101,11 @@ func TestInterruptedResendContinuesOnlyAfterAProbe(t *testing.T) {
 	s.runUntil(func() bool { return getReport().State == ReportResolved })
 	expectEqual(t, "attempt count", len(s.intake), 1)
 }
+
+func TestResendCarriesAVerdictOfAnEarlierRelease(t *testing.T) {
+	s, reporter, _ := newVerifiedReport(t)
+	delete(s.mailboxes, s.intake[0].AnswerSecret.DeriveAddress())
+	s.runUntil(func() bool { return len(s.intake) == 2 })
+	expectEqual(t, "the first attempt has a verdict", s.intake[0].Attachments.GetVerdict() != nil, false)
+	expectEqual(t, "the resend's verdict", string(s.intake[1].Attachments.GetVerdict().GetSignature()), string(reporter.reports.open[0].Answer.Signed.Signature))
+}

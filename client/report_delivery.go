@@ -252,8 +252,12 @@ func isExpiredResend(network *directory.Network, report []byte, submittedRound u
 func (s *reportSender) buildAttachments(report *reportRecord, plan *schedule.Plan) []byte {
 	attachments := s.reports.describeKeys(report.Filing.Report, report.IsDirectoryRequested)
 	if attachments == nil { // No token is spent on a report that may not open a case.
-		return hushpb.Marshal(&hushpb.ReportAttachments{KeysId: report.FileKeysID})
+		attachments = &hushpb.ReportAttachments{KeysId: report.FileKeysID}
+	} else {
+		attachments.Token = s.tokens.createToken(report, plan)
 	}
-	attachments.Token = s.tokens.createToken(report, plan)
+	if !report.Answer.HasFilingHash() {
+		attachments.Verdict = report.Answer.Signed
+	}
 	return reportwire.EncodeAttachments(attachments)
 }

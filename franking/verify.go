@@ -97,9 +97,7 @@ func VerifyReports(network [32]byte, inputs []ReportInput) []Outcome {
 	var tagOutcomes []*Outcome
 	for _, opened := range trailers {
 		i := opened.inputIndex
-		messageID := sha256.Sum256(slices.Concat(
-			[]byte(labelMessageID), network[:], encodeRound(opened.round), opened.tag[:], opened.envelope[:], inputs[i].Report.Opening.encodeOpening()))
-		outcomes[i] = Outcome{Verdict: VerdictEntryFault, MessageID: messageID, Content: contents[i], Commitments: opened.commitments}
+		outcomes[i] = Outcome{Verdict: VerdictEntryFault, MessageID: opened.computeMessageID(inputs[i].Report), Content: contents[i], Commitments: opened.commitments}
 		if tag, ok := openEnvelope(network, inputs[i].EnvelopeKey, opened.round, opened.tag, opened.envelope); ok {
 			tags, tagOutcomes = append(tags, tag), append(tagOutcomes, &outcomes[i])
 		}
@@ -113,6 +111,21 @@ func VerifyReports(network [32]byte, inputs []ReportInput) []Outcome {
 		}
 	}
 	return outcomes
+}
+
+// ComputeMessageID returns the MessageID that report's Outcome has if its chain is valid. It
+// needs no keys, and verifies nothing.
+func ComputeMessageID(network [32]byte, report Report) ([32]byte, error) {
+	opened, err := Verifier{Network: network}.unmaskTrailer(report, nil)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return opened.computeMessageID(report), nil
+}
+
+func (o *openedTrailer) computeMessageID(report Report) [32]byte {
+	return sha256.Sum256(slices.Concat(
+		[]byte(labelMessageID), o.verifier.Network[:], encodeRound(o.round), o.tag[:], o.envelope[:], report.Opening.encodeOpening()))
 }
 
 // openedTrailer is an unmasked trailer. It proves nothing until selectSigned

@@ -10,6 +10,6 @@
 
 A first version read from index 0 once the verdict was 30 days old. It missed a resolution that had expired before a later record. That version also deleted stored answers after a year, which only moved the bug.
 
-**Cost.** About 80 bytes for each filed report, permanently, and one more lookup and write in the intake. The table belongs to state machine version 3, whose first command copies the waiting reporters into it. A resolution that an earlier release had already written cannot be repeated.
+**Cost.** About 80 bytes for each filed report, permanently, and one more lookup and write in the intake. The table belongs to state machine version 3, whose first command copies the waiting reporters into it.
 
 **Tests.** `client.TestResolutionAtTheIndexOfAnExpiredVerdictIsRead`, `client.TestReportIsResentAfterAnAnnouncedLoss`, `moderation.TestResendGetsTheAnswerThatItsReporterMissed`, `state.TestAnswerOfVersion2IsStoredAndOutlivesItsCase`.

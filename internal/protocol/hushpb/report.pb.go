@@ -27,8 +27,10 @@ type ReportAttachments struct {
 	// reportwire.ComputeKeysID of the keys under which the reporter found the chain valid.
 	KeysId uint64 `protobuf:"fixed64,1,opt,name=keys_id,json=keysId,proto3" json:"keys_id,omitempty"`
 	// The signed Directory with those keys, after moderation has answered unavailable.
-	Directory     *Signed        `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	Token         *PriorityToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	Directory *Signed        `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Token     *PriorityToken `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// In a resend: the reporter's signed ReportAnswer, if it is from one of the first two releases, which stored no answers.
+	Verdict       *Signed `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *ReportAttachments) GetDirectory() *Signed {
 func (x *ReportAttachments) GetToken() *PriorityToken {
 	if x != nil {
 		return x.Token
+	}
+	return nil
+}
+
+func (x *ReportAttachments) GetVerdict() *Signed {
+	if x != nil {
+		return x.Verdict
 	}
 	return nil
 }
@@ -243,11 +252,12 @@ var File_hush_v1_report_proto protoreflect.FileDescriptor
 
 const file_hush_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x14hush/v1/report.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\x89\x01\n" +
+	"\x14hush/v1/report.proto\x12\ahush.v1\x1a\x17hush/v1/directory.proto\"\xb4\x01\n" +
 	"\x11ReportAttachments\x12\x17\n" +
 	"\akeys_id\x18\x01 \x01(\x06R\x06keysId\x12-\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x0f.hush.v1.SignedR\tdirectory\x12,\n" +
-	"\x05token\x18\x03 \x01(\v2\x16.hush.v1.PriorityTokenR\x05token\"K\n" +
+	"\x05token\x18\x03 \x01(\v2\x16.hush.v1.PriorityTokenR\x05token\x12)\n" +
+	"\averdict\x18\x04 \x01(\v2\x0f.hush.v1.SignedR\averdict\"K\n" +
 	"\rPriorityToken\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\rR\x04rank\x12\x14\n" +
@@ -286,11 +296,12 @@ var file_hush_v1_report_proto_goTypes = []any{
 var file_hush_v1_report_proto_depIdxs = []int32{
 	3, // 0: hush.v1.ReportAttachments.directory:type_name -> hush.v1.Signed
 	1, // 1: hush.v1.ReportAttachments.token:type_name -> hush.v1.PriorityToken
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: hush.v1.ReportAttachments.verdict:type_name -> hush.v1.Signed
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_report_proto_init() }

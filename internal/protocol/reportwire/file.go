@@ -23,7 +23,7 @@ func EncodeAttachments(attachments *hushpb.ReportAttachments) []byte {
 	if encoded := hushpb.Marshal(attachments); len(encoded) <= MaxAttachmentsSize {
 		return encoded
 	}
-	return hushpb.Marshal(&hushpb.ReportAttachments{KeysId: attachments.KeysId, Token: attachments.Token})
+	return hushpb.Marshal(&hushpb.ReportAttachments{KeysId: attachments.KeysId, Token: attachments.Token, Verdict: attachments.Verdict})
 }
 
 // EncodeFile returns an exported report. It has version 1 if attachments names no keys.
@@ -44,7 +44,8 @@ func ParseFile(file []byte) (report []byte, attachments *hushpb.ReportAttachment
 		return file, nil
 	}
 	attachments, err := hushpb.Unmarshal[hushpb.ReportAttachments](file[fileHeaderSize:end])
-	if err != nil || attachments.KeysId == 0 || attachments.Token != nil || !hushpb.IsExactEncoding(file[fileHeaderSize:end], attachments) {
+	if err != nil || attachments.KeysId == 0 ||
+		!hushpb.IsExactEncoding(file[fileHeaderSize:end], &hushpb.ReportAttachments{KeysId: attachments.KeysId, Directory: attachments.Directory}) {
 		return file, nil
 	}
 	return file[end:], attachments

@@ -62,15 +62,20 @@ func (m *Moderation) collectAnswers(reports []*decidedReport) (answers []*hushpb
 	for index, report := range genuine {
 		stored := storedAnswers[index]
 		if stored != nil && (stored.Resolution != 0 || !report.opensCase()) {
-			repeated := reportwire.SealAnswer(m.env.Network, report.opened.AnswerSecret, m.signDocument(stored))
-			repeated.VisibleRound = report.sealedAnswer.VisibleRound
-			answers = append(answers, repeated)
+			answers = append(answers, m.sealRepeatedAnswer(report, stored))
 		}
 		if stored.GetResolution() == 0 {
 			answers = append(answers, report.sealedAnswer)
 		}
 	}
 	return answers, nil
+}
+
+// sealRepeatedAnswer returns a record of answer that appears when the verdict on report would.
+func (m *Moderation) sealRepeatedAnswer(report *decidedReport, answer *hushpb.ReportAnswer) *hushpb.AnswerRecord {
+	repeated := reportwire.SealAnswer(m.env.Network, report.opened.AnswerSecret, m.signDocument(answer))
+	repeated.VisibleRound = report.sealedAnswer.VisibleRound
+	return repeated
 }
 
 // writeAnswers returns once the mailbox has stored answers durably. It sorts them by address, so

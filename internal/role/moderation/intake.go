@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/net/transport"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -157,7 +158,11 @@ func (m *Moderation) mapCountedRounds(records []*hushpb.ReportRecord) (map[uint3
 func (m *Moderation) answerBatch(ctx context.Context, reports []*decidedReport) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	command, err := m.buildFileCommand(reports)
+	repeatedAnswers, remaining, err := m.repeatEarlierResolutions(reports)
+	if err != nil {
+		return err
+	}
+	command, err := m.buildFileCommand(remaining)
 	if command != nil {
 		err = m.proposeCommand(ctx, command)
 	}
@@ -165,11 +170,11 @@ func (m *Moderation) answerBatch(ctx context.Context, reports []*decidedReport) 
 		return err
 	}
 	// All verdicts of a batch leave in one call, so that their timing does not depend on their values.
-	answers, err := m.collectAnswers(reports)
+	answers, err := m.collectAnswers(remaining)
 	if err != nil {
 		return err
 	}
-	if err := m.writeAnswers(ctx, answers); err != nil {
+	if err := m.writeAnswers(ctx, append(answers, repeatedAnswers...)); err != nil {
 		return err
 	}
 	for _, report := range reports {
@@ -185,6 +190,9 @@ type decidedReport struct {
 	token        verifiedToken
 	answer       *hushpb.ReportAnswer
 	sealedAnswer *hushpb.AnswerRecord
+	// earlierVerdict and earlierCaseID are from parseEarlierVerdict.
+	earlierVerdict *hushpb.ReportAnswer
+	earlierCaseID  string
 }
 
 // decideRecords runs each kind of curve operation once for all of records.
@@ -209,6 +217,9 @@ func (m *Moderation) decideRecords(verifier verifier, records []*hushpb.ReportRe
 			DueRound:    reportwire.ComputeDueRound(network, found.Verdict, written[index].round),
 		}
 		answerable[index].finding, answerable[index].answer = found, answers[index]
+		if found.Verdict != franking.VerdictRejected {
+			answerable[index].earlierVerdict, answerable[index].earlierCaseID = parseEarlierVerdict(network, answerable[index].opened)
+		}
 		if found.opensCase() {
 			answerable[index].token = m.verifyToken(answerable[index].opened, written[index].round)
 		}

@@ -27,6 +27,7 @@ func (t *transaction) migrateTables() {
 	}
 	if tableVersion < 3 && commandVersion >= 3 {
 		t.recordRulingRoles()
+		t.indexClosures()
 		for _, value := range t.scanPrefix(reporterTable.buildKey()) {
 			t.storeAnswer(decode[hushpb.CaseReporter](t.View, value), 0)
 		}

@@ -47,6 +47,7 @@ const (
 	tokenTable      table = 't' // expiry, tag of a spent priority token -> ()
 	reporterTable   table = 'r' // review ID, answer secret -> CaseReporter
 	answerTable     table = 'a' // hash of the answer secret and report -> ReportAnswer without report_hash
+	closureTable    table = 'z' // case ID, time -> resolution, for the closures of versions 1 and 2
 	deliveryTable   table = 'd' // release time, review ID, answer secret or nothing -> ResolutionDelivery
 )
 
