@@ -8,6 +8,8 @@
 
 **Fix.** The operator's own subdirectory records both, in `base.topology` and `published.topology`. An edit on a superseded base is refused and saved, as when the network is ahead. The quorum check also compares with the published version.
 
-**Cost.** Two more files. A directory of an earlier release takes both from `public/` at its first `sign`, `sync` or `publish`, so a copy made before that goes unnoticed. An operator who only signs must `sync` between two replacements of replicas.
+A second tester then signed two versions in one directory while another directory published one, and the higher number won. So a directory also keeps the versions that it has only signed. `sync` and `publish` first read the network's, and discard them if it is none of those.
 
-**Test.** `TestCopiedNewerTopologyIsNotReverted`, `TestCopiedOlderTopologyReusesNoVersion` and `TestUnpublishedSignaturesKeepAQuorum` in `internal/deploy/provision`, and `TestRepeatedAndOutdatedChanges` on real processes.
+**Cost.** Three more files. A directory of an earlier release takes both from `public/` at its first `sign`, `sync` or `publish`, so a copy made before that goes unnoticed. An operator who only signs must `sync` between two replacements of replicas.
+
+**Test.** `TestCopiedNewerTopologyIsNotReverted`, `TestCopiedOlderTopologyReusesNoVersion` and `TestUnpublishedSignaturesKeepAQuorum` in `internal/deploy/provision`, and `TestRepeatedAndOutdatedChanges` and `TestUnpublishedVersionsRevertNoOtherChange` on real processes.

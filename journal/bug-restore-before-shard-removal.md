@@ -11,3 +11,5 @@
 **Cost.** Rounds stop until the operator publishes.
 
 **Test.** `operatorcli.TestRestoreFromBeforeAShardRemoval`.
+
+**A second case.** Another model restored only the mailbox tier, which then halts. `publish` refused the shard again, and accepting the loss gave its partitions to the other shard, after which the nodes erased the restored records. Control now does not resume while a shard that the topology lacks holds partitions that no listed shard has committed. The status then names that shard, and `publish` accepts it from a halted replica. If its disks are gone, the operator bootstraps it empty. `TestAcceptedLossKeepsARestoredShard` shows this.

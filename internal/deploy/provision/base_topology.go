@@ -1,11 +1,13 @@
 package provision
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +22,8 @@ import (
 const (
 	baseFileName      = "base.topology"
 	publishedFileName = "published.topology"
+	// signedFileName is a PublicState with every version that was signed since the published one.
+	signedFileName = "unpublished.topologies"
 )
 
 // ErrOutdatedEdit means that an editable topology has been replaced, because it would have reverted a later change.
@@ -43,7 +47,53 @@ func (d Deployment) MarkPublished(topology *directory.Topology) error {
 	if _, err := os.Stat(d.GetTopologyPath(topology.Operator)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return d.saveOwnTopology(publishedFileName, topology)
+	if err := d.saveOwnTopology(publishedFileName, topology); err != nil {
+		return err
+	}
+	return os.RemoveAll(d.getUnpublishedPath(topology.Operator))
+}
+
+func (d Deployment) getUnpublishedPath(operator directory.Operator) string {
+	return d.joinPath(directory.FormatOperator(operator), signedFileName)
+}
+
+func (d Deployment) loadUnpublished(operator directory.Operator) (*hushpb.PublicState, error) {
+	unpublished, err := parseFile(d.getUnpublishedPath(operator), hushpb.Unmarshal[hushpb.PublicState])
+	if errors.Is(err, fs.ErrNotExist) {
+		return new(hushpb.PublicState), nil
+	}
+	return unpublished, err
+}
+
+func (d Deployment) addUnpublished(topology *directory.Topology) error {
+	unpublished, err := d.loadUnpublished(topology.Operator)
+	if err != nil {
+		return err
+	}
+	unpublished.Topologies = append(unpublished.Topologies, topology.Signed)
+	return writeFile(d.getUnpublishedPath(topology.Operator), hushpb.Marshal(unpublished))
+}
+
+// DiscardDivergedVersions returns ErrOutdatedEdit if another directory has published running, and the versions that
+// this one has signed meanwhile would supersede it. It then resets the deployment to running, as RebaseTopology does.
+func (d Deployment) DiscardDivergedVersions(network *directory.Network, running *directory.Topology) error {
+	unpublished, err := d.loadUnpublished(running.Operator)
+	if err != nil || len(unpublished.Topologies) == 0 {
+		return err
+	}
+	published, err := d.loadOwnTopology(network, publishedFileName, running)
+	if err != nil {
+		return err
+	}
+	newest, err := network.ParseTopology(unpublished.Topologies[len(unpublished.Topologies)-1])
+	if err != nil || running.Version <= published.Version || running.Version >= newest.Version ||
+		slices.ContainsFunc(unpublished.Topologies, func(signed *hushpb.Signed) bool { return bytes.Equal(signed.Payload, running.Signed.Payload) }) {
+		return err
+	}
+	if err := d.saveSignedTopology(running); err != nil {
+		return err
+	}
+	return d.replaceOutdatedEdit(published.Version, running)
 }
 
 // RebaseTopology returns the newer of current and the base of the editable topology. If current supersedes that base,
@@ -70,19 +120,24 @@ func (d Deployment) RebaseTopology(network *directory.Network, current *director
 	if proto.Equal(edited, current.Topology) {
 		return current, d.saveOwnTopology(baseFileName, current)
 	}
-	if err := durable.Rename(path, path+".old"); err != nil {
-		return nil, err
-	}
-	if err := d.WriteTopology(current.Topology); err != nil {
-		return nil, err
-	}
-	outdatedErr := fmt.Errorf("%s was based on version %d, and now holds the network's version %d: %w", path, base.Version, current.Version, ErrOutdatedEdit)
-	return nil, cmp.Or(d.MarkPublished(current), d.saveOwnTopology(baseFileName, current), outdatedErr)
+	return nil, d.replaceOutdatedEdit(base.Version, current)
 }
 
-// validateUnpublishedChanges applies the quorum check to all changes since the network's version together, since a
-// node may skip the versions in between.
-func (d Deployment) validateUnpublishedChanges(network *directory.Network, previous, next *directory.Topology) error {
+func (d Deployment) replaceOutdatedEdit(baseVersion uint64, current *directory.Topology) error {
+	path := d.GetTopologyPath(current.Operator)
+	if err := durable.Rename(path, path+".old"); err != nil {
+		return err
+	}
+	if err := d.WriteTopology(current.Topology); err != nil {
+		return err
+	}
+	outdatedErr := fmt.Errorf("%s was based on version %d, and now holds the network's version %d: %w", path, baseVersion, current.Version, ErrOutdatedEdit)
+	return cmp.Or(d.saveOwnTopology(baseFileName, current), d.MarkPublished(current), outdatedErr)
+}
+
+// recordUnpublishedChange applies the quorum check to all changes since the network's version together, since a
+// node may skip the versions in between. It then records next as one of them.
+func (d Deployment) recordUnpublishedChange(network *directory.Network, previous, next *directory.Topology) error {
 	published, err := d.loadOwnTopology(network, publishedFileName, previous)
 	if err != nil || next.Version == previous.Version {
 		return err
@@ -90,5 +145,5 @@ func (d Deployment) validateUnpublishedChanges(network *directory.Network, previ
 	if err := validateQuorums(published, next); err != nil {
 		return fmt.Errorf("%w\nthe network may still have version %d: run 'hush operator sync', and wait until the new replicas are voters", err, published.Version)
 	}
-	return nil
+	return d.addUnpublished(next)
 }

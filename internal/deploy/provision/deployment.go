@@ -9,7 +9,7 @@
 //	public/OPERATOR.topology   signed topology
 //	OPERATOR/identity.key      private identity key
 //	OPERATOR/topology.toml     editable source of the signed topology
-//	OPERATOR/*.topology        the signed topologies that the source is based on, and that the network has
+//	OPERATOR/*.topolog*        the signed topologies that the source is based on, that the network has, and that it lacks
 //	nodes/NAME/                a test network's node.toml and tls.pem
 package provision
 

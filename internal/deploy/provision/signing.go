@@ -112,7 +112,7 @@ func (d Deployment) SignTopology(network *directory.Network, operator directory.
 	if isFirst {
 		err = d.MarkPublished(next)
 	} else {
-		err = d.validateUnpublishedChanges(network, previous, next)
+		err = d.recordUnpublishedChange(network, previous, next)
 	}
 	if err == nil {
 		err = d.saveOwnTopology(baseFileName, next)

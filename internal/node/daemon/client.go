@@ -37,6 +37,20 @@ func exchangeTopologies(ctx context.Context, adminAddress string, store *directo
 	return mergeTopologies(store, body)
 }
 
+// exchangeCompatibleTopologies is exchangeTopologies, unless a version that deployment has only signed would revert one of the node's.
+func exchangeCompatibleTopologies(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store) error {
+	running := directory.NewStore(store.Network)
+	if err := exchangeTopologies(ctx, adminAddress, running); err != nil {
+		return err
+	}
+	for _, operator := range directory.Operators {
+		if err := deployment.DiscardDivergedVersions(store.Network, running.Topology(operator)); err != nil {
+			return err
+		}
+	}
+	return exchangeTopologies(ctx, adminAddress, store)
+}
+
 func callAdmin(ctx context.Context, method, adminAddress, path string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+adminAddress+path, bytes.NewReader(body))
 	if err != nil {
@@ -56,7 +70,7 @@ func callAdmin(ctx context.Context, method, adminAddress, path string, body []by
 
 // SyncTopologies leaves store, its deployment and the node at adminAddress with the newest version of each topology.
 func SyncTopologies(ctx context.Context, adminAddress string, deployment provision.Deployment, store *directory.Store) error {
-	if err := exchangeTopologies(ctx, adminAddress, store); err != nil {
+	if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store); err != nil {
 		return err
 	}
 	err := deployment.SaveTopologies(store)
@@ -81,10 +95,15 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if !status.Ready && len(status.UnlistedShards) == 0 {
 		status.OccupiedShards = nil
 	}
-	if err := exchangeTopologies(ctx, adminAddress, store); err != nil {
+	if err := exchangeCompatibleTopologies(ctx, adminAddress, deployment, store); err != nil {
 		return err
 	}
 	current := store.Topology(operator)
+	if len(status.UnlistedShards) > 0 { // A restored state may bring a shard back, and proves no draining.
+		for _, shard := range current.Shards {
+			status.OccupiedShards = append(status.OccupiedShards, shard.Number)
+		}
+	}
 	_, rebaseErr := deployment.RebaseTopology(store.Network, current)
 	if err := cmp.Or(deployment.SaveTopologies(store), rebaseErr); err != nil {
 		return err

@@ -44,9 +44,11 @@ type Status struct {
 	CommittedRound uint64 `json:"committed_round,omitempty"`
 	// LostRound is positive while a mailbox group is halted. See Topology.accepted_loss_round.
 	LostRound uint64 `json:"lost_round,omitempty"`
+	// IsLossAccepted means that the topology's accepted_loss_round covers LostRound.
+	IsLossAccepted bool `json:"is_loss_accepted,omitempty"`
 	// OutlierLevel is positive while the node leaves its work to faster peers. It does not affect Ready.
 	OutlierLevel health.Level `json:"outlier_level,omitempty"`
-	// UnlistedShards holds those of OccupiedShards that the topology lacks, if the node is otherwise ready.
+	// UnlistedShards holds those of OccupiedShards that the topology lacks, if the node is otherwise ready or halted.
 	UnlistedShards []uint32 `json:"unlisted_shards,omitempty"`
 	// OccupiedShards lists, on a mailbox control replica, the shards that hold addresses.
 	OccupiedShards   []uint32          `json:"occupied_shards,omitempty"`
@@ -110,11 +112,11 @@ func (d *daemon) getStatus() *Status {
 			status.readGauge(family.GetName(), metric)
 		}
 	}
-	status.Ready = current.Ready && status.LostRound == 0 && status.Failure == ""
-	if status.Ready {
+	status.IsLossAccepted = status.LostRound != 0 && d.store.Topology(directory.Mailbox).GetAcceptedLossRound() >= status.LostRound
+	if current.Ready && status.Failure == "" {
 		isListed := func(shard uint32) bool { return d.store.Topology(directory.Mailbox).FindShard(shard) != nil }
 		status.UnlistedShards = slices.DeleteFunc(slices.Clone(status.OccupiedShards), isListed)
-		status.Ready = len(status.UnlistedShards) == 0
+		status.Ready = status.LostRound == 0 && len(status.UnlistedShards) == 0
 	}
 	return status
 }
@@ -163,7 +165,7 @@ func (s *Status) ExplainRecovery() string {
 	if s.Failure != "" {
 		return s.Failure
 	}
-	if s.LostRound != 0 {
+	if s.LostRound != 0 && (!s.IsLossAccepted || len(s.UnlistedShards) == 0) {
 		return fmt.Sprintf("halted, because it lost round %d: restore its disks, or publish accepted_loss_round = %d", s.LostRound, s.Round)
 	}
 	if len(s.UnlistedShards) > 0 {

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -137,6 +138,9 @@ func (c *Control) resumeAfterLoss(ctx context.Context) error {
 	heads, err := c.fetchShardHeads(ctx, c.listShards())
 	if err != nil {
 		return err
+	}
+	if shard := partitionmap.FindMissingOwner(heads, halted.PartitionMap.GetOwners()); shard != 0 {
+		return fmt.Errorf("the topology lacks shard %d, which holds the only copy of some records", shard)
 	}
 	resume := &hushpb.MailboxControlCommand_Resume{HaltCount: halted.HaltCount, PartitionMap: partitionmap.Recover(heads, c.env.Topology().ListActiveShards())}
 	resume.LastLostRound = min(c.env.Topology().AcceptedLossRound, c.env.Network.RoundAt(c.env.Clock.Now().Add(maxClockSkew)))

@@ -63,3 +63,29 @@ func TestApplyMakesAWorkerAReplica(t *testing.T) {
 		return detail != nil && len(detail.Replicas) == 1 && len(detail.Replicas[0].Voters) == 4
 	})
 }
+
+func TestUnpublishedVersionsRevertNoOtherChange(t *testing.T) {
+	f := newFixture(t)
+	cluster, _ := f.startCluster()
+	operator, adminAddress := directory.Hops[1], testutil.RequireValue(cluster.GetNodeStatus(f.ctx, "hop2-1")).AdminAddress
+	second := provision.Deployment(t.TempDir())
+	for _, name := range []string{"hop2", "public"} {
+		testutil.PanicOnError(os.CopyFS(filepath.Join(string(second), name), os.DirFS(filepath.Join(string(cluster.Deployment), name))))
+	}
+	signTwice := func() {
+		for range 2 {
+			edited := testutil.RequireValue(second.LoadStore()).Topology(operator).Topology
+			edited.ActiveMemberCount++
+			testutil.PanicOnError(second.WriteTopology(edited))
+			f.runCommand("operator", "sign", "hop2", "--dir", string(second))
+		}
+	}
+	signTwice()
+	testutil.PanicOnError(cluster.ChangeTopology(f.ctx, operator, func(topology *hushpb.Topology) { topology.Workers = topology.Workers[1:] }))
+	f.expectFailure("repeat the edit", "operator", "sync", "--dir", string(second), "--admin-address", adminAddress)
+	signTwice()
+	f.runCommand("operator", "publish", "hop2", "--dir", string(second), "--admin-address", adminAddress)
+	if published := testutil.RequireValue(second.LoadStore()).Topology(operator); published.Version != 4 || len(published.Workers) != 2 {
+		t.Errorf("the network has %v, expected version 4 with 2 workers", published.Topology)
+	}
+}

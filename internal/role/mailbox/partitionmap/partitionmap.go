@@ -104,3 +104,24 @@ func Recover(heads map[uint32]*hushpb.MailboxShardHead, activeShards []uint32) *
 	}
 	return recovered
 }
+
+// FindMissingOwner returns a shard that is not in heads, and that owners gives a partition which none of heads has
+// committed. Recover would abandon that shard's records. It returns 0 if there is none.
+func FindMissingOwner(heads map[uint32]*hushpb.MailboxShardHead, owners Owners) uint32 {
+	isCommitted := func(partition int) bool {
+		for _, head := range heads {
+			for _, committed := range head.CommittedRounds {
+				if (*dataflow.AddressPartitions)(committed.AddressPartitions).Contains(partition) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for partition, owner := range owners {
+		if heads[owner] == nil && !isCommitted(partition) {
+			return owner
+		}
+	}
+	return 0
+}
