@@ -10,4 +10,4 @@
 
 **Cost.** One row for each earlier closure, and about 120 bytes in such a resend. It needs an upgraded client that has read its verdict. Without a verdict, a resend within the report window still counts as a later report, and one after it stays `submitted`.
 
-**Tests.** `state.TestResolutionOfVersion2IsFoundAfterItsCaseIsDeleted`, `moderation.TestEarlierVerdictNamesItsCaseWithoutKeys`, `client.TestResendCarriesAVerdictOfAnEarlierRelease`.
+**Tests.** `state.TestResolutionOfVersion2IsFoundAfterItsCaseIsDeleted`, `moderation.TestEarlierVerdictNamesItsCaseWithoutKeys`, `client.TestResendCarriesAVerdictOfAnEarlierRelease`. `state.TestResendWithoutAVerdictDoesNotReopenACaseOfVersion2` is expected to fail.

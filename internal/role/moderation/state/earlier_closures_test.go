@@ -1,12 +1,14 @@
 package state
 
 import (
+	"errors"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/reportwire"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func TestResolutionOfVersion2IsFoundAfterItsCaseIsDeleted(t *testing.T) {
@@ -44,4 +46,22 @@ func TestResolutionOfVersion2IsFoundAfterItsCaseIsDeleted(t *testing.T) {
 			t.Errorf("%s: the resolution is %v, expected %v", name, actual, test.expected)
 		}
 	}
+}
+
+func TestResendWithoutAVerdictDoesNotReopenACaseOfVersion2(t *testing.T) {
+	m := newTestMachine(t)
+	applyVersion2 := func(command *hushpb.ModerationCommand) {
+		command.Version, command.UnixMs = 2, m.nowUnixMs
+		m.expectCode(codes.OK, command)
+	}
+	applyVersion2(buildFileCommand(m.buildAttempt(10)))
+	applyVersion2(buildCaseAction(senior, dismiss, 1))
+	deliveries := queryView(m, func(view *View) []*hushpb.ResolutionDelivery { return view.ListDueDeliveries(m.nowUnixMs, 1) })
+	applyVersion2(&hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_ConfirmDeliveries{ConfirmDeliveries: &hushpb.ModerationCommand_Deliveries{Deliveries: deliveries}}})
+	m.expectCode(codes.OK, buildFileCommand(m.buildAttempt(20)))
+	var err error
+	if m.getCase(1).State != stateClosed {
+		err = errors.New("the resend reopened the dismissed case")
+	}
+	testutil.ExpectFailure(t, "a case that an earlier release closed does not recognize a reporter without its verdict", err)
 }
