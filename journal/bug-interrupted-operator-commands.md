@@ -6,7 +6,7 @@
 
 **Cause.** `apply` found the new nodes by comparing with the signed topology, which the first run had replaced. `bootstrap` could not tell its own unfinished work from an incarnation that had already run, which it must refuse.
 
-**Fix.** `apply` keeps the earlier topology in `run/` until it has finished, and each of its steps can be repeated. `bootstrap --keep-state` leaves a marker with the incarnation, which the replica's next start deletes.
+**Fix.** `apply` keeps the earlier topology in `run/` until it has finished, and each of its steps can be repeated. It first stops a new node, which `cluster up` may have started empty in between. `bootstrap --keep-state` leaves a marker with the incarnation, which the replica's next start deletes.
 
 **Cost.** None.
 

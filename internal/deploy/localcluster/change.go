@@ -130,7 +130,8 @@ func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator
 }
 
 func (c *Cluster) startNewNode(previous, next *directory.Topology, nodeName string) error {
-	if pid, err := c.FindProcess(nodeName); pid != 0 || err != nil {
+	// After an interrupted call, the node may have been started without state.
+	if err := c.StopNode(nodeName); err != nil {
 		return err
 	}
 	for _, group := range role.ListGroups(next, nodeName) {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"hushmarket.example/hush/internal/deploy/localcluster"
 	"hushmarket.example/hush/internal/deploy/provision"
@@ -29,10 +30,13 @@ func TestRepeatedAndOutdatedChanges(t *testing.T) {
 	}
 	testutil.PanicOnError(os.Remove(obstaclePath))
 	testutil.PanicOnError(cluster.KillNode("mailbox-5"))
+	// As after 'hush cluster up', the third node runs with an empty directory.
+	testutil.PanicOnError(cluster.StartNode("mailbox-6"))
+	time.Sleep(2 * time.Second)
 	reopened := testutil.RequireValue(localcluster.Open(string(cluster.Deployment), localcluster.Options{Attached: true}))
 	testutil.PanicOnError(reopened.ApplyTopology(f.ctx, directory.Mailbox))
-	if pid := testutil.RequireValue(cluster.FindProcess("mailbox-6")); pid == 0 {
-		t.Fatal("the second run did not start mailbox-6")
+	if pid := testutil.RequireValue(cluster.FindProcess("mailbox-5")); pid == 0 {
+		t.Fatal("the second run did not start mailbox-5")
 	}
 	testutil.PanicOnError(cluster.WaitReady(f.ctx))
 
