@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -85,4 +86,26 @@ func TestTextWithoutAProofIsShownOnceItsAuthorProvesItsKey(t *testing.T) {
 	owner.isOffline = false
 	s.runRounds(20)
 	s.expectTexts(requester, id, texts...)
+}
+
+func TestShortRunsRefreshEverySetting(t *testing.T) {
+	const memberCount = 150
+	s := newSimulation(t)
+	m := s.addMember("Member")
+	backup := m.takeBackup()
+	for index := range memberCount {
+		testutil.PanicOnError(m.SetBlocked(franking.FormatFingerprint([32]byte{byte(index)}), true))
+	}
+	s.runUntilIdle()
+	for range 16 {
+		m.isOffline = true
+		s.skipDaysWithExpiry(2)
+		s.restartMember(m)
+		m.isOffline = false
+		s.runRounds(18)
+	}
+	m.isOffline = true
+	m = s.restoreItems(backup)
+	s.runUntilIdle()
+	expectEqual(t, "block count", len(testutil.RequireValue(m.ListBlocked())), memberCount)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -145,8 +146,8 @@ func (t *settingTable) isPermanent(stored *settingRecord) bool {
 	}
 }
 
-// listDueSettings returns all logged permanent settings if one was last logged before round, in order of key.
-// The display name is thus the first to expire, and a log that holds it holds them all.
+// listDueSettings returns all logged permanent settings if one was last logged before round. The display name is first,
+// and so the first to expire. The others follow oldest first, so that short runs reach all of them in turn.
 func (t *settingTable) listDueSettings(round uint64) (due []setting) {
 	isDue := false
 	for _, key := range slices.Sorted(maps.Keys(t.byKey)) {
@@ -157,6 +158,7 @@ func (t *settingTable) listDueSettings(round uint64) (due []setting) {
 	if !isDue {
 		return nil
 	}
+	slices.SortStableFunc(due[1:], func(a, b setting) int { return cmp.Compare(t.byKey[a.Key].LoggedRound, t.byKey[b.Key].LoggedRound) })
 	return due
 }
 
