@@ -45,6 +45,9 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 	l.db.SaveRecord(&l.profile)
 	for _, conversation := range scanByID(l.conversations.byID) {
 		if contact := conversation.Contact; contact == nil {
+			if !isBlocked {
+				l.contacts.messages.applyDeferredName(conversation, member)
+			}
 			l.conversations.saveConversation(conversation)
 		} else if franking.FormatFingerprint(contact.MemberKey) == member {
 			contact.RecoversBeforeBlock = false

@@ -74,6 +74,9 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 	case post.role == group.RoleNone:
 		return false // These fragments may be copies of ones that precede the removal.
 	case p.profile.wasBlocked(author.MemberKey, envelope.head.Round), p.profile.wasWrittenDuringBlock(author.MemberKey, payload):
+		if isAuthenticated {
+			return p.deferBlockedName(conversation, post)
+		}
 	case !isAuthenticated:
 		p.timeline.recordWithheld(conversation, author, envelope.completionRound)
 		return false

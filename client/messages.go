@@ -30,6 +30,8 @@ type messageRecord struct {
 	// kept for a contact's paired text too, whose evidence lacks the secret.
 	Seed     []byte `cbor:",omitempty"`
 	IsPaired bool   `cbor:",omitzero"`
+	// IsDated is Payload.IsDated of this member's text.
+	IsDated bool `cbor:",omitzero"`
 	// FragmentRounds holds, for this member's direct text, the rounds of the fragments that were stored outside the period of Round.
 	FragmentRounds []uint64 `cbor:",omitempty"`
 	// IsRecovered is set on a text that a contact sent again or returned, and on a post of another copy of the profile.

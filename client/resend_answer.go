@@ -63,7 +63,7 @@ type answerBuilder struct {
 
 func buildResentPayload(message *messageRecord, seed []byte) *hushpb.Payload {
 	payload := newContentPayload(message.Content)
-	payload.Seed, payload.Sequence, payload.IsPaired = seed, message.Sequence, message.IsPaired
+	payload.Seed, payload.Sequence, payload.IsPaired, payload.IsDated = seed, message.Sequence, message.IsPaired, message.IsDated
 	payload.Control = &hushpb.Payload_TimerSeconds{TimerSeconds: message.TimerSeconds}
 	if !message.ReplyTo.isZero() {
 		payload.ReplyTo = message.ReplyTo[:]

@@ -80,7 +80,7 @@ func (s *messageSender) sendText(conversation *conversationRecord, text string, 
 	entry, id := s.composer.sendPayload(conversation, payload)
 	message := &messageRecord{
 		ID: id, Sequence: payload.Sequence, Author: s.profile.MemberKey, Content: content,
-		State: MessageQueued, ReplyTo: replyTo, Seed: seed, IsPaired: payload.IsPaired, TimeMs: s.clock.getNetworkTime().UnixMilli(),
+		State: MessageQueued, ReplyTo: replyTo, Seed: seed, IsPaired: payload.IsPaired, IsDated: payload.IsDated, TimeMs: s.clock.getNetworkTime().UnixMilli(),
 	}
 	entry.MessageID, entry.message, entry.IsAnnouncement = id, message, isAnnouncement
 	s.messages.insertText(conversation, message)
