@@ -1,0 +1,60 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func (m *member) compareTexts(conversationID string, expected ...string) error {
+	if texts := m.listTexts(conversationID); !slices.Equal(texts, expected) {
+		return fmt.Errorf("%s has the history %q, expected %q", m.profile.Name, texts, expected)
+	}
+	return nil
+}
+
+func TestRestoreDoesNotReturnATextThatWasReadOffline(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	for _, m := range []*member{alice, bob} {
+		testutil.PanicOnError(m.SetTimer(id, time.Minute))
+		s.runUntilIdle()
+	}
+	backup := bob.takeBackup()
+	s.exchangeTexts(id, "text ", 1, alice)
+	bob.isOffline = true
+	testutil.PanicOnError(bob.MarkRead(id, ""))
+	s.skipTime(time.Hour)
+	testutil.ExpectFailure(t, "a restore returns a disappearing text that was read after the last time online", s.replaceProfile(bob, backup).compareTexts(id))
+}
+
+func TestTextOfAWrongClockFromABlockIsNotShown(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.skipTime(2 * time.Hour)
+	bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
+	alice.setMemberBlocked(bob, true)
+	s.runRounds(10)
+	bob.isOffline = true
+	bob.sendText(id, "during the block")
+	s.runRounds(10)
+	alice.setMemberBlocked(bob, false)
+	bob.isOffline = false
+	s.runUntilIdle()
+	testutil.ExpectFailure(t, "a block hides an undated text only if it is stored during the block", alice.compareTexts(id))
+}
+
+func TestTextOfAnOwnerOnRelease1IsShown(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	id := testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "")).ID
+	s.runUntilIdle()
+	requester.isOffline = true
+	owner.conversations.byID[parseIdentifier(id)].Contact.OwesProof = false // Release 1 sends no proof, and answers no resend request.
+	s.acceptRequests(owner)
+	texts := s.exchangeTexts(id, "text ", 1, owner)
+	owner.isOffline, requester.isOffline = true, false
+	s.runUntilIdle()
+	testutil.ExpectFailure(t, "the first release cannot prove its member key to a new contact", requester.compareTexts(id, texts...))
+}
