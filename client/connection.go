@@ -12,6 +12,8 @@ type connectionState struct {
 	*environment
 
 	status session.Status
+	// firstOnlineRound is the first round that was filled after the session last came online.
+	firstOnlineRound uint64
 	// isBackground is set by applyDataUsage.
 	isBackground bool
 	// syncCount is the number of calls of Client.Sync in progress. It needs no lock.

@@ -76,6 +76,9 @@ func (h sessionHandler) HandleIndex(index session.Index) error {
 		if index.IsBroadcast {
 			h.index.applyBroadcastIndex(index)
 		} else {
+			if h.connection.status.State == session.StateOnline {
+				h.outbox.discardAbortedAttempts(index, max(h.connection.firstOnlineRound, h.clock.IndexRound+1))
+			}
 			h.outbox.markUncommittedAttempts(index)
 			h.index.applyBucketIndex(index)
 		}
@@ -93,6 +96,9 @@ func (h sessionHandler) HandleMembership(membership session.Membership) error {
 func (h sessionHandler) HandleStatus(status session.Status) error {
 	return h.db.Run(func() error {
 		wasSuspended := h.profile.IsSuspended
+		if previous := h.connection.status; status.State != previous.State || status.SyncRound != previous.SyncRound {
+			h.connection.firstOnlineRound = h.clock.FilledRound + 1
+		}
 		h.control.applyStatus(status)
 		h.blocks.correctSlowClock(status.SyncRound) // An index can precede the first slots.
 		if wasSuspended && !h.profile.IsSuspended {

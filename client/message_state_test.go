@@ -279,3 +279,20 @@ func TestSlowClockDoesNotReorderARestoredProfilesPosts(t *testing.T) {
 	bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
 	s.expectTexts(alice, id, append(texts, s.exchangeTexts(id, "correction ", 1, bob)...)...)
 }
+
+func TestTextOfAnOutageIsCancelledIfItsSenderStayedOnline(t *testing.T) {
+	for expected, isReconnected := range map[MessageState]bool{MessageCancelled: false, MessageHeld: true} {
+		s, alice, _, id := newContactPair(t)
+		s.reconnectMember(alice)
+		message, handler := alice.sendText(id, "text"), sessionHandler{alice.Client}
+		s.round++
+		testutil.RequireValue(handler.FillSlots(s.round, s.keys, alice.slotCount))
+		testutil.PanicOnError(handler.HandleOutcome(session.Outcome{Round: s.round, Kind: session.OutcomeUnknown}))
+		testutil.RequireValue(alice.CancelMessage(message.ID))
+		if s.skipTime(time.Minute); isReconnected {
+			s.reconnectMember(alice)
+		}
+		s.runUntilIdle()
+		expectEqual(t, "state", alice.getState(message), expected)
+	}
+}

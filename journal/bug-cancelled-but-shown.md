@@ -6,7 +6,7 @@
 
 **Cause.** A fragment without an attempt, or one that the mailbox lacks, was taken as proof that nobody had the text.
 
-**Fix.** Without proof the text becomes `held`, and keeps its envelope. The answer `absent` is no proof if the record may have expired, if its round was lost, or if the client never learned how an attempt's round ended and the index shows it as not committed.
+**Fix.** Without proof the text becomes `held`, and keeps its envelope. The answer `absent` is no proof if the record may have expired, if its round was lost, or if the client was disconnected since an attempt whose round the index shows as not committed.
 
 **Cost.** Such a cancellation exits with an error. That includes a text whose round aborted while its sender was disconnected, which no client can tell from a restore.
 
