@@ -6,7 +6,7 @@
 
 **Cause.** Drafts were only in the program's memory, and each tab overwrote them blindly.
 
-**Fix.** Drafts are in the encrypted profile, and tabs share them. A save names the text that it replaces, and a conflict keeps both texts. Backups omit drafts, which could otherwise return after they were sent.
+**Fix.** Drafts are in the encrypted profile, and tabs share them. A save names the text that it replaces, and a conflict keeps both texts. Backups omit drafts, which could otherwise return after they were sent. A tab warns before it closes if a save is 750 ms overdue; a tester found that the first version warned only after the 6 s that show a disconnection (`TestClosingWarnsOfAnUnsavedDraft`).
 
 **Cost.** A new table in the profile, and up to four writes a second while the member types. A crash can lose the last 250 ms of typing.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The verdict was a variable of the view.
 
-**Fix.** A verdict belongs to its file, and shows only while that file is the chosen one.
+**Fix.** A verdict belongs to its file, and shows only while that file is the chosen one. Choosing the same path again also clears it.
 
 **Cost.** None.
 

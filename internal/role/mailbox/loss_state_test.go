@@ -50,6 +50,9 @@ func TestLossInReleasedLogReplaysUnchanged(t *testing.T) {
 
 func TestImportKeepsRecordsThatSurviveRollbackOfSource(t *testing.T) {
 	random, source, restored, importer := rand.New(rand.NewPCG(1, 2)), newShardMachine(t, 1), newShardMachine(t, 1), newShardMachine(t, 2)
+	for _, shard := range []shardMachine{source, restored, importer} {
+		shard.config.AddressRounds = 12
+	}
 	model := mailboxtest.NewModel(t, source.config.Layout, source.config.LifetimeRounds, nil)
 	var queries []mailboxtest.Operation
 	commitWrites := func(round uint64, shards ...shardMachine) (writes []mailboxtest.Operation) {
@@ -78,6 +81,7 @@ func TestImportKeepsRecordsThatSurviveRollbackOfSource(t *testing.T) {
 	commitWrites(2, source)
 	importRecords(source, 2)
 	restored.acceptLostRound(2, shardstate.Version)
+	model.LossRound = 2
 	model.CommitRound(3, nil, commitWrites(3, restored))
 	importRecords(restored, 3)
 	importer.checkResults(model, 3, queries)

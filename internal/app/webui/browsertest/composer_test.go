@@ -198,3 +198,35 @@ func TestSearchIgnoresSpacingAndEndsWhenRefused(t *testing.T) {
 	chat.fillField("Search", "rent strike today")
 	chat.waitForText(".list-heading", "of 1")
 }
+
+func TestCancelledDialogOpensNoChat(t *testing.T) {
+	chat := openGatedChat(t, "createGroup")
+	chat.api.gate.Lock()
+	chat.clickControls("New chat", "Create a group")
+	chat.fillField("Group name", "Committee")
+	chat.clickControls("Create", "Close")
+	chat.waitUntil("!document.querySelector('dialog')")
+	chat.api.gate.Unlock()
+	chat.waitUntil("hasText('.sidebar', 'Committee') && (hasText('.toast', 'already') || hasText('main h1', 'Committee'))")
+	if actual := evaluateScript[string](chat.tab, "document.querySelector('main h1').textContent"); actual != "Treasurer" {
+		t.Errorf("the open chat is %q, expected Treasurer", actual)
+	}
+}
+
+func TestClosingWarnsOfAnUnsavedDraft(t *testing.T) {
+	const isPrevented = "!dispatchEvent(new Event('beforeunload', {cancelable: true}))"
+	chat := openGatedChat(t, "saveDraft")
+	chat.api.gate.Lock()
+	chat.fillField("Write a message", "Half a thought")
+	chat.waitUntil(isPrevented)
+	chat.api.gate.Unlock()
+	chat.waitUntil("!%s", isPrevented)
+}
+
+// A restarted program has no record of the sends that this page would repeat.
+func TestPageKeepsItsTokenUntilItReloads(t *testing.T) {
+	chat := openGatedChat(t, "")
+	evaluateScript[chromedp.Void](chat.tab, "sessionStorage.setItem('token', 'of a restarted program')")
+	chat.sendMessage("Rent strike")
+	chat.waitForText(".message", "Rent strike")
+}

@@ -153,8 +153,12 @@ func TestVerdictBelongsToTheChosenFile(t *testing.T) {
 		page.runActions(chromedp.SetUploadFiles(chromedp.CSS("[type=file]"), []string{path}))
 	}
 	page.clickControls("Verify a file")
-	for _, change := range []func(){func() { page.clickControls("Verify a file") }, func() { chooseFile(forgedPath) }} {
+	page.waitUntil("findField('Proof or')")
+	leaveView := func() {
+		page.clickControls("Verify a file")
 		page.waitUntil("findField('Proof or')?.files.length === 0")
+	}
+	for _, change := range []func(){leaveView, func() { chooseFile(forgedPath) }, func() { chooseFile(genuinePath) }} {
 		chooseFile(genuinePath)
 		page.clickControls("Verify")
 		page.waitForText("main", "Verdict: Verified")

@@ -13,10 +13,15 @@ const retryDelayMs = 1000;
 /** A send that is confirmed sooner is never shown as pending. */
 const pendingDisplayDelayMs = 400;
 
+/** Closing the tab needs a confirmation if no save has succeeded for this long after an edit. */
+const saveTimeoutMs = 750;
+
 const tabId = crypto.randomUUID();
 let sendCount = 0;
 /** @type {Set<string>} Conversation IDs. */
 const unsavedIds = new Set();
+/** The time of the first edit since unsavedIds was last empty, or of the last successful save. */
+let saveProgressTime = 0;
 /** @type {Record<string, string>} By conversation ID, the stored text from which this tab's draft derives. */
 const storedTexts = {};
 /** @type {Promise<unknown>} */
@@ -57,6 +62,7 @@ async function saveDraft(conversation_id) {
   try {
     await callMethod('saveDraft', { conversation_id, text, reply_to: replyTo?.id, previous_text: storedTexts[conversation_id] ?? '' });
     storedTexts[conversation_id] = text;
+    saveProgressTime = performance.now();
     if (draft.text === text && draft.replyTo === replyTo) unsavedIds.delete(conversation_id);
   } catch (error) {
     if (hasErrorCode(error, 'not_found')) unsavedIds.delete(conversation_id);
@@ -84,6 +90,7 @@ export const saveDrafts = coalesceCalls(saveDraftsNow, saveIntervalMs);
  */
 export function updateDraft(conversationId, changes) {
   Object.assign(getDraft(conversationId), changes);
+  if (unsavedIds.size === 0) saveProgressTime = performance.now();
   unsavedIds.add(conversationId);
   void saveDrafts();
 }
@@ -152,5 +159,6 @@ async function sendUntilAnswered({ conversationId: conversation_id, text, replyT
 
 addEventListener('beforeunload', (event) => {
   void saveDraftsNow();
-  if (state.pendingSends.some(({ isDelayed }) => isDelayed) || (state.disconnection && unsavedIds.size > 0)) event.preventDefault();
+  const isSaveOverdue = unsavedIds.size > 0 && (state.disconnection || performance.now() - saveProgressTime > saveTimeoutMs);
+  if (isSaveOverdue || state.pendingSends.some(({ isDelayed }) => isDelayed)) event.preventDefault();
 });

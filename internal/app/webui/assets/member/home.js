@@ -38,6 +38,7 @@ export function renderStartOptions(closeDialog) {
 async function openRequestDialog() {
   const conversation = await openFormDialog(strings.useLink, {
     submitLabel: strings.sendRequest,
+    takesFocus: true,
     onSubmit: (values) => applyChange('sendRequest', { link: values.getText('link'), name: values.getText('name'), text: values.getText('note') }),
   },
   renderField(strings.contactOrGroupLink, { name: 'link', class: 'code', rows: 3, required: true, autofocus: true, placeholder: 'hush-contact-…' }),
@@ -48,7 +49,7 @@ async function openRequestDialog() {
 
 async function openNewGroupDialog() {
   const group = await openFormDialog(strings.createGroup,
-    { submitLabel: strings.create, onSubmit: (values) => applyChange('createGroup', { name: values.getText('name') }) },
+    { submitLabel: strings.create, takesFocus: true, onSubmit: (values) => applyChange('createGroup', { name: values.getText('name') }) },
     renderField(strings.groupName, { ...nameAttributes, required: true, autofocus: true }));
   if (group) await openConversation(group.id);
 }

@@ -46,6 +46,7 @@ function renderLink(link) {
 export async function openNewLinkDialog(groupId) {
   const link = await openFormDialog(groupId ? strings.invitePeople : strings.shareLink, {
     submitLabel: strings.createLink,
+    takesFocus: true,
     onSubmit: (values) => applyChange('createLink', { group_id: groupId, label: values.getText('name'), is_single_use: values.has('single') }),
   },
   renderField(strings.linkLabel, { ...nameAttributes, autofocus: true }, strings.onlyYouSeeThis),

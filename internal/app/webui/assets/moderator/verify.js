@@ -32,14 +32,15 @@ export const verifyView = {
   icon: 'shield',
   renderContent: () => html.div({ class: 'case-columns' },
     html.div({ class: 'card' }, renderForm({ submitLabel: 'Verify', onSubmit: submitFile },
-      renderField('Proof or exported report', { name: 'report', type: 'file', required: true, onchange: recordChoice },
+      renderField('Proof or exported report', { name: 'report', type: 'file', required: true, onchange: recordChoice, oncancel: recordChoice },
         'A member creates it with “Save proof”, or with “hush report ID” and --proof or --export. Verifying opens no case, and revealing a sender is audited.'))),
     html.div({ role: 'status' }, renderChosenVerification())),
 };
 
-/** @param {Event} event */
+/** @param {Event} event Choosing the same path again gives a cancel event, although its contents may have changed. */
 function recordChoice(event) {
   choice = { file: /** @type {HTMLInputElement} */ (event.target).files?.[0], visitCount: state.visitCount };
+  if (choice.file) verifications.delete(choice.file);
   renderPage();
 }
 

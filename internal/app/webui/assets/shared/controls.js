@@ -170,25 +170,32 @@ async function submitForm(form, onSubmit) {
 
 /**
  * Opens a form in a dialog, which closes once options.onSubmit succeeds. Closing it cannot undo a
- * submission in progress, so the caller still gets that result.
+ * submission in progress, so the caller still gets that result. With options.takesFocus it gets undefined, and
+ * the user a toast, because they may be typing elsewhere by then.
  * @template Result
  * @param {string} title
- * @param {Omit<FormOptions, 'onSubmit'> & {onSubmit: (values: FormValues) => Promise<Result>}} options
+ * @param {Omit<FormOptions, 'onSubmit'> & {onSubmit: (values: FormValues) => Promise<Result>, takesFocus?: boolean}} options
  * @param {Content[]} fields
  * @returns {Promise<Result | undefined>} The result of options.onSubmit, or undefined if the user cancels.
  */
 export async function openFormDialog(title, options, ...fields) {
   /** @type {Promise<Result> | undefined} */
   let submission;
+  let isCompleted = false;
   await openDialog(title, (closeDialog) => renderForm({
     ...options,
     onCancel: closeDialog,
     onSubmit: async (values) => {
       await (submission = options.onSubmit(values));
+      isCompleted = true;
       closeDialog();
     },
   }, fields));
-  return submission?.catch(() => undefined); // submitForm shows the error.
+  const wasCancelled = !isCompleted;
+  const result = await submission?.catch(() => undefined); // submitForm shows the error.
+  if (!(wasCancelled && isCompleted && options.takesFocus)) return result;
+  showToast(sharedStrings.tooLateToCancel);
+  return undefined;
 }
 
 /**

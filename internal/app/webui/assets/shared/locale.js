@@ -42,6 +42,7 @@ export const sharedStrings = selectCatalog({
   en: {
     cancel: 'Cancel',
     close: 'Close',
+    tooLateToCancel: 'That was already under way, and is now done.',
     copy: 'Copy',
     copied: 'Copied.',
     required: 'Fill in the highlighted field.',
@@ -54,6 +55,7 @@ export const sharedStrings = selectCatalog({
   es: {
     cancel: 'Cancelar',
     close: 'Cerrar',
+    tooLateToCancel: 'Eso ya estaba en marcha, y se completó.',
     copy: 'Copiar',
     copied: 'Copiado.',
     required: 'Completa el campo resaltado.',

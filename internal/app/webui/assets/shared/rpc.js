@@ -27,6 +27,8 @@ function adoptToken() {
 }
 
 adoptToken();
+/** It stays if the user cancels the reload, so the page repeats no call to a restarted process. */
+const pageToken = sessionStorage.getItem('token');
 addEventListener('hashchange', () => adoptToken() && location.reload());
 
 /**
@@ -35,7 +37,7 @@ addEventListener('hashchange', () => adoptToken() && location.reload());
  * @returns {Promise<Response>}
  */
 export async function postRequest(method, body) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem('token')}` };
+  const headers = { Authorization: `Bearer ${pageToken}` };
   const response = await fetch(`/api/${method}`, { method: 'POST', headers, body }).catch(() => null);
   if (response?.ok) return response;
   if (response?.status === 401) throw new CallError(method, 'unauthorized', 'missing or wrong token');
@@ -63,7 +65,7 @@ export async function postJSON(method, parameters) {
  * @returns {Promise<void>} Resolves when the stream closes, or has been silent for streamTimeoutMs.
  */
 export function followStream(method, onMessage) {
-  const socket = new WebSocket(`ws://${location.host}/api/${method}`, `bearer.${sessionStorage.getItem('token')}`);
+  const socket = new WebSocket(`ws://${location.host}/api/${method}`, `bearer.${pageToken}`);
   return new Promise((resolve) => {
     const closeStream = () => {
       socket.onmessage = null;
