@@ -50,8 +50,9 @@ func TestLossInReleasedLogReplaysUnchanged(t *testing.T) {
 
 func TestImportKeepsRecordsThatSurviveRollbackOfSource(t *testing.T) {
 	random, source, restored, importer := rand.New(rand.NewPCG(1, 2)), newShardMachine(t, 1), newShardMachine(t, 1), newShardMachine(t, 2)
-	for _, shard := range []shardMachine{source, restored, importer} {
+	for _, shard := range []*shardMachine{&source, &restored, &importer} {
 		shard.config.AddressRounds = 12
+		shard.Machine = mailboxtest.NewMachine[shardstate.Head](t, shard.config.Apply)
 	}
 	model := mailboxtest.NewModel(t, source.config.Layout, source.config.LifetimeRounds, nil)
 	var queries []mailboxtest.Operation
