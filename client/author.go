@@ -31,6 +31,10 @@ type authorRecord struct {
 	WasRemoved bool `cbor:",omitzero"`
 	// RemovedKey is the author key that last left the roster. The author erases it on reading that change.
 	RemovedKey [32]byte `cbor:",omitzero"`
+	// Request is the author's newest request to this admin, until a change adds its key.
+	Request *intent `cbor:",omitempty"`
+	// AbandonedKey is the author key that left the roster because this member abandoned the branch that had added it.
+	AbandonedKey [32]byte `cbor:",omitzero"`
 }
 
 // getFirstName returns the name under which to show what arrived before any name.
@@ -93,7 +97,10 @@ func (t *authorTable) requireProofs(conversation *conversationRecord, previous, 
 			if isInRoster && !author.NeedsProof {
 				author.addProvenKey(replaced.AuthorKey)
 			}
-			author.NeedsProof, author.WasRemoved = true, false
+			author.NeedsProof, author.WasRemoved, author.AbandonedKey = true, false, [32]byte{}
+			if author.RemovedKey == member.AuthorKey { // A snapshot of another branch has the key.
+				author.RemovedKey = [32]byte{}
+			}
 		})
 	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -91,4 +92,29 @@ func TestJoinRemovesTheNoticesOfEarlierAttempts(t *testing.T) {
 	expectEqual(t, "both notices", m.hasNoticeKind(NoticeRemoved) && m.hasNoticeKind(NoticeRequestReturned), true)
 	s.acceptRequests(first)
 	expectEqual(t, "notices", m.formatNotices(), "")
+}
+
+func TestRefusalsLeaveSpaceInTheOutbox(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin")
+	admin, requester := s.members[0], s.addMember("Requester")
+	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
+		for range MaxOutboxSize {
+			admin.welcomer.sendRefusal(conversation, requester.profile.MemberKey, route{Kind: routeWelcome}, hushpb.GroupRefusal_GROUP_REFUSAL_UNABLE)
+		}
+		return nil
+	}))
+	expectError(t, getError(admin.Send(id, "post")), nil)
+}
+
+func TestRestoredAdminWelcomesTheMemberThatItHadAdded(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Member")
+	admin, joiner := s.members[0], s.addMember("Joiner")
+	s.requestToJoin(id, admin, joiner)
+	backup := admin.takeBackup()
+	testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
+	s.runUntil(func() bool { return admin.getGroup(id).hasMember(joiner.profile.MemberKey) })
+	admin.isOffline = true
+	s.restoreItems(backup)
+	s.runUntilIdle()
+	expectEqual(t, "state", joiner.findConversation(id).State, ConversationActive)
 }

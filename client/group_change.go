@@ -20,6 +20,8 @@ type groupChanges struct {
 	outbox     *outbox
 	announcer  *groupAnnouncer
 	welcomer   *groupWelcomer
+	forks      *groupForks
+	resender   *groupResender
 	outcomes   *groupOutcomes
 	versions   *groupVersions
 	intents    *groupIntents
@@ -27,22 +29,28 @@ type groupChanges struct {
 
 // applyChange takes a change from the channel of the current version.
 func (c *groupChanges) applyChange(conversation *conversationRecord, post receivedPost) bool {
-	g, round := conversation.Group, post.completionRound
-	previous, deadline := g.state, postDeadline{g.state.Key, round}
+	g, round, isRepeated := conversation.Group, post.getOriginalRound(), post.originalRound != 0
+	previous, deadline := g.state, postDeadline{g.state.Key, post.completionRound}
 	next, err := previous.ApplyChange(post.author, post.payload.GetGroupChange(), post.data, c.profile.MemberKey, g.AuthorSeed)
-	if errors.Is(err, group.ErrRemoved) {
+	if err != nil && !errors.Is(err, group.ErrRemoved) {
+		return false
+	}
+	c.forks.retainRepetition(c.forks.newRepetition(conversation, post.forkKey, round, post.data), post.completionRound, g.LostRounds.containsRound(post.completionRound))
+	if err != nil {
 		g.Removal = &removalRecord{post.author, deadline}
 		c.db.SaveRecord(conversation)
-		c.outcomes.setPostDeadline(conversation, deadline)
+		if c.outcomes.setPostDeadline(conversation, deadline); isRepeated {
+			c.resender.resendPostsAfter(conversation, round)
+		}
 		c.finishRemoval(conversation)
 		return true
-	} else if err != nil {
-		return false
 	}
 	isOwn := post.id == g.ProposalID
 	// The answer to a version check would now be discarded, and this change may have started a split.
 	g.IsCheckDue = g.IsCheckDue || isOwn && g.Joining != nil && g.GapRound > g.VersionRound
-	c.versions.retireVersion(conversation, next, round)
+	c.versions.retireVersion(conversation, next, post)
+	// The members who repeated a change may lack later ones, and a check that names a fork has no answer yet.
+	g.IsCheckDue = g.IsCheckDue || isRepeated || slices.ContainsFunc(g.ForkWatches, (*forkWatch).isContradicted)
 	c.versions.setGroupState(conversation, next, round)
 	hasAddition := c.insertRosterEvents(conversation, c.authors.describeEntry(conversation, post.author), round, previous)
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
@@ -53,8 +61,13 @@ func (c *groupChanges) applyChange(conversation *conversationRecord, post receiv
 		c.outcomes.finishIntents(conversation, "", func(i intent) bool { return i.IsProposed && i.Kind != intentLeave })
 	}
 	if hasAddition {
+		c.welcomeAfterRestore(conversation, previous, !isOwn && post.author.MemberKey == c.profile.MemberKey)
 		c.outcomes.recordAddition(conversation, round)
 		c.finishSupersededRequests(conversation, previous)
+		c.resender.requeuePosts(conversation)
+	}
+	if isRepeated {
+		c.resender.resendPostsAfter(conversation, round)
 	}
 	if hasAddition && post.author.MemberKey != c.profile.MemberKey {
 		c.announcer.repeatGroupName(conversation)
@@ -126,12 +139,15 @@ func (c *groupChanges) applyDeparture(conversation *conversationRecord, post rec
 	if !isValid || slices.Contains(g.Departed, author.MemberKey) {
 		return isValid
 	}
-	c.timeline.insertEvent(conversation, post.completionRound, historyEventRecord{Kind: HistoryLeft, Actor: c.authors.describeEntry(conversation, author)})
+	c.timeline.insertEvent(conversation, post.getOriginalRound(), historyEventRecord{Kind: HistoryLeft, Actor: c.authors.describeEntry(conversation, author)})
 	if author.MemberKey == c.profile.MemberKey {
 		c.outcomes.setPostDeadline(conversation, postDeadline{g.state.Key, post.completionRound}) // A restored profile may have posted since.
-		c.versions.closeGroup(conversation, ConversationLeft)
+		c.intents.finishDeparture(conversation, post.completionRound)
 	} else {
 		g.Departed = append(g.Departed, author.MemberKey)
+		repetition := c.forks.newRepetition(conversation, post.forkKey, post.getOriginalRound(), post.data)
+		// A watched version may have a lost successor, whose members do not read its posts.
+		c.forks.retainRepetition(repetition, post.completionRound, post.originalRound == 0 && g.findForkWatch(post.forkKey) != nil)
 		c.intents.reconcileGroup(conversation)
 	}
 	return true

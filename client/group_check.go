@@ -27,6 +27,8 @@ const (
 	quietCheckInterval = 72 * time.Hour
 	// minInterruption is less than the time for which a restore of servers, or a loss of disks, stops all rounds.
 	minInterruption = 30 * time.Second
+	// minLostRoundCount is the fewest rounds that hold a change and its notice.
+	minLostRoundCount = 2
 	// checkedAdminCount is the most admins that get one check.
 	checkedAdminCount = 3
 )
@@ -101,7 +103,7 @@ func (c *groupChecks) recoverGroups(lost roundRange) {
 	c.forks.watchAllForks(lost)
 	for _, conversation := range scanByID(c.conversations.byID) {
 		if g := conversation.Group; g != nil && g.state != nil {
-			g.GapRound, g.IsCheckDue = max(g.GapRound, lost.LastRound), true
+			g.GapRound, g.IsCheckDue, g.LostRounds = max(g.GapRound, lost.LastRound), true, lost
 			if c.announcer.invalidateAnnouncement(conversation); c.profile.isAdmin(conversation) && !g.ProposalID.isZero() {
 				c.composer.sendChangeNotice(conversation)
 			}
@@ -114,8 +116,10 @@ func (c *groupChecks) recoverGroups(lost roundRange) {
 func (c *groupChecks) recordInterruptions(index session.Index) {
 	firstIdleRound := index.FirstRound - index.IdleRoundCount
 	for _, committed := range index.Rounds {
-		if committed.Round >= firstIdleRound+c.network.CountRoundsCeil(minInterruption) {
+		if committed.Round >= firstIdleRound+minLostRoundCount {
 			c.forks.watchAllForks(roundRange{firstIdleRound, committed.Round - 1})
+		}
+		if committed.Round >= firstIdleRound+c.network.CountRoundsCeil(minInterruption) {
 			for _, conversation := range scanByID(c.conversations.byID) {
 				if g := conversation.Group; g != nil && g.state != nil {
 					g.InterruptionRound = firstIdleRound
@@ -137,7 +141,8 @@ func (c *groupChecks) isCheckDue(g *groupRecord) bool {
 // checkVersion sends a version check if one is due.
 func (c *groupChecks) checkVersion(conversation *conversationRecord) {
 	g := conversation.Group
-	if conversation.State != ConversationActive || !c.isCheckDue(g) || !c.groupOrder.hasReadChanges(conversation, g.GapRound) || c.outbox.hasEntry(conversation, routeCheck) {
+	if conversation.State != ConversationActive || !c.isCheckDue(g) || !c.groupOrder.hasReadChanges(conversation, g.GapRound) || c.outbox.hasEntry(conversation, routeCheck) ||
+		c.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount) {
 		return
 	}
 	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.clock.BroadcastRound, g.GapRound), 0, false, false

@@ -23,7 +23,7 @@ func (gi *groupIntents) reconcileDeparture(conversation *conversationRecord) {
 		gi.versions.closeGroup(conversation, ConversationLeft)
 	case g.DepartureRound != 0 && gi.groupOrder.hasReadChanges(conversation, g.DepartureRound-1):
 		gi.timeline.insertEvent(conversation, g.DepartureRound, historyEventRecord{Kind: HistoryLeft, Actor: gi.authors.describeMember(conversation, gi.profile.MemberKey)})
-		gi.versions.closeGroup(conversation, ConversationLeft)
+		gi.finishDeparture(conversation, g.DepartureRound)
 	case conversation.State != ConversationLeft:
 		conversation.State = ConversationLeft
 		gi.conversations.saveConversation(conversation)
@@ -41,4 +41,13 @@ func (gi *groupIntents) recordDeparture(conversation *conversationRecord, entry 
 		g.DepartureRound = entry.getCompletionRound()
 		gi.db.SaveRecord(conversation)
 	}
+}
+
+// finishDeparture closes the group, and retains a copy of the departure of round, which is signed before the author key is erased.
+func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round uint64) {
+	g, forkKey := conversation.Group, deriveForkKey(conversation.Group.state.Key)
+	envelope := gi.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}})
+	repetition, isWatched := gi.forks.newRepetition(conversation, forkKey, round, envelope), g.findForkWatch(forkKey) != nil
+	gi.versions.closeGroup(conversation, ConversationLeft)
+	gi.forks.retainRepetition(repetition, round, isWatched)
 }

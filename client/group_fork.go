@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -11,17 +12,20 @@ import (
 
 // If the servers lose a change, those who applied it and those who did not are on different channels, and may have no
 // admin in common. The first have erased the superseded key, but keep that of its fork channel, which is derived one way
-// and carries only the IDs of successor versions. After an interruption, members read the fork channels of the versions that
-// it may have affected. Whoever reads another successor than its own is told, and writes its own for the other side.
+// and carries no post. After an interruption, members read the fork channels of the versions that it may have affected, and
+// find the lost changes there (group_repeat.go). Whoever reads the ID of another successor than its own is told, and
+// writes its own for the other side (group_merge.go).
 
 const (
 	labelForkChannel = "hush/v1/group/fork-channel\x00"
-	// A claim is type || ID of the fork channel's key || ID of the successor's key, which only forkClaimSuccessor has.
+	// A claim is type || ID of the fork channel's key || ID of the successor's key, which only forkClaimSuccessor and forkClaimWithdrawn have.
 	forkClaimSuccessor = 1
 	// forkClaimAbandoned is from an admin who has replaced the version with another admin's snapshot.
 	forkClaimAbandoned = 2
 	// forkClaimPosted is from a member who posted after the interruption, and can no longer learn of a fork.
 	forkClaimPosted = 3
+	// forkClaimWithdrawn is from a member who has abandoned the successor.
+	forkClaimWithdrawn = 4
 	// maxForkWatchCount bounds forkRecord.ForkWatches.
 	maxForkWatchCount = 16
 )
@@ -39,6 +43,22 @@ type forkRecord struct {
 	ForkWatches  []*forkWatch `cbor:",omitempty"`
 	// IsAdopted means that the member has replaced a version with a snapshot, whose admin may yet abandon it.
 	IsAdopted bool `cbor:",omitzero"`
+	// LostRounds is the newest range that the servers are known to have lost. This member may yet process a record of it.
+	LostRounds roundRange `cbor:",omitzero"`
+	// InterruptionEnds holds the last rounds of the interruptions since VersionRound, ascending.
+	InterruptionEnds []uint64 `cbor:",omitempty"`
+	// PendingClaims follow the intents that repeat the changes of an abandoned branch.
+	PendingClaims []pendingClaim `cbor:",omitempty"`
+}
+
+type pendingClaim struct {
+	Route    route
+	Envelope []byte
+}
+
+func newForkClaim(claimType byte, key channel.Key, successorID identifier) pendingClaim {
+	keyID := deriveIdentifier(key[:])
+	return pendingClaim{route{Kind: routeFork, Key: key}, slices.Concat([]byte{claimType}, keyID[:], successorID[:])}
 }
 
 // succession is a change that this member has applied in Round. ForkKey is that of the superseded version.
@@ -46,6 +66,9 @@ type succession struct {
 	ForkKey     channel.Key
 	SuccessorID identifier
 	Round       uint64
+	// Removed and Added hold the roster entries that the change affected, and Intents this member's that it fulfilled.
+	Removed, Added []group.Member `cbor:",omitempty"`
+	Intents        []intent       `cbor:",omitempty"`
 }
 
 type forkWatch struct {
@@ -54,17 +77,27 @@ type forkWatch struct {
 	SuccessorID identifier
 	// ClaimedIDs holds up to two successors that were read, so one differs from SuccessorID if any does.
 	ClaimedIDs []identifier
+	// WithdrawnID is the newest successor of a forkClaimWithdrawn.
+	WithdrawnID identifier `cbor:",omitzero"`
+	// FirstRound follows the first interruption that affects the version.
+	FirstRound uint64 `cbor:",omitzero"`
 	// InterruptionRound ends the newest interruption that affects the version.
 	InterruptionRound uint64
 	// IsLost means that an interruption covers the change to SuccessorID.
 	IsLost, IsWritten, IsNotified bool
-	// IsAbandoned is set by the first forkClaimAbandoned, so that further ones cause no version check.
+	// IsAbandoned is set by the first claim that abandons this member's branch, so that further ones cause no version check.
 	IsAbandoned bool `cbor:",omitzero"`
 }
 
-func (w *forkWatch) isContradicted() bool {
-	return slices.ContainsFunc(w.ClaimedIDs, func(id identifier) bool { return id != w.SuccessorID })
+// findRivalID returns a claimed successor that is neither this member's nor withdrawn, or the zero identifier.
+func (w *forkWatch) findRivalID() identifier {
+	if index := slices.IndexFunc(w.ClaimedIDs, func(id identifier) bool { return id != w.SuccessorID && id != w.WithdrawnID }); index >= 0 {
+		return w.ClaimedIDs[index]
+	}
+	return identifier{}
 }
+
+func (w *forkWatch) isContradicted() bool { return !w.findRivalID().isZero() }
 
 // isPossiblyStale is Conversation.MayBeStale.
 func (g *groupRecord) isPossiblyStale() bool {
@@ -100,18 +133,30 @@ func (f *groupForks) listSuccessions(conversation *conversationRecord) []*succes
 	return database.ListValues[succession](&f.db, tableGroupSuccessions.buildKey(conversation.ID[:]))
 }
 
-// recordSuccession precedes the move to the version with successorKey, which a change in round created.
-func (f *groupForks) recordSuccession(conversation *conversationRecord, successorKey channel.Key, round uint64) {
+// recordSuccession precedes the move to successor, which the change in post created.
+func (f *groupForks) recordSuccession(conversation *conversationRecord, successor *group.State, post receivedPost) {
 	g := conversation.Group
 	for _, earlier := range f.listSuccessions(conversation) {
 		if f.clock.isExpired(earlier.Round) {
 			f.db.Delete(earlier.buildKey(conversation))
 		}
 	}
-	applied := succession{deriveForkKey(g.state.Key), deriveIdentifier(successorKey[:]), round}
+	applied := succession{ForkKey: deriveForkKey(g.state.Key), SuccessorID: deriveIdentifier(successor.Key[:]), Round: post.getOriginalRound()}
+	applied.Removed, applied.Added = listRosterChanges(g.state, successor)
+	if post.id == g.ProposalID { // Any admin repeats a removal, and intentLeave is still pending.
+		applied.Intents = slices.DeleteFunc(slices.Clone(g.Intents), func(i intent) bool { return !i.IsProposed || i.Kind == intentRemove || i.Kind == intentLeave })
+	}
 	f.db.PutValue(applied.buildKey(conversation), applied)
 	if w := g.findForkWatch(applied.ForkKey); w != nil {
-		w.SuccessorID, w.IsLost = applied.SuccessorID, g.Interruption.containsRound(round)
+		w.SuccessorID, w.IsLost = applied.SuccessorID, g.LostRounds.containsRound(applied.Round) || g.Interruption.containsRound(applied.Round) || post.originalRound != 0
+		f.removeDivergedNotice(conversation)
+	}
+}
+
+// removeDivergedNotice follows the end of one cause of Conversation.MayBeStale.
+func (f *groupForks) removeDivergedNotice(conversation *conversationRecord) {
+	if !conversation.Group.isPossiblyStale() {
+		f.notices.removeNotice(NoticeGroupDiverged, conversation.ID)
 	}
 }
 
@@ -133,6 +178,7 @@ func (f *groupForks) watchAllForks(interruption roundRange) {
 func (f *groupForks) watchForks(conversation *conversationRecord, interruption roundRange) {
 	g := conversation.Group
 	g.Interruption = interruption
+	g.recordInterruptionEnd(interruption.LastRound)
 	for _, w := range g.ForkWatches {
 		w.IsWritten = false // The claim may be lost too.
 	}
@@ -164,30 +210,51 @@ func (f *groupForks) addForkWatch(conversation *conversationRecord, key channel.
 		}
 		g.ForkWatches = append(g.ForkWatches, w)
 		f.readers.updateReaders(conversation)
-		f.readers.probeChannel(f.readers.findReader(conversation.ID, key), g.Interruption.LastRound+1, f.clock.BroadcastRound)
+		w.FirstRound = min(cmp.Or(g.findInterruptionEnd(), g.Interruption.LastRound), g.Interruption.LastRound) + 1
+		f.readers.probeChannel(f.readers.findReader(conversation.ID, key), w.FirstRound, f.clock.BroadcastRound)
 	}
 	w.InterruptionRound = max(w.InterruptionRound, g.Interruption.LastRound)
 	return w
 }
 
 func (f *groupForks) sendForkClaim(conversation *conversationRecord, claimType byte, key channel.Key, successorID identifier) {
-	keyID := deriveIdentifier(key[:])
-	f.outbox.enqueueEnvelope(conversation, route{Kind: routeFork, Key: key}, slices.Concat([]byte{claimType}, keyID[:], successorID[:]), nil)
+	claim := newForkClaim(claimType, key, successorID)
+	f.outbox.enqueueEnvelope(conversation, claim.Route, claim.Envelope, nil)
 }
 
 // reconcileAdoption follows the replacement of previous with a snapshot. Members whom this admin has welcomed to
 // previous would otherwise stay there unwarned, as this member would if the snapshot's admin abandoned its version.
 func (f *groupForks) reconcileAdoption(conversation *conversationRecord, previous *group.State) {
 	if self, _ := previous.FindMember(f.profile.MemberKey); self.IsAdmin {
-		f.sendForkClaim(conversation, forkClaimAbandoned, deriveForkKey(previous.Key), identifier{})
+		conversation.Group.PendingClaims = append(conversation.Group.PendingClaims, newForkClaim(forkClaimAbandoned, deriveForkKey(previous.Key), identifier{}))
 	}
 	conversation.Group.IsAdopted = true
 	f.watchCurrentFork(conversation)
 }
 
+// withdrawSuccessions precedes the adoption of a snapshot that lacks abandoned.
+func (f *groupForks) withdrawSuccessions(conversation *conversationRecord, abandoned []*succession) {
+	g := conversation.Group
+	for _, applied := range abandoned {
+		if w := g.findForkWatch(applied.ForkKey); w != nil && w.isContradicted() {
+			g.PendingClaims = append(g.PendingClaims, newForkClaim(forkClaimWithdrawn, w.Key, w.SuccessorID))
+			f.deleteRepetitions(conversation, applied.Round-1)
+		}
+	}
+}
+
+func (f *groupForks) sendPendingClaims(conversation *conversationRecord) {
+	for _, claim := range conversation.Group.PendingClaims {
+		f.outbox.enqueueEnvelope(conversation, claim.Route, claim.Envelope, nil)
+	}
+	conversation.Group.PendingClaims = nil
+	f.db.SaveRecord(conversation)
+}
+
 // sendFinalForkClaims precedes the end of a membership. Members who applied a lost change have not read this member's later posts.
 func (f *groupForks) sendFinalForkClaims(conversation *conversationRecord) {
 	g := conversation.Group
+	f.sendPendingClaims(conversation)
 	isRecent := func(sent *database.Transient[sentEnvelope]) bool {
 		return sent.Value.Route.Kind == routePost && sent.Round > g.Interruption.LastRound
 	}
@@ -208,9 +275,14 @@ func (f *groupForks) receiveForkClaim(conversation *conversationRecord, key chan
 	}
 	w, claimedID := conversation.Group.findForkWatch(key), identifier(envelope.data[1+len(identifier{}):])
 	switch g, claimType := conversation.Group, envelope.data[0]; {
-	case claimType == forkClaimAbandoned && w.SuccessorID.isZero() && !w.IsAbandoned:
+	case claimType == forkClaimAbandoned && w.SuccessorID.isZero() && !w.IsAbandoned,
+		claimType == forkClaimWithdrawn && claimedID == w.SuccessorID && !w.IsAbandoned:
 		w.IsAbandoned, g.IsCheckDue = true, true
 		f.db.SaveRecord(conversation)
+	case claimType == forkClaimWithdrawn && claimedID != w.SuccessorID:
+		w.WithdrawnID = claimedID
+		f.conversations.saveConversation(conversation)
+		f.removeDivergedNotice(conversation)
 	case claimType == forkClaimPosted && w.IsLost:
 		f.timeline.addGap(conversation, gapRecord{GapRestored, min(w.InterruptionRound, envelope.completionRound), envelope.completionRound})
 	case claimType == forkClaimSuccessor && len(w.ClaimedIDs) < 2 && !slices.Contains(w.ClaimedIDs, claimedID):
@@ -224,13 +296,18 @@ func (f *groupForks) receiveForkClaim(conversation *conversationRecord, key chan
 // reconcileForks writes the claims and adds the notices that are due, and ends the expired watches.
 func (f *groupForks) reconcileForks(conversation *conversationRecord) {
 	g := conversation.Group
+	if len(g.PendingClaims) > 0 && len(g.Intents) == 0 {
+		f.sendPendingClaims(conversation)
+	}
+	isRepetition := func(entry *outboxEntry) bool { return entry.IsResend }
 	for _, w := range g.ForkWatches {
 		if w.isContradicted() && !w.IsNotified {
 			w.IsNotified, g.IsCheckDue = true, true
 			f.notices.addNotice(NoticeGroupDiverged, conversation.ID, f.network.CloseTime(f.clock.getCurrentRound()))
 			f.db.SaveRecord(conversation)
 		}
-		if !w.IsWritten && !w.SuccessorID.isZero() && (w.IsLost || w.isContradicted()) {
+		// A claim follows the repetition of its change, which makes it true for those who apply that.
+		if !w.IsWritten && !w.SuccessorID.isZero() && (w.IsLost || w.isContradicted()) && !slices.ContainsFunc(f.outbox.listEntries(conversation, routeFork), isRepetition) {
 			w.IsWritten = true
 			f.sendForkClaim(conversation, forkClaimSuccessor, w.Key, w.SuccessorID)
 			f.db.SaveRecord(conversation)

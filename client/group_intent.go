@@ -37,6 +37,8 @@ type intent struct {
 	ApprovalKey        channel.Key `cbor:",omitzero"`
 	// RequestRound stored the request that an intentAdd or an intentWelcome answers.
 	RequestRound uint64 `cbor:",omitzero"`
+	// MissedRound is that of the first change that the member of an intentWelcome has missed, or 0.
+	MissedRound uint64 `cbor:",omitzero"`
 	// IsProposed means that the change with groupRecord.ProposalID covers the intent.
 	IsProposed bool
 	// Name is the group's new name, and PostID identifies the envelope that carries it.
@@ -60,6 +62,8 @@ type groupIntents struct {
 	composer      *composer
 	announcer     *groupAnnouncer
 	welcomer      *groupWelcomer
+	forks         *groupForks
+	resender      *groupResender
 	outcomes      *groupOutcomes
 	versions      *groupVersions
 }
@@ -208,6 +212,10 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 		if entry.IsAnnouncement && state == MessageDelivered {
 			gi.announcer.recordAnnouncement(conversation)
 		}
+		if entry.Route.Kind == routePost {
+			gi.resender.finishPost(conversation, entry, state)
+		}
+		gi.outcomes.recordCopy(conversation, entry, state)
 		gi.outcomes.deleteRewrite(conversation, entry)
 		gi.recordDeparture(conversation, entry)
 		gi.reconcileGroup(conversation)

@@ -40,6 +40,8 @@ type joiningRecord struct {
 	SnapshotKey   channel.Key
 	Round         uint64
 	SkipsVersions bool `cbor:",omitzero"`
+	// MissedRound is that of the welcome too.
+	MissedRound uint64 `cbor:",omitzero"`
 }
 
 func (j *joiningRecord) getWatch() watch {
@@ -86,6 +88,7 @@ type groupJoins struct {
 	composer      *composer
 	announcer     *groupAnnouncer
 	forks         *groupForks
+	resender      *groupResender
 	versions      *groupVersions
 	changes       *groupChanges
 }
@@ -141,6 +144,10 @@ func (j *groupJoins) sendGroupRequest(conversation *conversationRecord, g *group
 		if g.Removal != nil { // It ends this request, as an unread change would.
 			request.ReadRound = min(request.ReadRound, g.Removal.Deadline.Round-1)
 		}
+		j.forks.describeFork(conversation, request)
+		// An answer holds only for the version and the fork that its request names.
+		joining.WelcomeKey = symmetric.ComputeMAC(joining.WelcomeKey[:], keyID[:], request.ClaimedKeyId)
+		request.WelcomeKey = joining.WelcomeKey[:]
 	}
 	payload.Control = &hushpb.Payload_GroupRequest{GroupRequest: request}
 	envelope, err := header.sealRequest(j.profile.appendRequestMACs(j.composer.encodePayload(conversation, payload), authorKey, header, conversation.ID))
@@ -168,6 +175,7 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 		return false
 	}
 	joining.SnapshotKey, joining.Round, joining.SkipsVersions = channel.Key(welcome.SnapshotKey), welcome.Round, welcome.SkipsVersions
+	joining.MissedRound = min(welcome.MissedRound, envelope.completionRound)
 	if conversation.State == ConversationPending {
 		conversation.DisplayName, conversation.DisplayNameID = "", identifier{} // A name from an earlier membership may be outdated.
 		conversation.Group.NameRound = 0
@@ -191,11 +199,16 @@ func isWelcomeValid(welcome *hushpb.GroupWelcome, storedRound uint64) bool {
 	return len(key) == len(channel.Key{}) && channel.Key(key) != channel.Key{} && welcome.Round <= storedRound
 }
 
-func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joiningRecord, refusal hushpb.GroupRefusal, round uint64) {
+func (j *groupJoins) deleteJoining(conversation *conversationRecord, joining *joiningRecord) {
 	g := conversation.Group
 	g.setJoinings(slices.DeleteFunc(g.listJoinings(), func(other *joiningRecord) bool { return other == joining }))
 	j.conversations.saveConversation(conversation)
 	j.readers.updateReaders(conversation)
+}
+
+func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joiningRecord, refusal hushpb.GroupRefusal, round uint64) {
+	g := conversation.Group
+	j.deleteJoining(conversation, joining)
 	if g.state != nil {
 		j.applyCheckRefusal(conversation, joining.AdminKey, refusal, round)
 		return
@@ -220,13 +233,25 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	if previous != nil && previous.Key == state.Key {
 		return true
 	}
+	abandoned, previousRound := j.forks.listAbandonedSuccessions(conversation, joining.MissedRound), g.VersionRound
+	if previous != nil && j.awaitsRemoval(conversation, joining, abandoned, state) {
+		j.deleteJoining(conversation, joining)
+		return false
+	}
 	if conversation.State == ConversationPending {
 		conversation.State = ConversationActive
 		j.notices.removeNotice(NoticeRemoved, conversation.ID)
 		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	}
-	g.Departed, g.MayBeStale, g.Divergence, g.WelcomerKey = nil, false, nil, joining.AdminKey
+	g.MayBeStale, g.Divergence, g.WelcomerKey = false, nil, joining.AdminKey
+	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
+		member, _ := previous.FindMember(memberKey)
+		role := state.FindRole(member)
+		return role == group.RoleNone || role == group.RoleAdmin
+	})
+	j.forks.withdrawSuccessions(conversation, abandoned)
 	j.forks.clearSuccessions(conversation)
+	j.forks.removeDivergedNotice(conversation)
 	j.authors.storeRemovalTags(conversation, envelope.data)
 	j.versions.setGroupState(conversation, state, joining.Round)
 	if admin, isInRoster := state.FindMember(joining.AdminKey); isInRoster { // The welcome's MAC covers the snapshot.
@@ -234,7 +259,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	}
 	j.announcer.invalidateAnnouncement(conversation)
 	if previous != nil {
-		j.finishResynchronization(conversation, previous, envelope.completionRound)
+		j.finishResynchronization(conversation, joining, replacedVersion{previous, previousRound, abandoned}, envelope.completionRound)
 		return true
 	}
 	j.timeline.insertEvent(conversation, joining.Round, historyEventRecord{
@@ -283,11 +308,32 @@ func (j *groupJoins) applyCheckRefusal(conversation *conversationRecord, adminKe
 	}
 }
 
-// finishResynchronization tells the member that it had stayed on previous until round.
-func (j *groupJoins) finishResynchronization(conversation *conversationRecord, previous *group.State, round uint64) {
+// replacedVersion is what a member had before a snapshot: state, the round that created it, and the changes that the snapshot lacks.
+type replacedVersion struct {
+	state     *group.State
+	round     uint64
+	abandoned []*succession
+}
+
+// finishResynchronization tells the member that it had stayed on previous until round, and repeats what it did there.
+func (j *groupJoins) finishResynchronization(conversation *conversationRecord, joining *joiningRecord, previous replacedVersion, round uint64) {
+	g := conversation.Group
 	j.timeline.insertEvent(conversation, round, historyEventRecord{Kind: HistoryResynchronized})
 	j.notices.addNotice(NoticeResynchronized, conversation.ID, j.network.CloseTime(round))
-	j.changes.insertRosterEvents(conversation, participantRecord{}, round, previous)
-	j.forks.reconcileAdoption(conversation, previous)
-	j.changes.enforceRole(conversation, postDeadline{Key: previous.Key})
+	j.changes.insertRosterEvents(conversation, participantRecord{}, joining.Round, previous.state)
+	j.db.Delete(buildVersionKey(conversation, deriveIdentifier(g.state.Key[:])))
+	if joining.MissedRound != 0 {
+		j.db.PutValue(buildVersionKey(conversation, deriveIdentifier(previous.state.Key[:])), joining.MissedRound)
+		j.markAbandonedMembers(conversation, previous.abandoned, previous.state)
+	}
+	self, _ := previous.state.FindMember(j.profile.MemberKey)
+	j.mergeAbandonedChanges(conversation, previous.abandoned, joining.MissedRound, self.IsAdmin)
+	j.forks.reconcileAdoption(conversation, previous.state)
+	if self.IsAdmin && previous.state.IsGuarded() { // A member who has joined since the interruption watches no fork channel.
+		envelope := j.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_IsAbandoned{IsAbandoned: true}})
+		g.PendingClaims = append(g.PendingClaims, pendingClaim{route{Kind: routeAbandoned, Key: previous.state.Key}, envelope})
+	}
+	j.resender.requeuePosts(conversation)
+	j.resender.resendPostsAfter(conversation, cmp.Or(joining.MissedRound, previous.round))
+	j.changes.enforceRole(conversation, postDeadline{Key: previous.state.Key})
 }

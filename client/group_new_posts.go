@@ -89,6 +89,9 @@ func (c *recordConsumer) showNewPosts(r *reader) {
 		}
 		conversation.mergeAheadSection()
 	}
+	if c.groupOrder.awaitsRepetition(conversation, c.connection.status.SyncRound, maxBacklogCount) {
+		return
+	}
 	for _, envelope := range r.newPosts.takeEnvelopes(min(c.groupOrder.findUnreadRound(conversation, g.state.GetChangeKey()), c.clock.IndexRound+1)) {
 		eventCount := len(c.events.listPending())
 		if !c.messages.isDuplicate(r.ownerID, envelope) && c.posts.receivePost(conversation, r.key, envelope) {

@@ -26,6 +26,7 @@ const (
 type groupOrder struct {
 	*environment
 	conversations *conversationTable
+	connection    *connectionState
 	readers       *readerTable
 	links         *linkTable
 }
@@ -113,7 +114,8 @@ func (o *groupOrder) isVersionRecent(conversation *conversationRecord, round uin
 // canPost reports whether the post in entry may be written in round. An admin's posts follow its own changes.
 func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntry, round uint64) bool {
 	g := conversation.Group
-	return g.ProposalID.isZero() && (!g.AwaitsAnnouncement || entry.IsAnnouncement) && o.isVersionRecent(conversation, round)
+	return g.ProposalID.isZero() && (!g.AwaitsAnnouncement || entry.IsAnnouncement) && o.isVersionRecent(conversation, round) &&
+		!o.mayLackRepetition(conversation, maxCatchUpBacklogCount)
 }
 
 // awaitsGroupChannel reports whether a record of round on r waits for another channel of its group. A check, a claim
@@ -123,9 +125,9 @@ func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
 	case channelCheck, channelFork:
 		return !o.hasReadChanges(o.conversations.byID[r.ownerID], round-1)
 	case channelGroup:
-		return o.awaitsChanges(r, round)
+		return o.awaitsChanges(r, round) || !o.connection.isBackground && o.awaitsRepetition(o.conversations.byID[r.ownerID], round-1, maxBacklogCount)
 	case channelChange:
-		return o.awaitsPosts(r, round)
+		return o.awaitsPosts(r, round) || o.awaitsRepetition(o.conversations.byID[r.ownerID], round, maxBacklogCount)
 	case channelSnapshot:
 		return o.awaitsEarlierWelcome(r)
 	case channelLink: // It waits for no index, which an admin in the background does not stream.

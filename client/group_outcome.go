@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"slices"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -94,14 +95,19 @@ func (o *groupOutcomes) recordOutcome(conversation *conversationRecord, i intent
 
 // settlePosts finishes the stored texts for which the channel has shown whether a change preceded them.
 func (o *groupOutcomes) settlePosts(conversation *conversationRecord) {
-	for _, entry := range o.outbox.listEntries(conversation, routePost) {
+	entries := o.outbox.listEntries(conversation, routePost)
+	slices.SortStableFunc(entries, func(a, b *outboxEntry) int { return bytes.Compare(b.ResentID[:], a.ResentID[:]) }) // A text waits for its copy.
+	for _, entry := range entries {
 		if entry.isRemoved || !entry.isGroupText() || !entry.isStored() {
 			continue
 		}
 		switch deadline, state := entry.Deadline, conversation.Group.state; {
 		case deadline != nil && deadline.excludesEntry(entry):
 			o.outbox.finishEntry(entry, MessageFailed)
-		case deadline != nil || state == nil || o.groupOrder.hasReadChanges(conversation, entry.getCompletionRound()-1) && !o.reconcileRewrite(conversation, entry):
+		case deadline == nil && state != nil && !o.groupOrder.hasReadChanges(conversation, entry.getCompletionRound()-1):
+		case conversation.Group.lacksCopy(entry):
+			o.reconcileRewrite(conversation, entry)
+		default:
 			o.outbox.finishEntry(entry, MessageDelivered)
 		}
 	}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
@@ -20,7 +22,12 @@ type receivedPost struct {
 	isCurrent, precedesChange bool
 	// role is the author's for a text. laterRole takes account of a change in the post's own round too.
 	role, laterRole group.Role
+	// forkKey is that of the version of a change or a departure. originalRound is 0 unless the post is from a repetition.
+	forkKey       channel.Key
+	originalRound uint64
 }
+
+func (p receivedPost) getOriginalRound() uint64 { return cmp.Or(p.originalRound, p.completionRound) }
 
 // groupPosts authenticates the envelopes on a group's channels, and applies each by its kind.
 type groupPosts struct {
@@ -32,6 +39,7 @@ type groupPosts struct {
 	verifier        *contentVerifier
 	readers         *readerTable
 	contactRequests *contactHandshake
+	forks           *groupForks
 	outcomes        *groupOutcomes
 	changes         *groupChanges
 }
@@ -62,7 +70,12 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 		return false // Its effect may depend on the backlog.
 	}
 	p.observePost(conversation, post)
+	if payload.GetGroupChange() != nil || payload.GetGroupLeave() {
+		post.forkKey = deriveForkKey(state.Key)
+	}
 	switch {
+	case payload.GetResentPost() != nil:
+		return p.receiveResentPost(conversation, key, envelope, payload.GetResentPost())
 	case payload.GetGroupChange() != nil:
 		return key == g.state.GetChangeKey() && envelope.head.Fragment.IsChannelBound && p.changes.applyChange(conversation, post)
 	case payload.GetGroupLeave():
@@ -106,6 +119,9 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 	}
 	switch {
 	case !post.isCurrent:
+	case post.author.IsAdmin && post.payload.GetIsAbandoned():
+		g.IsCheckDue = true
+		p.db.SaveRecord(conversation)
 	case post.id == g.AnnouncementID:
 		g.AnnouncementID, g.IsRenamePending = identifier{}, false
 		p.db.SaveRecord(conversation)
@@ -115,6 +131,7 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 		if g.MayBeStale && g.isVersionConfirmed(post) {
 			g.MayBeStale, g.Divergence = false, nil
 			p.conversations.saveConversation(conversation)
+			p.forks.removeDivergedNotice(conversation)
 		}
 	}
 }

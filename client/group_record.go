@@ -113,10 +113,6 @@ func (g *groupRecord) getAuthorKeyPair() deniable.KeyPair {
 
 // isPostValid reports whether the current version has the author key that signed entry. A new membership has a new key.
 func (r *conversationRecord) isPostValid(entry *outboxEntry) bool {
-	var envelope []byte
-	for _, fragment := range entry.Fragments {
-		envelope = append(envelope, fragment.Fragment.Data...)
-	}
-	_, _, ok := r.Group.state.VerifyPost(r.ID[:], envelope)
+	_, _, ok := r.Group.state.VerifyPost(r.ID[:], newSentEnvelope(entry).joinFragments())
 	return ok
 }

@@ -29,6 +29,7 @@ type groupAdmissions struct {
 	requests      *requestTable
 	verifier      *contentVerifier
 	welcomer      *groupWelcomer
+	forks         *groupForks
 	intents       *groupIntents
 }
 
@@ -85,6 +86,9 @@ func (a *groupAdmissions) receiveGroupRequest(link *linkRecord, envelope *receiv
 		a.messages.insertMessage(conversation, message)
 	}
 	a.requests.putRequest(message, requestRecord{AuthorKey: request.member.AuthorKey, WelcomeRoute: request.welcomeRoute, ApprovalKey: deriveApprovalKey(link.deriveChannelKey())})
+	a.authors.updateAuthor(conversation, message.Author, func(author *authorRecord) {
+		author.Request = &intent{Kind: intentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute}
+	})
 	a.conversations.saveConversation(conversation)
 	if !a.profile.isAdmin(conversation) {
 		a.welcomer.returnRequests(conversation)
@@ -131,13 +135,22 @@ func (a *groupAdmissions) receiveCheck(conversation *conversationRecord, envelop
 	}
 	switch state, keyID := conversation.Group.state, identifier(request.KeyId); {
 	case a.isLagging(conversation, request):
-	case a.db.HasKey(buildVersionKey(conversation, keyID)):
+	case a.findMissedRound(conversation, request) != 0:
 		a.welcomeAgain(conversation, request, envelope.completionRound)
 	case keyID != deriveIdentifier(state.Key[:]) && state.FindRole(request.member) != group.RoleNone:
 		// The two have applied different changes, or this admin lacks one, so only the admins can say which version the group continues with.
 		a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
 	}
 	return true
+}
+
+// findMissedRound returns the round of the first change of this admin's branch that the requester lacks. It returns 0
+// if the requester has this version, one that this admin does not know, or one of a branch that prevails.
+func (a *groupAdmissions) findMissedRound(conversation *conversationRecord, request *groupRequest) (round uint64) {
+	if len(request.KeyId) == len(identifier{}) && a.db.LoadValue(buildVersionKey(conversation, identifier(request.KeyId)), &round) {
+		return round
+	}
+	return a.forks.findPrevailingRound(conversation, request.GroupRequest)
 }
 
 // isLagging reports whether the requester has yet to read the change that superseded its key, and so needs no answer.
@@ -152,7 +165,12 @@ func (a *groupAdmissions) welcomeAgain(conversation *conversationRecord, request
 	switch keyID := deriveIdentifier(g.state.Key[:]); {
 	case string(request.KeyId) == string(keyID[:]):
 	case g.state.FindRole(request.member) != group.RoleNone:
-		a.intents.addIntent(conversation, intent{Kind: intentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute, RequestRound: round})
+		a.intents.addIntent(conversation, intent{
+			Kind: intentWelcome, Member: request.member, WelcomeRoute: request.welcomeRoute, RequestRound: round, MissedRound: a.findMissedRound(conversation, request),
+		})
+	case a.authors.loadAuthor(conversation.ID, request.member.MemberKey).AbandonedKey == request.member.AuthorKey,
+		request.ForkRound != 0 && !a.authors.wasRemoved(conversation, request.member.MemberKey): // Only the other branch has added the requester.
+		a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
 	default:
 		a.welcomer.sendRefusal(conversation, request.member.MemberKey, request.welcomeRoute, hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED)
 	}

@@ -14,7 +14,8 @@ type rewriteRecord struct {
 	MessageID identifier
 	// Additions holds, for each channel that a fragment was sent to, the round of the first later addition.
 	Additions []channelAddition
-	IsQueued  bool
+	// IsCopied is set once the group has accepted the copy.
+	IsCopied bool `cbor:",omitzero"`
 }
 
 type channelAddition struct {
@@ -32,8 +33,8 @@ func (r *rewriteRecord) findAdditionRound(key channel.Key) uint64 {
 	return 0
 }
 
-func (g *groupRecord) findRewrite(entry *outboxEntry) *rewriteRecord {
-	if index := slices.IndexFunc(g.Rewrites, func(rewrite *rewriteRecord) bool { return rewrite.MessageID == entry.MessageID }); index >= 0 {
+func (g *groupRecord) findRewrite(messageID identifier) *rewriteRecord {
+	if index := slices.IndexFunc(g.Rewrites, func(rewrite *rewriteRecord) bool { return rewrite.MessageID == messageID }); index >= 0 {
 		return g.Rewrites[index]
 	}
 	return nil
@@ -43,10 +44,10 @@ func (g *groupRecord) findRewrite(entry *outboxEntry) *rewriteRecord {
 func (o *groupOutcomes) recordAddition(conversation *conversationRecord, round uint64) {
 	g := conversation.Group
 	for _, entry := range o.outbox.listEntries(conversation, routePost) {
-		if !entry.isGroupText() || !entry.isAttempted() {
+		if entry.MessageID.isZero() || !entry.isAttempted() {
 			continue
 		}
-		rewrite := g.findRewrite(entry)
+		rewrite := g.findRewrite(entry.MessageID)
 		if rewrite == nil {
 			rewrite = &rewriteRecord{MessageID: entry.MessageID}
 			g.Rewrites = append(g.Rewrites, rewrite)
@@ -60,32 +61,44 @@ func (o *groupOutcomes) recordAddition(conversation *conversationRecord, round u
 	o.db.SaveRecord(conversation)
 }
 
-// reconcileRewrite queues the copy of an accepted text if a new member needs one, and reports whether that is still unsent.
-func (o *groupOutcomes) reconcileRewrite(conversation *conversationRecord, entry *outboxEntry) (isUnsent bool) {
-	rewrite := conversation.Group.findRewrite(entry)
-	if rewrite == nil {
-		return false
-	}
-	if rewrite.IsQueued {
-		return slices.ContainsFunc(o.outbox.entries, func(other *outboxEntry) bool { return other.IsResend && other.Seed == entry.Seed })
-	}
-	var fragments []channel.Fragment
-	for _, fragment := range entry.Fragments {
+// lacksCopy reports whether a new member needs a copy of the stored text in entry, and the group has accepted none.
+func (g *groupRecord) lacksCopy(entry *outboxEntry) bool {
+	rewrite := g.findRewrite(entry.MessageID)
+	return rewrite != nil && !rewrite.IsCopied && slices.ContainsFunc(entry.Fragments, func(fragment *outboxFragment) bool {
 		round := rewrite.findAdditionRound(fragment.Mailbox.Key)
-		fragments, rewrite.IsQueued = append(fragments, fragment.Fragment), rewrite.IsQueued || round != 0 && round < entry.getCompletionRound()
+		return round != 0 && round < entry.getCompletionRound()
+	})
+}
+
+// reconcileRewrite queues the copy of an accepted text that lacks one. If its author has lost the right to write that, the text is held.
+func (o *groupOutcomes) reconcileRewrite(conversation *conversationRecord, entry *outboxEntry) {
+	g := conversation.Group
+	switch {
+	case slices.ContainsFunc(o.outbox.entries, func(other *outboxEntry) bool { return other.IsResend && other.Seed == entry.Seed }):
+	case entry.Deadline != nil || g.state == nil:
+		for _, fragment := range entry.Fragments {
+			*fragment = outboxFragment{Fragment: fragment.Fragment}
+		}
+		entry.IsPartlyShown = true
+		o.outbox.holdEntry(entry)
+	default:
+		copied := o.outbox.enqueueFragments(conversation, entry.Route, newSentEnvelope(entry).Fragments)
+		copied.Seed, copied.Content, copied.IsResend, copied.ResentID = entry.Seed, entry.Content, true, entry.MessageID
 	}
-	if rewrite.IsQueued {
-		copied := o.outbox.enqueueFragments(conversation, entry.Route, fragments)
-		copied.Seed, copied.Content, copied.IsResend = entry.Seed, entry.Content, true
+}
+
+// recordCopy takes an entry that has left the outbox in state.
+func (o *groupOutcomes) recordCopy(conversation *conversationRecord, entry *outboxEntry, state MessageState) {
+	if rewrite := conversation.Group.findRewrite(entry.ResentID); rewrite != nil && state == MessageDelivered && !entry.hasLostFragment() {
+		rewrite.IsCopied = true
 		o.db.SaveRecord(conversation)
 	}
-	return rewrite.IsQueued
 }
 
 // deleteRewrite follows the end of entry.
 func (o *groupOutcomes) deleteRewrite(conversation *conversationRecord, entry *outboxEntry) {
 	g := conversation.Group
-	if finished := g.findRewrite(entry); finished != nil {
+	if finished := g.findRewrite(entry.MessageID); finished != nil {
 		g.Rewrites = slices.DeleteFunc(g.Rewrites, func(rewrite *rewriteRecord) bool { return rewrite == finished })
 		o.db.SaveRecord(conversation)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func TestSplitMemberIsResynchronized(t *testing.T) {
 			expectEqual(t, "notice", absent.hasNoticeKind(NoticeResynchronized), true)
 			absent.sendText(id, "back")
 			s.runUntilIdle()
-			s.expectTexts(admin, id, "missed", "back")
+			s.expectTexts(admin, id, slices.Concat([]string{"missed"}, map[string][]string{"by a post": {"lost"}}[name], []string{"back"})...)
 			expectEqual(t, "request count", admin.countRequests(), 0)
 		})
 	}
@@ -78,7 +79,7 @@ func TestDivergedAdminIsToldAndCanRejoin(t *testing.T) {
 	s.joinGroup(id, admin, absent)
 	absent.sendText(id, "back")
 	s.runUntilIdle()
-	s.expectTexts(admin, id, "back")
+	s.expectTexts(admin, id, "lost", "back")
 }
 
 func TestCheckOfACurrentMemberIsNotAnswered(t *testing.T) {

@@ -69,3 +69,19 @@ func (c *groupChanges) finishSupersededRequests(conversation *conversationRecord
 	}
 	c.outcomes.finishIntents(conversation, "", isSuperseded)
 }
+
+// welcomeAfterRestore ends the authorRecord.Request of each member whom the change from previous has added. If isOtherCopy,
+// another copy of this profile made that change, and may have stopped before the welcomes.
+func (c *groupChanges) welcomeAfterRestore(conversation *conversationRecord, previous *group.State, isOtherCopy bool) {
+	_, added := listRosterChanges(previous, conversation.Group.state)
+	var requests []intent
+	for _, member := range added {
+		if request := c.authors.loadAuthor(conversation.ID, member.MemberKey).Request; request != nil && request.Member.AuthorKey == member.AuthorKey {
+			requests = append(requests, *request)
+			c.authors.updateAuthor(conversation, member.MemberKey, func(author *authorRecord) { author.Request = nil })
+		}
+	}
+	if isOtherCopy {
+		c.welcomer.welcomeMembers(conversation, requests)
+	}
+}

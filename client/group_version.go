@@ -60,13 +60,13 @@ func (v *groupVersions) setGroupState(conversation *conversationRecord, state *g
 	v.forks.watchCurrentFork(conversation)
 }
 
-// retireVersion keeps what is needed to judge the remaining posts on the current channel, which a change in round superseded.
-func (v *groupVersions) retireVersion(conversation *conversationRecord, successor *group.State, round uint64) {
+// retireVersion keeps what is needed to judge the remaining posts on the current channel, which the change in post superseded.
+func (v *groupVersions) retireVersion(conversation *conversationRecord, successor *group.State, post receivedPost) {
 	g := conversation.Group
-	v.forks.recordSuccession(conversation, successor.Key, round)
-	g.Retired = append(g.Retired, retiredChannel{g.state.Key, round + v.network.CountRoundsCeil(maxGroupLag), g.state, successor})
+	v.forks.recordSuccession(conversation, successor, post)
+	g.Retired = append(g.Retired, retiredChannel{g.state.Key, post.completionRound + v.network.CountRoundsCeil(maxGroupLag), g.state, successor})
 	v.db.PutValue(buildRetiredKey(conversation, g.state.Key), retiredStates{g.state.EncodeSnapshot(), successor.EncodeSnapshot()})
-	v.db.PutValue(buildVersionKey(conversation, deriveIdentifier(g.state.Key[:])), round)
+	v.db.PutValue(buildVersionKey(conversation, deriveIdentifier(g.state.Key[:])), post.getOriginalRound())
 }
 
 func (v *groupVersions) loadGroupState(conversation *conversationRecord) (err error) {
@@ -106,7 +106,7 @@ func (v *groupVersions) releaseRetiredChannels(conversation *conversationRecord)
 func (v *groupVersions) closeGroup(conversation *conversationRecord, state ConversationState) {
 	v.forks.sendFinalForkClaims(conversation)
 	intents, isDeleted := conversation.Group.Intents, conversation.Group.IsDeleted
-	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents}
+	conversation.State, conversation.Group = state, &groupRecord{VersionRound: conversation.Group.VersionRound, Intents: intents, Rewrites: conversation.Group.Rewrites}
 	v.db.DeletePrefix(tableGroupStates.buildKey(conversation.ID[:]))
 	v.db.DeletePrefix(tableGroupVersions.buildKey(conversation.ID[:]))
 	v.forks.clearSuccessions(conversation)
@@ -115,7 +115,7 @@ func (v *groupVersions) closeGroup(conversation *conversationRecord, state Conve
 	v.readers.updateReaders(conversation)
 	v.dropAdminState(conversation)
 	for _, entry := range v.outbox.listEntries(conversation) {
-		if kind := entry.Route.Kind; kind != routeWelcome && kind != routeSnapshot && kind != routeFork {
+		if kind := entry.Route.Kind; kind != routeWelcome && kind != routeSnapshot && kind != routeFork && kind != routeAbandoned {
 			v.outbox.abandonEntry(entry, MessageFailed)
 		}
 	}

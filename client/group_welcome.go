@@ -22,8 +22,11 @@ type groupWelcomer struct {
 
 // sendWelcomes sends the current version to the members of the intents that match.
 func (w *groupWelcomer) sendWelcomes(conversation *conversationRecord, isMatch func(intent) bool) {
+	w.welcomeMembers(conversation, slices.DeleteFunc(slices.Clone(conversation.Group.Intents), func(i intent) bool { return !isMatch(i) }))
+}
+
+func (w *groupWelcomer) welcomeMembers(conversation *conversationRecord, intents []intent) {
 	g := conversation.Group
-	intents := slices.DeleteFunc(slices.Clone(g.Intents), func(i intent) bool { return !isMatch(i) })
 	if len(intents) == 0 {
 		return
 	}
@@ -36,7 +39,9 @@ func (w *groupWelcomer) sendWelcomes(conversation *conversationRecord, isMatch f
 	w.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
 	for _, added := range intents {
 		payload := cmp.Or(newOwnGroupNamePayload(conversation), w.profile.newAnnouncementPayload())
-		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound, SkipsVersions: skipsVersions(added)}}
+		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: &hushpb.GroupWelcome{
+			SnapshotKey: key[:], Round: g.VersionRound, SkipsVersions: skipsVersions(added), MissedRound: added.MissedRound,
+		}}
 		w.sendAnswer(conversation, added.Member.MemberKey, added.WelcomeRoute, payload)
 	}
 }
@@ -46,9 +51,9 @@ func (w *groupWelcomer) sendAnswer(conversation *conversationRecord, memberKey [
 	w.db.SaveRecord(conversation)
 }
 
-// sendRefusal sends nothing if the outbox is full, since others decide how many requests there are.
+// sendRefusal sends nothing if answers fill half of the outbox, since others decide how many requests there are.
 func (w *groupWelcomer) sendRefusal(conversation *conversationRecord, memberKey [32]byte, destination route, refusal hushpb.GroupRefusal) {
-	if w.outbox.checkSpace() == nil && !w.profile.isBlocked(memberKey) {
+	if len(w.outbox.listEntries(conversation, routeWelcome)) < MaxOutboxSize/2 && w.outbox.checkSpace() == nil && !w.profile.isBlocked(memberKey) {
 		w.sendAnswer(conversation, memberKey, destination, &hushpb.Payload{Control: &hushpb.Payload_GroupRefusal{GroupRefusal: refusal}})
 	}
 }

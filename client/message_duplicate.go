@@ -61,7 +61,9 @@ func (t *messageTable) isDuplicate(ownerID identifier, envelope *receivedEnvelop
 		t.db.LoadValue(tableReceived.buildKey(envelope.id[:]), &mark)
 		return mark.ContactID.isZero() || mark.ContactID == ownerID || t.db.HasKey(buildTombstoneKey(ownerID, envelope.id))
 	case message.ConversationID == ownerID:
-		t.settleHeldMessage(message, envelope.head.Round)
+		if held := (outboxEntry{ConversationID: ownerID, MessageID: message.ID}); message.State == MessageHeld && t.db.LoadValue(buildHeldKey(&held), &held) && !held.IsPartlyShown {
+			t.settleHeldMessage(message, envelope.head.Round)
+		}
 	case message.IsRecovered && t.conversations.byID[message.ConversationID].Contact != nil:
 		conversation, moved := t.conversations.byID[message.ConversationID], *message
 		moved.ID, moved.evidence = generateIdentifier(), t.loadEvidence(message)

@@ -22,6 +22,7 @@ type modelWorld struct {
 	profileCopies     map[*member]modelProfileCopy
 	serverCopyRound   uint64
 	isLossy, isOutage bool
+	absenceCount      int
 	// linkCodes holds each member's newest contact link, which may be used or revoked.
 	linkCodes map[*member]string
 }
@@ -90,6 +91,15 @@ func (w *modelWorld) applyAction(action modelAction) {
 		duration := []time.Duration{90 * time.Second, 11 * time.Minute, 25 * time.Hour}[action.parameter%3]
 		w.recordCall(nil, "skip %v", duration)
 		w.skipTime(duration)
+		o.hasSkippedDay = o.hasSkippedDay || duration > 24*time.Hour
+	case "absence": // Two of them stay below the retention period.
+		if w.absenceCount++; w.absenceCount <= 2 {
+			w.recordCall(nil, "skip 9 days")
+			w.skipTime(9 * 24 * time.Hour)
+			o.hasSkippedDay = true
+		}
+	case "oneShot":
+		w.runOneShot(actor)
 	case "toggleOffline":
 		actor.isOffline, actor.connection.status.SyncRound = !actor.isOffline, w.round
 		w.recordCall(nil, "%v is offline: %t", getModelName(actor), actor.isOffline)
@@ -111,6 +121,12 @@ func (w *modelWorld) applyAction(action modelAction) {
 		w.sendMessage(actor, chatID, action.parameter)
 	case "post":
 		w.sendMessage(actor, o.groupID, action.parameter)
+	case "backlog": // It exceeds maxReorderDistance, and the backlog that a change waits for.
+		if len(o.messages) < maxReorderDistance {
+			for range maxReorderDistance + 1 {
+				w.sendMessage(actor, []string{chatID, o.groupID}[action.parameter%2], 0)
+			}
+		}
 
 	case "toggleBlock":
 		isBlocked := !isModelBlocking(actor, target)
@@ -143,17 +159,26 @@ func (w *modelWorld) applyAction(action modelAction) {
 	case "leave":
 		if w.recordCall(actor.LeaveGroup(o.groupID), "%v leaves", getModelName(actor)) {
 			o.recordMembershipChange(actor)
-			o.hasDeparted[actor] = true
 		}
 	case "join":
 		w.requestMembership(actor, target, action.parameter%2 == 0, 1+action.parameter%3/2)
+	case "joinThroughAll": // Each admin has a link, and may approve.
+		for _, admin := range w.members {
+			if admin != actor {
+				w.requestMembership(actor, admin, action.parameter%2 == 0, 1)
+			}
+		}
+	case "answerAll":
+		for _, m := range w.members {
+			w.answerRequests(m, true)
+		}
 	case "toggleAdmin":
 		isAdmin := !findModelConversation(target, o.groupID).IsAdmin
 		w.recordCall(actor.SetGroupAdmin(o.groupID, fingerprint, isAdmin), "%v makes %v an admin: %t", getModelName(actor), getModelName(target), isAdmin)
 	case "toggleAnnouncement":
 		isOn := !findModelConversation(actor, o.groupID).IsAnnouncementOnly
 		if w.recordCall(actor.SetAnnouncementOnly(o.groupID, isOn), "%v sets announcements only: %t", getModelName(actor), isOn) {
-			o.hasGroupChanged, o.hasAudienceChanged = true, true
+			o.hasRestricted = true
 		}
 
 	case "flood": // The backlog lets a change overtake the posts.
@@ -180,6 +205,11 @@ func (w *modelWorld) applyAction(action modelAction) {
 		w.rollBackServers(w.serverCopyRound)
 		o.recordRollback(w.serverCopyRound)
 		w.skipTime(time.Minute)
+	case "acceptLoss":
+		shardMask := []byte{0x80, 1}[action.parameter%2]
+		w.recordCall(nil, "the shards of mask %d lose the records after round %d", shardMask, w.serverCopyRound)
+		w.acceptLoss(w.serverCopyRound, shardMask)
+		o.recordRollback(w.serverCopyRound)
 	default:
 		panic("unknown action " + action.kind)
 	}
@@ -195,6 +225,19 @@ func (w *modelWorld) advanceRounds(roundCount int) {
 		w.oracle.observeMembers()
 		w.oracle.checkDeadlines()
 	}
+}
+
+// runOneShot runs m as a command does: in a new process, until its outbox is empty, and then no longer.
+func (w *modelWorld) runOneShot(m *member) {
+	const maxRoundCount = 30
+	w.recordCall(nil, "%v runs one command", getModelName(m))
+	w.restartMember(m)
+	w.oracle.runNumbers[m]++
+	m.isOffline, m.connection.status.SyncRound = false, w.round
+	for roundCount := 0; roundCount == 0 || roundCount < maxRoundCount && m.GetStatus().OutboxSize > 0; roundCount++ {
+		w.advanceRounds(1)
+	}
+	m.isOffline = true
 }
 
 // settleMembers runs a healthy network until the online members are idle, and then checks them.
@@ -290,7 +333,6 @@ func (w *modelWorld) requestMembership(joiner, admin *member, isSingleUse bool, 
 	for ; err == nil && pasteCount > 0; pasteCount-- {
 		if w.recordCall(getError(joiner.JoinGroup(link.Code, "", "")), "%v asks %v to join (single use: %t)", getModelName(joiner), getModelName(admin), isSingleUse) {
 			w.oracle.recordMembershipChange(joiner)
-			w.oracle.hasAudienceChanged = true
 		}
 	}
 }

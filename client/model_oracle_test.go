@@ -80,21 +80,27 @@ type modelOracle struct {
 	messages   []*modelMessage
 	runNumbers map[*member]int
 	// isChanging holds the members whose removal, departure or admission may not yet have reached everyone,
-	// and hasChanged all who ever had one. hasDeparted omits the admissions.
-	isChanging, hasChanged, hasDeparted map[*member]bool
+	// and hasChanged all who ever had one.
+	isChanging, hasChanged map[*member]bool
 	// removals holds each admin and the member whom it was allowed to remove, until either outcome is seen.
-	removals                     map[modelPair]bool
-	hasGroupChanged, hasLostData bool
-	// hasAudienceChanged follows a request to join or a change of the announcement-only flag.
-	hasAudienceChanged, hasRolledBack bool
+	removals map[modelPair]bool
+	// hasRestored holds the members whose profile has returned to a copy, and hasRemoved those who have tried to remove another.
+	hasRestored, hasRemoved map[*member]bool
+	// hasRolledBack follows any loss by the servers, hasRestricted a change of the announcement-only flag, and hasSkippedDay an absence of all members.
+	hasRolledBack, hasRestricted, hasSkippedDay bool
 }
 
 func newModelOracle(network *simulation) *modelOracle {
 	return &modelOracle{
 		network: network, hasBlocked: map[modelPair]bool{}, blocks: map[modelPair]*modelBlock{}, chatIDs: map[modelPair]string{},
 		runNumbers: map[*member]int{}, isChanging: map[*member]bool{}, hasChanged: map[*member]bool{}, removals: map[modelPair]bool{},
-		hasDeparted: map[*member]bool{},
+		hasRestored: map[*member]bool{}, hasRemoved: map[*member]bool{},
 	}
+}
+
+// hasLostData reports whether the servers or one of members have lost data.
+func (o *modelOracle) hasLostData(members ...*member) bool {
+	return o.hasRolledBack || slices.ContainsFunc(members, func(m *member) bool { return o.hasRestored[m] })
 }
 
 func getModelName(m *member) string { return m.GetProfile().Name }
@@ -148,7 +154,7 @@ func (o *modelOracle) recordSend(author *member, sent Message) {
 		case m == author:
 			continue
 		case conversationID == o.groupID:
-			isSplitKnown := o.hasLostData && (findModelConversation(author, o.groupID).MayBeStale || findModelConversation(m, o.groupID).MayBeStale)
+			isSplitKnown := o.hasRolledBack && (findModelConversation(author, o.groupID).MayBeStale || findModelConversation(m, o.groupID).MayBeStale)
 			delivery.isOwed = !isSplitKnown && !o.isChanging[m] && o.isInRoster(author, m) && o.isInRoster(m, m)
 		case conversationID == o.chatIDs[modelPair{author, m}]:
 			delivery.isOwed = true
@@ -185,8 +191,8 @@ func (o *modelOracle) recordWithdrawal(author, recipient *member) {
 
 // recordRemoval keeps the removed member's entitlement to the posts that are already delivered.
 func (o *modelOracle) recordRemoval(admin, removed *member) {
-	o.hasChanged[removed], o.hasDeparted[removed] = true, true
-	o.isChanging[removed], o.removals[modelPair{admin, removed}], o.hasGroupChanged = true, true, true
+	o.hasChanged[removed], o.hasRemoved[admin] = true, true
+	o.isChanging[removed], o.removals[modelPair{admin, removed}] = true, true
 	for _, message := range o.messages {
 		if delivery := message.deliveries[removed]; delivery != nil && message.conversationID == o.groupID && message.state != MessageDelivered {
 			delivery.isOwed = false
@@ -196,7 +202,7 @@ func (o *modelOracle) recordRemoval(admin, removed *member) {
 
 // recordMembershipChange follows the member's own departure or request to join.
 func (o *modelOracle) recordMembershipChange(m *member) {
-	o.isChanging[m], o.hasChanged[m], o.hasGroupChanged = true, true, true
+	o.isChanging[m], o.hasChanged[m] = true, true
 	for _, other := range o.network.members {
 		delete(o.removals, modelPair{other, m})
 	}
@@ -211,7 +217,7 @@ func (o *modelOracle) recordMembershipChange(m *member) {
 // were copied during its last run, so it must say that it lacks its own messages only from firstDetectableRun on.
 func (o *modelOracle) recordRestore(m *member, firstDetectableRun int) {
 	o.runNumbers[m]++
-	o.hasLostData = true
+	o.hasRestored[m] = true
 	maps.Copy(o.isChanging, o.hasChanged) // The restored profile has yet to read those changes.
 	for _, other := range o.network.members {
 		if block := o.blocks[modelPair{m, other}]; block != nil && !block.isSettled {
@@ -234,8 +240,7 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int) {
 }
 
 func (o *modelOracle) recordRollback(lastKeptRound uint64) {
-	o.hasLostData, o.hasRolledBack = true, true
-	clear(o.removals)
+	o.hasRolledBack = true
 	clear(o.blocks)
 	for _, message := range o.messages {
 		message.isExposed = true
@@ -319,8 +324,8 @@ func (o *modelOracle) observeNotice(m *member, notice Notice) {
 	if !slices.Contains(modelLossNotices, notice.Kind) {
 		return
 	}
-	if !o.hasLostData {
-		reportModelViolation("false_warning", "%s has the notice %s about %s, but no profile or server lost data", getModelName(m), notice.Kind, o.describeConversation(m, notice.ConversationID))
+	if !o.isNoticeJustified(m, notice) {
+		reportModelViolation("false_warning", "%s has the notice %s about %s, without a loss of data that explains it", getModelName(m), notice.Kind, o.describeConversation(m, notice.ConversationID))
 	}
 	for _, message := range o.messages {
 		if !message.isExposed && !slices.Contains(modelSplitNotices, notice.Kind) || notice.ConversationID != "" && notice.ConversationID != message.conversationID {
@@ -338,18 +343,32 @@ func (o *modelOracle) observeNotice(m *member, notice Notice) {
 	}
 }
 
+// isNoticeJustified reports whether there has been a loss of the kind that notice tells m of.
+func (o *modelOracle) isNoticeJustified(m *member, notice Notice) bool {
+	switch notice.Kind {
+	case "restored", "outdated":
+		return o.hasRestored[m]
+	case "rollback", "group_diverged":
+		return o.hasRolledBack
+	case "undecryptable":
+		return slices.ContainsFunc(o.network.members, func(other *member) bool {
+			return o.chatIDs[modelPair{m, other}] == notice.ConversationID && o.hasLostData(m, other)
+		})
+	}
+	return o.hasLostData(m)
+}
+
 // isResendPromised reports whether the notice of a rollback says that message is sent again, and so tells of no loss.
 func (o *modelOracle) isResendPromised(message *modelMessage, recipient *member) bool {
 	if message.conversationID == o.groupID {
-		return !message.isAbandoned && !o.isResendPrevented(message, recipient)
+		return !message.isAbandoned && !o.isResendPrevented(recipient)
 	}
 	return !message.isAbandoned && !o.hasBlocked[modelPair{message.author, recipient}]
 }
 
-// isResendPrevented reports whether a change may keep a post from being sent again. A third member's removal or departure cannot.
-func (o *modelOracle) isResendPrevented(post *modelMessage, recipient *member) bool {
-	return o.hasAudienceChanged || o.hasChanged[post.author] || o.hasChanged[recipient]
-}
+// isResendPrevented reports whether recipient's membership may have ended before a post was sent again. If its author
+// cannot send it, the post must stop being delivered.
+func (o *modelOracle) isResendPrevented(recipient *member) bool { return o.hasChanged[recipient] }
 
 func (o *modelOracle) observeBlocks(m *member) {
 	blocked := testutil.RequireValue(m.ListBlocked())
@@ -422,17 +441,17 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 	case message.isAbandoned:
 	case !message.state.IsFinal():
 		reportModelViolation("unfinished_message", "%s is %s", message.label, message.state)
-	case message.state == MessageFailed && !o.hasLostData && !message.wasPending && (!isPost || !o.hasGroupChanged):
+	case message.state == MessageFailed && !o.mayFail(message):
 		reportModelViolation("needless_failure", "%s failed, although its author may send it", message.label)
 	}
 	for m, delivery := range message.deliveries {
-		if message.state == MessageFailed && delivery.wasShown && !o.hasLostData {
+		if (message.state == MessageFailed || message.state == MessageCancelled) && delivery.wasShown && !message.isAbandoned {
 			reportModelViolation("false_failure", "%s failed, but %s saw it", message.label, getModelName(m))
 		}
 		if message.state != MessageDelivered || !delivery.isOwed || delivery.isShown || m.isOffline || !isPost && o.isAwaitingAcceptance(message, m) {
 			continue
 		}
-		if isPost && delivery.isResendAnnounced && o.isResendPrevented(message, m) { // The change may have preceded the resend.
+		if isPost && delivery.isResendAnnounced && o.isResendPrevented(m) { // The change may have preceded the resend.
 			continue
 		}
 		// A deleted chat shows no gap. Its notice of the unanswered resend request takes minutes, and finishRun checks the message again.
@@ -441,12 +460,21 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 		}
 		// While its author has it and answers, only a loss of data may turn a message into a gap.
 		// An author who has left after a rollback may have posted on a version that the recipient had superseded.
-		isAuthorUnreachable := o.hasBlocked[modelPair{message.author, m}] || isPost && o.hasRolledBack && o.hasDeparted[message.author]
+		isAuthorUnreachable := o.hasBlocked[modelPair{message.author, m}] || isPost && o.hasRolledBack && o.hasChanged[message.author]
 		if !message.isExposed && !message.isAbandoned && !isAuthorUnreachable || !o.hasGap(m, message) {
 			reportModelViolation("silent_loss", "%s from %s to %s is delivered, but %s does not see it, and neither was told",
 				message.label, getModelName(message.author), o.describeConversation(message.author, message.conversationID), getModelName(m))
 		}
 	}
+}
+
+// mayFail reports whether the author may have lost the right to send message, or was accepted over a day after sending it.
+// An admin's posts also fail with the removal that they waited for.
+func (o *modelOracle) mayFail(message *modelMessage) bool {
+	if message.conversationID == o.groupID {
+		return o.hasRestricted || o.hasChanged[message.author] || o.hasRemoved[message.author]
+	}
+	return message.wasPending && o.hasSkippedDay
 }
 
 // hasGap reports whether m's history is marked as incomplete at the time of message.
@@ -487,7 +515,7 @@ func (o *modelOracle) checkHistories(m *member) {
 			reportModelViolation("duplicate_read", "%s has %s twice", getModelName(m), message.label)
 		case index < lastIndexes[key]:
 			reportModelViolation("wrong_order", "%s has %s before its author's earlier %.4s", getModelName(m), message.label, history[lastIndexes[key]].Text)
-		case message.state == MessageDelivered && !o.hasLostData && !bytes.Equal(history[index].Tag, message.tag):
+		case message.state == MessageDelivered && !o.hasLostData(m, message.author) && !bytes.Equal(history[index].Tag, message.tag):
 			reportModelViolation("second_tag", "%s has %s with another tag than its author", getModelName(m), message.label)
 		default:
 			lastIndexes[key] = index
@@ -509,9 +537,9 @@ func (o *modelOracle) checkGroup() {
 			isListed, ownRoster := o.isInRoster(viewer, m), listModelRoster(m, o.groupID)
 			switch {
 			case findModelConversation(m, o.groupID).MayBeStale: // The member is told to join again.
-			case isListed && len(ownRoster) == 0 && !o.hasLostData:
+			case isListed && len(ownRoster) == 0:
 				reportModelViolation("false_member", "%s lists %s, whose state is %s", getModelName(viewer), getModelName(m), findModelConversation(m, o.groupID).State)
-			case len(ownRoster) > 0 && !slices.Equal(o.omitFormerMembers(roster), o.omitFormerMembers(ownRoster)):
+			case len(ownRoster) > 0 && !slices.Equal(roster, ownRoster):
 				reportModelViolation("split_group", "%s sees %.12q, and %s sees %.12q", getModelName(viewer), roster, getModelName(m), ownRoster)
 			case isListed && o.removals[modelPair{viewer, m}]:
 				reportModelViolation("false_removal", "%s removed %s, who is still a member, and was not told", getModelName(viewer), getModelName(m))
@@ -519,16 +547,6 @@ func (o *modelOracle) checkGroup() {
 		}
 	}
 	clear(o.removals)
-}
-
-// omitFormerMembers returns roster without those who have left, if a rollback of the servers may have erased their departure.
-func (o *modelOracle) omitFormerMembers(roster []string) []string {
-	return slices.DeleteFunc(slices.Clone(roster), func(entry string) bool {
-		return o.hasRolledBack && slices.ContainsFunc(o.network.members, func(m *member) bool {
-			state := findModelConversation(m, o.groupID).State
-			return strings.HasPrefix(entry, m.GetProfile().Member) && (state == ConversationLeft || state == ConversationPending)
-		})
-	})
 }
 
 // checkTimers requires that a member who is promised disappearing messages has a contact who applies that timer.

@@ -16,6 +16,7 @@ func TestModelRegressions(t *testing.T) {
 	t.Parallel()
 	for mix, seeds := range map[string][]uint64{
 		"members":          {3100030},
+		"groupLosses":      {1025},
 		"restores":         {800057},
 		"contactRestores":  {700052, 950129, 3100085},
 		"contactRollbacks": {3100042},
@@ -168,7 +169,7 @@ func TestMemberOfAnAbandonedVersionIsTold(t *testing.T) {
 	first, second, m, other := s.members[0], s.members[1], s.members[2], s.members[3]
 	s.forkByRollback(id, first)
 	second.isOffline = false
-	testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
+	testutil.PanicOnError(second.SetGroupAdmin(id, first.GetProfile().Member, false)) // No admin can then merge the two versions.
 	s.runUntilIdle()
 	second.isOffline, first.isOffline = true, false
 	s.runUntilIdle()
@@ -183,8 +184,7 @@ func TestMemberOfAnAbandonedVersionIsTold(t *testing.T) {
 		testutil.PanicOnError(m.DismissNotice(notice.ID))
 	}
 	s.joinGroup(id, second, first)
-	s.runRounds(2) // The version check is queued in the round after the claim is read.
-	s.runUntilIdle()
+	s.runOnly(s.members...)
 	expectEqual(t, "notice", m.hasNoticeKind(NoticeGroupDiverged), true)
 	other.sendText(id, "a post on the abandoned version does not end the warning")
 	s.runUntilIdle()

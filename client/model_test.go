@@ -44,6 +44,8 @@ var modelMixes = func() map[string]map[string]int {
 	faults := map[string]int{"outage": 3, "toggleLoss": 4}
 	restores := map[string]int{"copyProfile": 4, "restoreBackup": 2, "restoreFiles": 2, "confirmRestore": 2}
 	rollbacks := map[string]int{"copyServers": 3, "rollBackServers": 3}
+	commands := map[string]int{"oneShot": 10, "absence": 1, "backlog": 1, "joinThroughAll": 4, "answerAll": 4}
+	losses := map[string]int{"copyServers": 3, "acceptLoss": 3}
 	send, post := map[string]int{"send": 20}, map[string]int{"post": 20}
 	mergeWeights := func(parts ...map[string]int) map[string]int {
 		weights := map[string]int{}
@@ -55,18 +57,21 @@ var modelMixes = func() map[string]map[string]int {
 		return weights
 	}
 	return map[string]map[string]int{
-		"faults":           mergeWeights(send, post, faults),
-		"contacts":         mergeWeights(send, contacts),
-		"groups":           mergeWeights(post, groups),
-		"members":          mergeWeights(send, post, faults, contacts, groups),
-		"restores":         mergeWeights(send, post, restores),
-		"contactRestores":  mergeWeights(send, contacts, restores),
-		"groupRestores":    mergeWeights(post, groups, restores),
-		"memberRestores":   mergeWeights(send, post, faults, contacts, groups, restores),
-		"rollbacks":        mergeWeights(send, post, faults, rollbacks),
-		"contactRollbacks": mergeWeights(send, contacts, rollbacks),
-		"groupFloods":      mergeWeights(post, groups, faults, map[string]int{"flood": 10}),
-		"groupRollbacks":   mergeWeights(post, groups, rollbacks),
+		"faults":               mergeWeights(send, post, faults),
+		"contacts":             mergeWeights(send, contacts),
+		"groups":               mergeWeights(post, groups),
+		"members":              mergeWeights(send, post, faults, contacts, groups),
+		"restores":             mergeWeights(send, post, restores),
+		"contactRestores":      mergeWeights(send, contacts, restores),
+		"groupRestores":        mergeWeights(post, groups, restores),
+		"memberRestores":       mergeWeights(send, post, faults, contacts, groups, restores),
+		"rollbacks":            mergeWeights(send, post, faults, rollbacks),
+		"contactRollbacks":     mergeWeights(send, contacts, rollbacks),
+		"groupFloods":          mergeWeights(post, groups, faults, map[string]int{"flood": 10}),
+		"groupRollbacks":       mergeWeights(post, groups, rollbacks),
+		"groupLosses":          mergeWeights(post, groups, losses),
+		"commands":             mergeWeights(send, post, groups, commands),
+		"restoresAndRollbacks": mergeWeights(send, post, restores, rollbacks),
 	}
 }()
 

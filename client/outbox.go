@@ -24,6 +24,7 @@ const (
 	routeNotice       routeKind = 36 // The channel of the posts of the version that a change applies to.
 	routeReminder     routeKind = 37 // The channel of a link's reminders.
 	routeFork         routeKind = 35 // The fork channel of a group's version.
+	routeAbandoned    routeKind = 38 // The guarded channel of the posts of a version that this admin has abandoned.
 )
 
 // route says where an envelope goes.
@@ -53,12 +54,16 @@ type outboxEntry struct {
 	AbandonedState MessageState `cbor:",omitzero"`
 	// IsResend marks an envelope that the servers had stored and then lost. It has no MessageID.
 	IsResend bool `cbor:",omitzero"`
+	// ResentID is set on such a copy of a post. It identifies the original envelope, which the copy may contain sealed.
+	ResentID identifier `cbor:",omitzero"`
 	// LostRounds covers the rounds that the servers have lost since the first attempt. A record of those rounds may remain without its hint.
 	LostRounds roundRange `cbor:",omitzero"`
 	// IsAnnouncement marks a text that carries this member's name and its proof for the group's current version.
 	IsAnnouncement bool `cbor:",omitzero"`
 	// WasHeld marks a text that may have been delivered before this entry was queued.
 	WasHeld bool `cbor:",omitzero"`
+	// IsPartlyShown marks a held post that some members lack even if its author reads it from the channel.
+	IsPartlyShown bool `cbor:",omitzero"`
 	// HasStaleCopies means that recipients may hold every fragment, and lack only a timely head.
 	HasStaleCopies bool `cbor:",omitzero"`
 	// SealingKey is that of a request's link.
@@ -103,7 +108,10 @@ func (e *outboxEntry) isAttempted() bool {
 	return slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return fragment.IsStored || fragment.AttemptRound != 0 })
 }
 
-func (e *outboxEntry) isGroupText() bool { return e.Route.Kind == routePost && !e.MessageID.isZero() }
+// isGroupText reports whether the group can refuse e, which holds a text or the copy of a post.
+func (e *outboxEntry) isGroupText() bool {
+	return e.Route.Kind == routePost && (!e.MessageID.isZero() || !e.ResentID.isZero())
+}
 
 func (e *outboxEntry) isStored() bool {
 	return !slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return !fragment.IsStored })

@@ -56,6 +56,7 @@ func (f *outboxFragment) isAbsent() bool { return !f.IsStored && f.AttemptRound 
 func (o *outbox) holdEntry(entry *outboxEntry) {
 	o.removeEntries(entry)
 	held := *entry
+	held.IsPartlyShown = entry.IsPartlyShown || entry.Deadline != nil
 	held.AbandonedState, held.Deadline, held.IsAnnouncement = "", nil, false
 	o.db.PutValue(buildHeldKey(entry), &held)
 	o.setMessageState(entry, MessageHeld)

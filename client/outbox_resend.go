@@ -18,44 +18,83 @@ type sentEnvelope struct {
 	Fragments      []channel.Fragment
 	// FirstRound stored the oldest fragment. The database.Transient's round stored the newest.
 	FirstRound uint64
+	// OriginalRound completed the first copy. Earlier releases omit it.
+	OriginalRound uint64 `cbor:",omitzero"`
 }
 
 func buildSentEnvelopeKey(conversationID, envelopeID identifier) []byte {
 	return tableSentEnvelopes.buildKey(conversationID[:], envelopeID[:])
 }
 
-// retainEnvelope keeps no envelope whose route holds a group's key, because superseded keys must be erased.
+func (s *sentEnvelope) joinFragments() (envelope []byte) {
+	for _, fragment := range s.Fragments {
+		envelope = append(envelope, fragment.Data...)
+	}
+	return envelope
+}
+
+func (s *sentEnvelope) buildKey() []byte {
+	return buildSentEnvelopeKey(s.ConversationID, deriveIdentifier(s.joinFragments()))
+}
+
+func (s *sentEnvelope) getOriginalRound() uint64 { return cmp.Or(s.OriginalRound, s.FirstRound) }
+
+func newSentEnvelope(entry *outboxEntry) *sentEnvelope {
+	sent := &sentEnvelope{ConversationID: entry.ConversationID, Route: entry.Route, Seed: entry.Seed, Content: entry.Content, OriginalRound: entry.getCompletionRound()}
+	for _, fragment := range entry.Fragments {
+		sent.Fragments = append(sent.Fragments, fragment.Fragment)
+	}
+	return sent
+}
+
+// findSentEnvelope returns what is retained of the envelope that entry writes, or nil.
+func (o *outbox) findSentEnvelope(entry *outboxEntry) *sentEnvelope {
+	if !entry.ResentID.isZero() {
+		return database.FindTransient[sentEnvelope](&o.db, buildSentEnvelopeKey(entry.ConversationID, entry.ResentID))
+	}
+	return database.FindTransient[sentEnvelope](&o.db, newSentEnvelope(entry).buildKey())
+}
+
+// retainEnvelope keeps no envelope whose route holds a group's key. See group_repeat.go for changes and departures.
 func (o *outbox) retainEnvelope(entry *outboxEntry) {
-	if kind := entry.Route.Kind; kind != routeContact && kind != routePost && kind != routeRequest {
+	var sent *sentEnvelope
+	if entry.IsResend {
+		sent = o.findSentEnvelope(entry) // It is nil if the message was deleted during the resend.
+	} else if slices.Contains([]routeKind{routeContact, routePost, routeRequest, routeWelcome, routeSnapshot}, entry.Route.Kind) {
+		sent = newSentEnvelope(entry)
+	}
+	if sent == nil {
 		return
 	}
-	sent := &sentEnvelope{ConversationID: entry.ConversationID, Route: entry.Route, Seed: entry.Seed, Content: entry.Content, FirstRound: entry.getCompletionRound()}
-	var envelope []byte
+	sent.OriginalRound, sent.FirstRound = sent.getOriginalRound(), entry.getCompletionRound()
 	for _, fragment := range entry.Fragments {
-		sent.Fragments, sent.FirstRound = append(sent.Fragments, fragment.Fragment), min(sent.FirstRound, fragment.StoredRound)
-		envelope = append(envelope, fragment.Fragment.Data...)
+		sent.FirstRound = min(sent.FirstRound, fragment.StoredRound)
 	}
-	key := buildSentEnvelopeKey(entry.ConversationID, deriveIdentifier(envelope))
-	if entry.IsResend && !o.db.HasKey(key) {
-		return // The message was deleted during the resend.
-	}
-	database.PutTransient(&o.db, key, entry.getCompletionRound(), sent)
-	if entry.LostRounds != (roundRange{}) && slices.ContainsFunc(entry.Fragments, func(fragment *outboxFragment) bool { return entry.LostRounds.containsRound(fragment.StoredRound) }) {
+	database.PutTransient(&o.db, sent.buildKey(), entry.getCompletionRound(), sent)
+	if entry.Route.Kind != routePost && entry.hasLostFragment() { // For a post, see groupResender.finishPost.
 		o.resendEnvelope(*sent)
 	}
 }
 
-// resendEnvelope queues the same bytes, so a recipient who has the envelope discards it. A text stays delivered.
+func (e *outboxEntry) hasLostFragment() bool {
+	return e.LostRounds != (roundRange{}) && slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return e.LostRounds.containsRound(fragment.StoredRound) })
+}
+
+// extendLostRounds adds rounds to the LostRounds of entry, if it may be stored.
+func (o *outbox) extendLostRounds(entry *outboxEntry, rounds roundRange) {
+	if entry.isAttempted() {
+		entry.LostRounds = roundRange{min(cmp.Or(entry.LostRounds, rounds).FirstRound, rounds.FirstRound), max(entry.LostRounds.LastRound, rounds.LastRound)}
+		o.db.SaveRecord(entry)
+	}
+}
+
+// resendEnvelope queues the same bytes, so a recipient who has the envelope discards it. A text stays delivered. It takes no post.
 func (o *outbox) resendEnvelope(sent sentEnvelope) {
 	conversation := o.conversations.byID[sent.ConversationID]
-	if conversation == nil {
+	switch {
+	case conversation == nil, sent.Route.Kind == routeRequest && conversation.State != ConversationPending:
 		return
-	}
-	expectedState := ConversationActive
-	if sent.Route.Kind == routeRequest || conversation.Contact != nil && conversation.State == ConversationPending {
-		expectedState = ConversationPending
-	}
-	if conversation.State != expectedState || conversation.Contact != nil && o.profile.isBlocked(conversation.Contact.MemberKey) {
+	case conversation.Contact != nil && (!conversation.isListed() || o.profile.isBlocked(conversation.Contact.MemberKey)):
 		return
 	}
 	entry := o.enqueueFragments(conversation, sent.Route, sent.Fragments)
@@ -72,10 +111,7 @@ func (o *outbox) markLost(rounds roundRange) []sentEnvelope {
 	isQueued := map[channel.Digest]bool{}
 	for _, entry := range o.entries {
 		isQueued[entry.Fragments[0].Fragment.ComputeDigest()] = true
-		if entry.isAttempted() {
-			entry.LostRounds = roundRange{min(cmp.Or(entry.LostRounds, rounds).FirstRound, rounds.FirstRound), max(entry.LostRounds.LastRound, rounds.LastRound)}
-			o.db.SaveRecord(entry)
-		}
+		o.extendLostRounds(entry, rounds)
 		for _, fragment := range entry.Fragments {
 			if slices.ContainsFunc(fragment.UnansweredRounds, rounds.containsRound) {
 				fragment.MayBeRead = true

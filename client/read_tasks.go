@@ -35,11 +35,21 @@ func (s *readScheduler) hasWaitingPost(r *reader) bool {
 	})
 }
 
+// isRepetitionAwaited reports whether r reads the fork channel of the current version, and other reads or writes wait for it.
+func (s *readScheduler) isRepetitionAwaited(r *reader) bool {
+	conversation := s.conversations.byID[r.ownerID]
+	g := conversation.Group
+	return g.findCurrentWatch() == g.findForkWatch(r.key) &&
+		(!s.connection.isBackground || g.IsChangeExpected || len(s.outbox.listEntries(conversation, routePost, routeChange)) > 0 && s.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount))
+}
+
 // prioritizeReads adjusts the flow of r's reads during a catch-up, and in the background. It puts new messages, and
 // the reads that the member's own wait for, ahead of the backlog.
 func (s *readScheduler) prioritizeReads(reads *schedule.Flow, r *reader, isCatchingUp bool) {
 	switch {
 	case (isCatchingUp || s.connection.isBackground) && s.hasWaitingPost(r):
+		reads.IsBulk, reads.IsUrgent = false, true
+	case r.kind == channelFork && s.isRepetitionAwaited(r):
 		reads.IsBulk, reads.IsUrgent = false, true
 	case s.groupOrder.isChangeExpected(r):
 		reads.IsBulk = false

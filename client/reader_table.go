@@ -170,6 +170,9 @@ func (t *readerTable) updateCursor(r *reader, period channel.Period, change func
 // probeChannel reads the daily mailboxes of the rounds from firstRound to lastRound, whose hints were not examined.
 func (t *readerTable) probeChannel(r *reader, firstRound, lastRound uint64) {
 	firstRound = max(firstRound, t.clock.getFirstLiveRound(lastRound))
+	if r != nil && r.kind == channelFork {
+		firstRound = max(firstRound, t.conversations.byID[r.ownerID].Group.findForkWatch(r.key).FirstRound)
+	}
 	for r != nil && firstRound <= lastRound {
 		period := channel.FindPeriod(t.network, firstRound, true)
 		t.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.AddProbe(firstRound, min(period.LastRound, lastRound)) })

@@ -6,6 +6,7 @@ type envelopeDispatcher struct {
 	links         *linkTable
 	direct        *directReceiver
 	forks         *groupForks
+	changes       *groupChanges
 	admissions    *groupAdmissions
 	joins         *groupJoins
 	posts         *groupPosts
@@ -31,6 +32,10 @@ func (d *envelopeDispatcher) receiveEnvelope(r *reader, envelope *receivedEnvelo
 	case channelSnapshot:
 		return d.joins.receiveSnapshot(conversation, r.key, envelope)
 	case channelFork:
+		if envelope.data[0] == forkRepetition {
+			d.changes.receiveRepetition(conversation, r.key, envelope)
+			return false // As for a claim.
+		}
 		return d.forks.receiveForkClaim(conversation, r.key, envelope)
 	case channelCheck:
 		return d.admissions.receiveCheck(conversation, envelope)

@@ -25,7 +25,7 @@ type recordConsumer struct {
 
 // consumeChannel is consumeRecords for r, and for the readers of its group that waited for r.
 func (c *recordConsumer) consumeChannel(r *reader) {
-	if r.kind != channelGroup && r.kind != channelChange {
+	if r.kind != channelGroup && r.kind != channelChange && r.kind != channelFork {
 		c.consumeRecords(r)
 		return
 	}

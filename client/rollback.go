@@ -22,13 +22,14 @@ func (*replyLog) GetKey() []byte { return tableReplyLog.buildKey() }
 // rollbackDetector finds the rounds that the servers have lost, and has their envelopes written again.
 type rollbackDetector struct {
 	*environment
-	notices     *noticeTable
-	timeline    *timeline
-	readers     *readerTable
-	outbox      *outbox
-	groupChecks *groupChecks
-	settings    *settingTable
-	reports     *reportTable
+	notices       *noticeTable
+	conversations *conversationTable
+	readers       *readerTable
+	outbox        *outbox
+	postResender  *groupResender
+	groupChecks   *groupChecks
+	settings      *settingTable
+	reports       *reportTable
 
 	replyLog replyLog
 }
@@ -92,13 +93,16 @@ func (d *rollbackDetector) applyAcceptedLosses(index session.Index, previousRoun
 
 // recoverLostRecords writes again what was stored from firstRound to lastRound, and tells the member.
 func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
-	lost := d.outbox.markLost(roundRange{firstRound, lastRound})
-	additionTimes := d.timeline.mapAdditionTimes()
-	for _, envelope := range lost {
-		// A member must not read the posts from before it joined.
-		if d.network.CloseTime(envelope.FirstRound).UnixMilli() >= additionTimes[envelope.ConversationID] {
+	lostPosts := map[identifier][]sentEnvelope{}
+	for _, envelope := range d.outbox.markLost(roundRange{firstRound, lastRound}) {
+		if envelope.Route.Kind == routePost {
+			lostPosts[envelope.ConversationID] = append(lostPosts[envelope.ConversationID], envelope)
+		} else {
 			d.outbox.resendEnvelope(envelope)
 		}
+	}
+	for id, conversation := range scanByID(d.conversations.byID) {
+		d.postResender.resendPosts(conversation, lostPosts[id])
 	}
 	d.groupChecks.recoverGroups(roundRange{firstRound, lastRound})
 	d.settings.relogSettings(roundRange{firstRound, lastRound})

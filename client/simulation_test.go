@@ -39,6 +39,8 @@ type simulation struct {
 	members   []*member
 	mailboxes map[[32]byte][]onion.Record
 	hints     map[uint32][]session.RoundHints
+	// losses holds the accepted losses that the indexes announce.
+	losses []*hushpb.AcceptedLoss
 	// intake holds the complete reports.
 	intake []receivedReport
 
@@ -293,7 +295,7 @@ func (s *simulation) deliverOutcome(m *member, slots []session.Slot, injected fa
 func (s *simulation) deliverIndexes(m *member) {
 	deliverIndex := func(bucket uint32, firstRound uint64) {
 		start, _ := slices.BinarySearchFunc(s.hints[bucket], firstRound, func(h session.RoundHints, round uint64) int { return int(h.Round) - int(round) })
-		index := session.Index{IsBroadcast: bucket != 0, FirstRound: firstRound, LastRound: s.round, Rounds: s.hints[bucket][start:], IdleRoundCount: firstRound - 1}
+		index := session.Index{IsBroadcast: bucket != 0, FirstRound: firstRound, LastRound: s.round, Rounds: s.hints[bucket][start:], IdleRoundCount: firstRound - 1, Losses: s.losses}
 		if start > 0 {
 			index.IdleRoundCount -= s.hints[bucket][start-1].Round
 		}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/group"
@@ -64,16 +66,14 @@ func (t *timeline) recordWithheld(conversation *conversationRecord, member group
 	}
 }
 
-// mapAdditionTimes returns the Unix milliseconds at which each group last gained a member.
-func (t *timeline) mapAdditionTimes() map[identifier]int64 {
-	times := map[identifier]int64{}
-	for id := range t.conversations.byID {
-		for _, event := range database.ListValues[historyEventRecord](&t.db, tableHistoryEvents.buildKey(id[:])) {
-			if event.Kind == HistoryAdded {
-				times[id] = max(times[id], event.TimeMs)
-			}
+// listAdditionTimes returns the Unix milliseconds at which the group gained a member, ascending.
+func (t *timeline) listAdditionTimes(conversation *conversationRecord) (times []int64) {
+	for _, event := range database.ListValues[historyEventRecord](&t.db, tableHistoryEvents.buildKey(conversation.ID[:])) {
+		if event.Kind == HistoryAdded {
+			times = append(times, event.TimeMs)
 		}
 	}
+	slices.Sort(times)
 	return times
 }
 

@@ -79,7 +79,7 @@ func (l *channelLayer) wireComponents(env *environment, s *session.Session, tabl
 	l.links = linkTable{
 		environment: env, conversations: &tables.conversations, readers: &l.readers, byID: map[identifier]*linkRecord{},
 	}
-	l.groupOrder = groupOrder{environment: env, conversations: &tables.conversations, readers: &l.readers, links: &l.links}
+	l.groupOrder = groupOrder{environment: env, conversations: &tables.conversations, connection: &l.connection, readers: &l.readers, links: &l.links}
 	l.readPolicy = readPolicy{
 		environment: env, conversations: &tables.conversations, requests: &tables.requests, connection: &l.connection, readers: &l.readers,
 		links: &l.links, resends: &tables.resends,
@@ -126,17 +126,18 @@ func (l *contactLayer) wireComponents(env *environment, tables *tableLayer, chan
 
 // groupLayer is the protocol of groups.
 type groupLayer struct {
-	announcer   groupAnnouncer
-	welcomer    groupWelcomer
-	forks       groupForks
-	outcomes    groupOutcomes
-	versions    groupVersions
-	intents     groupIntents
-	changes     groupChanges
-	admissions  groupAdmissions
-	joins       groupJoins
-	groupChecks groupChecks
-	posts       groupPosts
+	announcer    groupAnnouncer
+	welcomer     groupWelcomer
+	forks        groupForks
+	postResender groupResender
+	outcomes     groupOutcomes
+	versions     groupVersions
+	intents      groupIntents
+	changes      groupChanges
+	admissions   groupAdmissions
+	joins        groupJoins
+	groupChecks  groupChecks
+	posts        groupPosts
 }
 
 func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channels *channelLayer, direct *contactLayer) {
@@ -148,6 +149,10 @@ func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channe
 	l.forks = groupForks{
 		environment: env, notices: &tables.notices, conversations: &tables.conversations, timeline: &tables.timeline,
 		readers: &channels.readers, outbox: &channels.outbox,
+	}
+	l.postResender = groupResender{
+		environment: env, timeline: &tables.timeline, messages: &tables.messages, outbox: &channels.outbox, composer: &channels.composer,
+		announcer: &l.announcer, forks: &l.forks,
 	}
 	l.outcomes = groupOutcomes{
 		environment: env, notices: &tables.notices, conversations: &tables.conversations, authors: &tables.authors,
@@ -161,22 +166,22 @@ func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channe
 	l.intents = groupIntents{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, timeline: &tables.timeline,
 		links: &channels.links, groupOrder: &channels.groupOrder, outbox: &channels.outbox, composer: &channels.composer,
-		announcer: &l.announcer, welcomer: &l.welcomer, outcomes: &l.outcomes, versions: &l.versions,
+		announcer: &l.announcer, welcomer: &l.welcomer, forks: &l.forks, resender: &l.postResender, outcomes: &l.outcomes, versions: &l.versions,
 	}
 	l.changes = groupChanges{
 		environment: env, notices: &tables.notices, authors: &tables.authors, timeline: &tables.timeline, requests: &tables.requests,
 		readers: &channels.readers, groupOrder: &channels.groupOrder, outbox: &channels.outbox, announcer: &l.announcer,
-		welcomer: &l.welcomer, outcomes: &l.outcomes, versions: &l.versions, intents: &l.intents,
+		welcomer: &l.welcomer, forks: &l.forks, resender: &l.postResender, outcomes: &l.outcomes, versions: &l.versions, intents: &l.intents,
 	}
 	l.admissions = groupAdmissions{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, messages: &tables.messages,
-		requests: &tables.requests, verifier: &channels.verifier, welcomer: &l.welcomer, intents: &l.intents,
+		requests: &tables.requests, verifier: &channels.verifier, welcomer: &l.welcomer, forks: &l.forks, intents: &l.intents,
 	}
 	l.joins = groupJoins{
 		environment: env, notices: &tables.notices, conversations: &tables.conversations, authors: &tables.authors,
 		timeline: &tables.timeline, messages: &tables.messages, verifier: &channels.verifier, readers: &channels.readers,
 		links: &channels.links, groupOrder: &channels.groupOrder, outbox: &channels.outbox, composer: &channels.composer,
-		announcer: &l.announcer, forks: &l.forks, versions: &l.versions, changes: &l.changes,
+		announcer: &l.announcer, forks: &l.forks, resender: &l.postResender, versions: &l.versions, changes: &l.changes,
 	}
 	l.groupChecks = groupChecks{
 		environment: env, conversations: &tables.conversations, readers: &channels.readers, groupOrder: &channels.groupOrder,
@@ -186,7 +191,7 @@ func (l *groupLayer) wireComponents(env *environment, tables *tableLayer, channe
 	l.posts = groupPosts{
 		environment: env, conversations: &tables.conversations, authors: &tables.authors, timeline: &tables.timeline,
 		messages: &tables.messages, verifier: &channels.verifier, readers: &channels.readers, contactRequests: &direct.contactRequests,
-		outcomes: &l.outcomes, changes: &l.changes,
+		forks: &l.forks, outcomes: &l.outcomes, changes: &l.changes,
 	}
 }
 
@@ -241,7 +246,7 @@ type receiveLayer struct {
 func (l *receiveLayer) wireComponents(env *environment, tables *tableLayer, channels *channelLayer, direct *contactLayer, groups *groupLayer, account *accountLayer) {
 	l.dispatcher = envelopeDispatcher{
 		conversations: &tables.conversations, links: &channels.links, direct: &direct.direct, forks: &groups.forks,
-		admissions: &groups.admissions, joins: &groups.joins, posts: &groups.posts, inbox: &account.inbox, recovery: &account.recovery,
+		changes: &groups.changes, admissions: &groups.admissions, joins: &groups.joins, posts: &groups.posts, inbox: &account.inbox, recovery: &account.recovery,
 	}
 	l.assembler = envelopeAssembler{
 		environment: env, conversations: &tables.conversations, messages: &tables.messages, readers: &channels.readers,
@@ -253,8 +258,8 @@ func (l *receiveLayer) wireComponents(env *environment, tables *tableLayer, chan
 		posts: &groups.posts, assembler: &l.assembler,
 	}
 	l.rollback = rollbackDetector{
-		environment: env, notices: &tables.notices, timeline: &tables.timeline, readers: &channels.readers, outbox: &channels.outbox,
-		groupChecks: &groups.groupChecks, settings: &account.settings, reports: &tables.reports,
+		environment: env, notices: &tables.notices, conversations: &tables.conversations, readers: &channels.readers, outbox: &channels.outbox,
+		postResender: &groups.postResender, groupChecks: &groups.groupChecks, settings: &account.settings, reports: &tables.reports,
 	}
 	l.liveReceiver = liveReceiver{
 		environment: env, live: &channels.live, readers: &channels.readers, readPolicy: &channels.readPolicy, consumer: &l.consumer,

@@ -106,7 +106,7 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 	if s.settings.isUnlogged(conversation) || destination.Kind == routeAnnouncement && !s.groupOrder.isVersionRecent(conversation, round) {
 		return channel.Mailbox{}, false
 	}
-	if destination.Kind == routeChange && s.outbox.hasEntry(conversation, routeNotice) {
+	if destination.Kind == routeChange && (s.outbox.hasEntry(conversation, routeNotice) || s.groupOrder.mayLackRepetition(conversation, maxBacklogCount)) {
 		return channel.Mailbox{}, false
 	}
 	// New members refuse what this admin writes over maxAnnouncementDelay before their snapshot, and the client can stop at any time.
@@ -125,6 +125,7 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 	// A requester chooses the key of its welcome, and must not direct this admin's write into a guarded channel.
 	if conversation.Group != nil && destination.Kind != routeWelcome {
 		mailbox.Guard = conversation.Group.findGuard(destination.Key)
+		mailbox.Guard.IsGuarded = mailbox.Guard.IsGuarded || destination.Kind == routeAbandoned
 	}
 	return mailbox, true
 }

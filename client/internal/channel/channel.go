@@ -32,7 +32,7 @@
 //	approvals      HMAC(link's key, "link/approval-channel")                broadcast        GroupApprovals
 //	welcome        HMAC(author seed, "group/welcome-key" || encryption key) joiner's bucket  Payload
 //	version check  a link's, with an admin's author key as encryption key   broadcast        HPKE ciphertext
-//	fork           HMAC(group key, "group/fork-channel")                    broadcast        fork claim
+//	fork           HMAC(group key, "group/fork-channel")                    broadcast        fork claim, or repeated change
 //	snapshot       SHA-256("group/snapshot" || snapshot)                    broadcast        GroupSnapshot
 //	posts          the group key                                            broadcast        signed post
 //	changes        HMAC(group key, "group/change-key")                      broadcast        signed post

@@ -116,6 +116,8 @@ type Payload struct {
 	//	*Payload_OfferedLink
 	//	*Payload_GroupRefusal
 	//	*Payload_ChangeNotice
+	//	*Payload_ResentPost
+	//	*Payload_IsAbandoned
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -343,6 +345,24 @@ func (x *Payload) GetChangeNotice() bool {
 	return false
 }
 
+func (x *Payload) GetResentPost() []byte {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_ResentPost); ok {
+			return x.ResentPost
+		}
+	}
+	return nil
+}
+
+func (x *Payload) GetIsAbandoned() bool {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_IsAbandoned); ok {
+			return x.IsAbandoned
+		}
+	}
+	return false
+}
+
 type isPayload_Control interface {
 	isPayload_Control()
 }
@@ -401,6 +421,16 @@ type Payload_ChangeNotice struct {
 	ChangeNotice bool `protobuf:"varint,21,opt,name=change_notice,json=changeNotice,proto3,oneof"`
 }
 
+type Payload_ResentPost struct {
+	// The envelope of the author's earlier post, which the servers have lost, sealed for the members of that post's version.
+	ResentPost []byte `protobuf:"bytes,22,opt,name=resent_post,json=resentPost,proto3,oneof"`
+}
+
+type Payload_IsAbandoned struct {
+	// The author, an admin, has replaced this version with another admin's snapshot.
+	IsAbandoned bool `protobuf:"varint,23,opt,name=is_abandoned,json=isAbandoned,proto3,oneof"`
+}
+
 func (*Payload_ContactRequest) isPayload_Control() {}
 
 func (*Payload_TimerSeconds) isPayload_Control() {}
@@ -424,6 +454,10 @@ func (*Payload_OfferedLink) isPayload_Control() {}
 func (*Payload_GroupRefusal) isPayload_Control() {}
 
 func (*Payload_ChangeNotice) isPayload_Control() {}
+
+func (*Payload_ResentPost) isPayload_Control() {}
+
+func (*Payload_IsAbandoned) isPayload_Control() {}
 
 // ContactRequest is written to a contact link's channel.
 type ContactRequest struct {
@@ -589,7 +623,11 @@ type GroupRequest struct {
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	KeyId   []byte `protobuf:"bytes,6,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// In a version check: the author has read that version's channel through this round, and found no change.
-	ReadRound     uint64 `protobuf:"varint,7,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
+	ReadRound uint64 `protobuf:"varint,7,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
+	// In a version check: the author applied a change in fork_round, and another member claims that the same version
+	// led to the key with claimed_key_id instead.
+	ForkRound     uint64 `protobuf:"varint,8,opt,name=fork_round,json=forkRound,proto3" json:"fork_round,omitempty"`
+	ClaimedKeyId  []byte `protobuf:"bytes,9,opt,name=claimed_key_id,json=claimedKeyId,proto3" json:"claimed_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +711,20 @@ func (x *GroupRequest) GetReadRound() uint64 {
 	return 0
 }
 
+func (x *GroupRequest) GetForkRound() uint64 {
+	if x != nil {
+		return x.ForkRound
+	}
+	return 0
+}
+
+func (x *GroupRequest) GetClaimedKeyId() []byte {
+	if x != nil {
+		return x.ClaimedKeyId
+	}
+	return nil
+}
+
 // GroupWelcome tells a new member where the GroupSnapshot is. Its content is the group's name if the
 // admin chose that, and otherwise the admin's display name.
 type GroupWelcome struct {
@@ -683,6 +735,8 @@ type GroupWelcome struct {
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// An earlier version added the member, who cannot read that version's posts with this snapshot.
 	SkipsVersions bool `protobuf:"varint,3,opt,name=skips_versions,json=skipsVersions,proto3" json:"skips_versions,omitempty"`
+	// For a member of the group: the round of the first change that it has missed, or 0 if that is unknown.
+	MissedRound   uint64 `protobuf:"varint,4,opt,name=missed_round,json=missedRound,proto3" json:"missed_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +790,13 @@ func (x *GroupWelcome) GetSkipsVersions() bool {
 		return x.SkipsVersions
 	}
 	return false
+}
+
+func (x *GroupWelcome) GetMissedRound() uint64 {
+	if x != nil {
+		return x.MissedRound
+	}
+	return 0
 }
 
 // GroupApprovals holds the welcomes of several members who used one link.
@@ -1072,7 +1133,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xba\a\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x82\b\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1101,7 +1162,10 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rcontact_offer\x18\x1f \x01(\fH\x00R\fcontactOffer\x12#\n" +
 	"\foffered_link\x18  \x01(\fH\x00R\vofferedLink\x12<\n" +
 	"\rgroup_refusal\x18\x14 \x01(\x0e2\x15.hush.v1.GroupRefusalH\x00R\fgroupRefusal\x12%\n" +
-	"\rchange_notice\x18\x15 \x01(\bH\x00R\fchangeNoticeB\t\n" +
+	"\rchange_notice\x18\x15 \x01(\bH\x00R\fchangeNotice\x12!\n" +
+	"\vresent_post\x18\x16 \x01(\fH\x00R\n" +
+	"resentPost\x12#\n" +
+	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandonedB\t\n" +
 	"\acontrol\"\x98\x01\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
@@ -1117,7 +1181,7 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\vfirst_round\x18\x03 \x01(\x04R\n" +
 	"firstRound\x12,\n" +
 	"\x12is_reply_requested\x18\x04 \x01(\bR\x10isReplyRequested\x12*\n" +
-	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\xe0\x01\n" +
+	"\x11first_shown_round\x18\x05 \x01(\x04R\x0ffirstShownRound\"\xa5\x02\n" +
 	"\fGroupRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
@@ -1129,11 +1193,15 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06key_id\x18\x06 \x01(\fR\x05keyId\x12\x1d\n" +
 	"\n" +
-	"read_round\x18\a \x01(\x04R\treadRound\"n\n" +
+	"read_round\x18\a \x01(\x04R\treadRound\x12\x1d\n" +
+	"\n" +
+	"fork_round\x18\b \x01(\x04R\tforkRound\x12$\n" +
+	"\x0eclaimed_key_id\x18\t \x01(\fR\fclaimedKeyId\"\x91\x01\n" +
 	"\fGroupWelcome\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\fR\vsnapshotKey\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12%\n" +
-	"\x0eskips_versions\x18\x03 \x01(\bR\rskipsVersions\"@\n" +
+	"\x0eskips_versions\x18\x03 \x01(\bR\rskipsVersions\x12!\n" +
+	"\fmissed_round\x18\x04 \x01(\x04R\vmissedRound\"@\n" +
 	"\x0eGroupApprovals\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\fR\aentries\"\xef\x01\n" +
@@ -1229,6 +1297,8 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_OfferedLink)(nil),
 		(*Payload_GroupRefusal)(nil),
 		(*Payload_ChangeNotice)(nil),
+		(*Payload_ResentPost)(nil),
+		(*Payload_IsAbandoned)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

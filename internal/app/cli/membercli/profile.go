@@ -36,7 +36,7 @@ var noticeTexts = map[client.NoticeKind]string{
 		"Check them, and add missing contacts again: until then, their messages do not reach you.",
 	client.NoticeOutdated:  "Another copy of this profile was in use, or this one was restored from copied files. Hush recovers what it can. Use only one copy. " + stolenProfileHint,
 	client.NoticeOtherCopy: "Another copy of this profile is in use. Stop one of the two, and do not use it again. " + stolenProfileHint,
-	client.NoticeRollback:  "the servers lost messages that they stored after this time; those are sent again when their authors are online, unless they deleted them or the group's members or rules change first; if you left a group since then, it may still list you, so ask an admin to remove you",
+	client.NoticeRollback:  "the servers lost messages that they stored after this time; those are sent again when their authors are online, unless they deleted them or can no longer post; your own posts are then held",
 	client.NoticeWarning:   "A moderator warned you.",
 }
 

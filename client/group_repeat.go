@@ -1,0 +1,130 @@
+package client
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+// Each member retains the changes and departures that it applies. If the servers lose one, the member repeats it on the
+// fork channel of its version, which takes neither an admin nor the erased key. All members write the same bytes, so the
+// mailbox stores one copy. A reader who is still on that version applies it as if it had read the original.
+//
+//	repetition = 5 || the round that stored the original (8) || the signed envelope
+
+const (
+	forkRepetition       = 5
+	repetitionHeaderSize = 1 + 8
+	// maxInterruptionEndCount bounds forkRecord.InterruptionEnds.
+	maxInterruptionEndCount = 64
+)
+
+// recordInterruptionEnd keeps the oldest ends, because a repetition can follow any of them, and the newest.
+func (g *groupRecord) recordInterruptionEnd(round uint64) {
+	ends := slices.DeleteFunc(g.InterruptionEnds, func(end uint64) bool { return end < g.VersionRound || end == round })
+	g.InterruptionEnds = append(ends[:min(len(ends), maxInterruptionEndCount-1)], round)
+	slices.Sort(g.InterruptionEnds)
+}
+
+// findInterruptionEnd returns the last round of the first interruption that may have erased a record of the current version, or 0.
+func (g *groupRecord) findInterruptionEnd() uint64 {
+	if index, _ := slices.BinarySearch(g.InterruptionEnds, g.VersionRound); index < len(g.InterruptionEnds) {
+		return g.InterruptionEnds[index]
+	}
+	return 0
+}
+
+// findCurrentWatch returns the watch of the current version's fork channel, or nil.
+func (g *groupRecord) findCurrentWatch() *forkWatch {
+	if index := slices.IndexFunc(g.ForkWatches, func(w *forkWatch) bool { return w.SuccessorID.isZero() }); index >= 0 {
+		return g.ForkWatches[index]
+	}
+	return nil
+}
+
+// awaitsRepetition reports whether the current version's fork channel may have an unread record of round or earlier.
+// Any member can write that channel, so a backlog of over maxPendingCount records is not awaited.
+func (o *groupOrder) awaitsRepetition(conversation *conversationRecord, round, maxPendingCount uint64) bool {
+	w := conversation.Group.findCurrentWatch()
+	if w == nil {
+		return false
+	}
+	r := o.readers.findReader(conversation.ID, w.Key)
+	return r.hasPendingRecord(round) && r.countPending() <= maxPendingCount
+}
+
+// mayLackRepetition reports whether a member who was away has yet to learn of an interruption, or to read what followed it.
+func (o *groupOrder) mayLackRepetition(conversation *conversationRecord, maxPendingCount uint64) bool {
+	round := conversation.Group.GapRound
+	if o.connection.isBackground { // Each probe ends a gap, and a read of this channel before each post would cost a slot.
+		round = min(round, max(o.connection.status.SyncRound, conversation.Group.Interruption.LastRound+1))
+	}
+	return o.clock.IndexRound < round || o.awaitsRepetition(conversation, round, maxPendingCount)
+}
+
+// newRepetition returns the retained form of envelope, which round stored for the version with forkKey.
+func (f *groupForks) newRepetition(conversation *conversationRecord, forkKey channel.Key, round uint64, envelope []byte) sentEnvelope {
+	record := slices.Concat([]byte{forkRepetition}, encodeUint64(round), envelope)
+	return sentEnvelope{
+		ConversationID: conversation.ID, Route: route{Kind: routeFork, Key: forkKey}, FirstRound: round, OriginalRound: round,
+		Fragments: channel.Split(record, f.network.OnionLayout.RecordBodySize, true),
+	}
+}
+
+// retainRepetition takes a repetition whose newest copy is in storedRound, and writes it now if isDue.
+func (f *groupForks) retainRepetition(repetition sentEnvelope, storedRound uint64, isDue bool) {
+	if database.PutTransient(&f.db, repetition.buildKey(), storedRound, repetition); isDue {
+		f.outbox.resendEnvelope(repetition)
+	}
+}
+
+// deleteRepetitions deletes those of the rounds after lastRound, and their queued copies.
+func (f *groupForks) deleteRepetitions(conversation *conversationRecord, lastRound uint64) {
+	for _, sent := range f.outbox.listSentEnvelopes(conversation) {
+		if sent.Value.Route.Kind == routeFork && sent.Value.OriginalRound > lastRound {
+			f.db.Delete(sent.Value.buildKey())
+			f.outbox.removeEntries(slices.DeleteFunc(f.outbox.listEntries(conversation, routeFork), func(entry *outboxEntry) bool {
+				return entry.Fragments[0].Fragment.ComputeDigest() != sent.Value.Fragments[0].ComputeDigest()
+			})...)
+		}
+	}
+}
+
+// receiveRepetition takes an envelope of that type from the fork channel with key.
+func (c *groupChanges) receiveRepetition(conversation *conversationRecord, key channel.Key, envelope *receivedEnvelope) {
+	g := conversation.Group
+	if len(envelope.data) < repetitionHeaderSize || g.Removal != nil {
+		return
+	}
+	original := *envelope
+	original.data = envelope.data[repetitionHeaderSize:]
+	original.id = deriveIdentifier(original.data)
+	author, encoded, ok := g.state.VerifyPost(conversation.ID[:], original.data)
+	payload, err := hushpb.Unmarshal[hushpb.Payload](encoded)
+	if !ok || err != nil {
+		return
+	}
+	post := receivedPost{receivedEnvelope: &original, payload: payload, author: author, forkKey: key, precedesChange: true}
+	post.originalRound = min(max(binary.BigEndian.Uint64(envelope.data[1:]), 1), envelope.completionRound)
+	// Members who were reading did not watch the channel before the interruption, and so would not apply an earlier record.
+	switch end := g.findInterruptionEnd(); {
+	case payload.GetGroupLeave():
+		c.applyDeparture(conversation, post)
+	case payload.GetGroupChange() != nil && key == deriveForkKey(g.state.Key) && end != 0 && end < envelope.completionRound:
+		post.originalRound = min(max(post.originalRound, g.VersionRound), envelope.completionRound)
+		c.applyChange(conversation, post)
+	}
+}
+
+// listRosterChanges returns the entries that only previous has, and those that only next has.
+func listRosterChanges(previous, next *group.State) (removed, added []group.Member) {
+	listMissing := func(state, other *group.State) []group.Member {
+		members := mapRoster(other)
+		return slices.DeleteFunc(slices.Clone(state.Roster), func(member group.Member) bool { return members[member.MemberKey].AuthorKey == member.AuthorKey })
+	}
+	return listMissing(previous, next), listMissing(next, previous)
+}

@@ -1,0 +1,20 @@
+# A restore erased a removal or a departure, or forked a group for good
+
+A model that wrote none of the code found this on real processes, restoring every server.
+
+**Cause.** Nobody wrote a lost change again, because that took the erased key. The repair needed an admin to answer each member's version check. An answer could also arrive after the member's own later change, and revert it.
+
+**Fix.** Every member retains the changes and departures that it applies, and repeats a lost one on its version's fork channel. A member who was away reads that channel before it writes. If two changes compete, the earlier prevails: the other branch adopts a snapshot, and its admins propose their changes again. An answer counts only for the version that its check named.
+
+| Option | Result |
+| --- | --- |
+| An admin writes the change again on its own channel | It needs the superseded key for the notice, and that admin online |
+| Members who applied a lost change return to the servers' version | They would post to a removed member until an admin returns |
+| Members switch to any signed change that claims to be earlier | A removed admin could take the group back after any outage |
+| **Repeat on the fork channel, and merge through an admin of both branches** | Any one member who saw the change suffices |
+
+If everyone who knows of a removal stays offline, nobody can enforce it. If the later branch has removed or demoted every admin who has the earlier change, both sides keep the warning.
+
+**Cost.** Each member stores 30 days of changes, and writes the lost ones. Any two uncommitted rounds, instead of 30 s, start a watch of the fork channel, which is one more read in each session. A post or a change after an absence waits for that read and for the indexes. In Data saver, a running member can read a repetition up to 6 hours late. Earlier releases ignore repetitions, and rely on version checks.
+
+**Test.** `TestRemovalSurvivesALoss`, `TestDepartureSurvivesALoss` and `TestForkedGroupMergesWithEveryChange` in `client`, which fail without the fix, and the model's mixes `groupRollbacks` and `groupLosses`.
