@@ -12,8 +12,8 @@
 | Issue nothing until the import | An operator without a backup could never resume, and delivery would stop after 2 epochs |
 | **Seal the new chain key to the other ratchets, in each directory** | Any backup opens the later ratchets transitively, even those of a group that never imported |
 
-A chain key is sealed to no later epoch than its own, so it does not outlive its erasure.
+A chain key is sealed to no later epoch than its own, so it does not outlive its erasure. A third model found that disks from before a recovery lacked the later ratchet, so a running group opens the sealed keys too.
 
 **Cost.** Each directory grows by about 90 bytes for each loss. Wiping moderation no longer invalidates a stolen key backup.
 
-**Test.** `moderation.TestOneKeyBackupSurvivesRepeatedLosses`.
+**Tests.** `moderation.TestOneKeyBackupSurvivesRepeatedLosses`, `moderation.TestRollbackToBeforeARecoveryRestoresItsKeys`.

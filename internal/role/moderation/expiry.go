@@ -51,11 +51,16 @@ func (m *Moderation) planExpiry(committedRound uint64) (command *hushpb.Moderati
 
 // findDrainedRound returns the last round, up to the current one, whose reports have all been answered.
 func (m *Moderation) findDrainedRound(view *state.View) uint64 {
+	return min(m.env.CurrentRound(), m.findIntakeRound(view))
+}
+
+// findIntakeRound returns the round that every shard's cursor has reached. It does not depend on this operator's clocks.
+func (m *Moderation) findIntakeRound(view *state.View) uint64 {
 	shards := m.env.Store.Topology(directory.Mailbox).Shards
 	if len(shards) == 0 {
 		return 0
 	}
-	round := m.env.CurrentRound()
+	round := uint64(math.MaxUint64)
 	for _, shard := range shards {
 		round = min(round, view.GetCursor(shard.Number).Round)
 	}

@@ -62,3 +62,18 @@ func TestLateKeyImportRebuildsATimelyCase(t *testing.T) {
 	importedKey := testutil.RequireValue(keyring.ParseBackup(backup.Code))[0].ChainKey
 	nodetest.WaitUntil(t, "the imported key is erased", func() bool { return !c.isOnModerationDisks(importedKey) })
 }
+
+func TestRollbackToBeforeARecoveryRestoresItsKeys(t *testing.T) {
+	c := startConversation(t)
+	backup := testutil.RequireValue(c.admin.ExportKeys(c.ctx, nil))
+	c.stopOperator(directory.Moderation)
+	oldDisks := c.saveDisks()
+	c.wipeModeration(2)
+	testutil.RequireValue(c.admin.ImportKeys(c.ctx, backup))
+	c.advanceClock(6 * day)
+	conversationID := testutil.RequireValue(c.sender.ListConversations())[0].ID
+	report := testutil.RequireValue(c.recipient.ExportReport(c.sendText(c.sender, c.recipient, conversationID, "a later threat")))
+
+	c.rollBack(oldDisks)
+	c.expectVerdict(report, franking.VerdictVerified)
+}

@@ -130,6 +130,7 @@ func (m *Moderation) runLeaderTasks(ctx context.Context) {
 	tasks.Go(func() { m.env.RepeatStep(ctx, "deliver resolutions", pollWork(deliveryInterval, m.deliverResolutions)) })
 	tasks.Go(func() { m.env.RepeatStep(ctx, "run timers", pollWork(timerInterval, m.runTimers)) })
 	tasks.Go(func() { m.env.RepeatStep(ctx, "expire old state", pollWork(expiryInterval, m.expireState)) })
+	tasks.Go(func() { m.env.RepeatStep(ctx, "open sealed keys", pollWork(expiryInterval, m.importSealedKeys)) })
 	tasks.Wait()
 }
 
@@ -170,7 +171,7 @@ func (m *Moderation) proposeForOutput(ctx context.Context, command *hushpb.Moder
 	command.Version, command.UnixMs = state.Version, m.getNowUnixMs()
 	if command.GetTakeAction() != nil || command.GetConfirmDeliveries() != nil {
 		if err := m.readState(func(view *state.View) {
-			command.IntakeUnixMs = convertRoundToUnixMs(m.env.Network, m.findDrainedRound(view))
+			command.IntakeUnixMs = convertRoundToUnixMs(m.env.Network, m.findIntakeRound(view))
 		}); err != nil {
 			return nil, err
 		}

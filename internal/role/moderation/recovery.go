@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +49,9 @@ func (m *Moderation) recoverState(ctx context.Context) error {
 		return err
 	}
 	if err := m.importSeed(ctx); err != nil {
+		return err
+	}
+	if _, err := m.importSealedKeys(ctx); err != nil {
 		return err
 	}
 	if err := m.env.Clock.WaitUntilAgreed(ctx); err != nil {
@@ -191,6 +196,27 @@ func (m *Moderation) importSeed(ctx context.Context) error {
 		return err
 	}
 	return os.RemoveAll(path)
+}
+
+// importSealedKeys adds the ratchets that directories seal to the state's own. They are missing after a rollback to
+// before a loss of every disk. It reports no progress, because one pass finds them all.
+func (m *Moderation) importSealedKeys(ctx context.Context) (madeProgress bool, err error) {
+	cache, err := m.loadKeys()
+	if err != nil || m.findLostDirectory(cache, math.MaxUint64) == nil {
+		return false, err
+	}
+	var held []*hushpb.Ratchet
+	if err := m.readState(func(view *state.View) { held = view.ListRatchets() }); err != nil {
+		return false, err
+	}
+	opened := slices.DeleteFunc(m.selectUsedRatchets(held), func(recovered *hushpb.Ratchet) bool {
+		return slices.ContainsFunc(held, func(ratchet *hushpb.Ratchet) bool { return keyring.Derives(ratchet, recovered) })
+	})
+	if len(opened) == 0 {
+		return false, nil
+	}
+	command := &hushpb.ModerationCommand_AddRatchets{Ratchets: opened}
+	return false, m.proposeCommand(ctx, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AddRatchets_{AddRatchets: command}})
 }
 
 // selectUsedRatchets returns what ratchets restore of the keys of the retained directories.

@@ -69,7 +69,7 @@ func (t *transaction) certifyMembers(joins []*hushpb.ModerationCommand_Join) []J
 		}
 	}
 	if len(used) > 0 {
-		t.recordAdmissionTime()
+		t.recordAdmissionTime(used)
 	}
 	return outcomes
 }

@@ -58,6 +58,20 @@ func TestLostJoinRevokesAnInviteFromAClockThatWasAhead(t *testing.T) {
 		m.expectCode(codes.OK, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_CreateInvite{CreateInvite: invite}})
 	}
 	original.expectJoins("invite", []int{1}, JoinAdmitted)
+	rolledBack.nowUnixMs += dayMs + 1
 	rolledBack.mergeListFrom(original)
 	rolledBack.expectJoins("invite", []int{2}, JoinRevokedInvite)
+}
+
+func TestWarningByAClockThatIsBehindStaysInTheList(t *testing.T) {
+	m := newTestMachine(t)
+	m.fileCases(1, 1)
+	warning := buildCaseAction(senior, warn, 1)
+	warning.Version, warning.UnixMs, warning.IntakeUnixMs = Version, m.nowUnixMs-31*dayMs, m.nowUnixMs
+	m.expectCode(codes.OK, warning)
+	m.createInvite("invite", 3)
+	m.expectJoins("invite", []int{2}, JoinAdmitted)
+	if list := queryView(m, (*View).BuildSuspensionList); len(list.Standings) != 1 {
+		t.Errorf("the list is %v, expected the warning", list)
+	}
 }

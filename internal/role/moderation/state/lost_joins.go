@@ -21,11 +21,18 @@ const (
 	maxHeartbeatGapMs = 600_000
 )
 
-func (t *transaction) recordAdmissionTime() {
-	if t.command.Version >= 2 {
-		t.Totals.LastAdmissionUnixMs = max(t.command.UnixMs, t.Totals.LastAdmissionUnixMs+1)
-		t.publishAdmissionTime()
+// recordAdmissionTime never records a time before the creation of one of used, whose clock may have been ahead.
+func (t *transaction) recordAdmissionTime(used map[string]*hushpb.Invite) {
+	if t.command.Version < 2 {
+		return
 	}
+	t.Totals.LastAdmissionUnixMs = max(t.command.UnixMs, t.Totals.LastAdmissionUnixMs+1)
+	if t.command.Version >= 3 {
+		for _, invite := range used {
+			t.Totals.LastAdmissionUnixMs = max(t.Totals.LastAdmissionUnixMs, invite.CreatedUnixMs)
+		}
+	}
+	t.publishAdmissionTime()
 }
 
 func (v *View) isAdmissionTimeDue(nowUnixMs uint64) bool {

@@ -156,8 +156,9 @@ func (t *transaction) mergeStandings(list *hushpb.SuspensionList) {
 func (t *transaction) applySanction(request *hushpb.TakeActionRequest, fingerprint string) {
 	switch request.Action {
 	case hushpb.Action_ACTION_WARN:
+		// By a clock that is far behind, the warning would have expired once that clock is corrected.
 		t.updateStanding(fingerprint, func(standing *hushpb.MemberStanding) {
-			standing.WarnedUnixMs, standing.WarningReason = max(t.command.UnixMs, standing.WarnedUnixMs+1), request.Reason
+			standing.WarnedUnixMs, standing.WarningReason = max(t.command.UnixMs, t.command.IntakeUnixMs, standing.WarnedUnixMs+1), request.Reason
 		})
 	case hushpb.Action_ACTION_SUSPEND, hushpb.Action_ACTION_REINSTATE:
 		t.updateStanding(fingerprint, func(standing *hushpb.MemberStanding) {
