@@ -1716,9 +1716,11 @@ type MailboxShardHead struct {
 	// The newest run of committed rounds that this shard has skipped under version 2.
 	OwnLoss *AcceptedLoss `protobuf:"bytes,30,opt,name=own_loss,json=ownLoss,proto3" json:"own_loss,omitempty"`
 	// The disjoint ranges of rounds in which the shard's partitions may have lost records. Control sets announced_round.
-	Losses        []*AcceptedLoss `protobuf:"bytes,31,rep,name=losses,proto3" json:"losses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Losses []*AcceptedLoss `protobuf:"bytes,31,rep,name=losses,proto3" json:"losses,omitempty"`
+	// No report is erased before this round, which follows a long outage.
+	ReportHoldRound uint64 `protobuf:"varint,40,opt,name=report_hold_round,json=reportHoldRound,proto3" json:"report_hold_round,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MailboxShardHead) Reset() {
@@ -1847,6 +1849,13 @@ func (x *MailboxShardHead) GetLosses() []*AcceptedLoss {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *MailboxShardHead) GetReportHoldRound() uint64 {
+	if x != nil {
+		return x.ReportHoldRound
+	}
+	return 0
 }
 
 type MailboxControlCommand_Open struct {
@@ -2729,7 +2738,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\vdefers_loss\x18\x04 \x01(\bR\n" +
 	"defersLoss\x1a\a\n" +
 	"\x05EraseB\t\n" +
-	"\acommand\"\x89\b\n" +
+	"\acommand\"\xb5\b\n" +
 	"\x10MailboxShardHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12D\n" +
 	"\rstaged_rounds\x18\x03 \x03(\v2\x1f.hush.v1.MailboxShardHead.RoundR\fstagedRounds\x12J\n" +
@@ -2746,7 +2755,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x0flast_loss_round\x18\v \x01(\x04R\rlastLossRound\x12.\n" +
 	"\x13imported_loss_round\x18\r \x01(\x04R\x11importedLossRound\x120\n" +
 	"\bown_loss\x18\x1e \x01(\v2\x15.hush.v1.AcceptedLossR\aownLoss\x12-\n" +
-	"\x06losses\x18\x1f \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x1a\xd2\x01\n" +
+	"\x06losses\x18\x1f \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x12*\n" +
+	"\x11report_hold_round\x18( \x01(\x04R\x0freportHoldRound\x1a\xd2\x01\n" +
 	"\x05Round\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vplan_digest\x18\x02 \x01(\fR\n" +

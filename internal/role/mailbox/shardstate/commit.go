@@ -109,6 +109,7 @@ func (t transaction) dropResults(lastRound uint64) {
 }
 
 func (t transaction) commitRound(round *Round) {
+	t.holdReportsAfterOutage(round.Round)
 	t.linkRecords(round.Round)
 	t.head.StagedRounds = slices.DeleteFunc(t.head.StagedRounds, func(staged *Round) bool { return staged == round })
 	round.StagedChunks = nil

@@ -57,7 +57,7 @@ func (t transaction) eraseExpired() {
 	// A tombstone from the start of the table would be split into a file for every past span.
 	firstRound, _ = t.findSpan(firstRound)
 	t.DeleteRange(kv.BuildKey(pageTable, firstRound), kv.BuildKey(pageTable, endRound))
-	if t.head.EraseKey != nil {
+	if t.head.EraseKey != nil || t.head.EraseEndRound+t.LifetimeRounds < t.head.ReportHoldRound {
 		return
 	}
 	t.eraseReports(subtractRounds(t.head.EraseEndRound, t.ReportRounds-t.LifetimeRounds))
@@ -74,5 +74,13 @@ func (t transaction) eraseReports(endRound uint64) {
 		_, reportKey := kv.ParseKey(key)
 		t.Delete(reportKey)
 		t.Delete(key)
+	}
+}
+
+// holdReportsAfterOutage precedes the commit of round. Rounds stop a few epochs after moderation does, so a report can
+// expire unread only across a long gap between commits. Moderation then gets the reports' grace period to read them.
+func (t transaction) holdReportsAfterOutage(round uint64) {
+	if count := len(t.head.CommittedRounds); t.version >= 3 && count > 0 && round-t.head.CommittedRounds[count-1].Round > t.LifetimeRounds/2 {
+		t.head.ReportHoldRound = round + t.ReportRounds - t.LifetimeRounds
 	}
 }
