@@ -91,11 +91,11 @@ func (v *View) hasSeniorCaseRuling(c *hushpb.Case) bool {
 			rulings = append(rulings, entry)
 		}
 	}
-	if len(rulings) == 0 {
-		return false
-	}
+	hasOwnRuling := len(rulings) > 0
 	for _, ruling := range v.listRulings(c.Message.GetSender()) {
-		if ruling.Action == auditReinstate && ruling.Sequence > rulings[0].Sequence {
+		// The rollback that lost a reinstatement may also have lost a review of any case that was reported by then.
+		mayFollowLostReview := ruling.Moderator == "" && c.ReportedUnixMs <= ruling.UnixMs
+		if ruling.Action == auditReinstate && (mayFollowLostReview || hasOwnRuling && ruling.Sequence > rulings[0].Sequence) {
 			rulings = append(rulings, ruling)
 		}
 	}

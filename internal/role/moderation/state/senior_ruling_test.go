@@ -88,3 +88,17 @@ func TestRulingsOfEarlierVersionsKeepTheirRole(t *testing.T) {
 		m.expectCode(test.expected, buildMemberAction(junior, reinstate, member))
 	}
 }
+
+func TestEarlierCaseCannotUndoALostReinstatement(t *testing.T) {
+	original, rolledBack := newTestMachine(t), newTestMachine(t)
+	original.fileCases(1, 1)
+	rolledBack.fileCases(1, 1)
+	original.expectCode(codes.OK, buildCaseAction(junior, suspend, 1))
+	original.expectCode(codes.OK, buildMemberAction(senior, reinstate, 1))
+
+	rolledBack.mergeListFrom(original)
+	rolledBack.expectCode(codes.PermissionDenied, buildCaseAction(junior, suspend, 1))
+	rolledBack.nowUnixMs++
+	rolledBack.fileCases(1, 2)
+	rolledBack.expectCode(codes.OK, buildCaseAction(junior, suspend, 2))
+}
