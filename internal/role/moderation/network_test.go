@@ -28,12 +28,15 @@ type conversation struct {
 	*testCluster
 	sender, recipient *client.Client
 	report            []byte
+	// stopFunctions holds, for each member, a function that returns once its Run has.
+	stopFunctions map[*client.Client]func()
 }
 
 func startConversation(t *testing.T) *conversation {
 	parameters := directory.NewDefaultParameters()
 	parameters.RoundIntervalMs = 250
 	c := &conversation{testCluster: startCluster(t, nodetest.Options{BuildRoles: server.BuildRoles, Parameters: parameters, ShardCount: 2})}
+	c.stopFunctions = map[*client.Client]func(){}
 	c.WaitReady()
 	c.sender, c.recipient = c.joinMember(), c.joinMember()
 	id, err := harness.Introduce(c.sender, c.recipient)
@@ -50,12 +53,19 @@ func startConversation(t *testing.T) *conversation {
 func (c *conversation) joinMember() *client.Client {
 	member, err := client.Join(c.ctx, client.Options{}, c.createInvite(1), "name")
 	testutil.RequireNoError(c.t, err)
+	c.startMember(member)
+	c.t.Cleanup(func() { c.stopMember(member); member.Close() })
+	return member
+}
+
+func (c *conversation) startMember(member *client.Client) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	running.Go(func() { _ = member.Run(ctx) })
-	c.t.Cleanup(func() { cancel(); running.Wait(); member.Close() })
-	return member
+	c.stopFunctions[member] = func() { cancel(); running.Wait() }
 }
+
+func (c *conversation) stopMember(member *client.Client) { c.stopFunctions[member]() }
 
 // submitReport returns once the mailbox has acknowledged the report.
 func (c *conversation) submitReport() (reportID string) {

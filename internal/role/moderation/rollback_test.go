@@ -52,6 +52,9 @@ func TestRollbackPastTheDirectoryOfAReport(t *testing.T) {
 			c.waitForVerdict(testutil.RequireValue(c.recipient.SubmitReport(messageID, client.CategoryThreat)).ID, franking.VerdictVerified)
 			caseID := c.listCases()[0].Id
 
+			// A member who connects returns the lost directory to the entry.
+			c.stopMember(c.sender)
+			c.stopMember(c.recipient)
 			stopAll()
 			for _, node := range c.ListNodes(operators...) {
 				testutil.RequireNoError(t, os.RemoveAll(c.GetDataDirectory(node)))
@@ -66,6 +69,8 @@ func TestRollbackPastTheDirectoryOfAReport(t *testing.T) {
 			})
 			c.expectVerdict(exported, franking.VerdictUnavailable)
 			c.startOperator(directory.Mailbox)
+			c.startMember(c.sender)
+			c.startMember(c.recipient)
 			nodetest.WaitUntil(t, "the case exists again", func() bool {
 				_, err := c.admin.GetCase(c.ctx, &hushpb.GetCaseRequest{Id: caseID})
 				return err == nil
