@@ -42,3 +42,21 @@ func TestHeldPostIsShownAfterANewJoin(t *testing.T) {
 	s.expectTexts(admin, id, "held")
 	s.expectTexts(author, id, "held")
 }
+
+func TestHeldPostThatTheGroupRefusedIsNotDelivered(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author := s.members[0], s.members[1]
+	author.isOffline = true
+	testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
+	s.runUntilIdle()
+	post := author.sendText(id, "too late")
+	backup := author.takeBackup()
+	author.isOffline = false
+	s.runUntilIdle()
+	expectEqual(t, "state", author.getState(post), MessageFailed)
+	author.isOffline = true
+	restored := s.restoreItems(backup)
+	s.runUntilIdle()
+	s.expectTexts(admin, id)
+	expectEqual(t, "state after the restore", restored.getState(post), MessageHeld)
+}

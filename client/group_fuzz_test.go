@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/deniable"
 	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/internal/crypto/symmetric"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/textcode"
 	"hushmarket.example/hush/internal/testutil"
@@ -99,6 +100,22 @@ var groupFuzzPaths = []func(*groupFuzzCase){
 	func(c *groupFuzzCase) {
 		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.forks.watchAllForks(roundRange{c.round, c.round}); return nil }))
 		c.sendEnvelope(route{Kind: routeFork, Key: deriveForkKey(c.sender.getGroup(c.groupID).state.Key)}, c.mutate([]byte{forkClaimSuccessor}), nil)
+	},
+	func(c *groupFuzzCase) {
+		testutil.PanicOnError(c.victim.db.Run(func() error { c.victim.forks.watchAllForks(roundRange{c.round, c.round}); return nil }))
+		state := c.sender.getGroup(c.groupID).state
+		payload := &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: testutil.RequireValue(state.BuildChange(nil, nil, false))}}
+		change := c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload)))
+		c.sendEnvelope(route{Kind: routeFork, Key: deriveForkKey(state.Key)}, slices.Concat([]byte{forkRepetition}, encodeUint64(math.MaxUint64), change), nil)
+	},
+	func(c *groupFuzzCase) {
+		key, payload := deriveResendKey(deriveForkKey(c.sender.getGroup(c.groupID).state.Key)), c.sender.profile.newNamePayload()
+		testutil.PanicOnError(c.sender.SetAnnouncementOnly(c.groupID, false))
+		c.runUntilIdle()
+		sealed := append(make([]byte, symmetric.Overhead), c.sender.signPost(c.groupID, c.sender, c.mutate(hushpb.Marshal(payload)))...)
+		symmetric.Seal(key, nil, sealed)
+		copied := hushpb.Marshal(&hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}})
+		c.sendEnvelope(route{Kind: routePost}, c.sender.signPost(c.groupID, c.sender, copied), payload)
 	},
 }
 

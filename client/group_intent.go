@@ -215,6 +215,9 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 		if entry.Route.Kind == routePost {
 			gi.resender.finishPost(conversation, entry, state)
 		}
+		if entry.Route.Kind == routeWelcome && state == MessageDelivered {
+			gi.resender.finishWelcome(conversation, entry)
+		}
 		gi.outcomes.recordCopy(conversation, entry, state)
 		gi.outcomes.deleteRewrite(conversation, entry)
 		gi.recordDeparture(conversation, entry)

@@ -40,8 +40,8 @@ type joiningRecord struct {
 	SnapshotKey   channel.Key
 	Round         uint64
 	SkipsVersions bool `cbor:",omitzero"`
-	// MissedRound is that of the welcome too.
-	MissedRound uint64 `cbor:",omitzero"`
+	// MissedRound is that of the welcome too, and WelcomeRound stored the welcome.
+	MissedRound, WelcomeRound uint64 `cbor:",omitzero"`
 }
 
 func (j *joiningRecord) getWatch() watch {
@@ -175,7 +175,7 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 		return false
 	}
 	joining.SnapshotKey, joining.Round, joining.SkipsVersions = channel.Key(welcome.SnapshotKey), welcome.Round, welcome.SkipsVersions
-	joining.MissedRound = min(welcome.MissedRound, envelope.completionRound)
+	joining.MissedRound, joining.WelcomeRound = min(welcome.MissedRound, envelope.completionRound), envelope.completionRound
 	if conversation.State == ConversationPending {
 		conversation.DisplayName, conversation.DisplayNameID = "", identifier{} // A name from an earlier membership may be outdated.
 		conversation.Group.NameRound = 0
@@ -243,7 +243,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 		j.notices.removeNotice(NoticeRemoved, conversation.ID)
 		j.notices.removeNotice(NoticeRequestReturned, conversation.ID)
 	}
-	g.MayBeStale, g.Divergence, g.WelcomerKey = false, nil, joining.AdminKey
+	g.MayBeStale, g.Divergence, g.WelcomerKey, g.WelcomeRound = false, nil, joining.AdminKey, joining.WelcomeRound
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		member, _ := previous.FindMember(memberKey)
 		role := state.FindRole(member)

@@ -137,8 +137,8 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 }
 
 func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post receivedPost) bool {
-	if post.author.MemberKey == conversation.Group.WelcomerKey { // A late snapshot counts only against the member who wrote it.
-		post.announcementRound = max(post.announcementRound, conversation.OpenedRound)
+	if post.author.MemberKey == conversation.Group.WelcomerKey { // A late welcome or snapshot counts only against the member who wrote it.
+		post.announcementRound = max(post.announcementRound, conversation.OpenedRound, conversation.Group.WelcomeRound)
 	}
 	switch message := p.verifier.verifyContent(post.receivedEnvelope, post.payload, post.author.MemberKey); {
 	case message == nil:
@@ -150,6 +150,12 @@ func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post re
 		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:
 		return false // These fragments may be copies of ones that precede the change of role.
 	case message.Content.Kind == franking.KindText:
+		if message.Author == p.profile.MemberKey {
+			if held := p.messages.findMessage(message.ID); held != nil {
+				p.messages.settleHeldMessage(held, message.Round)
+				break
+			}
+		}
 		if name := message.pairedName; name != nil && name.Author != p.profile.MemberKey {
 			p.messages.insertPairedName(conversation, name)
 		}

@@ -23,6 +23,8 @@ type groupRecord struct {
 	EarlierJoinings []*joiningRecord `cbor:",omitempty"`
 	// WelcomerKey is the member key of the admin who wrote the newest snapshot, and so chose conversationRecord.OpenedRound.
 	WelcomerKey [32]byte `cbor:",omitzero"`
+	// WelcomeRound stored the welcome that led to that snapshot.
+	WelcomeRound uint64 `cbor:",omitzero"`
 	// VersionRound is the round of the change that created the current version, or 0 if unknown.
 	VersionRound uint64
 	// Retired holds the channels of earlier versions that may still have unread posts.

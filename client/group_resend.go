@@ -105,14 +105,18 @@ func (re *groupResender) resendPostsAfter(conversation *conversationRecord, chan
 	for _, entry := range re.outbox.listEntries(conversation, routePost) {
 		re.outbox.extendLostRounds(entry, roundRange{changeRound + 1, max(re.clock.FilledRound, re.clock.getCurrentRound())})
 	}
-	var posts []sentEnvelope
+	re.resendPosts(conversation, re.listPostsAfter(conversation, changeRound))
+}
+
+// listPostsAfter returns the unexpired posts whose newest copy follows round, oldest first.
+func (re *groupResender) listPostsAfter(conversation *conversationRecord, round uint64) (posts []sentEnvelope) {
 	for _, sent := range re.outbox.listSentEnvelopes(conversation) {
-		if sent.Value.Route.Kind == routePost && sent.Round > changeRound && !re.clock.isExpired(sent.Round) {
+		if sent.Value.Route.Kind == routePost && sent.Round > round && !re.clock.isExpired(sent.Round) {
 			posts = append(posts, sent.Value)
 		}
 	}
 	slices.SortFunc(posts, func(a, b sentEnvelope) int { return cmp.Compare(a.getOriginalRound(), b.getOriginalRound()) })
-	re.resendPosts(conversation, posts)
+	return posts
 }
 
 // requeuePosts follows an addition. The queued copies that are not stored would otherwise reach the new member.
@@ -138,6 +142,16 @@ func (re *groupResender) finishPost(conversation *conversationRecord, entry *out
 		re.holdPost(*sent)
 	} else if sent != nil {
 		re.resendPosts(conversation, []sentEnvelope{*sent})
+	}
+}
+
+// finishWelcome takes a stored answer to a request. A new member refuses the posts that its admin wrote over
+// maxAnnouncementDelay before the welcome, so a late welcome is followed by copies of those.
+func (re *groupResender) finishWelcome(conversation *conversationRecord, entry *outboxEntry) {
+	payload, _ := hushpb.Unmarshal[hushpb.Payload](newSentEnvelope(entry).joinFragments())
+	welcome, firstTimelyRound := payload.GetGroupWelcome(), re.clock.getFirstTimelyRound(entry.getCompletionRound())
+	if welcome != nil && welcome.Round < firstTimelyRound {
+		re.resendPosts(conversation, slices.DeleteFunc(re.listPostsAfter(conversation, welcome.Round), func(sent sentEnvelope) bool { return sent.FirstRound >= firstTimelyRound }))
 	}
 }
 

@@ -62,6 +62,9 @@ func (t *messageTable) isDuplicate(ownerID identifier, envelope *receivedEnvelop
 		return mark.ContactID.isZero() || mark.ContactID == ownerID || t.db.HasKey(buildTombstoneKey(ownerID, envelope.id))
 	case message.ConversationID == ownerID:
 		if held := (outboxEntry{ConversationID: ownerID, MessageID: message.ID}); message.State == MessageHeld && t.db.LoadValue(buildHeldKey(&held), &held) && !held.IsPartlyShown {
+			if held.Route.Kind == routePost {
+				return false // The group may have refused it. See applyGroupContent.
+			}
 			t.settleHeldMessage(message, envelope.head.Round)
 		}
 	case message.IsRecovered && t.conversations.byID[message.ConversationID].Contact != nil:
