@@ -47,9 +47,6 @@ func newContactCommand() *cobra.Command {
 		action{
 			use: "accept ID", short: "Accept a contact request", example: "contact accept \"$REQUEST_ID\" --name tenant --wait", addFlags: addLocalNameFlags,
 			run: func(i *invocation) error {
-				if err := i.checkReinstatement(); err != nil {
-					return err
-				}
 				conversation, err := i.AcceptRequest(i.arguments[0], i.getString("name"))
 				return confirmConversation(i, conversation, err, "Accepted")
 			},

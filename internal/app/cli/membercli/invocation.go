@@ -31,6 +31,7 @@ type invocation struct {
 	caller    caller
 	// goOnline starts the client, once. It is nil if the client runs already.
 	goOnline          func()
+	isConnected       bool
 	hasWrittenNotices bool
 }
 
@@ -56,7 +57,13 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 	i.ctx, cancel = context.WithTimeout(ctx, getTimeout(i.command))
 	defer cancel()
 	defer cli.ExplainWait(i.command.ErrOrStderr(), func() string { return i.GetStatus().Cause })()
-	err := explainDamage(run(i))
+	err := run(i)
+	if errors.Is(err, client.ErrSuspended) && i.goOnline != nil && !i.isConnected { // The stored suspension may have ended.
+		if err = i.checkReinstatement(); err == nil {
+			err = run(i)
+		}
+	}
+	err = explainDamage(err)
 	if !i.hasWrittenNotices {
 		writeNotices(i.command.ErrOrStderr(), i.caller.Zone, listCopyNotices(i.Client))
 	}
@@ -86,6 +93,7 @@ func formatConnection(status client.Status) string {
 func (i *invocation) connectClient() context.Context {
 	if i.goOnline != nil {
 		i.goOnline()
+		i.isConnected = true
 	}
 	return i.ctx
 }
