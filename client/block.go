@@ -50,7 +50,7 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 			}
 			l.conversations.saveConversation(conversation)
 		} else if franking.FormatFingerprint(contact.MemberKey) == member {
-			contact.RecoversBeforeBlock = false
+			contact.RecoversBeforeBlock = isBlocked && conversation.isListed() && l.profile.RestoredRound != 0 && !l.clock.isExpired(l.profile.RestoredRound)
 			l.conversations.saveConversation(conversation)
 			if isBlocked {
 				l.outbox.cancelTexts(conversation)

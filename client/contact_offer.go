@@ -93,7 +93,7 @@ func (h *contactHandshake) receiveOffer(groupConversation *conversationRecord, s
 	if message == nil {
 		return false
 	}
-	if !h.requests.takeRequestQuota(message) {
+	if h.requests.isRequestAnswered(message.ID) || !h.requests.takeRequestQuota(message) {
 		return true
 	}
 	wasListed := conversation.isListed()

@@ -129,6 +129,12 @@ func (h *contactHandshake) receiveContactRequest(link *linkRecord, envelope *rec
 	} else if conversation = existing; conversation.Contact == nil {
 		return false
 	}
+	if h.requests.isRequestAnswered(message.ID) {
+		if conversation.State == conversationDismissed && !conversation.Contact.IsFormerContact { // It was declined, and stays reportable.
+			h.messages.insertRequest(conversation, message)
+		}
+		return true
+	}
 	if message.Round <= h.profile.RestoredRound {
 		decryption.Sessions = decryption.Sessions.MarkReceiveOnly() // The lost profile may have answered in it.
 	}

@@ -116,6 +116,7 @@ func (s *contactSync) prepareContactChannel(conversation *conversationRecord) {
 func (s *contactSync) activateContact(conversation *conversationRecord, firstRound uint64) {
 	if conversation.State != ConversationActive {
 		conversation.State, conversation.Contact.ActivatedRound = ConversationActive, s.clock.getCurrentRound()
+		s.messages.markDeclinedTextsUnread(conversation)
 	}
 	s.conversations.saveConversation(conversation)
 	s.readers.updateReaders(conversation)

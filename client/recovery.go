@@ -103,6 +103,9 @@ func (p *profileRecovery) finishReplay(round uint64) {
 		if contact == nil {
 			continue
 		}
+		if conversation.isListed() {
+			p.messages.deleteDisappearedTexts(conversation)
+		}
 		contact.RecoversBeforeBlock = conversation.isListed() && p.profile.isBlocked(contact.MemberKey) && p.profile.findBlockEnd(contact.MemberKey, firstRound) != openEndRound
 		r := p.readers.findReader(conversation.ID, contact.ReceivingKey)
 		isNewReader := r != nil && !slices.Contains(knownReaders, r) && p.profile.findBlockEnd(contact.MemberKey, firstRound) != openEndRound

@@ -2,6 +2,7 @@ package client
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"hushmarket.example/hush/client/internal/store"
@@ -49,6 +50,19 @@ func (t *settingTable) mergeReadMark(other setting) {
 // screenDisappearedText takes each new text of a contact, and reports whether it must not be shown: the copy of the
 // profile that this one replaces has read it, and its timer may have ended before the restore.
 func (t *messageTable) screenDisappearedText(conversation *conversationRecord, message *messageRecord) bool {
-	timer, mark := time.Duration(conversation.Contact.selectTimer(message))*time.Second, t.profile.OtherReadMarks[conversation.ID]
-	return timer != 0 && message.Sequence <= mark.Sequence && message.Round <= mark.Round && message.Round+t.network.CountRounds(timer) <= t.profile.RestoredRound
+	return t.hasDisappeared(conversation, message, conversation.Contact.selectTimer(message))
+}
+
+func (t *messageTable) hasDisappeared(conversation *conversationRecord, message *messageRecord, timerSeconds uint32) bool {
+	mark, endRound := t.profile.OtherReadMarks[conversation.ID], message.Round+t.network.CountRounds(time.Duration(timerSeconds)*time.Second)
+	return timerSeconds != 0 && message.Sequence <= mark.Sequence && message.Round <= mark.Round && endRound <= t.profile.RestoredRound
+}
+
+// deleteDisappearedTexts applies the rule of screenDisappearedText to the texts that the backup held unread.
+func (t *messageTable) deleteDisappearedTexts(conversation *conversationRecord) {
+	for _, message := range t.listReferencedMessages(selectUnread(conversation.ID), math.MaxInt) {
+		if t.hasDisappeared(conversation, message, message.TimerSeconds) {
+			t.deleteMessage(message)
+		}
+	}
 }

@@ -109,3 +109,16 @@ func (t *requestTable) takeRequests(conversationID identifier) []*requestRecord 
 func (t *requestTable) markRequestUnanswered(id identifier) {
 	database.PutTransient(&t.db, buildScopedKey(logOwnerID, id), t.clock.getCurrentRound(), true)
 }
+
+func buildAnsweredRequestKey(id identifier) []byte {
+	return buildScopedKey(logOwnerID, deriveIdentifier(append([]byte("answered request\x00"), id[:]...)))
+}
+
+// isRequestAnswered reports whether the log shows that another copy accepted or declined the request.
+func (t *requestTable) isRequestAnswered(id identifier) bool {
+	return t.db.HasKey(buildAnsweredRequestKey(id))
+}
+
+func (t *requestTable) markRequestAnswered(id identifier) {
+	database.PutTransient(&t.db, buildAnsweredRequestKey(id), t.clock.getCurrentRound(), true)
+}

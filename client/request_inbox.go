@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"hushmarket.example/hush/internal/protocol/directory"
 )
@@ -22,6 +23,9 @@ type requestInbox struct {
 }
 
 func (ri *requestInbox) receiveRequest(link *linkRecord, envelope *receivedEnvelope) bool {
+	if !link.GroupID.isZero() && ri.requests.isRequestAnswered(envelope.id) {
+		return true
+	}
 	if link.IsRevoked && envelope.completionRound > link.RevokedRound && !ri.requests.isRequestUnanswered(envelope.id) {
 		return false
 	}
@@ -90,5 +94,17 @@ func (ri *requestInbox) markDeclinedTextsRead(conversation *conversationRecord) 
 		ri.messages.clearUnread(message)
 		ri.messages.startTimerAtLeast(message, ri.network.CloseTime(message.Round).Add(directory.ReportWindow).Sub(ri.clock.getNetworkTime()))
 		ri.messages.putMessage(message)
+	}
+}
+
+// markDeclinedTextsUnread undoes markDeclinedTextsRead for disappearing texts, whose timers then start at reading.
+func (t *messageTable) markDeclinedTextsUnread(conversation *conversationRecord) {
+	for _, message := range slices.Collect(t.scanTexts(conversation)) {
+		if message.Author != t.profile.MemberKey && message.ExpiryMs > t.clock.getLocalTime().UnixMilli()+1000*int64(message.TimerSeconds) {
+			t.db.Delete(message.buildExpiryKey())
+			message.ExpiryMs, message.IsUnread = 0, true
+			conversation.UnreadCount++
+			t.insertMessage(conversation, message)
+		}
 	}
 }

@@ -172,13 +172,13 @@ func (s *settingImporter) findRequestRound(conversation *conversationRecord) uin
 	return round
 }
 
-// applyRequestSetting removes a request that another copy has answered, or keeps it from being read.
+// applyRequestSetting removes a request that another copy has answered, or keeps it from being listed.
 func (s *settingImporter) applyRequestSetting(id identifier, isAnswered bool) {
 	if !isAnswered {
 		s.requests.markRequestUnanswered(id)
 		return
 	}
-	s.messages.markReceived(id)
+	s.requests.markRequestAnswered(id)
 	if message, request, err := s.requests.getRequest(id.String()); err == nil && request.MessageID == id { // A later message is still unanswered.
 		conversation := s.conversations.byID[message.ConversationID]
 		s.requests.takeRequest(message.ConversationID, message.Author)
