@@ -275,8 +275,10 @@ func TestSlowClockDoesNotReorderARestoredProfilesPosts(t *testing.T) {
 	backup := bob.takeBackup()
 	s.skipTime(2 * time.Hour)
 	texts := s.exchangeTexts(id, "before the restore ", 1, bob)
-	bob = s.replaceProfile(bob, backup)
+	bob.isOffline = true
+	bob = s.restoreItems(backup)
 	bob.clock.getLocalTime = func() time.Time { return s.network.CloseTime(s.round).Add(-time.Hour) }
+	s.runUntilIdle()
 	s.expectTexts(alice, id, append(texts, s.exchangeTexts(id, "correction ", 1, bob)...)...)
 }
 
