@@ -14,6 +14,6 @@
 
 A chain key is sealed to no later epoch than its own, so it does not outlive its erasure. A third model found that disks from before a recovery lacked the later ratchet, so a running group opens the sealed keys too.
 
-**Cost.** Each directory grows by about 90 bytes for each loss. Wiping moderation no longer invalidates a stolen key backup.
+**Cost.** Each directory grows by about 90 bytes for each of the first 8 losses. Wiping moderation no longer invalidates a stolen key backup.
 
 **Tests.** `moderation.TestOneKeyBackupSurvivesRepeatedLosses`, `moderation.TestRollbackToBeforeARecoveryRestoresItsKeys`.

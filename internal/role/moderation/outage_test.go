@@ -38,3 +38,18 @@ func TestMemberCanBeSuspendedByFingerprintAfterALoss(t *testing.T) {
 		t.Errorf("after the reinstatement, the suspended members are %v", suspended)
 	}
 }
+
+func TestOutageKeepsUnusedInvitesWhileOneEntryReplicaRuns(t *testing.T) {
+	c := startConversation(t)
+	code := c.createInvite(1)
+	c.stopOperator(directory.Moderation)
+	c.advanceClock(time.Hour)
+	names := c.ListNodes(directory.Entry)
+	for _, name := range names[:len(names)-1] {
+		c.StopNode(name)
+		c.StartNode(name)
+		c.WaitReady()
+	}
+	c.startOperator(directory.Moderation)
+	testutil.RequireValue(client.Join(c.ctx, client.Options{}, code, "newcomer")).Close()
+}

@@ -143,14 +143,8 @@ func (m *Moderation) fetchHeldList(ctx context.Context) error {
 	for _, shard := range m.env.Store.Topology(directory.Entry).Shards {
 		replicas = append(replicas, shard.Replicas...)
 	}
-	response, err := transport.Call(ctx, m.env.Pool, replicas,
-		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
-			return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{})
-		})
+	startUnixMs, err := m.mergeListFrom(ctx, replicas)
 	if err != nil {
-		return err
-	}
-	if _, err := m.mergeHeldList(ctx, response.List); err != nil {
 		return err
 	}
 	var hasGap bool
@@ -160,8 +154,40 @@ func (m *Moderation) fetchHeldList(ctx context.Context) error {
 	// The request ID stops a late copy of the command from resolving a later gap.
 	return m.proposeCommand(ctx, &hushpb.ModerationCommand{
 		RequestId: []byte(rand.Text()),
-		Command:   &hushpb.ModerationCommand_ResolveHeartbeatGap{ResolveHeartbeatGap: response.StartUnixMs},
+		Command:   &hushpb.ModerationCommand_ResolveHeartbeatGap{ResolveHeartbeatGap: m.findEarliestEntryStart(ctx, replicas, startUnixMs)},
 	})
+}
+
+// mergeListFrom merges the list of the first of replicas that answers, and returns that replica's start time.
+func (m *Moderation) mergeListFrom(ctx context.Context, replicas []string) (startUnixMs uint64, err error) {
+	response, err := transport.Call(ctx, m.env.Pool, replicas,
+		func(ctx context.Context, connection grpc.ClientConnInterface) (*hushpb.GetHeldSuspensionsResponse, error) {
+			return hushpb.NewEntrySuspensionsClient(connection).GetHeldSuspensions(ctx, &hushpb.GetHeldSuspensionsRequest{})
+		})
+	if err == nil {
+		_, err = m.mergeHeldList(ctx, response.List)
+	}
+	return response.GetStartUnixMs(), err
+}
+
+// findEarliestEntryStart returns the least of knownUnixMs and the start times of the replicas that answer in time. 0 means unknown.
+func (m *Moderation) findEarliestEntryStart(ctx context.Context, replicas []string, knownUnixMs uint64) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout/2)
+	defer cancel()
+	startTimes := make([]uint64, len(replicas))
+	var calls sync.WaitGroup
+	for index, name := range replicas {
+		calls.Go(func() {
+			if startUnixMs, err := m.mergeListFrom(ctx, []string{name}); err == nil {
+				startTimes[index] = startUnixMs
+			}
+		})
+	}
+	calls.Wait()
+	if startTimes = slices.DeleteFunc(append(startTimes, knownUnixMs), func(unixMs uint64) bool { return unixMs == 0 }); len(startTimes) == 0 {
+		return 0
+	}
+	return slices.Min(startTimes)
 }
 
 // waitForRevocations must precede the read of an invite or a credential that grants access.

@@ -1,7 +1,7 @@
 package keyring
 
 // A group that has lost every disk issues directories from a new ratchet, which is in no backup. So each such
-// directory carries its epoch's chain key, sealed to a moderation key of each other ratchet.
+// directory carries its epoch's chain key, sealed to a moderation key of the other ratchets.
 
 import (
 	"cmp"
@@ -13,7 +13,12 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-const labelChainKey = "hush/v1/chain-key\x00"
+const (
+	labelChainKey = "hush/v1/chain-key\x00"
+	// maxRecipientCount keeps a directory small enough for a report's attachments. The first ratchets of a keyring are
+	// its own and those of the imported backup, and any one of a backup's ratchets suffices.
+	maxRecipientCount = 8
+)
 
 // SealChainKey returns Directory.SealedChainKeys for the ratchet at index of the keys of epoch. lost is
 // the newest directory whose ratchet is missing, or nil.
@@ -23,7 +28,7 @@ func (k EpochKeys) SealChainKey(epoch uint64, index int, lost *directory.Directo
 		recipients = append(recipients, lost)
 	}
 	for otherIndex, pair := range k.Sealing {
-		if otherIndex != index {
+		if otherIndex != index && len(recipients) < maxRecipientCount {
 			recipients = append(recipients, &directory.Directory{Epoch: epoch, ModerationKey: pair.Public})
 		}
 	}
