@@ -1,7 +1,9 @@
 package entry_test
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -50,4 +52,40 @@ func TestEmptyShardAdmitsNoSuspendedMember(t *testing.T) {
 	}
 	runOnNodes(secondShard, cluster.StartNode)
 	expectSuspension(members[1], secondShard[0])
+}
+
+func TestRolledBackShardAdmitsNoSuspendedMember(t *testing.T) {
+	t.Parallel()
+	moderation := new(fakeModeration)
+	cluster := nodetest.Start(t, nodetest.Options{BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		if env.Operator == directory.Entry {
+			return server.BuildRoles(env)
+		}
+		hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
+		return nil, nil
+	}})
+	member, dataRoot, oldDisks := newMember(t, cluster, 1), filepath.Dir(cluster.GetDataDirectory(firstShard[0])), t.TempDir()
+	copyDisks := func(source, destination string) {
+		runOnNodes(firstShard, cluster.StopNode)
+		for _, name := range firstShard {
+			testutil.RequireNoError(t, os.RemoveAll(filepath.Join(destination, name)))
+			testutil.RequireNoError(t, os.CopyFS(filepath.Join(destination, name), os.DirFS(filepath.Join(source, name))))
+		}
+		runOnNodes(firstShard, cluster.StartNode)
+	}
+	key, identityKey := member.getPublicKey(), cluster.IdentityKeys[directory.Moderation]
+	moderation.list.Store(cluster.Network.Sign(identityKey, &hushpb.SuspensionList{Version: 1}))
+	member.connectNode(firstShard[0])
+	copyDisks(dataRoot, oldDisks)
+	link := member.connectNode(firstShard[0])
+	moderation.list.Store(cluster.Network.Sign(identityKey, &hushpb.SuspensionList{Version: 2, Standings: []*hushpb.MemberStanding{{MemberKey: key[:], Suspended: true}}}))
+	link.expectRefusal(0, hushpb.Refusal_REASON_SUSPENDED)
+
+	runOnNodes(cluster.ListNodes(directory.Moderation), cluster.StopNode)
+	copyDisks(oldDisks, dataRoot)
+	var checkErr error
+	if _, answer := member.sendHello(firstShard[0]); answer.Welcome != nil {
+		checkErr = errors.New("the shard welcomed a suspended member")
+	}
+	testutil.ExpectFailure(t, "a sole entry shard that is rolled back while moderation is down uses its old suspension list", checkErr)
 }
