@@ -52,7 +52,7 @@ func (c *groupChanges) applyChange(conversation *conversationRecord, post receiv
 	// The members who repeated a change may lack later ones, and a check that names a fork has no answer yet.
 	g.IsCheckDue = g.IsCheckDue || isRepeated || slices.ContainsFunc(g.ForkWatches, (*forkWatch).isContradicted)
 	c.versions.setGroupState(conversation, next, round)
-	hasAddition := c.insertRosterEvents(conversation, c.authors.describeEntry(conversation, post.author), round, previous)
+	hasAddition := c.insertRosterEvents(conversation, c.authors.describeEntry(conversation, post.author), round, round, previous)
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		return slices.ContainsFunc(post.payload.GetGroupChange().RemovedMemberKeys, func(removed []byte) bool { return string(removed) == string(memberKey[:]) })
 	})
@@ -119,6 +119,7 @@ func (c *groupChanges) finishRemoval(conversation *conversationRecord) {
 // applyRemoval closes the group, from which admin has removed this member at deadline.
 func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin group.Member, deadline postDeadline) {
 	c.outcomes.setPostDeadline(conversation, deadline)
+	c.intents.announceMembershipEnd(conversation, deadline.Round)
 	conversation.Group.VersionRound = deadline.Round
 	if conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
 		c.versions.closeGroup(conversation, ConversationLeft)
@@ -133,9 +134,12 @@ func (c *groupChanges) applyRemoval(conversation *conversationRecord, admin grou
 
 // applyDeparture takes a request to leave. Only a non-admin's counts, and only before its channel's change.
 // An admin who gives up its role has read every departure that counts, so no change leaves only departed admins.
+// After a loss, an admin's statement that it has left counts too, if another admin remains.
 func (c *groupChanges) applyDeparture(conversation *conversationRecord, post receivedPost) bool {
 	g, author := conversation.Group, post.author
-	isValid := (post.precedesChange && !author.IsAdmin || c.profile.precedesProofs(post.receivedEnvelope)) && g.state.FindRole(author) != group.RoleNone
+	isOtherAdmin := func(member group.Member) bool { return member.IsAdmin && member.MemberKey != author.MemberKey }
+	mayLeave := !author.IsAdmin || post.payload.GetHasLeft() && slices.ContainsFunc(g.listMembers(), isOtherAdmin)
+	isValid := (post.precedesChange && mayLeave || c.profile.precedesProofs(post.receivedEnvelope)) && g.state.FindRole(author) != group.RoleNone
 	if !isValid || slices.Contains(g.Departed, author.MemberKey) {
 		return isValid
 	}
@@ -146,18 +150,22 @@ func (c *groupChanges) applyDeparture(conversation *conversationRecord, post rec
 	} else {
 		g.Departed = append(g.Departed, author.MemberKey)
 		repetition := c.forks.newRepetition(conversation, post.forkKey, post.getOriginalRound(), post.data)
-		// A watched version may have a lost successor, whose members do not read its posts.
-		c.forks.retainRepetition(repetition, post.completionRound, post.originalRound == 0 && g.findForkWatch(post.forkKey) != nil)
+		c.forks.retainRepetition(repetition, post.completionRound, g.LostRounds.containsRound(post.completionRound))
 		c.intents.reconcileGroup(conversation)
 	}
 	return true
 }
 
 // insertRosterEvents inserts an event for each difference between previous and the current version. actor is zero if unknown.
-func (c *groupChanges) insertRosterEvents(conversation *conversationRecord, actor participantRecord, round uint64, previous *group.State) (hasAddition bool) {
+// additionRound replaces round for a new member, and decides which lost posts that member gets.
+func (c *groupChanges) insertRosterEvents(conversation *conversationRecord, actor participantRecord, round, additionRound uint64, previous *group.State) (hasAddition bool) {
 	g := conversation.Group
 	insert := func(kind HistoryEventKind, subject participantRecord) {
-		c.timeline.insertEvent(conversation, round, historyEventRecord{Kind: kind, Actor: actor, Subject: subject})
+		eventRound := round
+		if kind == HistoryAdded {
+			eventRound = additionRound
+		}
+		c.timeline.insertEvent(conversation, eventRound, historyEventRecord{Kind: kind, Actor: actor, Subject: subject})
 	}
 	previousMembers, nextMembers := mapRoster(previous), mapRoster(g.state)
 	for _, member := range previous.Roster {

@@ -43,11 +43,21 @@ func (gi *groupIntents) recordDeparture(conversation *conversationRecord, entry 
 	}
 }
 
-// finishDeparture closes the group, and retains a copy of the departure of round, which is signed before the author key is erased.
+// finishDeparture closes the group, and retains a statement of the departure of round for a loss.
 func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round uint64) {
-	g, forkKey := conversation.Group, deriveForkKey(conversation.Group.state.Key)
-	envelope := gi.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupLeave{GroupLeave: true}})
-	repetition, isWatched := gi.forks.newRepetition(conversation, forkKey, round, envelope), g.findForkWatch(forkKey) != nil
+	repetition := gi.forks.newRepetition(conversation, deriveForkKey(conversation.Group.state.Key), round, gi.announceMembershipEnd(conversation, round))
 	gi.versions.closeGroup(conversation, ConversationLeft)
-	gi.forks.retainRepetition(repetition, round, isWatched)
+	gi.forks.retainRepetition(repetition, round, false)
+}
+
+// announceMembershipEnd precedes the erasure of the author key, and returns the signed statement of it. A watched version
+// may have a lost successor that still lists this member, so the statement is written to its fork channel.
+func (gi *groupIntents) announceMembershipEnd(conversation *conversationRecord, round uint64) (envelope []byte) {
+	envelope = gi.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_HasLeft{HasLeft: true}})
+	for _, w := range conversation.Group.ForkWatches {
+		if !w.IsLost {
+			gi.outbox.resendEnvelope(gi.forks.newRepetition(conversation, w.Key, round, envelope))
+		}
+	}
+	return envelope
 }

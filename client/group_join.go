@@ -40,8 +40,8 @@ type joiningRecord struct {
 	SnapshotKey   channel.Key
 	Round         uint64
 	SkipsVersions bool `cbor:",omitzero"`
-	// MissedRound is that of the welcome too, and WelcomeRound stored the welcome.
-	MissedRound, WelcomeRound uint64 `cbor:",omitzero"`
+	// MissedRound and AdditionRound are those of the welcome too, and WelcomeRound stored the welcome.
+	MissedRound, AdditionRound, WelcomeRound uint64 `cbor:",omitzero"`
 }
 
 func (j *joiningRecord) getWatch() watch {
@@ -175,6 +175,7 @@ func (j *groupJoins) receiveWelcome(conversation *conversationRecord, key channe
 		return false
 	}
 	joining.SnapshotKey, joining.Round, joining.SkipsVersions = channel.Key(welcome.SnapshotKey), welcome.Round, welcome.SkipsVersions
+	joining.AdditionRound = min(welcome.AdditionRound, welcome.Round)
 	joining.MissedRound, joining.WelcomeRound = min(welcome.MissedRound, envelope.completionRound), envelope.completionRound
 	if conversation.State == ConversationPending {
 		conversation.DisplayName, conversation.DisplayNameID = "", identifier{} // A name from an earlier membership may be outdated.
@@ -247,7 +248,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		member, _ := previous.FindMember(memberKey)
 		role := state.FindRole(member)
-		return role == group.RoleNone || role == group.RoleAdmin
+		return role == group.RoleNone || role == group.RoleAdmin && !member.IsAdmin
 	})
 	j.forks.withdrawSuccessions(conversation, abandoned)
 	j.forks.clearSuccessions(conversation)
@@ -320,7 +321,7 @@ func (j *groupJoins) finishResynchronization(conversation *conversationRecord, j
 	g := conversation.Group
 	j.timeline.insertEvent(conversation, round, historyEventRecord{Kind: HistoryResynchronized})
 	j.notices.addNotice(NoticeResynchronized, conversation.ID, j.network.CloseTime(round))
-	j.changes.insertRosterEvents(conversation, participantRecord{}, joining.Round, previous.state)
+	j.changes.insertRosterEvents(conversation, participantRecord{}, joining.Round, cmp.Or(joining.AdditionRound, joining.Round), previous.state)
 	j.db.Delete(buildVersionKey(conversation, deriveIdentifier(g.state.Key[:])))
 	if joining.MissedRound != 0 {
 		j.db.PutValue(buildVersionKey(conversation, deriveIdentifier(previous.state.Key[:])), joining.MissedRound)

@@ -112,7 +112,7 @@ func (c *groupChanges) receiveRepetition(conversation *conversationRecord, key c
 	post.originalRound = min(max(binary.BigEndian.Uint64(envelope.data[1:]), 1), envelope.completionRound)
 	// Members who were reading did not watch the channel before the interruption, and so would not apply an earlier record.
 	switch end := g.findInterruptionEnd(); {
-	case payload.GetGroupLeave():
+	case payload.GetGroupLeave() || payload.GetHasLeft():
 		c.applyDeparture(conversation, post)
 	case payload.GetGroupChange() != nil && key == deriveForkKey(g.state.Key) && end != 0 && end < envelope.completionRound:
 		post.originalRound = min(max(post.originalRound, g.VersionRound), envelope.completionRound)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -39,11 +40,22 @@ func (w *groupWelcomer) welcomeMembers(conversation *conversationRecord, intents
 	w.outbox.enqueueEnvelope(conversation, route{Kind: routeSnapshot, Key: key}, snapshot, nil)
 	for _, added := range intents {
 		payload := cmp.Or(newOwnGroupNamePayload(conversation), w.profile.newAnnouncementPayload())
-		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: &hushpb.GroupWelcome{
-			SnapshotKey: key[:], Round: g.VersionRound, SkipsVersions: skipsVersions(added), MissedRound: added.MissedRound,
-		}}
+		own := &hushpb.GroupWelcome{SnapshotKey: key[:], Round: g.VersionRound, SkipsVersions: skipsVersions(added), MissedRound: added.MissedRound}
+		if added.MissedRound != 0 {
+			own.AdditionRound = w.findNewestAdditionRound(conversation)
+		}
+		payload.Control = &hushpb.Payload_GroupWelcome{GroupWelcome: own}
 		w.sendAnswer(conversation, added.Member.MemberKey, added.WelcomeRoute, payload)
 	}
+}
+
+// findNewestAdditionRound returns a round after which the group has gained no member, or 0 if the history shows no addition.
+func (w *groupWelcomer) findNewestAdditionRound(conversation *conversationRecord) uint64 {
+	times := w.timeline.listAdditionTimes(conversation)
+	if len(times) == 0 {
+		return 0
+	}
+	return w.network.RoundAt(time.UnixMilli(times[len(times)-1]))
 }
 
 func (w *groupWelcomer) sendAnswer(conversation *conversationRecord, memberKey [32]byte, destination route, payload *hushpb.Payload) {

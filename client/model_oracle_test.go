@@ -46,6 +46,8 @@ type modelMessage struct {
 	isExposed bool
 	// isMissingAtAuthor means that the author's restored profile lacks the message, and has not said so.
 	isMissingAtAuthor bool
+	// isUnlogged means that the servers have lost the message, and with it the profile log's evidence of its run.
+	isUnlogged bool
 	// runNumber is that of the author's process when it sent the message.
 	runNumber  int
 	deliveries map[*member]*modelDelivery
@@ -230,7 +232,7 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int) {
 		isInHistory := slices.ContainsFunc(history, func(shown Message) bool { return shown.Text == message.text })
 		delivery := message.deliveries[m]
 		if message.isExposed = true; delivery == nil {
-			message.isMissingAtAuthor = message.runNumber >= firstDetectableRun && !isInHistory && (message.isMissingAtAuthor || !message.isAbandoned && message.state == MessageDelivered)
+			message.isMissingAtAuthor = message.runNumber >= firstDetectableRun && (!message.isUnlogged || firstDetectableRun == 0) && !isInHistory && (message.isMissingAtAuthor || !message.isAbandoned && message.state == MessageDelivered)
 			message.isAbandoned = true
 			continue
 		}
@@ -247,6 +249,7 @@ func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 		for index, round := range message.storedRounds {
 			if round > lastKeptRound {
 				message.storedRounds[index] = 0
+				message.isUnlogged, message.isMissingAtAuthor = true, false
 				message.clearBlocks()
 			}
 		}
@@ -413,6 +416,7 @@ func (o *modelOracle) checkSettledMembers() {
 	for _, message := range o.messages {
 		if !message.author.isOffline {
 			o.checkMessage(message)
+			message.isUnlogged = false
 		}
 	}
 	for _, m := range o.network.members {
@@ -515,12 +519,17 @@ func (o *modelOracle) checkHistories(m *member) {
 			reportModelViolation("duplicate_read", "%s has %s twice", getModelName(m), message.label)
 		case index < lastIndexes[key]:
 			reportModelViolation("wrong_order", "%s has %s before its author's earlier %.4s", getModelName(m), message.label, history[lastIndexes[key]].Text)
-		case message.state == MessageDelivered && !o.hasLostData(m, message.author) && !bytes.Equal(history[index].Tag, message.tag):
+		case message.state == MessageDelivered && !o.mayHaveCopy(m, message) && !bytes.Equal(history[index].Tag, message.tag):
 			reportModelViolation("second_tag", "%s has %s with another tag than its author", getModelName(m), message.label)
 		default:
 			lastIndexes[key] = index
 		}
 	}
+}
+
+// mayHaveCopy reports whether m may show a copy of message, which follows a loss or is for a new member.
+func (o *modelOracle) mayHaveCopy(m *member, message *modelMessage) bool {
+	return o.hasLostData(m, message.author) || message.conversationID == o.groupID && o.hasChanged[m]
 }
 
 // checkGroup requires that those who see themselves in the group agree on who is in it, and have an admin.

@@ -15,11 +15,13 @@ import (
 func TestModelRegressions(t *testing.T) {
 	t.Parallel()
 	for mix, seeds := range map[string][]uint64{
-		"members":          {3100030},
-		"groupLosses":      {1025},
-		"restores":         {800057},
-		"contactRestores":  {700052, 950129, 3100085},
-		"contactRollbacks": {3100042},
+		"members":              {3100030},
+		"groupLosses":          {1025},
+		"groupRollbacks":       {10028, 10096, 10104, 10107, 10133},
+		"restoresAndRollbacks": {10060, 10062},
+		"restores":             {800057},
+		"contactRestores":      {700052, 950129, 3100085},
+		"contactRollbacks":     {3100042},
 	} {
 		for _, seed := range seeds {
 			runModelSeed(t, mix, seed)

@@ -4,7 +4,7 @@ A model that wrote none of the code found this on real processes, restoring ever
 
 **Cause.** Nobody wrote a lost change again, because that took the erased key. The repair needed an admin to answer each member's version check. An answer could also arrive after the member's own later change, and revert it.
 
-**Fix.** Every member retains the changes and departures that it applies, and repeats a lost one on its version's fork channel. A member who was away reads that channel before it writes. If two changes compete, the earlier prevails: the other branch adopts a snapshot, and its admins propose their changes again. An answer counts only for the version that its check named.
+**Fix.** Every member retains the changes and departures that it applies, and repeats a lost one on its version's fork channel. A member who was away reads that channel before it writes. If two changes compete, the earlier prevails: the other branch adopts a snapshot, and its admins propose their changes again. A member whose membership ends after an interruption says so there, because the prevailing branch may still list it: the model found four such schedules. An answer counts only for the version that its check named.
 
 | Option | Result |
 | --- | --- |

@@ -118,6 +118,7 @@ type Payload struct {
 	//	*Payload_ChangeNotice
 	//	*Payload_ResentPost
 	//	*Payload_IsAbandoned
+	//	*Payload_HasLeft
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -363,6 +364,15 @@ func (x *Payload) GetIsAbandoned() bool {
 	return false
 }
 
+func (x *Payload) GetHasLeft() bool {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_HasLeft); ok {
+			return x.HasLeft
+		}
+	}
+	return false
+}
+
 type isPayload_Control interface {
 	isPayload_Control()
 }
@@ -431,6 +441,11 @@ type Payload_IsAbandoned struct {
 	IsAbandoned bool `protobuf:"varint,23,opt,name=is_abandoned,json=isAbandoned,proto3,oneof"`
 }
 
+type Payload_HasLeft struct {
+	// In a repetition: the author has ended its membership and erased its author key, whatever its role.
+	HasLeft bool `protobuf:"varint,24,opt,name=has_left,json=hasLeft,proto3,oneof"`
+}
+
 func (*Payload_ContactRequest) isPayload_Control() {}
 
 func (*Payload_TimerSeconds) isPayload_Control() {}
@@ -458,6 +473,8 @@ func (*Payload_ChangeNotice) isPayload_Control() {}
 func (*Payload_ResentPost) isPayload_Control() {}
 
 func (*Payload_IsAbandoned) isPayload_Control() {}
+
+func (*Payload_HasLeft) isPayload_Control() {}
 
 // ContactRequest is written to a contact link's channel.
 type ContactRequest struct {
@@ -736,7 +753,9 @@ type GroupWelcome struct {
 	// An earlier version added the member, who cannot read that version's posts with this snapshot.
 	SkipsVersions bool `protobuf:"varint,3,opt,name=skips_versions,json=skipsVersions,proto3" json:"skips_versions,omitempty"`
 	// For a member of the group: the round of the first change that it has missed, or 0 if that is unknown.
-	MissedRound   uint64 `protobuf:"varint,4,opt,name=missed_round,json=missedRound,proto3" json:"missed_round,omitempty"`
+	MissedRound uint64 `protobuf:"varint,4,opt,name=missed_round,json=missedRound,proto3" json:"missed_round,omitempty"`
+	// With missed_round: no member of the snapshot was added after this round.
+	AdditionRound uint64 `protobuf:"varint,5,opt,name=addition_round,json=additionRound,proto3" json:"addition_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +814,13 @@ func (x *GroupWelcome) GetSkipsVersions() bool {
 func (x *GroupWelcome) GetMissedRound() uint64 {
 	if x != nil {
 		return x.MissedRound
+	}
+	return 0
+}
+
+func (x *GroupWelcome) GetAdditionRound() uint64 {
+	if x != nil {
+		return x.AdditionRound
 	}
 	return 0
 }
@@ -1133,7 +1159,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x82\b\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x9f\b\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1165,7 +1191,8 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\rchange_notice\x18\x15 \x01(\bH\x00R\fchangeNotice\x12!\n" +
 	"\vresent_post\x18\x16 \x01(\fH\x00R\n" +
 	"resentPost\x12#\n" +
-	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandonedB\t\n" +
+	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandoned\x12\x1b\n" +
+	"\bhas_left\x18\x18 \x01(\bH\x00R\ahasLeftB\t\n" +
 	"\acontrol\"\x98\x01\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
@@ -1196,12 +1223,13 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"read_round\x18\a \x01(\x04R\treadRound\x12\x1d\n" +
 	"\n" +
 	"fork_round\x18\b \x01(\x04R\tforkRound\x12$\n" +
-	"\x0eclaimed_key_id\x18\t \x01(\fR\fclaimedKeyId\"\x91\x01\n" +
+	"\x0eclaimed_key_id\x18\t \x01(\fR\fclaimedKeyId\"\xb8\x01\n" +
 	"\fGroupWelcome\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\fR\vsnapshotKey\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12%\n" +
 	"\x0eskips_versions\x18\x03 \x01(\bR\rskipsVersions\x12!\n" +
-	"\fmissed_round\x18\x04 \x01(\x04R\vmissedRound\"@\n" +
+	"\fmissed_round\x18\x04 \x01(\x04R\vmissedRound\x12%\n" +
+	"\x0eaddition_round\x18\x05 \x01(\x04R\radditionRound\"@\n" +
 	"\x0eGroupApprovals\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\fR\aentries\"\xef\x01\n" +
@@ -1299,6 +1327,7 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_ChangeNotice)(nil),
 		(*Payload_ResentPost)(nil),
 		(*Payload_IsAbandoned)(nil),
+		(*Payload_HasLeft)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
