@@ -233,7 +233,9 @@ func (o *modelOracle) recordRestore(m *member, firstDetectableRun int) {
 		delivery := message.deliveries[m]
 		if message.isExposed = true; delivery == nil {
 			message.isMissingAtAuthor = message.runNumber >= firstDetectableRun && (!message.isUnlogged || firstDetectableRun == 0) && !isInHistory && (message.isMissingAtAuthor || !message.isAbandoned && message.state == MessageDelivered)
-			message.isAbandoned = true
+			if message.isAbandoned = true; message.isUnlogged && !isInHistory {
+				message.clearDeliveries()
+			}
 			continue
 		}
 		delivery.isOwed = delivery.isOwed || delivery.isShown
@@ -250,9 +252,18 @@ func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 			if round > lastKeptRound {
 				message.storedRounds[index] = 0
 				message.isUnlogged, message.isMissingAtAuthor = true, false
-				message.clearBlocks()
+				if message.clearBlocks(); message.isAbandoned {
+					message.clearDeliveries()
+				}
 			}
 		}
+	}
+}
+
+// clearDeliveries follows the loss of the message by both the servers and its author.
+func (message *modelMessage) clearDeliveries() {
+	for _, delivery := range message.deliveries {
+		delivery.isOwed = false
 	}
 }
 

@@ -18,7 +18,7 @@ func TestModelRegressions(t *testing.T) {
 		"members":              {3100030},
 		"groupLosses":          {1025},
 		"groupRollbacks":       {10028, 10096, 10104, 10107, 10133},
-		"restoresAndRollbacks": {10060, 10062},
+		"restoresAndRollbacks": {10060, 10062, 11068},
 		"restores":             {800057},
 		"contactRestores":      {700052, 950129, 3100085},
 		"contactRollbacks":     {3100042},

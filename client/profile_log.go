@@ -106,6 +106,9 @@ func (l *profileLog) enableProfileLog() error {
 	return nil
 }
 
+// repeatRunEntry follows a loss, which may include the only entry that tells an older copy of this run.
+func (l *profileLog) repeatRunEntry() { l.needsEntry, l.storedRound = true, 0 }
+
 // appendLogFlow adds the writes of the log. The member's own messages precede them, except during a
 // replay, and for the first entry of a run: only that entry tells an older copy that the run has sent anything.
 func (l *profileLog) appendLogFlow(flows []schedule.Flow, round uint64) []schedule.Flow {

@@ -29,6 +29,7 @@ type rollbackDetector struct {
 	postResender  *groupResender
 	groupChecks   *groupChecks
 	settings      *settingTable
+	log           *profileLog
 	reports       *reportTable
 
 	replyLog replyLog
@@ -105,6 +106,7 @@ func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
 		d.postResender.resendPosts(conversation, lostPosts[id])
 	}
 	d.groupChecks.recoverGroups(roundRange{firstRound, lastRound})
+	d.log.repeatRunEntry()
 	d.settings.relogSettings(roundRange{firstRound, lastRound})
 	d.reports.recoverReports(lastRound)
 	d.notices.addNotice(NoticeRollback, identifier{}, d.network.OpenTime(firstRound))
