@@ -79,13 +79,18 @@ func (b *addressBook) learnAddresses(addresses []string) {
 	}
 }
 
-// listConnections returns the current replicas, and then the credential's others, which are newer if the cache is old.
+// listConnections alternates between the current replicas and the credential's, because either list may be the outdated one.
 func (b *addressBook) listConnections() (connections []*grpc.ClientConn) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, address := range slices.Concat(b.current, b.issued) {
-		if connection := b.connections[address]; connection != nil && !slices.Contains(connections, connection) {
-			connections = append(connections, connection)
+	for index := range max(len(b.current), len(b.issued)) {
+		for _, addresses := range [][]string{b.current, b.issued} {
+			if index >= len(addresses) {
+				continue
+			}
+			if connection := b.connections[addresses[index]]; connection != nil && !slices.Contains(connections, connection) {
+				connections = append(connections, connection)
+			}
 		}
 	}
 	return connections

@@ -89,3 +89,36 @@ func TestRolledBackShardAdmitsNoSuspendedMember(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "a sole entry shard that is rolled back while moderation is down uses its old suspension list", checkErr)
 }
+
+// After a rollback of moderation, a shard's list may be the only record of a suspension.
+func TestNewerListOfAPeerErasesNoSuspension(t *testing.T) {
+	t.Parallel()
+	moderation := new(fakeModeration)
+	cluster := nodetest.Start(t, nodetest.Options{ShardCount: 2, BuildRoles: func(env *role.Environment) ([]role.Role, error) {
+		if env.Operator == directory.Entry {
+			return server.BuildRoles(env)
+		}
+		hushpb.RegisterModerationMembersServer(env.Server.AllowCallers(directory.Entry), moderation)
+		return nil, nil
+	}})
+	members, identityKey := []*testMember{newMember(t, cluster, 1), newMember(t, cluster, 2)}, cluster.IdentityKeys[directory.Moderation]
+	publishSuspension := func(version uint64, member *testMember, nodeName string) {
+		key := member.getPublicKey()
+		moderation.list.Store(cluster.Network.Sign(identityKey, &hushpb.SuspensionList{Version: version, Standings: []*hushpb.MemberStanding{{MemberKey: key[:], Suspended: true}}}))
+		nodetest.WaitUntil(t, "the shard has the suspension", func() bool {
+			_, answer := member.sendHello(nodeName)
+			return answer.Refusal.GetReason() == hushpb.Refusal_REASON_SUSPENDED
+		})
+	}
+	publishSuspension(1, members[1], secondShard[0])
+	runOnNodes(secondShard, cluster.StopNode)
+	publishSuspension(2, members[0], firstShard[0])
+	runOnNodes(cluster.ListNodes(directory.Moderation), cluster.StopNode)
+	runOnNodes(secondShard, cluster.StartNode)
+	for range 20 {
+		if _, answer := members[1].sendHello(secondShard[0]); answer.Welcome != nil {
+			t.Fatal("the shard welcomed a suspended member")
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}

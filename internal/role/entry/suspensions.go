@@ -32,7 +32,7 @@ func (l *shardLog) proposeSuspensions(ctx context.Context, signed *hushpb.Signed
 // hasSuspensions is false for a new or wiped shard, which must not admit members yet.
 func (l *shardLog) hasSuspensions() bool { return l.state.GetSuspensions().Signed != nil }
 
-// copyPeerSuspensions adopts any newer list of another shard, because moderation may be down while this one is new,
+// copyPeerSuspensions adopts a superseding list of another shard, because moderation may be down while this one is new,
 // wiped or rolled back. It asks each other shard once, and repeats that while this one has no list.
 func (l *shardLog) copyPeerSuspensions(ctx context.Context) {
 	for {
@@ -40,7 +40,7 @@ func (l *shardLog) copyPeerSuspensions(ctx context.Context) {
 		for _, shard := range l.env.Topology().Shards {
 			if shard.Number != l.number {
 				calls.Go(func() {
-					if signed, list, err := fetchHeldSuspensions(ctx, l.env, shard.Replicas); err == nil && list.Version > l.state.GetSuspensions().Version {
+					if signed, list, err := fetchHeldSuspensions(ctx, l.env, shard.Replicas); err == nil && l.state.GetSuspensions().IsSupersededBy(list) {
 						_ = l.proposeSuspensions(ctx, signed) // Without a list, the next pass repeats it.
 					}
 				})

@@ -134,6 +134,21 @@ func NewSuspensionList(signed *hushpb.Signed, list *hushpb.SuspensionList) *Susp
 	return indexed
 }
 
+// IsSupersededBy reports whether other is newer, and knows each suspension of l. After a rollback of
+// moderation, a newer list may lack a suspension of which l is the only record.
+func (l *SuspensionList) IsSupersededBy(other *hushpb.SuspensionList) bool {
+	indexed := NewSuspensionList(nil, other)
+	isCovered := func(held, others map[string]*hushpb.MemberStanding) bool {
+		for member, standing := range held {
+			if standing.Suspended && (others[member] == nil || others[member].ChangedUnixMs < standing.ChangedUnixMs) {
+				return false
+			}
+		}
+		return true
+	}
+	return other.Version > l.Version && isCovered(l.standings, indexed.standings) && isCovered(l.standingsByFingerprint, indexed.standingsByFingerprint)
+}
+
 // FindStanding returns nil for a member without sanctions.
 func (l *SuspensionList) FindStanding(member MemberKey) *hushpb.MemberStanding {
 	if standing := l.standings[string(member[:])]; standing != nil || len(l.standingsByFingerprint) == 0 {
