@@ -68,7 +68,9 @@ type succession struct {
 	Round       uint64
 	// Removed and Added hold the roster entries that the change affected, and Intents this member's that it fulfilled.
 	Removed, Added []group.Member `cbor:",omitempty"`
-	Intents        []intent       `cbor:",omitempty"`
+	// Author made the change.
+	Author  group.Member `cbor:",omitzero"`
+	Intents []intent     `cbor:",omitempty"`
 }
 
 type forkWatch struct {
@@ -142,6 +144,7 @@ func (f *groupForks) recordSuccession(conversation *conversationRecord, successo
 		}
 	}
 	applied := succession{ForkKey: deriveForkKey(g.state.Key), SuccessorID: deriveIdentifier(successor.Key[:]), Round: post.getOriginalRound()}
+	applied.Author = post.author
 	applied.Removed, applied.Added = listRosterChanges(g.state, successor)
 	if post.id == g.ProposalID { // Any admin repeats a removal, and intentLeave is still pending.
 		applied.Intents = slices.DeleteFunc(slices.Clone(g.Intents), func(i intent) bool { return !i.IsProposed || i.Kind == intentRemove || i.Kind == intentLeave })

@@ -334,7 +334,6 @@ func (j *groupJoins) finishResynchronization(conversation *conversationRecord, j
 		envelope := j.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_IsAbandoned{IsAbandoned: true}})
 		g.PendingClaims = append(g.PendingClaims, pendingClaim{route{Kind: routeAbandoned, Key: previous.state.Key}, envelope})
 	}
-	j.resender.requeuePosts(conversation)
-	j.resender.resendPostsAfter(conversation, cmp.Or(joining.MissedRound, previous.round))
+	j.resendAbandonedPosts(conversation, previous.abandoned, cmp.Or(joining.MissedRound, previous.round))
 	j.changes.enforceRole(conversation, postDeadline{Key: previous.state.Key})
 }

@@ -51,3 +51,16 @@ func TestSecondAdminsWelcomeLosesNoPost(t *testing.T) {
 	s.requestToJoin(id, second, requester)
 	expectGroupIssue(t, "asking a second admin can leave a marked gap", len(requester.listTexts(id)), 1)
 }
+
+func TestReadersAgreeOnAPostBeforeARepeatedRemoval(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Removed", "Reader")
+	admin, removed, reader, backupRound := s.members[0], s.members[1], s.members[2], s.round
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runOnly(admin)
+	s.restoreServers(backupRound)
+	removed.sendText(id, "before the repetition")
+	s.runOnly(removed)
+	s.runOnly(admin)
+	s.runOnly(reader)
+	expectGroupIssue(t, "readers can disagree on a post that precedes the repetition of its author's removal", len(reader.listTexts(id)), len(admin.listTexts(id)))
+}

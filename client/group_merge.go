@@ -3,13 +3,14 @@ package client
 import (
 	"slices"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
 // An admin who has missed a lost change can make another change to the same version. The earlier of the two prevails.
 // Members of the later branch name the fork in a version check, and adopt the snapshot of an admin who is one on both
-// branches. Its admins then propose their changes again, and every removal of that branch.
+// branches. Its admins then propose their changes again, and every removal by an admin of both.
 
 // describeFork adds the oldest contradicted succession to a version check.
 func (f *groupForks) describeFork(conversation *conversationRecord, request *hushpb.GroupRequest) {
@@ -53,11 +54,44 @@ func listRevertedRemovals(abandoned []*succession, state *group.State) (members 
 	return members
 }
 
+// listValidRemovals is listRevertedRemovals for the changes by this member, and by those who are admins in state.
+func (j *groupJoins) listValidRemovals(abandoned []*succession, state *group.State) []group.Member {
+	return listRevertedRemovals(slices.DeleteFunc(slices.Clone(abandoned), func(applied *succession) bool {
+		return applied.Author.MemberKey != j.profile.MemberKey && state.FindRole(applied.Author) != group.RoleAdmin
+	}), state)
+}
+
+// resendAbandonedPosts takes this member's posts after round. They were not meant for a member whom abandoned had removed,
+// so they are held unless this member, as an admin, first repeats each such removal.
+func (j *groupJoins) resendAbandonedPosts(conversation *conversationRecord, abandoned []*succession, round uint64) {
+	state := conversation.Group.state
+	revertedCount := len(listRevertedRemovals(abandoned, state))
+	if revertedCount == 0 || j.profile.isAdmin(conversation) && len(j.listValidRemovals(abandoned, state)) == revertedCount {
+		j.resender.requeuePosts(conversation)
+		j.resender.resendPostsAfter(conversation, round)
+		return
+	}
+	j.outbox.abandonPosts(conversation)
+	for _, sent := range j.resender.listPostsAfter(conversation, round) {
+		j.resender.holdPost(sent)
+	}
+}
+
+// abandonPosts fails the group's unfinished texts, and holds those whose copies are queued.
+func (o *outbox) abandonPosts(conversation *conversationRecord) {
+	for _, entry := range o.listEntries(conversation, routePost) {
+		if entry.isGroupText() && !entry.isRemoved {
+			o.abandonEntry(entry, MessageFailed)
+		}
+	}
+}
+
 // awaitsRemoval reports whether this member refuses state, the answer to a version check, because it could not repeat
 // a removal that state lacks. An admin of its branch withdraws the branch after repeating that, which causes another check.
 func (j *groupJoins) awaitsRemoval(conversation *conversationRecord, joining *joiningRecord, abandoned []*succession, state *group.State) bool {
 	self, _ := state.FindMember(j.profile.MemberKey)
-	return joining.MissedRound != 0 && !self.IsAdmin && !j.profile.isAdmin(conversation) && len(listRevertedRemovals(abandoned, state)) > 0 &&
+	isCheck := joining.ApprovalKey == channel.Key{}
+	return isCheck && joining.MissedRound != 0 && !self.IsAdmin && !j.profile.isAdmin(conversation) && len(j.listValidRemovals(abandoned, state)) > 0 &&
 		!slices.ContainsFunc(conversation.Group.ForkWatches, func(w *forkWatch) bool { return w.IsAbandoned })
 }
 
@@ -71,7 +105,7 @@ func (j *groupJoins) mergeAbandonedChanges(conversation *conversationRecord, aba
 		}
 	}
 	if wasAdmin || j.profile.isAdmin(conversation) {
-		for _, member := range listRevertedRemovals(abandoned, g.state) {
+		for _, member := range j.listValidRemovals(abandoned, g.state) {
 			intents = append(intents, intent{Kind: intentRemove, Member: member})
 		}
 	}

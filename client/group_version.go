@@ -153,7 +153,7 @@ func (v *groupVersions) dropAdminState(conversation *conversationRecord) {
 	v.welcomer.returnRequests(conversation)
 	v.releaseGroupLinks()
 	if hadRemoval { // These texts were not meant for the member who stays.
-		v.outbox.abandonTexts(v.outbox.listEntries(conversation, routePost), MessageFailed)
+		v.outbox.abandonPosts(conversation)
 	}
 }
 

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// forkWithRemoval has the servers lose the first admin's change. The second admin then removes Target, which only Follower reads.
+func forkWithRemoval(t *testing.T, adminCount int, change func(id string, first, second *member) error) (s *simulation, id string) {
+	s, id = newGroupWithAdmins(t, adminCount, "First", "Second", "Follower", "Target")
+	first, second, backupRound := s.members[0], s.members[1], s.round
+	testutil.PanicOnError(change(id, first, second))
+	s.runOnly(first)
+	s.restoreServers(backupRound)
+	testutil.PanicOnError(second.RemoveGroupMember(id, s.members[3].GetProfile().Member))
+	s.runOnly(second, s.members[2])
+	return s, id
+}
+
+func TestMergeSendsNoLaterPostToAMemberWhoseRemovalFails(t *testing.T) {
+	s, id := forkWithRemoval(t, 2, func(id string, first, second *member) error {
+		return first.SetGroupAdmin(id, second.GetProfile().Member, false)
+	})
+	first, second, follower, target := s.members[0], s.members[1], s.members[2], s.members[3]
+	posts := map[*member]Message{second: second.sendText(id, "by the admin"), follower: follower.sendText(id, "by the follower")}
+	s.runUntilIdle()
+	s.runOnly(first)
+	s.runOnly(first, second, follower)
+	for author, post := range posts {
+		expectEqual(t, "state", author.getState(post), MessageHeld)
+	}
+	s.runOnly(s.members...)
+	s.expectTexts(target, id)
+}
+
+func TestMergeRepeatsNoRemovalOfARemovedAdmin(t *testing.T) {
+	for _, adminCount := range []int{2, 3} {
+		s, id := forkWithRemoval(t, adminCount, func(id string, first, second *member) error {
+			return first.RemoveGroupMember(id, second.GetProfile().Member)
+		})
+		first, follower := s.members[0], s.members[2]
+		s.runOnly(first, follower)
+		s.expectRoster(id, map[int]string{2: "First* Follower Target", 3: "First* Follower* Target"}[adminCount], first, follower)
+	}
+}
+
+func TestLinkAdoptsAVersionThatLacksARemoval(t *testing.T) {
+	s, id := forkWithRemoval(t, 2, func(id string, first, _ *member) error { return first.SetAnnouncementOnly(id, false) })
+	first, follower := s.members[0], s.members[2]
+	s.runOnly(first, follower)
+	s.requestToJoin(id, first, follower)
+	s.runOnly(first, follower)
+	expectEqual(t, "the keys are equal", follower.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
+}
