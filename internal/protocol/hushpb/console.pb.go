@@ -399,7 +399,7 @@ type Case struct {
 	Category uint32 `protobuf:"varint,4,opt,name=category,proto3" json:"category,omitempty"`
 	// A reportwire.Resolution.
 	Resolution uint32 `protobuf:"varint,5,opt,name=resolution,proto3" json:"resolution,omitempty"`
-	// Reports that joined a review. One reporter can send many.
+	// Distinct reports, including those that a closed case answered. One reporter can send many.
 	ReportCount    uint64   `protobuf:"varint,6,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
 	ReportedUnixMs uint64   `protobuf:"varint,7,opt,name=reported_unix_ms,json=reportedUnixMs,proto3" json:"reported_unix_ms,omitempty"`
 	DueUnixMs      uint64   `protobuf:"varint,8,opt,name=due_unix_ms,json=dueUnixMs,proto3" json:"due_unix_ms,omitempty"`
