@@ -27,6 +27,12 @@ func (c *Client) Sync(ctx context.Context) error {
 // reports are submitted. It needs Run.
 func (c *Client) Flush(ctx context.Context) error { return c.db.WaitUntil(ctx, c.status.isFlushed) }
 
+// FlushGroupRepairs blocks until this member has repeated each group change that it knows the servers have lost. Until
+// then a removed member may read new posts, so call it before a short Run ends. It returns at once during a suspension.
+func (c *Client) FlushGroupRepairs(ctx context.Context) error {
+	return c.db.WaitUntil(ctx, func() bool { return c.profile.IsSuspended || !c.outbox.hasRepetition() })
+}
+
 // Subscribe returns a channel of the events from now on, and a function that ends the subscription.
 // The client closes the channel when it stops, or when the subscriber is more than capacity events
 // behind. To recover from the latter, subscribe again and reload what you display.

@@ -64,3 +64,20 @@ func TestReadersAgreeOnAPostBeforeARepeatedRemoval(t *testing.T) {
 	s.runOnly(reader)
 	expectGroupIssue(t, "readers can disagree on a post that precedes the repetition of its author's removal", len(reader.listTexts(id)), len(admin.listTexts(id)))
 }
+
+func TestMemberWhoMissedAnExpiredChangeReadsTheRetainedPosts(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader", "Removed")
+	admin, reader, removed := s.members[0], s.members[1], s.members[2]
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runOnly(admin)
+	expected := []string{"day 11", "day 22", "day 33"}
+	for _, text := range expected {
+		s.skipDaysWithExpiry(11)
+		admin.sendText(id, text)
+		s.runOnly(admin)
+	}
+	removed.sendText(id, "after the removal")
+	s.runOnly(removed)
+	s.runOnly(admin, reader)
+	testutil.ExpectFailure(t, "after a change that is over 30 days old, a member can lack recent posts and show a removed member's", reader.compareTexts(id, expected...))
+}

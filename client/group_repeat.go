@@ -82,6 +82,10 @@ func (f *groupForks) retainRepetition(repetition sentEnvelope, storedRound uint6
 	}
 }
 
+func (o *outbox) hasRepetition() bool {
+	return slices.ContainsFunc(o.entries, func(entry *outboxEntry) bool { return entry.IsResend && entry.Route.Kind == routeFork })
+}
+
 // deleteRepetitions deletes those of the rounds after lastRound, and their queued copies.
 func (f *groupForks) deleteRepetitions(conversation *conversationRecord, lastRound uint64) {
 	for _, sent := range f.outbox.listSentEnvelopes(conversation) {

@@ -39,3 +39,14 @@ func TestTextIsWrittenAfterManyAbortedAttempts(t *testing.T) {
 	expectEqual(t, "final state", alice.getState(message), MessageDelivered)
 	s.expectTexts(bob, conversationID, "late")
 }
+
+// A query has no receipt that would move its text beyond MessageQueued.
+func TestTextWithoutReceiptsIsRetryingOnceItIsOnlyQueried(t *testing.T) {
+	s, alice, _, conversationID := newContactPair(t)
+	s.chooseFault = func(*member) fault { return faultRefused }
+	message := alice.sendText(conversationID, "refused")
+	s.runRounds(20)
+	s.chooseFault = func(*member) fault { return faultRepliesLost }
+	s.runRounds(20)
+	expectEqual(t, "state during the outage", alice.getState(message), MessageRetrying)
+}

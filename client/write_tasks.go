@@ -204,6 +204,8 @@ func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFra
 	default:
 		if kind == onion.OperationWrite {
 			fragment.unansweredWriteCount++
+		} else if entry.AbandonedState == "" && entry.hasExhaustedWrites(fragment) { // No further write will get a receipt.
+			s.outbox.setMessageState(entry, MessageRetrying)
 		}
 		fragment.retryRound = round + 1 + random.N(uint64(max(min(fragment.ReceiptCount, maxBackoffRounds), 1)))
 		s.outbox.markRetrying(entry, fragment)

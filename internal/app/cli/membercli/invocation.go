@@ -63,6 +63,9 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 			err = run(i)
 		}
 	}
+	if i.isConnected && errors.Is(i.FlushGroupRepairs(i.ctx), context.DeadlineExceeded) {
+		i.command.PrintErrln("The servers have lost a change of a group, such as a removal. It is repeated the next time this profile is online ('hush run').")
+	}
 	err = explainDamage(err)
 	if !i.hasWrittenNotices {
 		writeNotices(i.command.ErrOrStderr(), i.caller.Zone, listCopyNotices(i.Client))

@@ -23,16 +23,15 @@ export function watchNavigation() {
 }
 
 export const refreshState = coalesceCalls(async () => {
+  // The details come first. A change that they no longer list as pending is then in the overview.
+  const detailsChat = state.chat;
+  const details = detailsChat?.details && await callMethod('getDetails', { conversation_id: detailsChat.id }).catch(() => undefined); // The chat may be gone.
   const overview = await callMethod('getOverview', {});
   await dropDeletedQuotes();
   const { chat } = state;
   if (chat && overview.conversations.some(({ id }) => id === chat.id)) {
-    const [history, details] = await Promise.all([
-      callMethod('getHistory', { conversation_id: chat.id, anchor_ids: isFollowingNewest() ? [] : listVisibleMessageIds() }),
-      chat.details && callMethod('getDetails', { conversation_id: chat.id }),
-    ]);
-    chat.history = history;
-    chat.details &&= details ?? chat.details;
+    chat.history = await callMethod('getHistory', { conversation_id: chat.id, anchor_ids: isFollowingNewest() ? [] : listVisibleMessageIds() });
+    if (chat === detailsChat) chat.details &&= details ?? chat.details;
   } else if (chat) {
     delete state.drafts[chat.id];
     state.chat = null;

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"context"
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestRemovalHoldsOnceGroupRepairsAreFlushed(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+		s, id := newGroupWithAdmins(t, 1, "Admin", "Poster", "Removed")
+		admin, poster, removed, backupRound := s.members[0], s.members[1], s.members[2], s.round
+		poster.isOffline, removed.isOffline = true, true
+		for _, isEnabled := range []bool{true, false, true, false} {
+			testutil.PanicOnError(admin.SetAnnouncementOnly(id, isEnabled))
+			s.runUntilIdle()
+		}
+		testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+		s.runUntilIdle()
+		loseRecords(s, backupRound)
+
+		endedContext, cancel := context.WithCancel(t.Context())
+		cancel()
+		admin.slotCount = 1
+		s.runUntil(func() bool { return admin.FlushGroupRepairs(endedContext) != nil })
+		s.runUntil(func() bool { return admin.FlushGroupRepairs(endedContext) == nil })
+		admin.isOffline = true
+		poster.sendText(id, "after the removal")
+		s.runOnly(poster, removed)
+		s.expectTexts(removed, id)
+	})
+}
