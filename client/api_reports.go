@@ -69,7 +69,7 @@ func (c *Client) ListReports() ([]Report, error) {
 func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, error) {
 	if err := c.reports.waitForAnswers(ctx, &c.connection, func() bool {
 		report := c.reports.findReport(parseIdentifier(reportID))
-		return report == nil || report.isAnswered()
+		return report == nil || report.isAnswered() && !report.awaitsEarlierVerdict()
 	}); err != nil {
 		return Report{}, err
 	}

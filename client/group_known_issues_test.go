@@ -81,3 +81,16 @@ func TestMemberWhoMissedAnExpiredChangeReadsTheRetainedPosts(t *testing.T) {
 	s.runOnly(admin, reader)
 	testutil.ExpectFailure(t, "after a change that is over 30 days old, a member can lack recent posts and show a removed member's", reader.compareTexts(id, expected...))
 }
+
+func TestPostSurvivesARestrictionThatEndedWhileItsAuthorWasOffline(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Poster")
+	admin, poster := s.members[0], s.members[1]
+	for _, isEnabled := range []bool{true, false} {
+		testutil.PanicOnError(admin.SetAnnouncementOnly(id, isEnabled))
+		s.runOnly(admin)
+	}
+	s.runRounds(400)
+	post := poster.sendText(id, "after the restriction")
+	s.runOnly(admin, poster)
+	expectGroupIssue(t, "a post can fail for a restriction that ended while its author was offline", poster.getState(post), MessageDelivered)
+}

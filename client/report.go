@@ -52,6 +52,8 @@ type reportRecord struct {
 	TokenScope *reportwire.TokenScope `cbor:",omitempty"`
 
 	isProbing bool
+	// verdictDeadlineRound ends the wait for an earlier attempt's verdict, once IsResendExpired holds.
+	verdictDeadlineRound uint64
 	// hasUnreadAnswers holds if the previous probe ended before the mailbox's last record.
 	hasUnreadAnswers bool
 	// No probe starts before progressRecord.IndexRound reaches requiredIndexRound.
@@ -72,6 +74,11 @@ func (r *reportRecord) hasVerdict() bool { return r.Answer.Signed != nil }
 
 // isAnswered reports whether moderation has decided an attempt.
 func (r *reportRecord) isAnswered() bool { return r.hasVerdict() || r.IsResendExpired }
+
+// awaitsEarlierVerdict reports whether the verdict of a timely attempt may still follow the answer to an expired resend.
+func (r *reportRecord) awaitsEarlierVerdict() bool {
+	return !r.hasVerdict() && r.probedRound < r.verdictDeadlineRound
+}
 
 // isFiled reports whether the report needs no further attempt.
 func (r *reportRecord) isFiled() bool { return r.isAnswered() && r.LostRound == 0 }

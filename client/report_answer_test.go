@@ -109,3 +109,18 @@ func TestResendCarriesAVerdictOfAnEarlierRelease(t *testing.T) {
 	expectEqual(t, "the first attempt has a verdict", s.intake[0].Attachments.GetVerdict() != nil, false)
 	expectEqual(t, "the resend's verdict", string(s.intake[1].Attachments.GetVerdict().GetSignature()), string(reporter.reports.open[0].Answer.Signed.Signature))
 }
+
+// After an outage, moderation may answer a late resend before the attempt that was in time.
+func TestWaitForAVerdictOutlastsAnEarlierAnswerToTheResend(t *testing.T) {
+	s, reporter, getReport := newSubmittedReport(t)
+	s.skipTime(directory.ReportWindow)
+	s.runUntil(func() bool { return len(s.intake) == 2 })
+	s.answerReport(1, directory.Moderation, franking.VerdictExpired, reportwire.ResolutionNone)
+	s.runUntil(func() bool { return reporter.reports.open[0].IsResendExpired })
+	endedContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	expectError(t, getError(reporter.WaitVerdict(endedContext, getReport().ID)), context.Canceled)
+	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
+	s.runRounds(int(s.network.CountRounds(verdictTimeout)))
+	expectEqual(t, "verdict", testutil.RequireValue(reporter.WaitVerdict(endedContext, getReport().ID)).Verdict, "verified")
+}

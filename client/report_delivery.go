@@ -209,7 +209,9 @@ func (s *reportSender) finishProbe(report *reportRecord, round uint64) {
 	}
 	report.probedRound, report.LastProbeRound = round, round
 	interval := min((round-min(round, report.SubmittedRound))/4, s.network.CountRounds(maxProbeInterval))
-	if report.isFiled() {
+	if report.awaitsEarlierVerdict() {
+		interval = s.network.CountRounds(minResolutionProbeInterval)
+	} else if report.isFiled() {
 		interval = max(interval, s.network.CountRounds(minResolutionProbeInterval))
 	}
 	report.NextProbeRound = round + 1 + interval/2 + random.N(interval/2+2)
@@ -234,7 +236,7 @@ func (s *reportSender) applyAnswer(report *reportRecord, answer reportwire.Answe
 		report.ResendRound = min(report.ResendRound, round+s.network.CountRoundsCeil(time.Second<<min(report.Filing.Attempt, maxBackoffExponent)))
 	case isExpiredResend(s.network, report.Filing.Report, submittedRound, answer):
 		// Moderation repeats the answer to the first attempt if it has one, and may otherwise decide that attempt later.
-		report.IsResendExpired = true
+		report.IsResendExpired, report.verdictDeadlineRound = true, round+s.network.CountRoundsCeil(verdictTimeout)
 	case answer.Supersedes(report.Answer):
 		s.reports.setAnswer(report, answer)
 	}
