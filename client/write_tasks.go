@@ -84,7 +84,7 @@ func (s *writeScheduler) startNextFragment(plan *schedule.Plan, conversation *co
 				continue // markUncommittedAttempts must precede the answer.
 			}
 			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && (mailbox != fragment.Mailbox || entry.hasExhaustedWrites(fragment))) {
-				return s.startOperation(plan, entry, fragment, onion.OperationQuery)
+				return s.startQuery(plan, entry, fragment)
 			}
 			if canWrite {
 				fragment.Mailbox = mailbox
@@ -138,6 +138,20 @@ func (s *writeScheduler) startOperation(plan *schedule.Plan, entry *outboxEntry,
 	operation := &started.Slot.Operation
 	operation.Kind, operation.Address = kind, fragment.Mailbox.DeriveAddress()
 	operation.WriteID, operation.Body = fragment.Mailbox.Seal(fragment.Fragment, fragment.Generation, s.network.OnionLayout.RecordBodySize)
+	return started
+}
+
+// startQuery lets a query's receipt stand for a write's once the writes of fragment are exhausted.
+func (s *writeScheduler) startQuery(plan *schedule.Plan, entry *outboxEntry, fragment *outboxFragment) *schedule.Task {
+	started := s.startOperation(plan, entry, fragment, onion.OperationQuery)
+	handleResult, hasReceipt := started.HandleResult, false
+	started.HandleReceipt = func() { hasReceipt = true }
+	started.HandleResult = func(result *onion.Result) {
+		handleResult(result)
+		if hasReceipt && !entry.isRemoved && !fragment.IsStored && entry.AbandonedState == "" && entry.hasExhaustedWrites(fragment) {
+			s.outbox.setMessageState(entry, MessageRetrying)
+		}
+	}
 	return started
 }
 
@@ -204,8 +218,6 @@ func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFra
 	default:
 		if kind == onion.OperationWrite {
 			fragment.unansweredWriteCount++
-		} else if entry.AbandonedState == "" && entry.hasExhaustedWrites(fragment) { // No further write will get a receipt.
-			s.outbox.setMessageState(entry, MessageRetrying)
 		}
 		fragment.retryRound = round + 1 + random.N(uint64(max(min(fragment.ReceiptCount, maxBackoffRounds), 1)))
 		s.outbox.markRetrying(entry, fragment)

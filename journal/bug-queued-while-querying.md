@@ -6,7 +6,7 @@
 
 **Cause.** After four refused writes the client [only queried](bug-unlimited-retries.md), and only a write's receipt ended `queued`.
 
-**Fix.** An unanswered query of such a fragment makes its text `retrying`.
+**Fix.** A query of such a fragment that has a receipt and no answer makes its text `retrying`. The first fix ignored the receipt, so a text that the entry only refused became `retrying` too. `TestOnlyEvidenceFailsAMessage` showed that.
 
 **Cost.** None.
 
