@@ -1257,8 +1257,11 @@ type TakeActionRequest struct {
 	ExpectedCases []*ExpectedCase `protobuf:"bytes,6,rep,name=expected_cases,json=expectedCases,proto3" json:"expected_cases,omitempty"`
 	// Accepts a member of whom moderation has no record, as after a restore of every server.
 	AllowUnknownMember bool `protobuf:"varint,7,opt,name=allow_unknown_member,json=allowUnknownMember,proto3" json:"allow_unknown_member,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The standing of member, or of the sender of case_ids, as the moderator saw it. It is empty for a member who had
+	// none. If it is present, the action is refused unless its changed_unix_ms and warned_unix_ms are current.
+	ExpectedStanding *MemberStanding `protobuf:"bytes,8,opt,name=expected_standing,json=expectedStanding,proto3" json:"expected_standing,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TakeActionRequest) Reset() {
@@ -1338,6 +1341,13 @@ func (x *TakeActionRequest) GetAllowUnknownMember() bool {
 		return x.AllowUnknownMember
 	}
 	return false
+}
+
+func (x *TakeActionRequest) GetExpectedStanding() *MemberStanding {
+	if x != nil {
+		return x.ExpectedStanding
+	}
+	return nil
 }
 
 // ExpectedCase holds the fields of a Case on which a ruling depends. report_count is not among them,
@@ -2642,7 +2652,7 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\rsenior_ruling\x18\x05 \x01(\bR\fseniorRuling\"s\n" +
 	"\x15ListSuspendedResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.hush.v1.SuspendedMemberR\amembers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x8b\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd1\x02\n" +
 	"\x11TakeActionRequest\x12'\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x0f.hush.v1.ActionR\x06action\x12\x19\n" +
 	"\bcase_ids\x18\x02 \x03(\tR\acaseIds\x12\x16\n" +
@@ -2650,7 +2660,8 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\rR\x06reason\x12<\n" +
 	"\x0eexpected_cases\x18\x06 \x03(\v2\x15.hush.v1.ExpectedCaseR\rexpectedCases\x120\n" +
-	"\x14allow_unknown_member\x18\a \x01(\bR\x12allowUnknownMember\"\xa3\x01\n" +
+	"\x14allow_unknown_member\x18\a \x01(\bR\x12allowUnknownMember\x12D\n" +
+	"\x11expected_standing\x18\b \x01(\v2\x17.hush.v1.MemberStandingR\x10expectedStanding\"\xa3\x01\n" +
 	"\fExpectedCase\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.hush.v1.CaseStateR\x05state\x12\x1a\n" +
@@ -2850,55 +2861,56 @@ var file_hush_v1_console_proto_depIdxs = []int32{
 	14, // 19: hush.v1.ListSuspendedResponse.members:type_name -> hush.v1.SuspendedMember
 	1,  // 20: hush.v1.TakeActionRequest.action:type_name -> hush.v1.Action
 	17, // 21: hush.v1.TakeActionRequest.expected_cases:type_name -> hush.v1.ExpectedCase
-	0,  // 22: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
-	18, // 23: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
-	22, // 24: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
-	4,  // 25: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
-	6,  // 26: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
-	25, // 27: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
-	25, // 28: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
-	31, // 29: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
-	38, // 30: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
-	2,  // 31: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
-	9,  // 32: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
-	11, // 33: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
-	16, // 34: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
-	13, // 35: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
-	2,  // 36: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
-	20, // 37: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
-	23, // 38: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
-	26, // 39: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
-	28, // 40: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
-	29, // 41: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
-	31, // 42: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
-	33, // 43: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
-	35, // 44: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
-	38, // 45: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
-	38, // 46: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
-	36, // 47: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
-	3,  // 48: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
-	8,  // 49: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
-	10, // 50: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
-	12, // 51: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
-	38, // 52: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
-	15, // 53: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
-	19, // 54: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
-	21, // 55: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
-	24, // 56: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
-	27, // 57: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
-	38, // 58: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
-	30, // 59: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
-	32, // 60: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
-	38, // 61: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
-	38, // 62: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
-	34, // 63: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
-	36, // 64: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
-	38, // 65: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
-	48, // [48:66] is the sub-list for method output_type
-	30, // [30:48] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	37, // 22: hush.v1.TakeActionRequest.expected_standing:type_name -> hush.v1.MemberStanding
+	0,  // 23: hush.v1.ExpectedCase.state:type_name -> hush.v1.CaseState
+	18, // 24: hush.v1.ListAuditResponse.entries:type_name -> hush.v1.AuditEntry
+	22, // 25: hush.v1.IntakeChart.intervals:type_name -> hush.v1.IntakeInterval
+	4,  // 26: hush.v1.VerifyReportResponse.message:type_name -> hush.v1.ReportedMessage
+	6,  // 27: hush.v1.VerifyReportResponse.commitments:type_name -> hush.v1.HopCommitment
+	25, // 28: hush.v1.CreateInviteResponse.invite:type_name -> hush.v1.Invite
+	25, // 29: hush.v1.ListInvitesResponse.invites:type_name -> hush.v1.Invite
+	31, // 30: hush.v1.ListModeratorsResponse.moderators:type_name -> hush.v1.Moderator
+	38, // 31: hush.v1.ModerationConsole.GetSummary:input_type -> google.protobuf.Empty
+	2,  // 32: hush.v1.ModerationConsole.ListQueue:input_type -> hush.v1.Page
+	9,  // 33: hush.v1.ModerationConsole.ListCases:input_type -> hush.v1.ListCasesRequest
+	11, // 34: hush.v1.ModerationConsole.GetCase:input_type -> hush.v1.GetCaseRequest
+	16, // 35: hush.v1.ModerationConsole.TakeAction:input_type -> hush.v1.TakeActionRequest
+	13, // 36: hush.v1.ModerationConsole.ListSuspended:input_type -> hush.v1.ListSuspendedRequest
+	2,  // 37: hush.v1.ModerationConsole.ListAudit:input_type -> hush.v1.Page
+	20, // 38: hush.v1.ModerationConsole.GetIntakeChart:input_type -> hush.v1.GetIntakeChartRequest
+	23, // 39: hush.v1.ModerationConsole.VerifyReport:input_type -> hush.v1.VerifyReportRequest
+	26, // 40: hush.v1.ModerationConsole.CreateInvite:input_type -> hush.v1.CreateInviteRequest
+	28, // 41: hush.v1.ModerationConsole.RevokeInvite:input_type -> hush.v1.RevokeInviteRequest
+	29, // 42: hush.v1.ModerationConsole.ListInvites:input_type -> hush.v1.ListInvitesRequest
+	31, // 43: hush.v1.ModerationConsole.AddModerator:input_type -> hush.v1.Moderator
+	33, // 44: hush.v1.ModerationConsole.RevokeModerator:input_type -> hush.v1.RevokeModeratorRequest
+	35, // 45: hush.v1.ModerationConsole.SetContact:input_type -> hush.v1.SetContactRequest
+	38, // 46: hush.v1.ModerationConsole.ListModerators:input_type -> google.protobuf.Empty
+	38, // 47: hush.v1.ModerationConsole.ExportKeys:input_type -> google.protobuf.Empty
+	36, // 48: hush.v1.ModerationConsole.ImportKeys:input_type -> hush.v1.KeyBackup
+	3,  // 49: hush.v1.ModerationConsole.GetSummary:output_type -> hush.v1.ConsoleSummary
+	8,  // 50: hush.v1.ModerationConsole.ListQueue:output_type -> hush.v1.ListQueueResponse
+	10, // 51: hush.v1.ModerationConsole.ListCases:output_type -> hush.v1.ListCasesResponse
+	12, // 52: hush.v1.ModerationConsole.GetCase:output_type -> hush.v1.CaseDetail
+	38, // 53: hush.v1.ModerationConsole.TakeAction:output_type -> google.protobuf.Empty
+	15, // 54: hush.v1.ModerationConsole.ListSuspended:output_type -> hush.v1.ListSuspendedResponse
+	19, // 55: hush.v1.ModerationConsole.ListAudit:output_type -> hush.v1.ListAuditResponse
+	21, // 56: hush.v1.ModerationConsole.GetIntakeChart:output_type -> hush.v1.IntakeChart
+	24, // 57: hush.v1.ModerationConsole.VerifyReport:output_type -> hush.v1.VerifyReportResponse
+	27, // 58: hush.v1.ModerationConsole.CreateInvite:output_type -> hush.v1.CreateInviteResponse
+	38, // 59: hush.v1.ModerationConsole.RevokeInvite:output_type -> google.protobuf.Empty
+	30, // 60: hush.v1.ModerationConsole.ListInvites:output_type -> hush.v1.ListInvitesResponse
+	32, // 61: hush.v1.ModerationConsole.AddModerator:output_type -> hush.v1.AddModeratorResponse
+	38, // 62: hush.v1.ModerationConsole.RevokeModerator:output_type -> google.protobuf.Empty
+	38, // 63: hush.v1.ModerationConsole.SetContact:output_type -> google.protobuf.Empty
+	34, // 64: hush.v1.ModerationConsole.ListModerators:output_type -> hush.v1.ListModeratorsResponse
+	36, // 65: hush.v1.ModerationConsole.ExportKeys:output_type -> hush.v1.KeyBackup
+	38, // 66: hush.v1.ModerationConsole.ImportKeys:output_type -> google.protobuf.Empty
+	49, // [49:67] is the sub-list for method output_type
+	31, // [31:49] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_console_proto_init() }

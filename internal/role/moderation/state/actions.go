@@ -44,6 +44,9 @@ func (t *transaction) actOnMember(request *hushpb.TakeActionRequest) error {
 	case t.command.Version >= 2 && !t.command.Moderator.GetSenior() && t.mayOverrideSenior(request):
 		return status.Errorf(codes.PermissionDenied, "a senior moderator has ruled on member %s: only a senior moderator can change that ruling", request.Member)
 	}
+	if err := t.checkStanding(request.Member, request.ExpectedStanding); err != nil {
+		return err
+	}
 	t.applySanction(request, request.Member)
 	t.auditAction(request, "", request.Member)
 	return nil
@@ -73,6 +76,9 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 		case t.command.Version >= 3 && hasCaseChanged(found, expectedByID[id]):
 			return status.Errorf(codes.FailedPrecondition, "case %s was escalated, reopened or reported as more urgent after it was shown: review it again", id)
 		}
+		if err := t.checkStanding(found.Message.GetSender(), request.ExpectedStanding); err != nil {
+			return err
+		}
 		cases = append(cases, found)
 	}
 	isSanctioned := map[string]bool{}
@@ -91,6 +97,17 @@ func (t *transaction) actOnCases(request *hushpb.TakeActionRequest) error {
 			isSanctioned[sender] = true
 			t.applySanction(request, sender)
 		}
+	}
+	return nil
+}
+
+// checkStanding returns nil if expected is nil, or if member has had no sanction or reinstatement since.
+func (t *transaction) checkStanding(member string, expected *hushpb.MemberStanding) error {
+	if expected == nil || t.command.Version < 3 {
+		return nil
+	}
+	if standing := t.getStanding(member); standing.GetChangedUnixMs() != expected.ChangedUnixMs || standing.GetWarnedUnixMs() != expected.WarnedUnixMs {
+		return status.Errorf(codes.FailedPrecondition, "member %s was warned, suspended or reinstated after they were shown: review the member again", member)
 	}
 	return nil
 }

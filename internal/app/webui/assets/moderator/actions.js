@@ -11,7 +11,7 @@ import { formatUses, isInviteActive, renderInviteName } from './invites.js';
 import { formatAction, reasonLabels, renderCaseBadges, renderSender } from './labels.js';
 import { applyChange, state } from './store.js';
 /** @import { FormValues } from '../shared/controls.js' */
-/** @import { Case, Invite } from './api.js' */
+/** @import { Case, Invite, Standing } from './api.js' */
 
 const consequences = {
   dismiss: 'The case closes with no sanction. The reporter is told, and the sender is not.',
@@ -25,6 +25,7 @@ const consequences = {
 /**
  * @typedef {object} Target
  * @property {string} member
+ * @property {Standing} standing
  * @property {Invite | null} invite
  * @property {Case} [selectedCase] Without it, the action is on the member.
  * @property {Case[]} [otherCases] The member's.
@@ -74,7 +75,7 @@ function describeCases(shownCases) {
  * @param {Action} action
  * @param {Target} target
  */
-async function openActionDialog(action, { member, invite, selectedCase, otherCases = [] }) {
+async function openActionDialog(action, { member, standing, invite, selectedCase, otherCases = [] }) {
   const candidates = otherCases.filter((other) => canActOnCase(action, other));
   /** @param {FormValues} values */
   const onSubmit = async (values) => {
@@ -85,6 +86,8 @@ async function openActionDialog(action, { member, invite, selectedCase, otherCas
       action: `ACTION_${action.toUpperCase()}`,
       note: values.getText('note'),
       reason: Number(values.getText('reason')),
+      // Only these two actions can undo a decision that followed the standing that was shown.
+      expected_standing: action === 'suspend' || action === 'reinstate' ? standing ?? {} : undefined,
       ...(selectedCase ? describeCases([selectedCase, ...candidates.filter(({ id }) => values.getAll('case').includes(id))]) : { member }),
     }).catch((error) => {
       throw isRevoking && error instanceof CallError ? new InputError(`The invite was revoked. The suspension returned an error: ${describeError(error)}`) : error;

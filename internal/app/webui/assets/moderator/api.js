@@ -45,7 +45,7 @@ import { postJSON, postRequest } from '../shared/rpc.js';
  *   listQueue: [Page, Paged & {groups: SenderGroup[]}],
  *   listCases: [CaseFilter & {page: Page}, Paged & {cases: Case[]}],
  *   getCase: [{id: string}, CaseDetail],
- *   takeAction: [{action: string, case_ids?: string[], expected_cases?: ExpectedCase[], member?: string, note: string, reason: number}, {}],
+ *   takeAction: [{action: string, case_ids?: string[], expected_cases?: ExpectedCase[], member?: string, expected_standing?: Partial<Standing>, note: string, reason: number}, {}],
  *   listSuspended: [{page: Page, member_prefix?: string}, Paged & {members: SuspendedMember[]}],
  *   listAudit: [Page, Paged & {entries: AuditEntry[]}],
  *   getIntakeChart: [{interval_minutes: number, interval_count: number}, {intervals: IntakeInterval[]}],

@@ -110,9 +110,9 @@ function renderActions({ case: selected, standing, invite, senior_ruling }, othe
   const memberAction = standing?.suspended ? 'reinstate' : member && isClosed(selected) && 'suspend';
   const isMemberLocked = senior_ruling && !isSenior();
   return html.div({ class: 'row wrap' },
-    caseActions.map((action) => canActOnCase(action, selected) && renderActionButton(action, { member, invite, selectedCase: selected, otherCases })),
+    caseActions.map((action) => canActOnCase(action, selected) && renderActionButton(action, { member, standing, invite, selectedCase: selected, otherCases })),
     selected.state === 'CASE_STATE_ESCALATED' && !isSenior() && html.small({}, 'Only a senior moderator can close an escalated case.'),
     memberAction && (isMemberLocked
       ? html.small({}, `A senior moderator has ruled on this member, so only a senior moderator can ${memberAction} them.`)
-      : renderActionButton(memberAction, { member, invite })));
+      : renderActionButton(memberAction, { member, standing, invite })));
 }

@@ -27,7 +27,7 @@ export const suspendedView = {
       [formatTime(Number(standing?.changed_unix_ms)), html.small({}, suspension?.moderator)],
       renderText(suspension?.note ?? ''),
       renderAdmittingInvite(invite),
-      senior_ruling && !isSenior() ? html.small({}, 'Senior moderators only') : renderActionButton('reinstate', { member, invite }),
+      senior_ruling && !isSenior() ? html.small({}, 'Senior moderators only') : renderActionButton('reinstate', { member, standing, invite }),
     ])),
     members.renderControls(),
   ],

@@ -1,0 +1,47 @@
+package browsertest
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/client"
+	"hushmarket.example/hush/internal/app/webui"
+	"hushmarket.example/hush/internal/app/webui/modapi"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestStaleDialogUndoesNoNewerSanction(t *testing.T) {
+	const suspend, reinstate = hushpb.Action_ACTION_SUSPEND, hushpb.Action_ACTION_REINSTATE
+	pair := startReportingPair(t)
+	caseIDs := pair.reportTexts(client.CategorySpam, "Offer")
+	page := openTab(t, webui.ModeratorPage, modapi.New(pair.console))
+	// expectRefusal confirms the open dialog after a colleague's actions.
+	expectRefusal := func(actions ...hushpb.Action) {
+		t.Helper()
+		page.waitUntil("Boolean(document.querySelector('dialog form'))")
+		for _, action := range actions {
+			testutil.RequireValue(pair.console.TakeAction(t.Context(), &hushpb.TakeActionRequest{Action: action, Member: pair.fingerprint}))
+		}
+		page.waitUntil("(document.querySelector('dialog form').requestSubmit(), true)")
+		page.waitUntil("!document.querySelector('dialog') || hasText('.form-error', 'review the member again')")
+		suspended := testutil.RequireValue(pair.console.ListSuspended(t.Context(), &hushpb.ListSuspendedRequest{})).Members
+		if lastAction := actions[len(actions)-1]; (len(suspended) == 1) != (lastAction == suspend) {
+			t.Fatalf("the stale dialog has undone %v", lastAction)
+		}
+		page.waitUntil("(document.querySelector('.form-buttons [type=button]')?.click(), !document.querySelector('dialog'))")
+	}
+
+	page.waitForPane(pair.fingerprint)
+	page.waitUntil("(document.querySelector('.case-actions .danger').click(), true)")
+	expectRefusal(suspend, reinstate)
+
+	pair.takeAction(suspend, caseIDs...)
+	page.waitUntil("([...document.querySelectorAll('nav button')].find((button) => button.textContent.includes('Suspended')).click(), hasText('tbody', %q))", pair.fingerprint)
+	page.clickControls("Reinstate")
+	expectRefusal(reinstate, suspend)
+
+	testutil.RequireValue(pair.console.TakeAction(t.Context(), &hushpb.TakeActionRequest{Action: suspend, Member: pair.fingerprint, Note: "Newest"}))
+	page.waitForText("tbody", "Newest")
+	page.clickControls("Reinstate")
+	page.submitDialog("Reinstate")
+}
