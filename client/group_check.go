@@ -138,11 +138,11 @@ func (c *groupChecks) isCheckDue(g *groupRecord) bool {
 		g.HasPosted && g.GapRound > g.CheckRound && (g.CheckRound == 0 || round >= g.CheckRound+c.network.CountRounds(minCheckInterval))
 }
 
-// checkVersion sends a version check if one is due.
+// checkVersion sends a version check if one is due. It follows this member's repetitions, without which an admin would not know its key.
 func (c *groupChecks) checkVersion(conversation *conversationRecord) {
 	g := conversation.Group
 	if conversation.State != ConversationActive || !c.isCheckDue(g) || !c.groupOrder.hasReadChanges(conversation, g.GapRound) || c.outbox.hasEntry(conversation, routeCheck) ||
-		c.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount) {
+		c.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount) || c.outbox.hasEntry(conversation, routeFork) {
 		return
 	}
 	g.CheckRound, g.InterruptionRound, g.HasPosted, g.IsCheckDue = max(c.clock.BroadcastRound, g.GapRound), 0, false, false

@@ -230,7 +230,7 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 func (gi *groupIntents) sendRepeatedWelcomes(conversation *conversationRecord) {
 	g := conversation.Group
 	if !g.hasIntent(intentWelcome) || g.hasIntent(intentRemove) || !gi.groupOrder.isVersionRecent(conversation, max(gi.clock.getCurrentRound(), gi.clock.FilledRound)) ||
-		gi.outbox.hasEntry(conversation, routeSnapshot) || gi.outbox.hasEntry(conversation, routeWelcome) {
+		gi.outbox.hasEntry(conversation, routeSnapshot) || gi.outbox.hasEntry(conversation, routeWelcome) || gi.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount) {
 		return
 	}
 	unreadRound := gi.groupOrder.findUnreadChangeRound(conversation)

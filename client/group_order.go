@@ -123,7 +123,8 @@ func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntr
 func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
 	switch r.kind {
 	case channelCheck, channelFork:
-		return !o.hasReadChanges(o.conversations.byID[r.ownerID], round-1)
+		conversation := o.conversations.byID[r.ownerID]
+		return !o.hasReadChanges(conversation, round-1) || r.kind == channelCheck && o.awaitsRepetition(conversation, round-1, maxCatchUpBacklogCount)
 	case channelGroup:
 		return o.awaitsChanges(r, round) || !o.connection.isBackground && o.awaitsRepetition(o.conversations.byID[r.ownerID], round-1, maxBacklogCount)
 	case channelChange:

@@ -9,6 +9,7 @@ import (
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
 )
 
 // restoreServers rolls the servers back to backupRound, after an outage of a minute.
@@ -33,11 +34,21 @@ func (s *simulation) acceptLoss(backupRound uint64, shardMask byte) {
 	s.losses = append(s.losses, &hushpb.AcceptedLoss{FirstRound: backupRound + 1, LastRound: lastRound, AnnouncedRound: s.round + 1})
 }
 
+// acceptLossWithIndexGap deletes the records after backupRound, so record counts decrease, and later records skip 2^30 indexes.
+func (s *simulation) acceptLossWithIndexGap(backupRound uint64) {
+	for address, records := range s.mailboxes {
+		s.mailboxes[address] = slices.DeleteFunc(slices.Clone(records), func(record onion.Record) bool { return record.Round > backupRound })
+	}
+	s.indexOffset += 1 << 30
+	s.acceptLoss(backupRound, 0)
+}
+
 // runWithEachLoss runs test with each way in which the servers can lose the records after backupRound.
 func runWithEachLoss(t *testing.T, test func(t *testing.T, loseRecords func(s *simulation, backupRound uint64))) {
 	for name, loseRecords := range map[string]func(*simulation, uint64){
 		"restore":       (*simulation).restoreServers,
 		"brief restore": (*simulation).rollBackServers,
+		"index gap":     (*simulation).acceptLossWithIndexGap,
 		"accepted loss": func(s *simulation, backupRound uint64) { s.acceptLoss(backupRound, 0x80) },
 	} {
 		t.Run(name, func(t *testing.T) { test(t, loseRecords) })

@@ -82,7 +82,7 @@ func (s *simulation) publishSegments() {
 		slices.SortFunc(rows, func(a, b live.Row) int { return bytes.Compare(computeHint(a), computeHint(b)) })
 		segment := simulatedSegment{round: s.round}
 		for _, row := range rows[:min(len(rows), limits.SegmentRowCount)] {
-			row.RecordCount = uint64(len(s.mailboxes[row.Address]))
+			row.RecordCount = getRecordCount(s.mailboxes[row.Address])
 			segment.hints = append(segment.hints, computeHint(row)...)
 			segment.rows = append(segment.rows, round.SealRows(s.identityKeys[directory.Mailbox], []live.Row{row}))
 		}

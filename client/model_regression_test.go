@@ -186,7 +186,8 @@ func TestMemberOfAnAbandonedVersionIsTold(t *testing.T) {
 		testutil.PanicOnError(m.DismissNotice(notice.ID))
 	}
 	s.joinGroup(id, second, first)
-	s.runOnly(s.members...)
+	s.runRounds(2)
+	s.runUntilIdle()
 	expectEqual(t, "notice", m.hasNoticeKind(NoticeGroupDiverged), true)
 	other.sendText(id, "a post on the abandoned version does not end the warning")
 	s.runUntilIdle()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -41,6 +42,8 @@ type simulation struct {
 	hints     map[uint32][]session.RoundHints
 	// losses holds the accepted losses that the indexes announce.
 	losses []*hushpb.AcceptedLoss
+	// indexOffset is added to the position of each new record, as a shard does after an accepted loss.
+	indexOffset uint64
 	// intake holds the complete reports.
 	intake []receivedReport
 
@@ -245,7 +248,7 @@ func (s *simulation) findRecord(operation onion.Operation) *onion.Record {
 
 func (s *simulation) appendRecord(write onion.Operation, trailer []byte) {
 	records := s.mailboxes[write.Address]
-	records = append(records, onion.Record{Index: uint64(len(records)), Round: s.round, WriteID: write.WriteID, Body: write.Body, Trailer: trailer})
+	records = append(records, onion.Record{Index: s.indexOffset + uint64(len(records)), Round: s.round, WriteID: write.WriteID, Body: write.Body, Trailer: trailer})
 	s.mailboxes[write.Address] = records
 	if write.Bucket == onion.BucketReport && reportwire.CountFragments(write.Body) == len(records) {
 		var bodies [][]byte
@@ -258,6 +261,14 @@ func (s *simulation) appendRecord(write onion.Operation, trailer []byte) {
 	}
 }
 
+// getRecordCount returns onion.Result.RecordCount for a mailbox, which includes the skipped indexes.
+func getRecordCount(records []onion.Record) uint64 {
+	if len(records) == 0 {
+		return 0
+	}
+	return records[len(records)-1].Index + 1
+}
+
 func (s *simulation) deliverOutcome(m *member, slots []session.Slot, injected fault) {
 	handler, outcome := sessionHandler{m.Client}, session.Outcome{Round: s.round}
 	if injected != faultRefused {
@@ -265,11 +276,12 @@ func (s *simulation) deliverOutcome(m *member, slots []session.Slot, injected fa
 	}
 	for _, slot := range slots {
 		records := s.mailboxes[slot.Operation.Address]
-		result := onion.Result{RecordCount: uint64(len(records))}
+		result := onion.Result{RecordCount: getRecordCount(records)}
 		switch stored := s.findRecord(slot.Operation); {
 		case slot.Operation.Kind == onion.OperationNoop || injected == faultRepliesLost:
 		case slot.Operation.Kind == onion.OperationRead:
-			records = records[min(slot.Operation.StartIndex, result.RecordCount):]
+			start, _ := slices.BinarySearchFunc(records, slot.Operation.StartIndex, func(record onion.Record, index uint64) int { return cmp.Compare(record.Index, index) })
+			records = records[start:]
 			result.Kind, result.Records = onion.ResultRecords, records[:min(len(records), s.network.OnionLayout.RecordsPerReply)]
 		case stored != nil:
 			result.Kind, result.Round, result.Trailer = onion.ResultStored, stored.Round, stored.Trailer

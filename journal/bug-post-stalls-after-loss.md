@@ -1,13 +1,19 @@
-# After an accepted loss, a delivered post can be shown late (open)
+# After an accepted loss, a delivered post was shown a minute late
 
 **Found by** a model that wrote none of the code, testing the fixes of groups.
 
-**Symptom.** A removal was lost, and its admin ran one `send --wait`. A member then posted. In 8 of 19 groups the admin's running client lacked that post after 25 to 45 s, and `hush read` used its whole timeout. The post appeared after the next one.
+**Symptom.** A removal was lost, and a member then posted. The admin's client lacked that post after 25 to 45 s, and `hush read` used its whole timeout.
 
-**Cause.** Not established. The suspects are the waits for repetitions in `awaitsGroupChannel`.
+**Cause.** After a loss, a cursor starts again at index 0 and searches for the first unread record, doubling its distance from the mailbox's end.
+A shard skips `accepted_loss_round` × 2²⁴ indexes, so that search took about 60 sequential reads of indexes without a record. It needed a mailbox that
+was written both before the loss and before the reader's return. The first suspects, the waits in `awaitsGroupChannel`, were not involved. The simulation
+had missed it because its loss blanked records and skipped no index.
 
-**Fix.** Not yet attempted.
+The same gap made `Cursor.CountPending` about 10⁹ until the first record was read. The channel then counted as flooded, and a flooded fork channel is not awaited.
+So a member could post under a key that a removed member had, although the removal had been repeated.
 
-**Cost.** None.
+**Fix.** Once a read has started at an index without a record, the search doubles its distance from the cursor instead. `CountPending` leaves out multiples of 2²⁴.
 
-**Test.** None: it is a race, which so far has shown only on real processes.
+**Cost.** The client now depends on the size of a shard's gaps, for an estimate only. A backlog of over 15 million records in one mailbox can be underestimated.
+
+**Test.** `TestCatchUpAfterAnAcceptedLossIsShort` and `TestImmediatePostFollowsARepeatedRemoval` in `client`, and `skip_test.go` in `client/internal/channel`. Each fails without the fix.

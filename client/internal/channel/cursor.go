@@ -13,6 +13,10 @@ const (
 	// readWindow bounds how far past Cursor.NextIndex a read may start, and so the buffered records.
 	// It covers four rounds of a catch-up, whose replies take up to three.
 	readWindow = 256
+	// After an accepted loss, a shard skips a multiple of indexGapUnit indexes. Cursor.NextIndex may have passed
+	// the remaining records by up to maxLostRecordCount.
+	indexGapUnit       = 1 << 24
+	maxLostRecordCount = 1 << 20
 )
 
 // Cursor decides which records of one mailbox to read, and yields each once, in the mailbox's order,
@@ -41,9 +45,14 @@ type bufferedRecord struct {
 	isLive bool
 }
 
-// CountPending returns the number of records that are expected and not consumed.
+// CountPending returns the number of records that are expected and not consumed. Across an index gap it is a
+// positive estimate, so that callers do not take the channel for a flooded one.
 func (c *Cursor) CountPending() uint64 {
-	return max(c.RecordCount, c.NextIndex) - c.NextIndex + uint64(len(c.HintRounds))
+	count := max(c.RecordCount, c.NextIndex) - c.NextIndex
+	if count >= indexGapUnit-maxLostRecordCount {
+		count = max((count+maxLostRecordCount)%indexGapUnit, maxLostRecordCount+1) - maxLostRecordCount
+	}
+	return count + uint64(len(c.HintRounds))
 }
 
 // AddHint records that round probably stored a record. A false hint costs one read.

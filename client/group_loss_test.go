@@ -1,0 +1,70 @@
+package client
+
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+// The admin stops after it has seen a mailbox's record count decrease, and the next record follows an index gap.
+func TestCatchUpAfterAnAcceptedLossIsShort(t *testing.T) {
+	const maxRoundCount = 20
+	for onlineRoundCount := range 8 {
+		s, id := newGroupWithAdmins(t, 1, "Admin", "Poster", "Removed")
+		admin, poster, backupRound := s.members[0], s.members[1], s.round
+		testutil.PanicOnError(admin.RemoveGroupMember(id, s.members[2].GetProfile().Member))
+		s.runOnly(admin)
+		s.acceptLossWithIndexGap(backupRound)
+		s.runRounds(onlineRoundCount)
+		s.restartMember(admin)
+		poster.sendText(id, "after the loss")
+		s.runOnly(poster)
+		admin.isOffline, admin.connection.status.SyncRound = false, s.round
+		if roundCount := s.runUntilIdle(); roundCount > maxRoundCount {
+			t.Errorf("with onlineRoundCount %d, the catch-up takes %d rounds, expected at most %d", onlineRoundCount, roundCount, maxRoundCount)
+		}
+		s.expectTexts(admin, id, "after the loss")
+	}
+}
+
+// The admin who missed the change returns to a version check that names its successor.
+func TestLostChangeCausesNoDivergedNotice(t *testing.T) {
+	for _, hasLiveReads := range []bool{false, true} {
+		runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+			for absentRoundCount := range 8 {
+				s, id := newGroupWithAdmins(t, 2, "First", "Second")
+				first, second, backupRound := s.members[0], s.members[1], s.round
+				if hasLiveReads {
+					s.enableLiveReads()
+				}
+				testutil.PanicOnError(first.SetAnnouncementOnly(id, true))
+				s.runOnly(first)
+				loseRecords(s, backupRound)
+				s.runRounds(2 * absentRoundCount)
+				s.runOnly(first, second)
+				s.expectRoster(id, "First* Second*", first, second)
+			}
+		})
+	}
+}
+
+// The front still has the repetition's rows, so the poster learns the record count before the first index.
+func TestImmediatePostFollowsARepeatedRemoval(t *testing.T) {
+	for _, isAdminOnline := range []bool{false, true} {
+		runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+			for _, hasLiveReads := range []bool{false, true} {
+				s, id := newGroupWithAdmins(t, 1, "Admin", "Poster", "Removed", "Reader")
+				admin, poster, removed, reader, backupRound := s.members[0], s.members[1], s.members[2], s.members[3], s.round
+				testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+				s.runOnly(admin, reader)
+				if loseRecords(s, backupRound); hasLiveReads {
+					s.enableLiveReads()
+				}
+				s.runOnly(map[bool]*member{false: reader, true: admin}[isAdminOnline])
+				poster.sendText(id, "after the removal")
+				s.runOnly(poster, removed)
+				expectEqual(t, "the removed member shows the post", len(removed.listTexts(id)) > 0, false)
+			}
+		})
+	}
+}
