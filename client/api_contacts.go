@@ -14,7 +14,11 @@ import (
 // a used or revoked link, a declined request, and a contact who has lost the conversation.
 func (c *Client) AddContact(link, localName, note string) (Conversation, error) {
 	return c.evaluateConversation(func() (*conversationRecord, error) {
-		return c.contactRequests.requestContact(link, localName, note)
+		conversation, err := c.contactRequests.requestContact(link, localName, note)
+		if err == nil && isSameName(conversation.Name, localName) {
+			c.log.recordChoice(settingLocalName.buildKey(conversation.ID[:]))
+		}
+		return conversation, err
 	})
 }
 
@@ -40,6 +44,7 @@ func (c *Client) GetSafetyNumber(conversationID string) (safetyNumber string, er
 func (c *Client) SetVerified(conversationID string, isVerified bool) error {
 	return c.updateContact(conversationID, func(conversation *conversationRecord) error {
 		conversation.Contact.IsVerified = isVerified
+		c.log.recordContactChoice(conversation, &conversation.Contact.VerifiedChosenMs)
 		c.conversations.saveConversation(conversation)
 		return nil
 	})
@@ -53,7 +58,11 @@ func (c *Client) SetTimer(conversationID string, timer time.Duration) error {
 		return fmt.Errorf("%w: the timer is %v, expected 0 or %v to %v", ErrInvalidArgument, timer, MinTimer, MaxTimer)
 	}
 	return c.updateContact(conversationID, func(conversation *conversationRecord) error {
-		return c.contacts.setTimer(conversation, timer)
+		err := c.contacts.setTimer(conversation, timer)
+		if err == nil {
+			c.log.recordContactChoice(conversation, &conversation.Contact.TimerChosenMs)
+		}
+		return err
 	})
 }
 
@@ -61,7 +70,7 @@ func (c *Client) SetTimer(conversationID string, timer time.Duration) error {
 // group posts that a member sends while blocked are never shown. Earlier messages stay reportable.
 func (c *Client) SetBlocked(member string, isBlocked bool) error {
 	member = normalizeFingerprint(member)
-	return c.db.Run(func() error { return c.blocks.changeBlock(member, isBlocked) })
+	return c.db.Run(func() error { return c.blocks.changeBlock(member, isBlocked, c.log.mayBeOutdated()) })
 }
 
 // ListBlocked returns the fingerprints of the blocked members.

@@ -24,6 +24,7 @@ func (c *Client) SetLocalName(conversationID, name string) error {
 		name, err := c.conversations.normalizeLocalName(name, conversation.ID)
 		if err == nil {
 			conversation.Name = name
+			c.log.recordChoice(settingLocalName.buildKey(conversation.ID[:]))
 			c.conversations.saveConversation(conversation)
 		}
 		return err

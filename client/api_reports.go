@@ -76,8 +76,8 @@ func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, erro
 	return c.GetReport(reportID)
 }
 
-// RefreshReports asks for the resolution of every verified report now, and blocks until each is
-// answered. It needs Run. A running client asks by itself, at random times that reveal less.
+// RefreshReports asks for the verdict and the resolution of every submitted report now, and blocks until it has read
+// those that exist. It needs Run. A running client asks by itself, at random times that reveal less.
 // It returns ErrSuspended while the entry refuses the member.
 func (c *Client) RefreshReports(ctx context.Context) error {
 	return c.reports.refreshReports(ctx, &c.connection)

@@ -19,15 +19,23 @@ type blockList struct {
 	unconfirmed unconfirmedBlocks
 }
 
-func (l *blockList) changeBlock(member string, isBlocked bool) error {
+// changeBlock applies the member's choice. If mayBeOutdated holds, the log may have the opposite of the current state.
+// A choice of that state is then recorded as two changes in one round, which mergeBlockIntervals keeps.
+func (l *blockList) changeBlock(member string, isBlocked, mayBeOutdated bool) error {
 	ownFingerprint := franking.FormatFingerprint(l.profile.MemberKey)
 	if _, err := base32.StdEncoding.DecodeString(strings.ToUpper(member)); err != nil || len(member) != len(ownFingerprint) || member == ownFingerprint {
 		return fmt.Errorf("%w: %.40q is not the fingerprint of another member", ErrInvalidArgument, member)
 	}
+	round := max(l.network.RoundAt(l.clock.getNetworkTime()), l.clock.getCurrentRound()+1)
 	if slices.Contains(l.profile.BlockedMembers, member) != isBlocked {
-		round := max(l.network.RoundAt(l.clock.getNetworkTime()), l.clock.getCurrentRound()+1)
 		l.setBlocked(member, isBlocked, round)
 		l.recordUnconfirmed(member, isBlocked, round)
+	} else if mayBeOutdated {
+		for _, isStart := range []bool{!isBlocked, isBlocked} {
+			l.profile.BlockHistory.recordChange(member, isStart, round, l.clock.getFirstLiveRound(l.clock.IndexRound))
+			l.recordUnconfirmed(member, isStart, round)
+		}
+		l.db.SaveRecord(&l.profile)
 	}
 	return nil
 }
@@ -47,6 +55,7 @@ func (l *blockList) setBlocked(member string, isBlocked bool, round uint64) {
 		if contact := conversation.Contact; contact == nil {
 			if !isBlocked {
 				l.contacts.messages.applyDeferredName(conversation, member)
+				l.contacts.messages.applyDeferredPosts(conversation, member)
 			}
 			l.conversations.saveConversation(conversation)
 		} else if franking.FormatFingerprint(contact.MemberKey) == member {

@@ -84,10 +84,11 @@ func (p *profileRecord) findBlockEnd(memberKey [32]byte, round uint64) uint64 {
 	if len(intervals) == 0 && p.isBlocked(memberKey) {
 		return openEndRound // The block is older than BlockHistory.
 	}
+	var endRound uint64
 	for _, interval := range intervals {
 		if interval.FirstRound <= round && round < interval.EndRound {
-			return interval.EndRound
+			round, endRound = interval.EndRound, interval.EndRound // Adjacent intervals are one block.
 		}
 	}
-	return 0
+	return endRound
 }

@@ -20,11 +20,14 @@ func buildDeferredNameKey(groupID identifier, fingerprint string) []byte {
 // deferBlockedName takes an authenticated post that a block hides. It returns false if the post must be judged again in its turn.
 func (p *groupPosts) deferBlockedName(conversation *conversationRecord, post receivedPost) bool {
 	name := p.verifier.verifyContent(post.receivedEnvelope, post.payload, post.author.MemberKey)
-	if name != nil && name.Content.Kind != franking.KindDisplayName {
-		name = name.pairedName
-	}
 	if name == nil || post.isAhead {
 		return name == nil
+	}
+	if p.deferEarlierPost(conversation, post, name); name.Content.Kind != franking.KindDisplayName {
+		name = name.pairedName
+	}
+	if name == nil {
+		return true
 	}
 	fingerprint := franking.FormatFingerprint(name.Author)
 	key := buildDeferredNameKey(conversation.ID, fingerprint)

@@ -26,8 +26,8 @@ func (t *messageTable) startTimerAtLeast(message *messageRecord, minDuration tim
 	t.nextExpiryMs = min(t.nextExpiryMs, message.ExpiryMs)
 }
 
-// deleteExpiredMessages starts every transaction, so no call returns an expired message.
-func (t *messageTable) deleteExpiredMessages() {
+// deleteExpiredMessages starts every transaction, so no call returns an expired message, except those that isPostponed selects.
+func (t *messageTable) deleteExpiredMessages(isPostponed func(*messageRecord) bool) {
 	if t.nextExpiryMs == math.MaxInt64 {
 		return // No timer runs.
 	}
@@ -37,7 +37,9 @@ func (t *messageTable) deleteExpiredMessages() {
 	}
 	expired := store.Span{Start: tableExpiries.buildKey(), End: tableExpiries.buildKey(encodeUint64(uint64(nowMs + 1)))}
 	for _, message := range t.listReferencedMessages(expired, math.MaxInt) {
-		t.deleteMessage(message)
+		if !isPostponed(message) {
+			t.deleteMessage(message)
+		}
 	}
 	t.nextExpiryMs = math.MaxInt64
 	for key := range t.db.Scan(store.SelectPrefix(tableExpiries.buildKey())) {

@@ -59,6 +59,13 @@ func (p *readPolicy) hasReadThrough(round uint64) bool {
 		!slices.ContainsFunc(p.readers.pending, func(r *reader) bool { return r.hasPendingRecord(round) && !p.isPaused(r) })
 }
 
+// mayHoldTimerWithdrawal reports whether message is this member's, and an unread record of the contact precedes it.
+func (p *readPolicy) mayHoldTimerWithdrawal(message *messageRecord) bool {
+	return message.Author == p.profile.MemberKey && slices.ContainsFunc(p.readers.pending, func(r *reader) bool {
+		return r.ownerID == message.ConversationID && r.hasPendingRecord(message.Round) && !p.isPaused(r)
+	})
+}
+
 // A contact's new mailbox overtakes a backlog of minOvertakenCount to maxOvertakenCount records. A shorter one
 // takes one round anyway, and the ratchet skips at most 2,000 keys.
 const (

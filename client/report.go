@@ -211,7 +211,7 @@ func (t *reportTable) refreshReports(ctx context.Context, connection *connection
 		// A refresh that follows an interrupted one starts with the reports that were not reached.
 		slices.SortStableFunc(t.open, func(a, b *reportRecord) int { return cmp.Compare(a.LastProbeRound, b.LastProbeRound) })
 		for _, report := range t.open {
-			if report.isAnswered() {
+			if report.Submitted != nil {
 				reports, report.requestedProbeRound = append(reports, report), previousRound+1
 			}
 		}

@@ -61,9 +61,16 @@ func (re *resender) isResendDue(resend *resendRecord, round uint64) bool {
 		(conversation.Contact.RecoversBeforeBlock || !re.profile.isBlocked(conversation.Contact.MemberKey))
 }
 
+// hasBacklog reports whether the contact's channel may hold unread records from before this session.
+func (re *resender) hasBacklog(resend *resendRecord) bool {
+	r := re.readers.findReader(resend.ConversationID, re.conversations.byID[resend.ConversationID].Contact.ReceivingKey)
+	return re.clock.IndexRound < re.connection.status.SyncRound || r.hasPendingRecord(re.connection.status.SyncRound)
+}
+
 func (re *resender) sendResendRequests(round uint64) {
 	for _, resend := range scanByID(re.resends.byConversation) {
-		if re.isResendDue(resend, round) && re.outbox.checkSpace() == nil {
+		// An offline contact answers only the first request, so that one waits for the envelopes that a catch-up may add.
+		if re.isResendDue(resend, round) && re.outbox.checkSpace() == nil && (resend.UnreadableCount >= maxResendIDCount || !re.hasBacklog(resend)) {
 			re.sendResendRequest(re.conversations.byID[resend.ConversationID], resend, round)
 		}
 	}
@@ -81,9 +88,8 @@ func (re *resender) sendResendRequest(conversation *conversationRecord, resend *
 	// last, because a contact who runs an earlier release sends none.
 	unreadables := re.resends.listUnreadable(conversation.ID)
 	slices.SortStableFunc(unreadables, func(a, b *unreadableRecord) int { return min(len(a.Payload), 1) - min(len(b.Payload), 1) })
-	// A renewal or an answer may be among the unread records.
 	r := re.readers.findReader(conversation.ID, conversation.Contact.ReceivingKey)
-	hasBacklog := re.clock.IndexRound < re.connection.status.SyncRound || r.hasPendingRecord(re.connection.status.SyncRound)
+	hasBacklog := re.hasBacklog(resend) // A renewal or an answer may be among the unread records.
 	for _, unreadable := range unreadables {
 		if re.clock.isExpired(unreadable.Head.Round) && !hasBacklog {
 			re.resends.settleUnreadable(resend, unreadable.ID[:])

@@ -121,9 +121,10 @@ func (s *messageSender) requeueEntry(entry *outboxEntry) {
 
 func (s *messageSender) setDisplayName(name string) error {
 	name, err := normalizeName(name)
-	if err = cmp.Or(err, s.outbox.checkSpace()); err != nil || name == s.profile.Name && !s.profile.isNameHeld() {
+	if err = cmp.Or(err, s.outbox.checkSpace()); err != nil || name == s.profile.Name && !s.profile.isNameHeld() && !s.log.mayBeOutdated() {
 		return err
 	}
+	s.log.recordChoice(settingName.buildKey())
 	if restoration := s.profile.Restoration; restoration != nil {
 		restoration.IsNameConfirmed = true
 	}

@@ -102,8 +102,7 @@ func (t *settingTable) compareSettings(nowMs int64, appliedKeys map[string]bool)
 		if previous == nil {
 			t.putSetting(&settingRecord{Setting: setting{Key: key, Value: value, ChangedMs: nowMs}})
 		} else if !bytes.Equal(previous.getOwnValue(), value) {
-			previous.Setting.Value, previous.Setting.IsDeleted = value, false
-			t.recordChange(previous, nowMs, appliedKeys[key])
+			t.replaceValue(previous, value, nowMs, appliedKeys[key])
 		}
 	}
 	for key, previous := range t.byKey {
@@ -111,6 +110,15 @@ func (t *settingTable) compareSettings(nowMs int64, appliedKeys map[string]bool)
 			previous.Setting.Value, previous.Setting.IsDeleted = nil, true
 			t.recordChange(previous, nowMs, appliedKeys[key])
 		}
+	}
+}
+
+// replaceValue is recordChange for a new value. It merges an unapplied change of another copy as if that were read next.
+func (t *settingTable) replaceValue(changed *settingRecord, value []byte, nowMs int64, isApplied bool) {
+	previous := *changed
+	changed.Setting.Value, changed.Setting.IsDeleted, changed.EndedTimers = value, false, nil
+	if t.recordChange(changed, nowMs, isApplied); previous.IsUnapplied {
+		t.mergeEarlierSetting(changed, previous.Setting, previous.EndedTimers)
 	}
 }
 

@@ -92,7 +92,7 @@ func (s *settingImporter) applySetting(stored *settingRecord, firstRound uint64)
 		s.db.SaveRecord(&s.profile)
 	case kind == settingContact:
 		if value := (contactSetting{}); isValid(&value) {
-			s.applyContactSetting(value, stored.EndedTimers, firstRound)
+			s.applyContactSetting(value, stored, firstRound)
 		}
 	}
 }
@@ -124,7 +124,7 @@ func (s *settingImporter) applyBlockSetting(member string, intervals []blockInte
 	s.db.SaveRecord(&s.profile)
 }
 
-func (s *settingImporter) applyContactSetting(value contactSetting, endedTimers []endedTimer, firstRound uint64) {
+func (s *settingImporter) applyContactSetting(value contactSetting, stored *settingRecord, firstRound uint64) {
 	conversation, err := s.conversations.newContactConversation(value.MemberKey, value.IdentityKey, value.BucketValue)
 	if err != nil {
 		return
@@ -137,7 +137,8 @@ func (s *settingImporter) applyContactSetting(value contactSetting, endedTimers 
 		return
 	}
 	contact := conversation.Contact
-	contact.EndedTimers = append(contact.EndedTimers, endedTimers...)
+	contact.EndedTimers = append(contact.EndedTimers, stored.EndedTimers...)
+	contact.choiceTimes = choiceTimes{stored.Setting.ChangedMs, stored.Setting.ChangedMs}
 	if value.State == conversationDismissed && conversation.isListed() {
 		value.State, value.IsVerified = conversation.State, contact.IsVerified // The timer outlives the deletion.
 	}

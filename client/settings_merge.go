@@ -34,9 +34,7 @@ func (t *settingTable) mergeSetting(other setting, round uint64) {
 		other = convertToFormerContact(other, own.Setting.ChangedMs)
 	}
 	if own != nil && own.Setting.ChangedMs > other.ChangedMs {
-		if kind == settingBlock {
-			t.mergeEarlierBlocks(own, other)
-		}
+		t.mergeEarlierSetting(own, other, nil)
 		return
 	}
 	merged := &settingRecord{Setting: other, LoggedRound: max(round, 1), IsUnapplied: true}
@@ -49,6 +47,15 @@ func (t *settingTable) mergeSetting(other setting, round uint64) {
 		}
 	}
 	t.putSetting(merged)
+}
+
+// mergeEarlierSetting keeps the parts of other that own, a later change, did not replace.
+func (t *settingTable) mergeEarlierSetting(own *settingRecord, other setting, endedTimers []endedTimer) {
+	if kind := settingKind(other.Key[0]); kind == settingBlock {
+		t.mergeEarlierBlocks(own, other)
+	} else if kind == settingContact && !own.IsUnapplied {
+		t.mergeContactFields(other, endedTimers)
+	}
 }
 
 // appendEndedTimer appends the timer of previous if next has another. Both are a settingContact.

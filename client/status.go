@@ -109,3 +109,10 @@ func (t *statusTracker) hasRecoveryWork() bool {
 	}
 	return len(t.settings.unloggedKeys) > 0
 }
+
+// hasContactRepair reports whether there is recovery work, or an unsent envelope to a contact that is not a text.
+func (t *statusTracker) hasContactRepair() bool {
+	return t.hasRecoveryWork() || slices.ContainsFunc(t.outbox.entries, func(entry *outboxEntry) bool {
+		return entry.Route.Kind == routeContact && entry.MessageID.isZero()
+	})
+}

@@ -32,6 +32,7 @@ type invocation struct {
 	// goOnline starts the client, once. It is nil if the client runs already.
 	goOnline          func()
 	isConnected       bool
+	hasSynced         bool
 	hasWrittenNotices bool
 }
 
@@ -62,6 +63,9 @@ func (i *invocation) runWithTimeout(ctx context.Context, run func(*invocation) e
 		if err = i.checkReinstatement(); err == nil {
 			err = run(i)
 		}
+	}
+	if i.hasSynced {
+		i.waitIfOneShot(i.FlushContactRepairs)
 	}
 	if i.isConnected && errors.Is(i.FlushGroupRepairs(i.ctx), context.DeadlineExceeded) {
 		i.command.PrintErrln("The servers have lost a change of a group, such as a removal. It is repeated the next time this profile is online ('hush run').")
@@ -107,11 +111,21 @@ func (i *invocation) syncUnlessOffline() error {
 		return nil
 	}
 	err := i.syncWithProgress()
+	i.hasSynced = err == nil
 	if errors.Is(err, client.ErrSuspended) {
 		i.command.PrintErrln("A moderator has suspended this account, so nothing new arrives.", formatSanction(i.GetStatus().Suspension))
 		return nil
 	}
 	return err
+}
+
+// waitIfOneShot keeps a one-shot command online during wait, for at most oneShotSendTimeout.
+func (i *invocation) waitIfOneShot(wait func(context.Context) error) {
+	if i.goOnline != nil {
+		ctx, cancel := context.WithTimeout(i.connectClient(), oneShotSendTimeout)
+		defer cancel()
+		_ = wait(ctx) // The next run finishes the work otherwise.
+	}
 }
 
 // sendQueued calls waitSent if the command was given --wait. Otherwise a running client sends in

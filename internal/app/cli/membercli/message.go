@@ -112,6 +112,9 @@ func (i *invocation) deliverMessage(message client.Message, err error) error {
 	if message, err = i.GetMessage(message.ID); err != nil {
 		return err
 	}
+	if !message.ExpiresAt.IsZero() { // The contact may have withdrawn from the timer, in a record that is still unread.
+		i.waitIfOneShot(i.Sync)
+	}
 	if err := i.printLine(message, "%s %s", message.State, message.ID); err != nil || !message.State.IsFinal() || message.State == client.MessageDelivered {
 		return err
 	}
@@ -178,10 +181,8 @@ func readConversation(i *invocation, conversation client.Conversation) error {
 
 // flushReadMark lets a one-shot command log that timers have started, so that a restore does not return those texts.
 func (i *invocation) flushReadMark() {
-	if i.goOnline != nil && !i.getBool("offline") && !i.GetStatus().IsSuspended {
-		ctx, cancel := context.WithTimeout(i.connectClient(), oneShotSendTimeout)
-		defer cancel()
-		_ = i.Flush(ctx) // The next run logs the mark otherwise.
+	if !i.getBool("offline") && !i.GetStatus().IsSuspended {
+		i.waitIfOneShot(i.Flush)
 	}
 }
 

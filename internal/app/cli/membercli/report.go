@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -17,6 +18,9 @@ import (
 	"hushmarket.example/hush/internal/app/reportfile"
 	"hushmarket.example/hush/internal/app/safetext"
 )
+
+// verdictWaitTimeout bounds the wait of "hush reports" for moderation, which normally answers within 3 rounds.
+const verdictWaitTimeout = 10 * time.Second
 
 func newReportCommand() *cobra.Command {
 	command := action{
@@ -93,14 +97,20 @@ func newReportsCommand() *cobra.Command {
 	return action{use: "reports", short: "Show the status of your reports", example: "reports", addFlags: addOfflineFlag, run: listReports}.buildCommand()
 }
 
-// fetchAnswers waits for the resolutions that exist, and for every verdict.
+// fetchAnswers reads the answers that exist, and then waits up to verdictWaitTimeout for the missing verdicts.
 func (i *invocation) fetchAnswers() error {
 	if err := i.RefreshReports(i.connectClient()); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(i.ctx, verdictWaitTimeout)
+	defer cancel()
 	reports, err := i.ListReports()
 	for index := 0; err == nil && index < len(reports); index++ {
-		_, err = i.WaitVerdict(i.ctx, reports[index].ID)
+		_, err = i.WaitVerdict(ctx, reports[index].ID)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		i.command.PrintErrln("A report has no verdict yet. It is sent until it has one, whenever this profile is online ('hush run').")
+		return nil
 	}
 	return err
 }
