@@ -111,7 +111,7 @@ func (d Deployment) RebaseTopology(network *directory.Network, current *director
 	if errors.Is(err, fs.ErrNotExist) {
 		return current, nil
 	} else if err == nil {
-		edited.Version = current.Version
+		edited.Version, edited.RemovedShards = current.Version, current.RemovedShards
 	}
 	base, err := d.loadOwnTopology(network, baseFileName, saved)
 	if err != nil || base.Version > current.Version || proto.Equal(base.Topology, current.Topology) {

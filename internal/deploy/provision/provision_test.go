@@ -172,7 +172,7 @@ func TestTopologyFileCoversEveryField(t *testing.T) {
 		}
 		proto.Merge(merged, testutil.RequireValue(parseTopology(testutil.RequireValue(encodeTopology(topology)))))
 	}
-	merged.Version = 1 // Signing assigns it.
+	merged.Version, merged.RemovedShards = 1, []uint32{9} // Signing assigns them.
 	fields := merged.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		if !merged.ProtoReflect().Has(fields.Get(index)) {

@@ -74,7 +74,8 @@ func validateOperator(topology *hushpb.Topology, expected directory.Operator) er
 // SignTopology validates an operator's editable topology and, if it differs from the signed one,
 // signs and saves it as the next version. occupiedShards lists the mailbox shards that hold
 // addresses. If it is empty they are unknown, and no mailbox shard may be removed.
-func (d Deployment) SignTopology(network *directory.Network, operator directory.Operator, occupiedShards []uint32) (*directory.Topology, error) {
+// usedShards lists the shards that are known to have existed, besides those that the signed topology records.
+func (d Deployment) SignTopology(network *directory.Network, operator directory.Operator, occupiedShards []uint32, usedShards ...uint32) (*directory.Topology, error) {
 	key, err := d.LoadIdentityKey(network, operator)
 	if err != nil {
 		return nil, err
@@ -97,14 +98,15 @@ func (d Deployment) SignTopology(network *directory.Network, operator directory.
 		if err := validateOperator(edited, operator); err != nil {
 			return nil, err
 		}
-		if edited.Version = previous.Version; !proto.Equal(edited, previous.Topology) {
+		if edited.Version, edited.RemovedShards = previous.Version, previous.RemovedShards; !proto.Equal(edited, previous.Topology) {
 			edited.Version++
+			edited.RemovedShards = listRemovedShards(previous, edited, usedShards)
 		}
 		next, err := network.ParseTopology(network.Sign(key, edited))
 		if err != nil {
 			return nil, err
 		}
-		return next, validateChange(previous, next, occupiedShards)
+		return next, validateChange(previous, next, occupiedShards, listRemovedShards(previous, previous.Topology, usedShards))
 	})
 	if err != nil {
 		return nil, err
@@ -121,6 +123,18 @@ func (d Deployment) SignTopology(network *directory.Network, operator directory.
 		return nil, err
 	}
 	return next, d.saveSignedTopology(next)
+}
+
+// listRemovedShards returns the shard numbers that previous or usedShards knows and next does not list, ascending.
+func listRemovedShards(previous *directory.Topology, next *hushpb.Topology, usedShards []uint32) []uint32 {
+	numbers := slices.Concat(previous.RemovedShards, usedShards)
+	for _, shard := range previous.Shards {
+		numbers = append(numbers, shard.Number)
+	}
+	slices.Sort(numbers)
+	return slices.DeleteFunc(slices.Compact(numbers), func(number uint32) bool {
+		return slices.ContainsFunc(next.Shards, func(shard *hushpb.Shard) bool { return shard.Number == number })
+	})
 }
 
 // validateReplicaChange requires a majority of a group to stay, because a node stops its replica as
@@ -143,8 +157,8 @@ func validateQuorums(previous, next *directory.Topology) error {
 	return errors.Join(problems...)
 }
 
-// validateChange refuses a change that would lose a shard's data or a group's quorum.
-func validateChange(previous, next *directory.Topology, occupiedShards []uint32) error {
+// validateChange refuses a change that would lose a shard's data or a group's quorum, or reuse one of removedShards.
+func validateChange(previous, next *directory.Topology, occupiedShards, removedShards []uint32) error {
 	problems := []error{validateQuorums(previous, next)}
 	for _, shard := range previous.Shards {
 		if next.FindShard(shard.Number) != nil {
@@ -158,9 +172,14 @@ func validateChange(previous, next *directory.Topology, occupiedShards []uint32)
 		}
 	}
 	for _, shard := range next.Shards {
-		// A running node would start its replica empty, before it could be bootstrapped.
-		// An occupied shard is not new: a restore has undone its draining.
-		if previous.FindShard(shard.Number) == nil && !slices.Contains(occupiedShards, shard.Number) && slices.ContainsFunc(shard.Replicas, func(name string) bool { return previous.FindNode(name) != nil }) {
+		switch {
+		case previous.FindShard(shard.Number) != nil, slices.Contains(occupiedShards, shard.Number):
+			// An occupied shard is not new: a restore has undone its draining.
+		case slices.Contains(removedShards, shard.Number):
+			// The other groups would treat the new shard as the removed one after a loss of every disk.
+			problems = append(problems, fmt.Errorf("shard %d was removed, so its number cannot be reused: choose one other than %v", shard.Number, removedShards))
+		case slices.ContainsFunc(shard.Replicas, func(name string) bool { return previous.FindNode(name) != nil }):
+			// A running node would start its replica empty, before it could be bootstrapped.
 			problems = append(problems, fmt.Errorf("shard %d is new, so its replicas must be new nodes", shard.Number))
 		}
 	}

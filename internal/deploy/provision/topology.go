@@ -11,7 +11,7 @@ import (
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
-// topologyFile is topology.toml: a hushpb.Topology without its version, which signing assigns.
+// topologyFile is topology.toml: a hushpb.Topology without its version and removed shards, which signing assigns.
 type topologyFile struct {
 	Format            int          `toml:"format"`
 	Operator          string       `toml:"operator"`

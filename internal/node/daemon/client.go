@@ -120,7 +120,10 @@ func PublishTopology(ctx context.Context, adminAddress string, deployment provis
 	if slices.Contains(store.Topology(operator).Control, status.Name) && !slices.Contains(retained, status.Name) {
 		return fmt.Errorf("the edit removes or moves control replica %s, so no other node would fetch the topology from it: publish through one of %v", status.Name, retained)
 	}
-	topology, err := deployment.SignTopology(store.Network, operator, status.OccupiedShards)
+	if operator != directory.Mailbox {
+		status.OccupiedShards, status.UsedShards = nil, nil // The entry numbers its shards independently.
+	}
+	topology, err := deployment.SignTopology(store.Network, operator, status.OccupiedShards, status.UsedShards...)
 	if err != nil {
 		return err
 	}

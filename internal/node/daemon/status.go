@@ -50,6 +50,8 @@ type Status struct {
 	OutlierLevel health.Level `json:"outlier_level,omitempty"`
 	// UnlistedShards holds those of OccupiedShards that the topology lacks, if the node is otherwise ready or halted.
 	UnlistedShards []uint32 `json:"unlisted_shards,omitempty"`
+	// UsedShards lists, on a mailbox control replica, the shards that have ever taken part in a committed round.
+	UsedShards []uint32 `json:"used_shards,omitempty"`
 	// OccupiedShards lists, on a mailbox control replica, the shards that hold addresses.
 	OccupiedShards   []uint32          `json:"occupied_shards,omitempty"`
 	TopologyVersions map[string]uint64 `json:"topology_versions"`
@@ -136,10 +138,18 @@ func (s *Status) readGauge(name string, metric *dto.Metric) {
 	case "hush_outlier_level":
 		s.OutlierLevel = health.Level(value)
 	case "hush_mailbox_shard_partitions":
-		if shard, err := strconv.ParseUint(metric.Label[0].GetValue(), 10, 32); err == nil && value > 0 {
-			s.OccupiedShards = append(s.OccupiedShards, uint32(shard))
-		}
+		s.OccupiedShards = appendShardLabel(s.OccupiedShards, metric)
+	case "hush_mailbox_shard_first_round":
+		s.UsedShards = appendShardLabel(s.UsedShards, metric)
 	}
+}
+
+// appendShardLabel appends the shard number that labels a positive gauge.
+func appendShardLabel(shards []uint32, metric *dto.Metric) []uint32 {
+	if shard, err := strconv.ParseUint(metric.Label[0].GetValue(), 10, 32); err == nil && metric.GetGauge().GetValue() > 0 {
+		return append(shards, uint32(shard))
+	}
+	return shards
 }
 
 // IsControlReplica reports whether the node hosts a replica of its operator's control group.

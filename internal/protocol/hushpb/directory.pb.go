@@ -347,7 +347,10 @@ type Topology struct {
 	// Hops 2 to 4: the nodes that compute the shares of live reads. If empty, the mix workers do.
 	ShareWorkers []string `protobuf:"bytes,21,rep,name=share_workers,json=shareWorkers,proto3" json:"share_workers,omitempty"`
 	// Hop 1 only: the nodes that serve live connections. If empty, the replicas of the active shards do.
-	Fronts        []string `protobuf:"bytes,22,rep,name=fronts,proto3" json:"fronts,omitempty"`
+	Fronts []string `protobuf:"bytes,22,rep,name=fronts,proto3" json:"fronts,omitempty"`
+	// The numbers of the shards that earlier versions listed and this one does not, ascending. Signing
+	// maintains it, and nodes ignore it. The first two releases recorded no removal.
+	RemovedShards []uint32 `protobuf:"varint,23,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +472,13 @@ func (x *Topology) GetShareWorkers() []string {
 func (x *Topology) GetFronts() []string {
 	if x != nil {
 		return x.Fronts
+	}
+	return nil
+}
+
+func (x *Topology) GetRemovedShards() []uint32 {
+	if x != nil {
+		return x.RemovedShards
 	}
 	return nil
 }
@@ -964,7 +974,7 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	"\x10commitment_batch\x18\x06 \x01(\rR\x0fcommitmentBatch\x12!\n" +
 	"\fepoch_rounds\x18\a \x01(\x04R\vepochRounds\x12(\n" +
 	"\x10onion_key_rounds\x18\b \x01(\x04R\x0eonionKeyRounds\x12)\n" +
-	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\xeb\x03\n" +
+	"\x10foreground_slots\x18\t \x01(\rR\x0fforegroundSlots\"\x92\x04\n" +
 	"\bTopology\x12-\n" +
 	"\boperator\x18\x01 \x01(\x0e2\x11.hush.v1.OperatorR\boperator\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -979,7 +989,8 @@ const file_hush_v1_directory_proto_rawDesc = "" +
 	" \x01(\x04R\x11acceptedLossRound\x12(\n" +
 	"\x10disk_reserve_mib\x18\x14 \x01(\rR\x0ediskReserveMib\x12#\n" +
 	"\rshare_workers\x18\x15 \x03(\tR\fshareWorkers\x12\x16\n" +
-	"\x06fronts\x18\x16 \x03(\tR\x06fronts\"o\n" +
+	"\x06fronts\x18\x16 \x03(\tR\x06fronts\x12%\n" +
+	"\x0eremoved_shards\x18\x17 \x03(\rR\rremovedShards\"o\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
