@@ -91,8 +91,13 @@ func (c *Cluster) ChangeTopology(ctx context.Context, operator directory.Operato
 
 // ApplyTopology publishes an operator's editable topology to the running cluster. It then bootstraps
 // the new shards, starts the new nodes and stops the removed ones, which keep their data. Nodes on
-// other hosts are left to the caller. Calls for one operator must not overlap. A call completes an interrupted one.
+// other hosts are left to the caller. A call completes an interrupted one.
 func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator) error {
+	lock, err := c.lockChange(ctx, operator)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	previous, err := c.beginChange(operator)
 	if err != nil {
 		return err
@@ -107,7 +112,12 @@ func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator
 		}
 		return err
 	}
-	next := c.Store.Topology(operator)
+	return c.updateNodes(previous)
+}
+
+// updateNodes ends a change: it starts and stops the nodes by which the signed topology differs from previous.
+func (c *Cluster) updateNodes(previous *directory.Topology) (err error) {
+	next := c.Store.Topology(previous.Operator)
 	if err := c.Deployment.AddTestNodes(c.Network, next.Topology, provision.TestNetwork{}); err != nil {
 		return err
 	}
@@ -126,7 +136,7 @@ func (c *Cluster) ApplyTopology(ctx context.Context, operator directory.Operator
 	if err != nil {
 		return err
 	}
-	return c.endChange(operator)
+	return c.endChange(previous.Operator)
 }
 
 func (c *Cluster) startNewNode(previous, next *directory.Topology, nodeName string) error {

@@ -41,6 +41,9 @@ func newClusterRestartCommand() *cobra.Command {
 	}
 	timeout := command.Flags().Duration("timeout", 30*time.Minute, "how long the whole restart may take")
 	return bindCluster(command, func(cluster *localcluster.Cluster, arguments []string) error {
+		if err := cluster.CompleteChanges(command.Context()); err != nil {
+			return err
+		}
 		names, err := selectNodes(cluster, arguments)
 		if err != nil {
 			return err

@@ -1,0 +1,51 @@
+package operatorcli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"hushmarket.example/hush/internal/deploy/provision"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestUpCompletesAnInterruptedApply(t *testing.T) {
+	f := newFixture(t)
+	cluster, directoryFlag := f.startCluster()
+	addShard := func(topology *hushpb.Topology) {
+		topology.Shards = append(topology.Shards, &hushpb.Shard{Number: 2, Replicas: provision.AddNodes(topology, 3), Draining: true})
+	}
+
+	// Files in place of the new nodes' data directories end the call after it has published.
+	newNodes := []string{"mailbox-4", "mailbox-5", "mailbox-6"}
+	for _, name := range newNodes {
+		testutil.PanicOnError(os.WriteFile(cluster.GetDataDirectory(name), nil, 0o600))
+	}
+	if cluster.ChangeTopology(f.ctx, directory.Mailbox, addShard) == nil {
+		t.Fatal("ChangeTopology succeeded, expected a failed bootstrap")
+	}
+	for _, name := range newNodes {
+		testutil.PanicOnError(os.Remove(cluster.GetDataDirectory(name)))
+	}
+	f.runCommand("cluster", "up", "--detach", directoryFlag)
+
+	// These are the files of a call that was killed between signing and publishing.
+	previous := cluster.Store.Topology(directory.Entry)
+	testutil.PanicOnError(os.WriteFile(filepath.Join(string(cluster.Deployment), "run", "hop1.applied"), hushpb.Marshal(previous.Signed), 0o600))
+	edited := proto.CloneOf(previous.Topology)
+	addShard(edited)
+	testutil.PanicOnError(provision.AssignAddresses(edited, provision.AllocateLoopback))
+	testutil.PanicOnError(cluster.Deployment.WriteTopology(edited))
+	testutil.RequireValue(cluster.Deployment.SignTopology(cluster.Network, directory.Entry, nil))
+	edited.ActiveMemberCount++
+	testutil.PanicOnError(cluster.Deployment.WriteTopology(edited))
+	f.runCommand("cluster", "up", "--detach", directoryFlag)
+	testutil.PanicOnError(cluster.Reload())
+	if version := cluster.Store.Topology(directory.Entry).Version; version != 2 {
+		t.Errorf("the entry's topology has version %d, expected 2: 'cluster up' must sign no later edit", version)
+	}
+}
