@@ -1401,7 +1401,9 @@ type MailboxControlHead struct {
 	// By shard number: the node_name of its last StagedReport.
 	StagerNames map[uint32]string `protobuf:"bytes,16,rep,name=stager_names,json=stagerNames,proto3" json:"stager_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The losses of this group and of the shards whose last_round is retained.
-	Losses        []*AcceptedLoss `protobuf:"bytes,30,rep,name=losses,proto3" json:"losses,omitempty"`
+	Losses []*AcceptedLoss `protobuf:"bytes,30,rep,name=losses,proto3" json:"losses,omitempty"`
+	// The end_answer_key of the last opened round.
+	NextAnswerKey []byte `protobuf:"bytes,31,opt,name=next_answer_key,json=nextAnswerKey,proto3" json:"next_answer_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1544,6 +1546,13 @@ func (x *MailboxControlHead) GetStagerNames() map[uint32]string {
 func (x *MailboxControlHead) GetLosses() []*AcceptedLoss {
 	if x != nil {
 		return x.Losses
+	}
+	return nil
+}
+
+func (x *MailboxControlHead) GetNextAnswerKey() []byte {
+	if x != nil {
+		return x.NextAnswerKey
 	}
 	return nil
 }
@@ -1873,7 +1882,9 @@ type MailboxControlCommand_Open struct {
 	// rounds have a fixed level and no segments.
 	PaddingLevel uint32 `protobuf:"varint,8,opt,name=padding_level,json=paddingLevel,proto3" json:"padding_level,omitempty"`
 	// By shard.
-	WriteLimits   map[uint32]WriteLimit `protobuf:"bytes,20,rep,name=write_limits,json=writeLimits,proto3" json:"write_limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=hush.v1.WriteLimit"`
+	WriteLimits map[uint32]WriteLimit `protobuf:"bytes,20,rep,name=write_limits,json=writeLimits,proto3" json:"write_limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=hush.v1.WriteLimit"`
+	// The number of due answers from which the rest wait for later rounds. Versions 1 and 2 wrote 0, for no limit.
+	AnswerLimit   uint32 `protobuf:"varint,21,opt,name=answer_limit,json=answerLimit,proto3" json:"answer_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1971,6 +1982,13 @@ func (x *MailboxControlCommand_Open) GetWriteLimits() map[uint32]WriteLimit {
 	return nil
 }
 
+func (x *MailboxControlCommand_Open) GetAnswerLimit() uint32 {
+	if x != nil {
+		return x.AnswerLimit
+	}
+	return 0
+}
+
 // Resume ends a halt with what the other groups still hold.
 type MailboxControlCommand_Resume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2049,8 +2067,11 @@ type MailboxControlHead_PendingRound struct {
 	FirstAnswerRound uint64   `protobuf:"varint,2,opt,name=first_answer_round,json=firstAnswerRound,proto3" json:"first_answer_round,omitempty"`
 	StagedShards     []uint32 `protobuf:"varint,3,rep,packed,name=staged_shards,json=stagedShards,proto3" json:"staged_shards,omitempty"`
 	Aborted          bool     `protobuf:"varint,4,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, these keys of the answer table replace the inclusive start and the exclusive end of that range.
+	FirstAnswerKey []byte `protobuf:"bytes,5,opt,name=first_answer_key,json=firstAnswerKey,proto3" json:"first_answer_key,omitempty"`
+	EndAnswerKey   []byte `protobuf:"bytes,6,opt,name=end_answer_key,json=endAnswerKey,proto3" json:"end_answer_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MailboxControlHead_PendingRound) Reset() {
@@ -2109,6 +2130,20 @@ func (x *MailboxControlHead_PendingRound) GetAborted() bool {
 		return x.Aborted
 	}
 	return false
+}
+
+func (x *MailboxControlHead_PendingRound) GetFirstAnswerKey() []byte {
+	if x != nil {
+		return x.FirstAnswerKey
+	}
+	return nil
+}
+
+func (x *MailboxControlHead_PendingRound) GetEndAnswerKey() []byte {
+	if x != nil {
+		return x.EndAnswerKey
+	}
+	return nil
 }
 
 type MailboxControlHead_DirectoryChange struct {
@@ -2642,7 +2677,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vnext_owners\x18\x02 \x03(\rR\n" +
 	"nextOwners\x12%\n" +
-	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xac\b\n" +
+	"\x0ehandover_round\x18\x03 \x01(\x04R\rhandoverRound\"\xcf\b\n" +
 	"\x15MailboxControlCommand\x129\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenH\x00R\x04open\x12/\n" +
 	"\x06staged\x18\x02 \x01(\v2\x15.hush.v1.StagedReportH\x00R\x06staged\x12!\n" +
@@ -2651,7 +2686,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\aanswers\x18\x04 \x01(\v2\x1c.hush.v1.WriteAnswersRequestH\x00R\aanswers\x125\n" +
 	"\bimported\x18\x05 \x01(\v2\x17.hush.v1.ImportedReportH\x00R\bimported\x12/\n" +
 	"\bevidence\x18\x06 \x01(\v2\x11.hush.v1.DecisionH\x00R\bevidence\x12?\n" +
-	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\xd6\x03\n" +
+	"\x06resume\x18\a \x01(\v2%.hush.v1.MailboxControlCommand.ResumeH\x00R\x06resume\x1a\xf9\x03\n" +
 	"\x04Open\x12&\n" +
 	"\x04plan\x18\x01 \x01(\v2\x12.hush.v1.RoundPlanR\x04plan\x12\x1f\n" +
 	"\vbucket_bits\x18\x02 \x01(\rR\n" +
@@ -2663,7 +2698,8 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\ractive_shards\x18\x06 \x03(\rR\factiveShards\x12)\n" +
 	"\x10directory_digest\x18\a \x01(\fR\x0fdirectoryDigest\x12#\n" +
 	"\rpadding_level\x18\b \x01(\rR\fpaddingLevel\x12W\n" +
-	"\fwrite_limits\x18\x14 \x03(\v24.hush.v1.MailboxControlCommand.Open.WriteLimitsEntryR\vwriteLimits\x1aS\n" +
+	"\fwrite_limits\x18\x14 \x03(\v24.hush.v1.MailboxControlCommand.Open.WriteLimitsEntryR\vwriteLimits\x12!\n" +
+	"\fanswer_limit\x18\x15 \x01(\rR\vanswerLimit\x1aS\n" +
 	"\x10WriteLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x13.hush.v1.WriteLimitR\x05value:\x028\x01\x1a\xbc\x01\n" +
@@ -2673,7 +2709,7 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\tdecisions\x18\x02 \x03(\v2\x11.hush.v1.DecisionR\tdecisions\x12:\n" +
 	"\rpartition_map\x18\x03 \x01(\v2\x15.hush.v1.PartitionMapR\fpartitionMap\x12&\n" +
 	"\x0flast_lost_round\x18\x04 \x01(\x04R\rlastLostRoundB\t\n" +
-	"\acommand\"\xfa\v\n" +
+	"\acommand\"\xf2\f\n" +
 	"\x12MailboxControlHead\x126\n" +
 	"\rlast_decision\x18\x02 \x01(\v2\x11.hush.v1.DecisionR\flastDecision\x12O\n" +
 	"\x0epending_rounds\x18\x03 \x03(\v2(.hush.v1.MailboxControlHead.PendingRoundR\rpendingRounds\x120\n" +
@@ -2692,12 +2728,15 @@ const file_hush_v1_mailbox_tier_proto_rawDesc = "" +
 	"\x04load\x18\x0e \x01(\v2 .hush.v1.MailboxControlHead.LoadR\x04load\x12H\n" +
 	"\rdecided_opens\x18\x0f \x03(\v2#.hush.v1.MailboxControlCommand.OpenR\fdecidedOpens\x12O\n" +
 	"\fstager_names\x18\x10 \x03(\v2,.hush.v1.MailboxControlHead.StagerNamesEntryR\vstagerNames\x12-\n" +
-	"\x06losses\x18\x1e \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x1a\xb4\x01\n" +
+	"\x06losses\x18\x1e \x03(\v2\x15.hush.v1.AcceptedLossR\x06losses\x12&\n" +
+	"\x0fnext_answer_key\x18\x1f \x01(\fR\rnextAnswerKey\x1a\x84\x02\n" +
 	"\fPendingRound\x127\n" +
 	"\x04open\x18\x01 \x01(\v2#.hush.v1.MailboxControlCommand.OpenR\x04open\x12,\n" +
 	"\x12first_answer_round\x18\x02 \x01(\x04R\x10firstAnswerRound\x12#\n" +
 	"\rstaged_shards\x18\x03 \x03(\rR\fstagedShards\x12\x18\n" +
-	"\aaborted\x18\x04 \x01(\bR\aaborted\x1a~\n" +
+	"\aaborted\x18\x04 \x01(\bR\aaborted\x12(\n" +
+	"\x10first_answer_key\x18\x05 \x01(\fR\x0efirstAnswerKey\x12$\n" +
+	"\x0eend_answer_key\x18\x06 \x01(\fR\fendAnswerKey\x1a~\n" +
 	"\x0fDirectoryChange\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1f\n" +

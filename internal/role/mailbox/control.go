@@ -122,6 +122,7 @@ func (c *Control) openRound(ctx context.Context, plan *hushpb.RoundPlan) error {
 		TopologyVersion: topology.Version,
 		ActiveShards:    topology.ListActiveShards(),
 		WriteLimits:     c.disks.collectWriteLimits(),
+		AnswerLimit:     controlstate.DeriveAnswerLimit(c.env.Network.RoundInterval),
 	}
 	rand.Read(open.NoiseSeed)
 	if roundDirectory := c.waitForDirectory(ctx, plan); roundDirectory != nil {

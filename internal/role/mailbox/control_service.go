@@ -129,6 +129,10 @@ func (s controlService) WriteAnswers(ctx context.Context, request *hushpb.WriteA
 		return nil, status.Errorf(codes.InvalidArgument, "expected at most %d answers, each with an address, write_id and body of %d, %d and %d bytes",
 			maxAnswerBatch, onion.AddressSize, onion.WriteIDSize, bodySize)
 	}
+	// The state machine would take a part of the request, and each retry would queue that part again.
+	if s.group.head.Load().QueuedAnswerBytes >= controlstate.MaxQueuedAnswerBytes*3/4 {
+		return nil, errRefused
+	}
 	for answers := range slices.Chunk(request.Answers, batchBytes/bodySize) {
 		command := &controlstate.Command{Command: &hushpb.MailboxControlCommand_Answers{Answers: &hushpb.WriteAnswersRequest{Answers: answers}}}
 		if err := s.executeCommand(ctx, command); err != nil {

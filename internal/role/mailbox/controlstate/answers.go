@@ -3,6 +3,7 @@ package controlstate
 import (
 	"bytes"
 	"iter"
+	"time"
 
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -10,8 +11,18 @@ import (
 	"hushmarket.example/hush/onion"
 )
 
-// MaxQueuedAnswerBytes bounds the queued answers, so that one round's answers fit in one gRPC message.
-const MaxQueuedAnswerBytes = 48 << 20
+const (
+	// MaxQueuedAnswerBytes bounds the queued answers, so that one round's answers fit in one gRPC message.
+	MaxQueuedAnswerBytes = 48 << 20
+	// answersPerSecond is four times the rate of the largest report flood that a network is sized for.
+	answersPerSecond = 8192
+	minAnswerLimit   = 4096
+)
+
+// DeriveAnswerLimit returns a network's Open.AnswerLimit.
+func DeriveAnswerLimit(roundInterval time.Duration) uint32 {
+	return uint32(max(answersPerSecond*roundInterval/time.Second, minAnswerLimit))
+}
 
 // enqueueAnswers queues each answer for a round that is not yet opened, so that the answers of a
 // pending round never change. It returns false once the queue is full.
@@ -32,12 +43,38 @@ func (t transaction) storeAnswer(visibleRound uint64, body []byte, keySuffixes .
 	}
 }
 
-func scanAnswers(reader *kv.Reader, firstRound, lastRound uint64) iter.Seq2[[]byte, func() []byte] {
-	return reader.Scan(kv.BuildKey(answerTable, firstRound), kv.BuildKey(answerTable, lastRound+1))
+type answerIterator = iter.Seq2[[]byte, func() []byte]
+
+// scanAnswers yields the answers that pending carries.
+func scanAnswers(reader *kv.Reader, pending *PendingRound) answerIterator {
+	firstKey, endKey := pending.FirstAnswerKey, pending.EndAnswerKey
+	if len(firstKey) == 0 {
+		firstKey = kv.BuildKey(answerTable, pending.FirstAnswerRound)
+	}
+	if len(endKey) == 0 {
+		endKey = kv.BuildKey(answerTable, pending.Open.Plan.Round+1)
+	}
+	return reader.Scan(firstKey, endKey)
+}
+
+// assignAnswers gives a new round the oldest due answers that no other round carries, up to its AnswerLimit. It
+// exceeds that, by at most as many again, rather than separate answers with the same address and due round.
+func (t transaction) assignAnswers(pending *PendingRound) {
+	pending.FirstAnswerKey = t.head.NextAnswerKey
+	answerCount, limit := 0, int(pending.Open.AnswerLimit)
+	var previousPrefix []byte
+	for key := range scanAnswers(t.Reader, pending) {
+		if limit > 0 && answerCount >= limit && (answerCount == 2*limit || !bytes.HasPrefix(key, previousPrefix)) {
+			pending.EndAnswerKey = bytes.Clone(key)
+			break
+		}
+		answerCount, previousPrefix = answerCount+1, append(previousPrefix[:0], key[:kv.NumberKeySize+onion.AddressSize]...)
+	}
+	t.head.NextAnswerKey = pending.EndAnswerKey
 }
 
 func listAnswers(reader *kv.Reader, pending *PendingRound, partitions *dataflow.AddressPartitions, withBodies bool) (answers []*hushpb.AnswerRecord) {
-	for key, loadValue := range scanAnswers(reader, pending.FirstAnswerRound, pending.Open.Plan.Round) {
+	for key, loadValue := range scanAnswers(reader, pending) {
 		if _, suffix := kv.ParseKey(key); partitions.Contains(dataflow.AddressPartitionOf([onion.AddressSize]byte(suffix))) {
 			suffix = bytes.Clone(suffix)
 			answer := &hushpb.AnswerRecord{Address: suffix[:onion.AddressSize], WriteId: suffix[onion.AddressSize:]}
@@ -49,9 +86,9 @@ func listAnswers(reader *kv.Reader, pending *PendingRound, partitions *dataflow.
 	return answers
 }
 
-// settleAnswers removes the answers due in a decided range, and queues them again unless isCommitted.
-func (t transaction) settleAnswers(firstRound, lastRound uint64, isCommitted bool) {
-	for key, loadValue := range scanAnswers(t.Reader, firstRound, lastRound) {
+// settleAnswers removes the answers of decided rounds, and queues them again unless isCommitted.
+func (t transaction) settleAnswers(answers answerIterator, isCommitted bool) {
+	for key, loadValue := range answers {
 		body := loadValue()
 		t.Delete(key)
 		t.head.QueuedAnswerBytes -= uint64(len(key) + len(body))

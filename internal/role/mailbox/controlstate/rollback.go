@@ -71,7 +71,8 @@ func (t transaction) resumeAfterLoss(resume *hushpb.MailboxControlCommand_Resume
 	t.head.LostDecision, t.head.AcceptedLossRound, t.head.PendingRounds = nil, t.head.LastDecision.Round, nil
 	t.head.DecidedOpens = nil // The new partition map does not know their owners.
 	t.DeleteRange([]byte{stagedHintTable}, []byte{stagedHintTable + 1})
-	t.settleAnswers(0, t.head.LastDecision.Round, false)
+	t.settleAnswers(t.Scan([]byte{answerTable}, kv.BuildKey(answerTable, t.head.LastDecision.Round+1)), false)
+	t.head.NextAnswerKey = nil
 	t.head.PartitionMap = &hushpb.PartitionMap{
 		Version: max(t.head.PartitionMap.GetVersion(), resume.PartitionMap.Version),
 		Owners:  resume.PartitionMap.Owners,

@@ -51,7 +51,9 @@ func (t transaction) openRound(open *hushpb.MailboxControlCommand_Open) {
 		t.head.TopologyVersion = open.TopologyVersion
 		t.planMigration(open.ActiveShards)
 	}
-	t.head.PendingRounds = append(t.head.PendingRounds, &PendingRound{Open: open, FirstAnswerRound: lastOpenedRound + 1, Aborted: open.Invalid})
+	pending := &PendingRound{Open: open, FirstAnswerRound: lastOpenedRound + 1, Aborted: open.Invalid}
+	t.assignAnswers(pending)
+	t.head.PendingRounds = append(t.head.PendingRounds, pending)
 	t.decideRounds()
 }
 
@@ -99,7 +101,7 @@ func (t transaction) decideRounds() {
 		t.head.PendingRounds = t.head.PendingRounds[1:]
 		t.recordDecision(decision)
 		t.retainOpen(pending.Open)
-		t.settleAnswers(pending.FirstAnswerRound, decision.Round, decision.Committed)
+		t.settleAnswers(scanAnswers(t.Reader, pending), decision.Committed)
 		hints := t.takeStagedHints(decision.Round)
 		if decision.Committed {
 			t.storeHints(decision, pending.Open, hints)
