@@ -48,6 +48,7 @@ func (f *indexFollower) applyBucketIndex(index session.Index) {
 		f.contacts.resynchronizeTimers()
 	}
 	f.rollback.detectRollback(index)
+	f.rollback.trackGaps(index, previousRound)
 	f.rollback.applyAcceptedLosses(index, previousRound)
 	f.live.recordCommittedRounds(index, previousRound)
 	f.groupChecks.recordInterruptions(index)

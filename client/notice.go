@@ -37,6 +37,15 @@ func (t *noticeTable) addNotice(kind NoticeKind, conversationID identifier, at t
 	t.putNotice(conversationID, Notice{Kind: kind, Time: at})
 }
 
+// extendNotice is addNotice for a notice about everything since at. It keeps the earlier time of one that it replaces.
+func (t *noticeTable) extendNotice(kind NoticeKind, at time.Time) {
+	id := deriveNoticeID(kind, identifier{})
+	if previous := (Notice{}); t.db.LoadValue(tableNotices.buildKey(id[:]), &previous) && previous.Time.Before(at) {
+		at = previous.Time
+	}
+	t.addNotice(kind, identifier{}, at)
+}
+
 // putNotice sets the IDs of notice.
 func (t *noticeTable) putNotice(conversationID identifier, notice Notice) {
 	id := deriveNoticeID(notice.Kind, conversationID)

@@ -96,6 +96,8 @@ type outboxFragment struct {
 	UnansweredRounds []uint64 `cbor:",omitempty"`
 	// MayBeRead means that a recipient may hold the fragment although the mailbox lacks it.
 	MayBeRead bool `cbor:",omitzero"`
+	// AbsentRound is that of the first query since the newest attempt that found the fragment absent, or 0.
+	AbsentRound uint64 `cbor:",omitzero"`
 
 	isInFlight bool
 	retryRound uint64

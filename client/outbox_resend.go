@@ -20,6 +20,8 @@ type sentEnvelope struct {
 	FirstRound uint64
 	// OriginalRound completed the first copy. Earlier releases omit it.
 	OriginalRound uint64 `cbor:",omitzero"`
+	// HintRound is that of the newest write. A repeated write is acknowledged with the first one's round, but has its own hint.
+	HintRound uint64 `cbor:",omitzero"`
 }
 
 func buildSentEnvelopeKey(conversationID, envelopeID identifier) []byte {
@@ -68,7 +70,7 @@ func (o *outbox) retainEnvelope(entry *outboxEntry) {
 	}
 	sent.OriginalRound, sent.FirstRound = sent.getOriginalRound(), entry.getCompletionRound()
 	for _, fragment := range entry.Fragments {
-		sent.FirstRound = min(sent.FirstRound, fragment.StoredRound)
+		sent.FirstRound, sent.HintRound = min(sent.FirstRound, fragment.StoredRound), max(sent.HintRound, fragment.AttemptRound)
 	}
 	database.PutTransient(&o.db, sent.buildKey(), entry.getCompletionRound(), sent)
 	if entry.Route.Kind != routePost && entry.hasLostFragment() { // For a post, see groupResender.finishPost.
@@ -77,7 +79,12 @@ func (o *outbox) retainEnvelope(entry *outboxEntry) {
 }
 
 func (e *outboxEntry) hasLostFragment() bool {
-	return e.LostRounds != (roundRange{}) && slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return e.LostRounds.containsRound(fragment.StoredRound) })
+	return e.LostRounds != (roundRange{}) && slices.ContainsFunc(e.Fragments, func(fragment *outboxFragment) bool { return fragment.isLost(e.LostRounds) })
+}
+
+// isLost reports whether rounds hold the record of a stored fragment, or its newest hint.
+func (f *outboxFragment) isLost(rounds roundRange) bool {
+	return rounds.containsRound(f.StoredRound) || f.AttemptRound > f.StoredRound && rounds.containsRound(f.AttemptRound)
 }
 
 // extendLostRounds adds rounds to the LostRounds of entry, if it may be stored.
@@ -116,7 +123,7 @@ func (o *outbox) markLost(rounds roundRange) []sentEnvelope {
 			if slices.ContainsFunc(fragment.UnansweredRounds, rounds.containsRound) {
 				fragment.MayBeRead = true
 			}
-			if fragment.IsStored && rounds.containsRound(fragment.StoredRound) {
+			if fragment.IsStored && fragment.isLost(rounds) {
 				fragment.IsStored, fragment.MayBeRead = false, true // AttemptRound remains, so a query precedes a write to another mailbox.
 				o.markRetrying(entry, fragment)
 				o.db.SaveRecord(entry)
@@ -125,7 +132,7 @@ func (o *outbox) markLost(rounds roundRange) []sentEnvelope {
 	}
 	var lost []sentEnvelope
 	for _, stored := range database.ListValues[database.Transient[sentEnvelope]](&o.db, tableSentEnvelopes.buildKey()) {
-		if stored.Value.FirstRound <= rounds.LastRound && stored.Round >= rounds.FirstRound && !isQueued[stored.Value.Fragments[0].ComputeDigest()] {
+		if stored.Value.FirstRound <= rounds.LastRound && max(stored.Round, stored.Value.HintRound) >= rounds.FirstRound && !isQueued[stored.Value.Fragments[0].ComputeDigest()] {
 			lost = append(lost, stored.Value)
 		}
 	}

@@ -39,6 +39,12 @@ func (o *outbox) abandonTexts(entries []*outboxEntry, state MessageState) {
 
 // abandonEntry stops further writes of entry, which ends in state unless queries find every fragment stored.
 func (o *outbox) abandonEntry(entry *outboxEntry, state MessageState) {
+	for _, fragment := range entry.Fragments {
+		// An index up to AbsentRound may still announce the loss of an attempt, so the query is repeated after it.
+		if count := len(fragment.UnansweredRounds); count > 0 && fragment.isAbsent() && !fragment.MayBeRead && o.clock.IndexRound < fragment.AbsentRound {
+			fragment.AttemptRound = fragment.UnansweredRounds[count-1]
+		}
+	}
 	if entry.MessageID.isZero() || slices.ContainsFunc(entry.Fragments, (*outboxFragment).isAbsent) {
 		o.finishEntry(entry, state)
 		return

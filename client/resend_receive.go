@@ -94,8 +94,9 @@ func (re *resender) applyHistoryAnswer(conversation *conversationRecord, resend 
 	re.applyReturnedTexts(conversation, answer.ReturnedTexts)
 	// The client did not look for the hints of a contact that it learned of from the profile log.
 	if r := re.readers.findReader(conversation.ID, conversation.Contact.ReceivingKey); r != nil {
+		firstRound := re.clock.getFirstTimelyRound(resend.FirstRound) // An earlier round could only reveal a text that had no hint.
 		for _, round := range answer.WrittenRounds {
-			if period := channel.FindPeriod(re.network, round, false); round <= re.clock.IndexRound && !re.clock.isExpired(round) {
+			if period := channel.FindPeriod(re.network, round, false); firstRound <= round && round <= re.clock.IndexRound && !re.clock.isExpired(round) {
 				re.readers.updateCursor(r, period, func(cursor *channel.Cursor) { cursor.AddProbe(period.FirstRound, round) })
 			}
 		}

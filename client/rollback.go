@@ -15,7 +15,11 @@ import (
 const maxReplyRoundCount = 64
 
 // replyLog holds rounds with an authentic reply, ascending: the newest up to progressRecord.IndexRound, and all later ones.
-type replyLog struct{ Rounds []uint64 }
+type replyLog struct {
+	Rounds []uint64
+	// Gaps holds the newest runs of rounds for which the indexes had no hints. A committed round followed each.
+	Gaps []roundRange `cbor:",omitempty"`
+}
 
 func (*replyLog) GetKey() []byte { return tableReplyLog.buildKey() }
 
@@ -24,6 +28,7 @@ type rollbackDetector struct {
 	*environment
 	notices       *noticeTable
 	conversations *conversationTable
+	resends       *resendTable
 	readers       *readerTable
 	outbox        *outbox
 	postResender  *groupResender
@@ -76,7 +81,7 @@ func (d *rollbackDetector) detectRollback(index session.Index) {
 func (d *rollbackDetector) recoverFromRollback(firstRound, lastRound uint64) {
 	for _, r := range d.readers.listAll() {
 		for _, isDaily := range []bool{false, true} { // Earlier periods get no new records, and later ones had no reply.
-			d.readers.updateCursor(r, channel.FindPeriod(d.network, lastRound, isDaily), func(cursor *channel.Cursor) { cursor.Rewind(firstRound) })
+			d.rewindCursor(r, channel.FindPeriod(d.network, lastRound, isDaily), firstRound)
 		}
 	}
 	d.recoverLostRecords(firstRound, lastRound)
@@ -87,6 +92,7 @@ func (d *rollbackDetector) recoverFromRollback(firstRound, lastRound uint64) {
 func (d *rollbackDetector) applyAcceptedLosses(index session.Index, previousRound uint64) {
 	for _, loss := range index.Losses {
 		if loss.AnnouncedRound > previousRound && loss.FirstRound <= loss.LastRound && loss.LastRound <= index.LastRound {
+			d.rereadGap(loss.FirstRound, previousRound)
 			d.recoverLostRecords(max(loss.FirstRound, d.clock.getFirstLiveRound(loss.LastRound)), loss.LastRound)
 		}
 	}
@@ -109,5 +115,5 @@ func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
 	d.log.repeatRunEntry()
 	d.settings.relogSettings(roundRange{firstRound, lastRound})
 	d.reports.recoverReports(lastRound)
-	d.notices.addNotice(NoticeRollback, identifier{}, d.network.OpenTime(firstRound))
+	d.notices.extendNotice(NoticeRollback, d.network.OpenTime(firstRound))
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -80,7 +81,7 @@ func (s *writeScheduler) startNextFragment(plan *schedule.Plan, conversation *co
 				continue
 			}
 			mailbox, canWrite := s.findMailbox(conversation, entry, plan.Round)
-			if entry.AbandonedState != "" && len(fragment.UnansweredRounds) > 0 && s.clock.IndexRound < max(fragment.AttemptRound, s.connection.status.SyncRound) {
+			if entry.AbandonedState != "" && len(fragment.UnansweredRounds) > 0 && s.clock.IndexRound < max(fragment.AttemptRound, fragment.AbsentRound, s.connection.status.SyncRound) {
 				continue // markUncommittedAttempts must precede the answer.
 			}
 			if fragment.AttemptRound != 0 && (entry.AbandonedState != "" || canWrite && (mailbox != fragment.Mailbox || entry.hasExhaustedWrites(fragment))) {
@@ -157,7 +158,7 @@ func (s *writeScheduler) startQuery(plan *schedule.Plan, entry *outboxEntry, fra
 
 func (s *writeScheduler) startWrite(plan *schedule.Plan, entry *outboxEntry, index int) *schedule.Task {
 	fragment := entry.Fragments[index]
-	if fragment.AttemptRound = plan.Round; !entry.MessageID.isZero() {
+	if fragment.AttemptRound, fragment.AbsentRound = plan.Round, 0; !entry.MessageID.isZero() {
 		fragment.recordAttempt(plan.Round, s.clock.IndexRound)
 	}
 	s.db.SaveRecord(entry)
@@ -210,10 +211,10 @@ func (s *writeScheduler) finishOperation(entry *outboxEntry, fragment *outboxFra
 		if fragment.Mailbox.Period.FirstRound < s.clock.getFirstLiveRound(round) { // The record may have expired.
 			fragment.MayBeRead = true
 		}
-		fragment.AttemptRound, fragment.unansweredWriteCount = 0, 0
+		fragment.AttemptRound, fragment.AbsentRound, fragment.unansweredWriteCount = 0, cmp.Or(fragment.AbsentRound, round), 0
 		s.db.SaveRecord(entry)
 		if entry.AbandonedState != "" {
-			s.outbox.finishEntry(entry, entry.AbandonedState)
+			s.outbox.abandonEntry(entry, entry.AbandonedState)
 		}
 	default:
 		if kind == onion.OperationWrite {
