@@ -58,3 +58,16 @@ func TestTextOfAnOwnerOnRelease1IsShown(t *testing.T) {
 	s.runUntilIdle()
 	testutil.ExpectFailure(t, "the first release cannot prove its member key to a new contact", requester.compareTexts(id, texts...))
 }
+
+func TestRequestOfRelease1IsShown(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	s.claimMemberKey(requester, s.addMember("Requester")) // Like release 1, it has a valid trailer and no proof.
+	testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", ""))
+	s.runUntilIdle()
+	var err error
+	if count := owner.countRequests(); count != 1 {
+		err = fmt.Errorf("the owner has %d requests, expected 1", count)
+	}
+	testutil.ExpectFailure(t, "the first release cannot prove its member key in a request", err)
+}

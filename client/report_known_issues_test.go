@@ -35,17 +35,29 @@ func (s *simulation) reportThreat(sender, reporter *member, conversationID strin
 }
 
 func TestFirstThreatAfterARenewalHasTheFirstToken(t *testing.T) {
+	testutil.RequireNoError(t, checkThreatAfterRenewal(t, 48*time.Hour))
+}
+
+func TestFirstThreatAfterALateRenewalHasTheFirstToken(t *testing.T) {
+	testutil.ExpectFailure(t, "a renewal in the last 6 hours of a day takes its first priority token", checkThreatAfterRenewal(t, 44*time.Hour))
+}
+
+// checkThreatAfterRenewal reports a threat at the start of a day, and another after its renewal, which is delay later.
+func checkThreatAfterRenewal(t *testing.T, delay time.Duration) error {
 	s, alice, bob, id := newContactPair(t)
 	s.issueCredential(bob)
 	expectEqual(t, "rank of the first report", s.reportThreat(alice, bob, id).Attachments.Token.Rank, 0)
-	s.skipTime(48 * time.Hour)
+	s.skipTime(delay)
 	s.runUntil(func() bool { return len(s.intake) == 2 })
 	s.answerReport(1, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionNone)
-	var err error
+	token := s.intake[1].Attachments.Token
+	scope := reportwire.TokenScope{Day: token.Day, Category: reportwire.CategoryThreat, Rank: token.Rank}
+	expectEqual(t, "day of the renewal", scope.Day, 1)
+	expectEqual(t, "priority of the renewal", scope.ComputePriority(s.network, s.intake[1].round), 2*reportwire.PriorityRanks)
 	if rank := s.reportThreat(alice, bob, id).Attachments.Token.Rank; rank != 0 {
-		err = fmt.Errorf("the day's first new threat has rank %d, expected 0", rank)
+		return fmt.Errorf("the day's first new threat has rank %d, expected 0", rank)
 	}
-	testutil.ExpectFailure(t, "a renewal takes the day's first priority token", err)
+	return nil
 }
 
 func TestRefusedCredentialDoesNotMarkAReporter(t *testing.T) {

@@ -21,9 +21,6 @@ const (
 	credentialRequestSpread  = 10 * time.Minute
 	credentialRetrySpread    = time.Hour
 	credentialRequestTimeout = time.Minute
-
-	// priorityRenewalDelay follows the end of a token's day.
-	priorityRenewalDelay = 18 * time.Hour
 )
 
 // priorityRecord is loaded for each use.
@@ -59,16 +56,20 @@ func (t *priorityTokens) storePriority(record priorityRecord) {
 // directory, because a token under a key that other members do not use would mark the report.
 func (t *priorityTokens) createToken(report *reportRecord, plan *schedule.Plan) *hushpb.PriorityToken {
 	record, category, day := t.loadPriority(), report.Filing.Category, reportwire.ComputeTokenDay(t.network, plan.Round)
-	// A backup does not know the later tokens of its day, and a repeated token would link two reports.
-	isRestoredToday := t.profile.RestoredRound != 0 && reportwire.ComputeTokenDay(t.network, t.profile.RestoredRound) == day
-	if !category.HasBudget() || isRestoredToday || day < record.Day {
-		return nil
+	if report.TokenScope != nil && report.hasVerdict() && !report.IsAnswerLost {
+		day = max(report.TokenScope.Day, reportwire.ComputeRenewalDay(t.network, plan.Round))
 	}
-	if day > record.Day || record.SpentCounts == nil {
-		record.Day, record.SpentCounts = day, map[reportwire.Category]uint32{}
+	if !category.HasBudget() || t.isRestoredSince(day) {
+		return nil
 	}
 	scope := report.TokenScope
 	if scope == nil || scope.Day != day {
+		if day < record.Day {
+			return nil
+		}
+		if day > record.Day || record.SpentCounts == nil {
+			record.Day, record.SpentCounts = day, map[reportwire.Category]uint32{}
+		}
 		scope = &reportwire.TokenScope{Day: day, Category: category, Rank: record.SpentCounts[category]}
 		record.SpentCounts[category]++
 	}
@@ -84,18 +85,22 @@ func (t *priorityTokens) createToken(report *reportRecord, plan *schedule.Plan) 
 	return &hushpb.PriorityToken{Day: scope.Day, Rank: scope.Rank, Proof: proof}
 }
 
-// isRenewalDue reports whether an unresolved report should be filed again in round, with that day's first token.
-// The queue serves newer tokens first, so a flood's would otherwise pass it on the second day after its own. It waits
-// for priorityRenewalDelay, so that a new report can have the first token for most of the following day.
+// isRestoredSince reports whether the lost profile may have made tokens of day. A repeated token would link two reports.
+func (t *priorityTokens) isRestoredSince(day uint32) bool {
+	return t.profile.RestoredRound != 0 && reportwire.ComputeTokenDay(t.network, t.profile.RestoredRound) >= day
+}
+
+// isRenewalDue reports whether an unresolved report should be filed again in round, with the first token of the renewal day.
+// The queue serves newer tokens first, so a flood's would otherwise pass it on the second day after its own. For most
+// of a day the renewal day is the previous one, which leaves the first token to a new report.
 func (t *priorityTokens) isRenewalDue(report *reportRecord, round uint64) bool {
-	scope, day := report.TokenScope, reportwire.ComputeTokenDay(t.network, round)
-	if scope == nil || scope.Day >= reportwire.ComputeTokenDay(t.network, round-min(round, t.network.CountRounds(priorityRenewalDelay))) ||
-		reportwire.ComputeTokenDay(t.network, report.SubmittedRound) == day {
+	scope, day := report.TokenScope, reportwire.ComputeRenewalDay(t.network, round)
+	if scope == nil || scope.Day >= day || reportwire.ComputeRenewalDay(t.network, report.SubmittedRound) == day {
 		return false
 	}
 	record := t.loadPriority()
 	isRenewing := func(other *reportRecord) bool { return other.LostRound != 0 && other.Filing.Category == scope.Category }
-	return (record.Day < day || record.SpentCounts[scope.Category] == 0) && !slices.ContainsFunc(t.reports.open, isRenewing)
+	return (record.Day < day || record.Day == day && record.SpentCounts[scope.Category] == 0) && !slices.ContainsFunc(t.reports.open, isRenewing)
 }
 
 // isCredentialUsable is false if credential is missing, or invalid under the current directory's key: the entry relays

@@ -12,7 +12,7 @@ The floor of 2 days holds because no client shows a text that is over 30 days ol
 
 **Cause.** The window starts at the round that the trailer binds. A hop cannot attest when a member read a text without learning that.
 
-**What is fixed.** An answer could name any round of the last 30 days, even for a backup of a minute ago. It now counts only from a day before the rounds that were requested, so the loss is at most the backup's age and a day.
+**What is fixed.** An answer could name any round of the last 30 days, even for a backup of a minute ago. It now counts only from a day before the rounds that were requested, so the loss is at most the backup's age, a day, and the time that the contact takes to answer.
 
 **Why the rest stays.** The recipient can only show a late text, discard it, or hold it for a [renewal](bug-late-resend.md).
 

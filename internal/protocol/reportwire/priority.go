@@ -14,8 +14,10 @@ const (
 	PriorityRanks = 3
 
 	priorityPeriod = 24 * time.Hour
-	// tokenGrace lets a report that was sealed at the end of a day complete on the next.
-	tokenGrace = 10 * time.Minute
+	// For renewalDelay after the start of a day, a renewal uses the previous day's token.
+	renewalDelay = 18 * time.Hour
+	// tokenGrace lets a report that was sealed at the end of renewalDelay complete.
+	tokenGrace = renewalDelay + 10*time.Minute
 )
 
 // HasBudget reports whether members have priority tokens for c.
@@ -32,6 +34,11 @@ type TokenScope struct {
 // ComputeTokenDay returns the Day of the tokens that are made in round.
 func ComputeTokenDay(network *directory.Network, round uint64) uint32 {
 	return uint32(round / network.CountRounds(priorityPeriod))
+}
+
+// ComputeRenewalDay returns the Day of the tokens that renew a report in round.
+func ComputeRenewalDay(network *directory.Network, round uint64) uint32 {
+	return ComputeTokenDay(network, round-min(round, network.CountRounds(renewalDelay)))
 }
 
 // Encode returns the scope argument of package ratelimit.
