@@ -22,6 +22,8 @@ func (r *releasedRounds) addDigest(digest [32]byte) {
 // checkRetained refuses the next operator a round that this node has released: its replies have passed, so no copy of
 // a task needs it. A front that has just started, or a node that was paused, may still cause such a request. Every
 // earlier hop would mix the round again, and a few such rounds at once overload the chain.
+//
+// A node without this record asks the previous hop, and passes on its refusal. If no hop has one, the entry shard refuses.
 func (e *Engine) checkRetained(plan *hushpb.RoundPlan) error {
 	digest := HashPlan(plan)
 	e.mutex.Lock()

@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
@@ -25,6 +28,8 @@ type liveRound struct {
 	lanes [dataflow.LaneCount]liveLane
 	// firstResultTime is when the first lane got its result.
 	firstResultTime time.Time
+	// pendingLaneCount is the number of lanes whose reply pass has started and has no result.
+	pendingLaneCount int
 }
 
 type liveLane struct {
@@ -79,6 +84,9 @@ func (r *roundRunner) subscribeToReplies(ctx context.Context, sub *submission, s
 // startReplyPass has an effect once for each lane.
 func (r *roundRunner) startReplyPass(ctx context.Context, round *liveRound, laneIndex uint32) {
 	round.lanes[laneIndex].startOnce.Do(func() {
+		round.mutex.Lock()
+		round.pendingLaneCount++
+		round.mutex.Unlock()
 		r.workers.Go(func() {
 			result, err := r.waitForResult(ctx, round, laneIndex)
 			if err != nil {
@@ -101,6 +109,7 @@ func (r *liveRound) setResult(laneIndex uint32, result *laneResult) (recipients 
 	if r.firstResultTime.IsZero() {
 		r.firstResultTime = time.Now()
 	}
+	r.pendingLaneCount--
 	lane := &r.lanes[laneIndex]
 	recipients, lane.recipients, lane.result = lane.recipients, nil, result
 	return recipients
@@ -110,6 +119,30 @@ func (r *liveRound) hasReplyPassEnded() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return !r.firstResultTime.IsZero() && time.Since(r.firstResultTime) > lateFetchWindow
+}
+
+// isReplyPassActive reports whether this replica waits for replies, or got the first within dataflow.ReleaseDelay.
+func (r *liveRound) isReplyPassActive() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pendingLaneCount > 0 || time.Since(r.firstResultTime) <= dataflow.ReleaseDelay
+}
+
+// serveSealed is the handler of the Sealed stage. It serves a decided round only for its reply pass: hop nodes that did
+// not run the round, or have restarted, would otherwise mix it again for any late request of the mailbox tier.
+// The refusal is not final until the shard releases the round, because another replica may wait for replies.
+func (r *roundRunner) serveSealed(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
+	output, err := r.log.computeSealed(ctx, plan, partition)
+	if err != nil || !r.decisions.isSettled(plan.Round) {
+		return output, err
+	}
+	r.mutex.Lock()
+	round := r.rounds[plan.Round]
+	r.mutex.Unlock()
+	if round == nil || !round.isReplyPassActive() {
+		return nil, status.Errorf(codes.Unavailable, "round %d is decided, and node %s waits for none of its replies", plan.Round, r.env.NodeName)
+	}
+	return output, nil
 }
 
 // waitForResult fails only when ctx ends. It asks for the replies before the decision, so that the

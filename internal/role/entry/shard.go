@@ -53,7 +53,7 @@ func NewShard(env *role.Environment, number uint32) (*Shard, error) {
 	s := assembleShard(env, log)
 	s.port.front = front.New(env, s.registry.checkLiveMember)
 	hushpb.RegisterEntrySuspensionsServer(env.Server.AllowCallers(directory.Moderation, directory.Entry), suspensionService{log: log})
-	env.Dataflow.RegisterStage(dataflow.Sealed, log.computeSealed)
+	env.Dataflow.RegisterStage(dataflow.Sealed, s.runner.serveSealed)
 	return s, nil
 }
 

@@ -68,7 +68,7 @@ func (l *shardLog) waitForSeal(ctx context.Context, round uint64) (view entrysta
 	return view, err
 }
 
-// computeSealed is the handler of the Sealed stage. plan has passed through the other operators, so
+// computeSealed returns the output of the Sealed stage. plan has passed through the other operators, so
 // it must equal the plan in this shard's log.
 func (l *shardLog) computeSealed(ctx context.Context, plan *hushpb.RoundPlan, partition uint32) (dataflow.Output, error) {
 	shard, lane := dataflow.SplitEntryPartition(plan, partition)

@@ -40,9 +40,10 @@ type testChain struct {
 	recordCount uint64
 }
 
-func startChain(t *testing.T, parameters *hushpb.Parameters) *testChain {
+// startChain replicates every operator if replicatedOperators is empty.
+func startChain(t *testing.T, parameters *hushpb.Parameters, replicatedOperators ...directory.Operator) *testChain {
 	chain := &testChain{t: t, environments: map[string]*role.Environment{}, controls: map[string]*Control{}, hopKeys: map[uint64]*[directory.Exit]*hushpb.Signed{}}
-	chain.Cluster = nodetest.Start(t, nodetest.Options{BuildRoles: chain.buildRoles, Parameters: parameters})
+	chain.Cluster = nodetest.Start(t, nodetest.Options{BuildRoles: chain.buildRoles, Parameters: parameters, ReplicatedOperators: replicatedOperators})
 	chain.WaitReady()
 	return chain
 }

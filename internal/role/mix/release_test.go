@@ -41,3 +41,44 @@ func TestMailboxCannotHaveAReleasedRoundMixedAgain(t *testing.T) {
 		t.Errorf("got error %v, expected code Aborted", err)
 	}
 }
+
+// Hop 4 has one node, so the result does not depend on which nodes a fetch suspects.
+func TestFetchOfAReleasedRoundPeelsNothingOnAnyExitNode(t *testing.T) {
+	chain := startChain(t, newLongTimeoutParameters(), directory.Exit)
+	plan := chain.planRound(1)
+	_, elements := chain.buildMessages(plan, 3)
+	chain.setInput(elements, 1)
+	_, err := chain.fetchAs("hop1-1", plan, dataflow.Task{Operator: directory.Entry, Stage: dataflow.Wrap})
+	testutil.RequireNoError(t, err)
+	// Each successful fetch postpones the release.
+	if !testutil.PollUntil(20*time.Second, 2*dataflow.ReleaseDelay, func() bool {
+		_, err = chain.fetchAs("hop5-1", plan, dataflow.Task{Operator: directory.Exit - 1, Stage: dataflow.Shuffle})
+		return status.Code(err) == codes.Aborted
+	}) {
+		t.Fatalf("hop 4 returned error %v, expected code Aborted", err)
+	}
+	selector := &hushpb.Selector{AddressPartitions: bytes.Repeat([]byte{0xff}, len(dataflow.AddressPartitions{}))}
+	for _, isRestarted := range []bool{false, true} {
+		if isRestarted {
+			chain.restartNodes(directory.Exit)
+		}
+		initialCount := chain.countPeeledOnions()
+		for _, nodeName := range chain.ListNodes(directory.Exit) {
+			_, err := chain.getEnvironment("mailbox-1").Dataflow.FetchAll(t.Context(), plan, dataflow.ListTasks(directory.Exit, dataflow.Peel, 1), selector, nodeName)
+			// Until its restart, a node that ran only a copy of the forward task serves its memoized output.
+			if isMemoized := err == nil && !isRestarted; !isMemoized && status.Code(err) != codes.Aborted {
+				t.Errorf("%s, restarted %t: got error %v, expected code Aborted", nodeName, isRestarted, err)
+			}
+		}
+		if count := chain.countPeeledOnions() - initialCount; count != 0 {
+			t.Errorf("restarted %t: the hops peeled %v onions again, expected 0", isRestarted, count)
+		}
+	}
+}
+
+func (c *testChain) countPeeledOnions() (count float64) {
+	for _, hop := range directory.Hops {
+		count += c.SumMetric(hop, "hush_mix_onions_total", "")
+	}
+	return count
+}
