@@ -87,9 +87,11 @@ func fetchStripes(ctx context.Context, attempt *transport.Attempt, request *hush
 		} else if stripe >= eagerCount && stripe >= <-chunkCounts {
 			return nil
 		}
-		// Protobuf merges concatenated messages.
-		encoded := append(hushpb.Marshal(request), hushpb.Marshal(&hushpb.FetchRequest{Stripe: uint32(stripe)})...)
-		return attempt.CallBulk(ctx, encoded, func(response *transport.BulkConn) error {
+		// Protobuf merges concatenated messages. A timeout from before the handshake would extend the round's deadline.
+		buildRequest := func() []byte {
+			return append(hushpb.Marshal(request), hushpb.Marshal(&hushpb.FetchRequest{Stripe: uint32(stripe), TimeoutMs: getTimeoutMs(ctx)})...)
+		}
+		return attempt.CallBulkLazily(ctx, buildRequest, func(response *transport.BulkConn) error {
 			received, err := readChunk(response, acceptAnnouncement)
 			if err != nil {
 				return err

@@ -9,8 +9,13 @@ import (
 // CallBulk sends request to the node's BulkHandler, on a connection that no other call is using.
 // readResponse must return nil only after it has read the whole response.
 func (a *Attempt) CallBulk(ctx context.Context, request []byte, readResponse func(*BulkConn) error) error {
+	return a.CallBulkLazily(ctx, func() []byte { return request }, readResponse)
+}
+
+// CallBulkLazily is CallBulk for a request that depends on when it is sent. It calls buildRequest after any handshake.
+func (a *Attempt) CallBulkLazily(ctx context.Context, buildRequest func() []byte, readResponse func(*BulkConn) error) error {
 	if idle := a.link.takeIdleConn(); idle != nil {
-		if hasResponse, err := a.link.callBulk(ctx, idle, request, readResponse); hasResponse || ctx.Err() != nil {
+		if hasResponse, err := a.link.callBulk(ctx, idle, buildRequest(), readResponse); hasResponse || ctx.Err() != nil {
 			return err
 		}
 		a.link.closeIdleConns() // The node may have restarted since their last use.
@@ -19,7 +24,7 @@ func (a *Attempt) CallBulk(ctx context.Context, request []byte, readResponse fun
 	if err != nil {
 		return err
 	}
-	_, err = a.link.callBulk(ctx, dialed, request, readResponse)
+	_, err = a.link.callBulk(ctx, dialed, buildRequest(), readResponse)
 	return err
 }
 
