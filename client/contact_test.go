@@ -97,11 +97,9 @@ func TestDeletedContactCanBeAddedAgain(t *testing.T) {
 	expectEqual(t, "notice count", len(testutil.RequireValue(bob.ListNotices())), 0)
 }
 
-func TestReadsEqualWrites(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	texts := []string{bob.sendText(id, "ends the handshake").Text}
-	s.runUntilIdle()
-	for _, test := range []struct{ size, expectedRecordCount int }{{1, 1}, {413, 1}, {422, 2}, {MaxTextSize, 17}} {
+// checkReadsEqualWrites returns the texts that it has sent.
+func checkReadsEqualWrites(t *testing.T, s *simulation, alice, bob *member, id string, addedSize int) (texts []string) {
+	for _, test := range []struct{ size, expectedRecordCount int }{{1, 1}, {413 - addedSize, 1}, {422 - addedSize, 2}, {MaxTextSize, 17}} {
 		clear(alice.operationCount)
 		clear(bob.operationCount)
 		texts = append(texts, strings.Repeat("\xff\x00\r\n ", MaxTextSize)[:test.size])
@@ -111,6 +109,20 @@ func TestReadsEqualWrites(t *testing.T) {
 		expectEqual(t, "write count", alice.operationCount[onion.OperationWrite], test.expectedRecordCount)
 		expectEqual(t, "read count", bob.operationCount[onion.OperationRead], test.expectedRecordCount)
 	}
+	return texts
+}
+
+// Until Bob answers, each of Alice's messages has 18 more bytes.
+func TestReadsEqualWritesDuringTheHandshake(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	s.expectTexts(bob, id, checkReadsEqualWrites(t, s, alice, bob, id, 18)...)
+}
+
+func TestReadsEqualWrites(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	texts := []string{bob.sendText(id, "ends the handshake").Text}
+	s.runUntilIdle()
+	texts = append(texts, checkReadsEqualWrites(t, s, alice, bob, id, 0)...)
 	s.expectTexts(bob, id, texts...)
 	expectEqual(t, "stored fragment count", len(bob.db.ListKeys(tableFragments.buildKey()))+len(bob.db.ListKeys(tableHeads.buildKey())), 0)
 	expectError(t, getError(alice.Send(id, strings.Repeat("x", MaxTextSize+1))), ErrLimitExceeded)
@@ -174,10 +186,13 @@ func TestAbsencePastRetention(t *testing.T) {
 	s.skipTime(29 * 24 * time.Hour)
 	s.runRound()
 	expectEqual(t, "Alice's deduplication entries", len(alice.db.ListKeys(tableReceived.buildKey())), 0)
+	clear(bob.operationCount)
 	bob.isOffline = false
 	s.runUntilIdle()
 	s.expectTexts(bob, id, "29 days old")
 	expectEqual(t, "Alice's notice count", len(testutil.RequireValue(alice.ListNotices())), 0)
+	expectEqual(t, "Bob's write count", bob.operationCount[onion.OperationWrite], 1)
+	expectEqual(t, "Alice's deduplication entries after that write", len(alice.db.ListKeys(tableReceived.buildKey())), 1)
 	notice := testutil.RequireValue(bob.ListNotices())[0]
 	expectEqual(t, "notice", notice.Kind, NoticeMissedMessages)
 	testutil.PanicOnError(bob.DismissNotice(notice.ID))

@@ -58,3 +58,8 @@ and the fronts still answered every query, because shares took 151 ms and the ru
 
 Two controllers with separate signals cannot divide one resource. Queries now follow the slot allowance wherever they share a node with rounds: a member that may write in every fourth round also queries in every fourth.
 That replaced both delay limits, the floor of one half and the recovery step. A distant network that is slow but not throttled still sheds nothing.
+
+## A review of the tests
+
+The first design's tests got larger delays when its limits became absolute. That code is deleted, so they hide nothing now.
+The test that went with the rule for late rounds had the only case of a failover. `TestFailoverOfSharesCostsNoQuery` restores it: after a stall of 1 s, every session has made up its queries within 10 rounds.

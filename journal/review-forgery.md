@@ -57,3 +57,4 @@ a case's history, senior rulings, messages during a suspension, and the admittin
 
 Of the existing tests that changed, two check less. `TestReadsEqualWrites` measures sizes only after the handshake, whose messages carry 18 more bytes.
 `TestAbsencePastRetention` counts deduplication entries before the absent member returns, and no longer after.
+Both checks were restored later: `TestReadsEqualWritesDuringTheHandshake`, and a count of one entry after the return, for the one record that the member writes.

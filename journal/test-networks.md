@@ -32,3 +32,19 @@ The suite is bound by CPU time: [26 minutes on 2 cores](three-versions.md#the-re
 
 The mailbox's 2 s failover test failed 3 of 12 runs. A node that resumes from a pause takes its late probes for overload, and for 5 s detects the next failure later by that pause.
 The test now fails one node at a time, and took at most 1.5 s in 36 failures. The detector is unchanged, because it cannot tell its own pause from its peers' overload.
+
+## Three tests that failed under load
+
+Each failed once under the race detector. To repeat that, three copies shared one core, or one copy of the last had two cores, at load averages of 30 to 200.
+
+| Test | Cause | Change | Afterwards |
+| --- | --- | --- | --- |
+| `TestPeersAreAuthenticatedAndAuthorized` | While 21 nodes started, a handshake exceeded its 3 s. The test took that for an answer, so it would also have passed for a refusal | It waits for an answer or a rejected certificate | 12 of 12 passed |
+| `TestRoundExpiresAtEveryStageTogether` | Those handshakes used up the round's 3 s, and [extended its deadline](bug-handshake-extends-deadline.md). With replicas, the two deadlines could also belong to different copies of a task | One node for each hop, and an earlier round opens the connections. Its limits are unchanged | 23 of 24 passed. One had no answer in 10 s, at a load average near 200 |
+| `TestEveryBucketReadsItsRowsAndTheBroadcastRows` | A stalled front skips segments and readers reconnect, as designed. The test's reader has no mix reads to fill the gap | A gap still fails, unless that reader saw a skipped round, a reconnection, an empty answer or an offer without a query. It must then read 13 consecutive records | 5 of 5 passed. Without the detector, 701 of 822 readers had no such exemption |
+
+## What the race tests omit
+
+The two tests that skip under the detector run in CI without it. Pointer checks run separately, for the one package whose handwritten code imports `unsafe`.
+`consensus` has no goroutines. The commands, `operatorcli` and `localcluster` test clusters of processes, which took 75 to 163 s a package without the detector, and do not fit into CI with it.
+The longer deadlines and the single replicated operator stay, for the costs above. The same tests assert their strict limits without the detector.

@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"crypto/tls"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -41,12 +42,15 @@ func TestPeersAreAuthenticatedAndAuthorized(t *testing.T) {
 		{directory.Entry, "hop1-removed", codes.Unauthenticated},
 		{directory.Exit, "hop1-2", codes.Unavailable}, // The handshake failed.
 	} {
-		pool := transport.NewPool(cluster.Store, issueCertificate(caller.issuer, caller.nodeName))
-		connection, err := pool.Dial("hop1-1")
-		if err == nil {
-			_, err = hushpb.NewHopControlClient(connection).GetRoundKeys(t.Context(), &hushpb.GetRoundKeysRequest{})
-		}
-		if pool.Close(); status.Code(err) != caller.expected {
+		var err error
+		// A handshake that times out is neither an admission nor a refusal.
+		nodetest.WaitUntil(t, "hop1-1 answers the call or rejects the certificate", func() bool {
+			pool := transport.NewPool(cluster.Store, issueCertificate(caller.issuer, caller.nodeName))
+			defer pool.Close()
+			_, err = hushpb.NewHopControlClient(testutil.RequireValue(pool.Dial("hop1-1"))).GetRoundKeys(t.Context(), &hushpb.GetRoundKeysRequest{})
+			return status.Code(err) != codes.Unavailable || strings.Contains(err.Error(), "remote error: tls: bad certificate")
+		})
+		if status.Code(err) != caller.expected {
 			t.Errorf("%+v: got %v", caller, err)
 		}
 	}
@@ -56,12 +60,21 @@ func TestPeersAreAuthenticatedAndAuthorized(t *testing.T) {
 		isAccepted bool
 	}{{directory.Entry, "hop1-1", true}, {directory.Entry, "hop1-2", false}, {directory.Exit, "", false}} {
 		config := transport.NewClientTLSConfig(cluster.Network.IdentityKey(pinned.operator), pinned.nodeName)
-		connection, err := tls.Dial("tcp", cluster.Store.Topology(directory.Entry).FindNode("hop1-1").Address, config)
-		if err == nil {
-			connection.Close()
+		var verificationErr error
+		verifyConnection := config.VerifyConnection
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			verificationErr = verifyConnection(state)
+			return verificationErr
 		}
-		if (err == nil) != pinned.isAccepted {
-			t.Errorf("%+v: got %v", pinned, err)
+		nodetest.WaitUntil(t, "the client connects or rejects the certificate", func() bool {
+			connection, err := tls.Dial("tcp", cluster.Store.Topology(directory.Entry).FindNode("hop1-1").Address, config)
+			if err == nil {
+				connection.Close()
+			}
+			return err == nil || verificationErr != nil
+		})
+		if (verificationErr == nil) != pinned.isAccepted {
+			t.Errorf("%+v: got %v", pinned, verificationErr)
 		}
 	}
 }

@@ -145,6 +145,9 @@ type reader struct {
 	rows      map[rowID]verifiedRow
 	// emptyCount counts the answers without rows.
 	emptyCount int
+	// mayHaveGap is set by the events after which a member reads through the mix: a front left out a round's segment,
+	// or, after the first row, the reader reconnected, got an empty answer or was allowed no query.
+	mayHaveGap bool
 }
 
 type rowID struct {
@@ -166,6 +169,9 @@ func (n *testNetwork) startReader(t testing.TB, bucket, random uint32, mailboxes
 		defer watchdog.Stop()
 		nodeName := fronts[attemptCount%len(fronts)]
 		attemptCount++
+		r.mutex.Lock()
+		r.recordInterruptionLocked()
+		r.mutex.Unlock()
 		link, hello, err := r.dialNode(ctx, nodeName, true)
 		if err != nil {
 			return
@@ -188,6 +194,14 @@ func (n *testNetwork) startReader(t testing.TB, bucket, random uint32, mailboxes
 		}
 	})
 	return r
+}
+
+func (r *reader) recordInterruptionLocked() { r.mayHaveGap = r.mayHaveGap || len(r.rows) > 0 }
+
+func (r *reader) isGapAllowed() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.mayHaveGap
 }
 
 // listRows returns the verified rows of mailbox, by index.
@@ -297,6 +311,7 @@ func (c *liveConnection) handleAnswer(answer *hushpb.LiveAnswer) error {
 	}
 	if len(answer.Rows) == 0 {
 		c.emptyCount++
+		c.recordInterruptionLocked()
 		for _, row := range query.rows {
 			delete(c.requested, row.rowID)
 		}
@@ -343,6 +358,8 @@ func (c *liveConnection) handleOffer(offer *hushpb.LiveOffer) ([]proto.Message, 
 			}
 			if window := c.windows[index]; len(window) > 0 && window[len(window)-1].round >= segment.round {
 				return nil, fmt.Errorf("the segment of round %d is out of order", segment.round)
+			} else if len(window) > 0 && window[len(window)-1].round+1 < segment.round {
+				c.mayHaveGap = true
 			}
 			c.windows[index] = live.TrimWindow(append(c.windows[index], segment), []live.Limits{live.BucketLimits, live.BroadcastLimits}[index],
 				func(segment hintedSegment) int { return len(segment.hints) / live.HintSize })
@@ -350,6 +367,7 @@ func (c *liveConnection) handleOffer(offer *hushpb.LiveOffer) ([]proto.Message, 
 	}
 	reply := &hushpb.LiveClientFrame{Seeds: c.takeSeeds()}
 	if len(offer.TableDigest) == 0 {
+		c.recordInterruptionLocked()
 		return []proto.Message{reply}, nil
 	}
 	if reply.Query = c.buildQuery(offer, false); offer.HasExtraQuery {

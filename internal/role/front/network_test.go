@@ -101,6 +101,8 @@ func (n *testNetwork) startConversation(t *testing.T, bucket uint32) (_ *reader,
 }
 
 // requireNoGap waits until r holds every record of its mailboxes between the first and the last that it holds now.
+// Live reads are a cache, so a stall of the machine can leave a gap. Only a reader that has observed
+// such an event may have one, and it must then hold more consecutive records than a key period has rounds.
 func (r *reader) requireNoGap() {
 	r.t.Helper()
 	for _, mailbox := range r.mailboxes {
@@ -109,9 +111,20 @@ func (r *reader) requireNoGap() {
 		nodetest.WaitUntil(r.t, "the reader has every record", func() bool {
 			held := r.listRows(mailbox)
 			first := slices.Index(held, rows[0])
-			return len(held) >= first+count && held[first+count-1] == rows[len(rows)-1]
+			return len(held) >= first+count && held[first+count-1] == rows[len(rows)-1] ||
+				r.isGapAllowed() && hasConsecutiveRows(held, int(r.Network.Parameters.OnionKeyRounds)+1)
 		})
 	}
+}
+
+// hasConsecutiveRows reports whether count of rows, which are sorted, have consecutive indexes.
+func hasConsecutiveRows(rows []verifiedRow, count int) bool {
+	for last := count - 1; last < len(rows); last++ {
+		if rows[last].index-rows[last+1-count].index == uint64(count-1) {
+			return true
+		}
+	}
+	return false
 }
 
 func TestEveryBucketReadsItsRowsAndTheBroadcastRows(t *testing.T) {

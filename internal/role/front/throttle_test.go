@@ -123,3 +123,14 @@ func TestRoundingNeverExceedsTheQueriesOfAnOffer(t *testing.T) {
 		t.Errorf("the offer has %d queries, expected %d", count, maxRate)
 	}
 }
+
+// One round's shares are delayed by a failover of a second, and the later ones queue behind them.
+func TestFailoverOfSharesCostsNoQuery(t *testing.T) {
+	const roundCount = 10
+	m := newThrottleModel()
+	m.runRounds(20, 4, maxRate)
+	m.queue[0].end += time.Second
+	if rate, _ := m.runRounds(roundCount, 4, maxRate); slices.Min(m.queryCounts) != roundCount {
+		t.Errorf("the rate is %.2f and the least query count %d, expected %d for every session", rate, slices.Min(m.queryCounts), roundCount)
+	}
+}
