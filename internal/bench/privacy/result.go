@@ -107,7 +107,8 @@ func (r *Result) ListViolations() []string {
 	}
 	separations := append([]Separation{r.Arrivals}, r.Verdicts...)
 	for _, compared := range r.Queries {
-		if separations = append(separations, compared.Separation); !compared.Control.IsSeparated {
+		separations = append(separations, compared.Separation)
+		if auc := compared.Control.AUC.Value; !compared.Control.IsSeparated || max(auc, 1-auc) <= minControlAUC {
 			violations = append(violations, fmt.Sprintf("the control failed: %s has an AUC of %.3f despite a leak", compared.Name, compared.Control.AUC.Value))
 		}
 	}

@@ -93,8 +93,8 @@ func computeBinomialTail(successCount, trialCount int, probability float64) floa
 	return tail
 }
 
-// maxSeparationAUC is the most that a measurement may separate two classes that must look alike.
-const maxSeparationAUC = 0.55
+// minControlAUC is the least by which a control, which has a leak, must separate its two classes.
+const minControlAUC = 0.55
 
 // Separation says how well one measurement distinguishes two classes.
 type Separation struct {
@@ -102,7 +102,7 @@ type Separation struct {
 	SampleCount int    `json:"sample_count"`
 	// AUC is the probability that a positive sample exceeds a negative one of its stratum. Chance is 0.5.
 	AUC Estimate `json:"auc"`
-	// IsSeparated is true if AUC or 1-AUC exceeds maxSeparationAUC, and exceeds chance at significanceLevel.
+	// IsSeparated is true if AUC or 1-AUC exceeds chance at significanceLevel, by however little.
 	IsSeparated bool `json:"is_separated"`
 }
 
@@ -118,6 +118,6 @@ func compareClasses(name string, strata ...ranktest.Stratum) Separation {
 	if result.SampleCount == 0 {
 		return Separation{Name: name}
 	}
-	isSeparated := max(result.AUC, 1-result.AUC) > max(maxSeparationAUC, 0.5+significanceQuantile*result.StandardError)
+	isSeparated := max(result.AUC, 1-result.AUC) > 0.5+significanceQuantile*result.StandardError
 	return Separation{name, result.SampleCount, estimateProbability(result.AUC, result.StandardError), isSeparated}
 }
