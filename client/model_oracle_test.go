@@ -57,6 +57,8 @@ type modelMessage struct {
 type modelDelivery struct {
 	// isOwed means that the member is entitled to the message, and that nobody was told of its loss.
 	isOwed bool
+	// wasSettledMember means that the member was in the group when the post was sent, and that this has not changed since.
+	wasSettledMember bool
 	// isShown means that the member's current history must hold the message. wasShown stays true.
 	isShown, wasShown bool
 	// isResendAnnounced means that the member or the author has had the notice of a rollback since the message was sent.
@@ -158,6 +160,7 @@ func (o *modelOracle) recordSend(author *member, sent Message) {
 		case conversationID == o.groupID:
 			isSplitKnown := o.hasRolledBack && (findModelConversation(author, o.groupID).MayBeStale || findModelConversation(m, o.groupID).MayBeStale)
 			delivery.isOwed = !isSplitKnown && !o.isChanging[m] && o.isInRoster(author, m) && o.isInRoster(m, m)
+			delivery.wasSettledMember = delivery.isOwed
 		case conversationID == o.chatIDs[modelPair{author, m}]:
 			delivery.isOwed = true
 		default:
@@ -210,7 +213,7 @@ func (o *modelOracle) recordMembershipChange(m *member) {
 	}
 	for _, message := range o.messages {
 		if delivery := message.deliveries[m]; delivery != nil && message.conversationID == o.groupID {
-			delivery.isOwed = false
+			delivery.isOwed, delivery.wasSettledMember = false, false
 		}
 	}
 }
@@ -252,7 +255,7 @@ func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 			if round > lastKeptRound {
 				message.storedRounds[index] = 0
 				message.isUnlogged, message.isMissingAtAuthor = true, false
-				if message.clearBlocks(); message.isAbandoned {
+				if message.isAbandoned && getError(message.author.GetMessage(message.id)) != nil {
 					message.clearDeliveries()
 				}
 			}
@@ -264,15 +267,6 @@ func (o *modelOracle) recordRollback(lastKeptRound uint64) {
 func (message *modelMessage) clearDeliveries() {
 	for _, delivery := range message.deliveries {
 		delivery.isOwed = false
-	}
-}
-
-// clearBlocks follows a loss of the message. A block applies to the round in which it is stored again.
-func (message *modelMessage) clearBlocks() {
-	for _, delivery := range message.deliveries {
-		if delivery.blockedRoundCount = -1; delivery.forbiddenCause == modelCauseBlocked {
-			delivery.forbiddenCause = ""
-		}
 	}
 }
 
@@ -460,7 +454,7 @@ func (o *modelOracle) checkMessage(message *modelMessage) {
 		reportModelViolation("needless_failure", "%s failed, although its author may send it", message.label)
 	}
 	for m, delivery := range message.deliveries {
-		if (message.state == MessageFailed || message.state == MessageCancelled) && delivery.wasShown && !message.isAbandoned {
+		if (message.state == MessageFailed || message.state == MessageCancelled) && delivery.wasShown && (!message.isAbandoned || !o.hasLostData(o.network.members...)) {
 			reportModelViolation("false_failure", "%s failed, but %s saw it", message.label, getModelName(m))
 		}
 		if message.state != MessageDelivered || !delivery.isOwed || delivery.isShown || m.isOffline || !isPost && o.isAwaitingAcceptance(message, m) {
@@ -540,7 +534,7 @@ func (o *modelOracle) checkHistories(m *member) {
 
 // mayHaveCopy reports whether m may show a copy of message, which follows a loss or is for a new member.
 func (o *modelOracle) mayHaveCopy(m *member, message *modelMessage) bool {
-	return o.hasLostData(m, message.author) || message.conversationID == o.groupID && o.hasChanged[m]
+	return o.hasLostData(m, message.author) || message.conversationID == o.groupID && o.hasChanged[m] && !message.deliveries[m].wasSettledMember
 }
 
 // checkGroup requires that those who see themselves in the group agree on who is in it, and have an admin.
