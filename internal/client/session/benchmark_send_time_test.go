@@ -28,6 +28,7 @@ import (
 
 var (
 	memberCoreCount = flag.Int("member-cores", 4, "GOMAXPROCS of each member process of BenchmarkSendTimes")
+	messageKeyCount = flag.Int("message-keys", 4, "key generations for each real message of BenchmarkSendTimes; more simulate a slower device")
 	encodedMember   = flag.String("member", "", "the memberProcess of BenchmarkMemberProcess, as JSON")
 )
 
@@ -43,6 +44,8 @@ type memberProcess struct {
 	MemberKey  []byte
 	// IsLive is true if the member has real rows, and false if it has real slots.
 	IsLive bool
+	// KeyCount is the value of -message-keys.
+	KeyCount int
 }
 
 // isReal is a fair coin for each round, so that under chance no time depends on it.
@@ -60,7 +63,7 @@ func BenchmarkMemberProcess(b *testing.B) {
 	profile := testutil.RequireValue(os.Create(filepath.Join(b.TempDir(), "profile")))
 	defer profile.Close()
 	storeMessage := func() { // The costs of a ratchet step and of a transaction.
-		for range 4 {
+		for range m.KeyCount {
 			onion.GenerateKey()
 		}
 		_, _ = profile.WriteAt(make([]byte, 4096), 0)
@@ -90,7 +93,7 @@ func BenchmarkMemberProcess(b *testing.B) {
 
 func (e *fakeEntry) startMemberProcess(isLive bool) memberProcess {
 	config := e.configureMember(nil, 0)
-	m := memberProcess{config.Membership, config.MemberKey, isLive}
+	m := memberProcess{config.Membership, config.MemberKey, isLive, *messageKeyCount}
 	command := exec.Command(os.Args[0], "-test.run", "^$", "-test.bench", "MemberProcess", "-test.benchtime", "1x", "-member", string(testutil.RequireValue(json.Marshal(m))))
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *memberCoreCount))
 	input := testutil.RequireValue(command.StdinPipe())

@@ -17,6 +17,10 @@ import (
 	"hushmarket.example/hush/internal/protocol/live"
 )
 
+// recordHandlingDelay is the least time from an answer or outcome to a query, whether or not it yields a record.
+// On one core, opening and storing a record would otherwise delay the query, or the read of its offer.
+const recordHandlingDelay = 20 * time.Millisecond
+
 var (
 	errBucketChanged  = errors.New("the number of buckets has changed")
 	errFrontFrameRate = errors.New("the front exceeds its limit of frames")
@@ -43,6 +47,8 @@ type frontConnection struct {
 	frameLimiter *rate.Limiter
 	// lastQueryAt is when the newest offer's query is due, or would be if it had one.
 	lastQueryAt instant
+	// handledAt is recordHandlingDelay after the newest answer or outcome.
+	handledAt instant
 
 	// Only checkFronts uses these fields, after sendHello.
 	failbackAt instant
@@ -117,6 +123,9 @@ func (f *frontConnection) handleFrame(frame *hushpb.LiveServerFrame, receivedAt 
 	if !f.frameLimiter.AllowN(monotonicOrigin.Add(receivedAt), 1) {
 		return errFrontFrameRate
 	}
+	if frame.Answer != nil || len(frame.Outcomes) > 0 {
+		f.handledAt = receivedAt + recordHandlingDelay
+	}
 	var query *pendingQuery
 	if frame.Offer != nil { // The query is scheduled before any work that depends on a conversation.
 		if query, err = f.scheduleQuery(frame.Offer, receivedAt); err != nil {
@@ -160,7 +169,7 @@ func (f *frontConnection) scheduleQuery(offer *hushpb.LiveOffer, receivedAt inst
 	defer f.stateMutex.Unlock()
 	f.offered = seedPeriod{offer.DirectorySerial, offer.Round / m.network.Parameters.OnionKeyRounds}
 	// Offers in quick succession would let the front time the processing of the earlier ones.
-	keys, sendAt := f.findSeeds(f.offered), max(receivedAt+queryDelay, f.lastQueryAt+m.network.RoundInterval/maxQueriesPerRound)
+	keys, sendAt := f.findSeeds(f.offered), max(receivedAt+queryDelay, f.handledAt, f.lastQueryAt+m.network.RoundInterval/maxQueriesPerRound)
 	f.lastQueryAt = sendAt
 	if keys == nil || len(offer.TableDigest) != len(live.Digest{}) || offer.Round < f.minRound.Load() || sendAt > receivedAt+queryDelay+m.network.RoundInterval {
 		return nil, nil
