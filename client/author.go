@@ -31,8 +31,15 @@ type authorRecord struct {
 	WasRemoved bool `cbor:",omitzero"`
 	// RemovedKey is the author key that last left the roster. The author erases it on reading that change.
 	RemovedKey [32]byte `cbor:",omitzero"`
-	// Request is the author's newest request to this admin, until a change adds its key.
+	// Request is the author's newest request to this admin, until a change adds its key. Only replayRequest sets its RequestRound.
 	Request *intent `cbor:",omitempty"`
+	// ApprovedKey is the author key of the request that this admin last accepted, which ApprovedRound stored.
+	ApprovedKey   [32]byte `cbor:",omitzero"`
+	ApprovedRound uint64   `cbor:",omitzero"`
+	// UnwelcomedKey is the author key that another copy of this profile added before this copy had read its request.
+	UnwelcomedKey [32]byte `cbor:",omitzero"`
+	// CopiedRound is the round up to which the author has asked for copies of this member's texts.
+	CopiedRound uint64 `cbor:",omitzero"`
 	// AbandonedKey is the author key that left the roster because this member abandoned the branch that had added it.
 	AbandonedKey [32]byte `cbor:",omitzero"`
 }

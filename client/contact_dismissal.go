@@ -76,6 +76,6 @@ func (s *contactSync) eraseConversation(conversation *conversationRecord) {
 	if conversation.Contact != nil && s.isKnownToContact(conversation) {
 		s.eraseContact(conversation)
 	} else {
-		s.eraser.deleteConversation(conversation)
+		s.eraser.deleteExceptDepartures(conversation)
 	}
 }

@@ -118,3 +118,41 @@ func TestRestoredAdminWelcomesTheMemberThatItHadAdded(t *testing.T) {
 	s.runUntilIdle()
 	expectEqual(t, "state", joiner.findConversation(id).State, ConversationActive)
 }
+
+func TestRestoredAdminWelcomesForARequestAfterItsBackup(t *testing.T) {
+	for _, isSingleUse := range []bool{false, true} {
+		for _, unconfirmedRoundCount := range []int{0, 50} {
+			s, id := newGroupWithAdmins(t, 1, "Admin")
+			admin, joiner, declined := s.members[0], s.addMember("Joiner"), s.addMember("Declined")
+			backup := admin.takeBackup()
+			s.requestToJoin(id, admin, declined)
+			testutil.PanicOnError(admin.DeclineRequest(s.getOnlyRequest(admin).ID))
+			testutil.RequireValue(joiner.JoinGroup(testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id, IsSingleUse: isSingleUse})).Code, "", ""))
+			s.runUntilIdle()
+			s.acceptWithoutSnapshot(id, admin)
+			restored := s.restoreItems(backup)
+			s.runRounds(unconfirmedRoundCount)
+			testutil.PanicOnError(restored.ConfirmRestore())
+			s.runUntilIdle()
+			expectEqual(t, "state of the added member", joiner.findConversation(id).State, ConversationActive)
+			expectEqual(t, "state of the declined member", declined.findConversation(id).State, ConversationPending)
+			expectEqual(t, "request count", restored.countRequests(), 0)
+		}
+	}
+}
+
+// The requester has erased the key of its first request.
+func TestApprovalOfAnOlderRequestKeepsTheNewerOne(t *testing.T) {
+	for offset := range 6 {
+		s, id := newGroupWithAdmins(t, 1, "Admin")
+		admin, requester := s.members[0], s.addMember("Requester")
+		link := testutil.RequireValue(admin.CreateLink(LinkOptions{GroupID: id}))
+		s.requestToJoin(id, admin, requester)
+		testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
+		testutil.PanicOnError(requester.DeleteConversation(id))
+		s.runRounds(offset)
+		testutil.RequireValue(requester.JoinGroup(link.Code, "", ""))
+		s.acceptRequests(admin)
+		expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
+	}
+}

@@ -52,6 +52,9 @@ func (c *groupChanges) applyChange(conversation *conversationRecord, post receiv
 	// The members who repeated a change may lack later ones, and a check that names a fork has no answer yet.
 	g.IsCheckDue = g.IsCheckDue || isRepeated || slices.ContainsFunc(g.ForkWatches, (*forkWatch).isContradicted)
 	c.versions.setGroupState(conversation, next, round)
+	if next.HasWrongKey() {
+		g.PreviousKeyID, g.IsCheckDue = deriveIdentifier(previous.Key[:]), true
+	}
 	hasAddition := c.insertRosterEvents(conversation, c.authors.describeEntry(conversation, post.author), round, round, previous)
 	g.Departed = slices.DeleteFunc(g.Departed, func(memberKey [32]byte) bool {
 		return slices.ContainsFunc(post.payload.GetGroupChange().RemovedMemberKeys, func(removed []byte) bool { return string(removed) == string(memberKey[:]) })
@@ -63,7 +66,7 @@ func (c *groupChanges) applyChange(conversation *conversationRecord, post receiv
 	if hasAddition {
 		c.welcomeAfterRestore(conversation, previous, !isOwn && post.author.MemberKey == c.profile.MemberKey)
 		c.outcomes.recordAddition(conversation, round)
-		c.finishSupersededRequests(conversation, previous)
+		c.finishSupersededRequests(conversation, previous, isOwn)
 		c.resender.requeuePosts(conversation)
 	}
 	if isRepeated {
@@ -93,7 +96,8 @@ func (c *groupChanges) enforceRole(conversation *conversationRecord, deadline po
 		c.intents.addIntent(conversation, intent{Kind: intentLeave})
 	}
 	if g.state != nil && g.state.FindRole(self) < group.RolePoster {
-		c.outbox.abandonTexts(c.outcomes.setPostDeadline(conversation, deadline), MessageFailed)
+		c.outbox.abandonTexts(c.outcomes.setMatchingDeadlines(conversation, deadline, (*outboxEntry).isAttempted), MessageFailed)
+		c.outcomes.failRestrictedPosts(conversation)
 	}
 	c.intents.reconcileGroup(conversation)
 }

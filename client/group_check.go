@@ -43,11 +43,13 @@ type splitRecord struct {
 	// HasPosted and IsCheckDue are cleared by a check.
 	HasPosted, IsCheckDue bool
 	MayBeStale            bool
+	// PreviousKeyID is set if this member could not derive the current version's key. Its checks then name the previous one.
+	PreviousKeyID identifier `cbor:",omitzero"`
 	// Divergence is the newest refusal that set MayBeStale, or nil.
 	Divergence *divergence `cbor:",omitempty"`
 }
 
-// divergence is an admin's answer, stored in Round, that it has another key than this member.
+// divergence is an admin's answer that it had another key than this member in Round or later.
 type divergence struct {
 	AdminKey [32]byte
 	Round    uint64
@@ -175,6 +177,7 @@ func (c *groupChecks) maintainGroups() {
 			continue
 		}
 		c.versions.releaseRetiredChannels(conversation)
+		c.outcomes.failRestrictedPosts(conversation)
 		c.outcomes.settlePosts(conversation)
 		if c.intents.retryLostIntents(conversation); conversation.Group.state == nil { // Either step can complete a departure.
 			continue

@@ -1,6 +1,10 @@
 package client
 
 import (
+	"slices"
+
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -9,7 +13,7 @@ import (
 type departureRecord struct {
 	// DepartureRound stored this member's departure on the current version's channel, or is 0.
 	DepartureRound uint64 `cbor:",omitzero"`
-	// IsDeleted hides a group that this member deleted before its departure was complete.
+	// IsDeleted hides a group that this member deleted while its departure was incomplete, or could still be lost.
 	IsDeleted bool `cbor:",omitzero"`
 }
 
@@ -19,6 +23,7 @@ func (gi *groupIntents) reconcileDeparture(conversation *conversationRecord) {
 	switch isAdmin := gi.profile.isAdmin(conversation); {
 	case g.state == nil || !g.hasIntent(intentLeave) && conversation.State != ConversationLeft:
 	case isAdmin && (len(g.listMembers()) > 1 || gi.outbox.hasEntry(conversation, routePost)):
+	case isAdmin && (gi.profile.Replay != nil || !gi.groupOrder.hasReadChanges(conversation, gi.profile.RestoredRound)): // Another copy may have added members.
 	case isAdmin || len(g.listMembers()) == 1:
 		gi.versions.closeGroup(conversation, ConversationLeft)
 	case g.DepartureRound != 0 && gi.groupOrder.hasReadChanges(conversation, g.DepartureRound-1):
@@ -60,4 +65,32 @@ func (gi *groupIntents) announceMembershipEnd(conversation *conversationRecord, 
 		}
 	}
 	return envelope
+}
+
+// deleteExceptDepartures is deleteConversation, but keeps this member's statements that it has left, under a hidden record.
+func (e *conversationEraser) deleteExceptDepartures(conversation *conversationRecord) {
+	departures := slices.DeleteFunc(e.outbox.listSentEnvelopes(conversation), func(sent *database.Transient[sentEnvelope]) bool { return !e.profile.isOwnDeparture(&sent.Value) })
+	queued := slices.DeleteFunc(e.outbox.listEntries(conversation, routeFork), func(entry *outboxEntry) bool { return !e.profile.isOwnDeparture(newSentEnvelope(entry)) })
+	if e.deleteConversation(conversation); len(departures) == 0 {
+		return
+	}
+	hidden := &conversationRecord{ID: conversation.ID, State: ConversationLeft, Group: &groupRecord{departureRecord: departureRecord{IsDeleted: true}}}
+	e.conversations.trackConversation(hidden)
+	e.db.SaveRecord(hidden)
+	for _, sent := range departures {
+		database.PutTransient(&e.db, sent.Value.buildKey(), sent.Round, sent.Value)
+	}
+	for _, entry := range queued {
+		e.outbox.resendEnvelope(*newSentEnvelope(entry))
+	}
+}
+
+// isOwnDeparture reports whether sent repeats a result of announceMembershipEnd.
+func (p *profileRecord) isOwnDeparture(sent *sentEnvelope) bool {
+	record := sent.joinFragments()
+	if sent.Route.Kind != routeFork || record[0] != forkRepetition || !group.HasAuthorPrefix(record[repetitionHeaderSize:], p.MemberKey) {
+		return false
+	}
+	payload, _ := hushpb.Unmarshal[hushpb.Payload](record[repetitionHeaderSize+group.PostHeaderSize:])
+	return payload.GetHasLeft()
 }

@@ -42,7 +42,11 @@ type joiningRecord struct {
 	SkipsVersions bool `cbor:",omitzero"`
 	// MissedRound and AdditionRound are those of the welcome too, and WelcomeRound stored the welcome.
 	MissedRound, AdditionRound, WelcomeRound uint64 `cbor:",omitzero"`
+	// IsConfirmed means that the admin has posted on this member's version since this version check.
+	IsConfirmed bool `cbor:",omitzero"`
 }
+
+func (j *joiningRecord) isCheck() bool { return j.ApprovalKey == channel.Key{} }
 
 func (j *joiningRecord) getWatch() watch {
 	if j.SnapshotKey == (channel.Key{}) {
@@ -139,7 +143,7 @@ func (j *groupJoins) sendGroupRequest(conversation *conversationRecord, g *group
 		MemberKey: j.profile.MemberKey[:], BucketValue: j.profile.BucketValue, AuthorKey: authorKey.Public[:], WelcomeKey: joining.WelcomeKey[:],
 	}
 	if g.state != nil {
-		keyID := deriveIdentifier(g.state.Key[:])
+		keyID := cmp.Or(g.PreviousKeyID, deriveIdentifier(g.state.Key[:]))
 		request.Version, request.KeyId, request.ReadRound = g.state.Version, keyID[:], max(j.groupOrder.findUnreadChangeRound(conversation), 1)-1
 		if g.Removal != nil { // It ends this request, as an unread change would.
 			request.ReadRound = min(request.ReadRound, g.Removal.Deadline.Round-1)
@@ -211,7 +215,7 @@ func (j *groupJoins) applyRefusal(conversation *conversationRecord, joining *joi
 	g := conversation.Group
 	j.deleteJoining(conversation, joining)
 	if g.state != nil {
-		j.applyCheckRefusal(conversation, joining.AdminKey, refusal, round)
+		j.applyCheckRefusal(conversation, joining, refusal, round)
 		return
 	}
 	j.notices.addNotice(NoticeRequestReturned, conversation.ID, j.network.CloseTime(round))
@@ -268,6 +272,7 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	})
 	if joining.SkipsVersions {
 		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, min(firstRequestRound, joining.Round), joining.Round})
+		j.resender.requestMissedPosts(conversation, firstRequestRound)
 	}
 	return true
 }
@@ -295,16 +300,19 @@ func (j *groupJoins) receiveApprovals(conversation *conversationRecord, key chan
 	return false
 }
 
-// applyCheckRefusal takes the answer of round, by the member with adminKey, to a request of a member of the group.
-func (j *groupJoins) applyCheckRefusal(conversation *conversationRecord, adminKey [32]byte, refusal hushpb.GroupRefusal, round uint64) {
+// applyCheckRefusal takes the answer of round to joining, a request of a member of the group.
+func (j *groupJoins) applyCheckRefusal(conversation *conversationRecord, joining *joiningRecord, refusal hushpb.GroupRefusal, round uint64) {
 	g := conversation.Group
-	switch admin, _ := g.state.FindMember(adminKey); {
+	switch admin, _ := g.state.FindMember(joining.AdminKey); {
 	case !admin.IsAdmin:
 	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_REMOVED:
 		j.notices.addNotice(NoticeResynchronized, conversation.ID, j.network.CloseTime(round)) // Its posts since the removal reached nobody.
 		j.changes.applyRemoval(conversation, admin, postDeadline{Key: g.state.Key, Round: round})
-	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED:
-		g.MayBeStale, g.Divergence = true, &divergence{adminKey, round}
+	case refusal == hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED && !joining.IsConfirmed: // The admin's later posts can overtake its answer.
+		g.MayBeStale, g.Divergence = true, &divergence{joining.AdminKey, round}
+		if joining.isCheck() {
+			g.Divergence.Round = min(round, g.CheckRound)
+		}
 		j.notices.addNotice(NoticeGroupDiverged, conversation.ID, j.network.CloseTime(round))
 	}
 }
@@ -335,5 +343,6 @@ func (j *groupJoins) finishResynchronization(conversation *conversationRecord, j
 		g.PendingClaims = append(g.PendingClaims, pendingClaim{route{Kind: routeAbandoned, Key: previous.state.Key}, envelope})
 	}
 	j.resendAbandonedPosts(conversation, previous.abandoned, cmp.Or(joining.MissedRound, previous.round))
+	j.resender.requestMissedPosts(conversation, cmp.Or(joining.MissedRound, previous.round))
 	j.changes.enforceRole(conversation, postDeadline{Key: previous.state.Key})
 }

@@ -1,9 +1,13 @@
 package client
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
 
+	"hushmarket.example/hush/client/internal/group"
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -15,41 +19,6 @@ func expectGroupIssue[T comparable](t *testing.T, knownIssue string, actual, exp
 		err = fmt.Errorf("the result is %v, expected %v", actual, expected)
 	}
 	testutil.ExpectFailure(t, knownIssue, err)
-}
-
-func TestDepartureSurvivesALossAfterItsChatIsDeleted(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Leaver")
-	admin, leaver, backupRound := s.members[0], s.members[1], s.round
-	testutil.PanicOnError(leaver.LeaveGroup(id))
-	s.runOnly(leaver)
-	testutil.PanicOnError(leaver.DeleteConversation(id))
-	s.restoreServers(backupRound)
-	s.runOnly(admin, leaver)
-	expectGroupIssue(t, "a loss erases an unread departure whose author has deleted the chat", admin.describeRoster(id), "Admin*")
-}
-
-func TestRestoredAdminWelcomesForARequestAfterItsBackup(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin")
-	admin, joiner := s.members[0], s.addMember("Joiner")
-	backup := admin.takeBackup()
-	s.requestToJoin(id, admin, joiner)
-	testutil.RequireValue(admin.AcceptRequest(s.getOnlyRequest(admin).ID, ""))
-	s.runUntil(func() bool { return admin.getGroup(id).hasMember(joiner.profile.MemberKey) })
-	admin.isOffline = true
-	testutil.PanicOnError(s.restoreItems(backup).ConfirmRestore())
-	s.runUntilIdle()
-	expectGroupIssue(t, "a restored admin can omit the welcome for a request that followed its backup", joiner.findConversation(id).State, ConversationActive)
-}
-
-func TestSecondAdminsWelcomeLosesNoPost(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 2, "First", "Second")
-	first, second, requester := s.members[0], s.members[1], s.addMember("Requester")
-	s.requestToJoin(id, first, requester)
-	s.acceptWithoutSnapshot(id, first)
-	second.sendText(id, "after the addition")
-	s.joinGroup(id, second, s.addMember("Other"))
-	s.requestToJoin(id, second, requester)
-	expectGroupIssue(t, "asking a second admin can leave a marked gap", len(requester.listTexts(id)), 1)
 }
 
 func TestReadersAgreeOnAPostBeforeARepeatedRemoval(t *testing.T) {
@@ -82,15 +51,78 @@ func TestMemberWhoMissedAnExpiredChangeReadsTheRetainedPosts(t *testing.T) {
 	testutil.ExpectFailure(t, "after a change that is over 30 days old, a member can lack recent posts and show a removed member's", reader.compareTexts(id, expected...))
 }
 
-func TestPostSurvivesARestrictionThatEndedWhileItsAuthorWasOffline(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Poster")
-	admin, poster := s.members[0], s.members[1]
-	for _, isEnabled := range []bool{true, false} {
-		testutil.PanicOnError(admin.SetAnnouncementOnly(id, isEnabled))
-		s.runOnly(admin)
+func TestLostRemovalHoldsWhileItsWitnessesAreOffline(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Poster", "Removed")
+	admin, poster, removed, backupRound := s.members[0], s.members[1], s.members[2], s.round
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runOnly(admin)
+	s.restoreServers(backupRound)
+	poster.sendText(id, "after the removal")
+	s.runOnly(poster, removed)
+	expectGroupIssue(t, "a lost removal holds only once a member who saw it has been online", len(removed.listTexts(id)), 0)
+}
+
+func TestForkWithoutACommonAdminMerges(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second")
+	first, second, backupRound := s.members[0], s.members[1], s.round
+	testutil.PanicOnError(first.SetGroupAdmin(id, second.GetProfile().Member, false))
+	s.runOnly(first)
+	s.restoreServers(backupRound)
+	testutil.PanicOnError(second.SetGroupAdmin(id, first.GetProfile().Member, false))
+	s.runOnly(second)
+	s.runOnly(first, second)
+	for _, m := range s.members {
+		expectEqual(t, "notice of "+m.profile.Name, m.hasNoticeKind(NoticeGroupDiverged), true)
 	}
-	s.runRounds(400)
-	post := poster.sendText(id, "after the restriction")
-	s.runOnly(admin, poster)
-	expectGroupIssue(t, "a post can fail for a restriction that ended while its author was offline", poster.getState(post), MessageDelivered)
+	expectGroupIssue(t, "a fork whose branches have no admin in common stays", second.describeRoster(id), first.describeRoster(id))
+}
+
+func TestLateAdminLeavesANewMemberTheWholeReportingTime(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author, joiner := s.members[0], s.members[1], s.addMember("Joiner")
+	s.requestToJoin(id, admin, joiner)
+	s.acceptWithoutSnapshot(id, admin)
+	post := author.sendText(id, "threat")
+	s.runUntilIdle()
+	s.skipDaysWithExpiry(20)
+	s.runOnly(s.members...)
+	s.expectTexts(joiner, id, post.Text)
+	age := s.network.CloseTime(s.round).Sub(s.network.CloseTime(testutil.RequireValue(joiner.GetMessage(post.ID)).Round))
+	expectGroupIssue(t, "a late admin shortens a new member's time to report other authors' posts", directory.ReportWindow-age >= directory.MessageLifetime, true)
+}
+
+func TestMemberAndHopCannotReplayAPostToALaterMember(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Author", "Replayer")
+	author, replayer, newcomer := s.members[0], s.members[1], s.addMember("Newcomer")
+	author.sendText(id, "before the addition")
+	// Every reader of the post has its fragments and its seed.
+	sent := newSentEnvelope(author.outbox.listEntries(author.conversations.byID[parseIdentifier(id)], routePost)[0])
+	s.runUntilIdle()
+	s.joinGroup(id, author, newcomer)
+	accountKey := replayer.profile.MemberKey
+	s.claimMemberKey(replayer, author)
+	replayer.profile.MemberKey = accountKey
+	testutil.PanicOnError(replayer.db.Run(func() error { replayer.outbox.resendEnvelope(*sent); return nil }))
+	s.runRounds(10)
+	expectGroupIssue(t, "with a hop's help, a member can replay another's post to a later member", len(newcomer.listTexts(id)), 0)
+}
+
+// Nobody knows the private half of a hash, so nobody can sign for an audience that has it, and only the author can have made a proof.
+func TestAuthorProofIsDeniableWithAKeyThatIsAHash(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author := s.members[0], s.members[1]
+	listed := group.Member{MemberKey: s.addMember("Listed").profile.MemberKey, AuthorKey: sha256.Sum256(nil)}
+	for franking.ValidatePublicKey(listed.AuthorKey) != nil {
+		listed.AuthorKey = sha256.Sum256(listed.AuthorKey[:])
+	}
+	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
+		admin.intents.addIntent(conversation, intent{Kind: intentAdd, Member: listed, WelcomeRoute: route{Kind: routeWelcome}})
+		return nil
+	}))
+	s.runUntilIdle()
+	conversation := author.conversations.byID[parseIdentifier(id)]
+	state := conversation.Group.state
+	entry, _ := state.FindMember(author.profile.MemberKey)
+	isTransferable := state.FindRole(listed) != group.RoleNone && state.VerifyAuthor(conversation.ID[:], entry, author.profile.proveAuthor(conversation))
+	expectGroupIssue(t, "an admin can make later author proofs convincing to outsiders", isTransferable, false)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -65,5 +66,33 @@ func TestConcurrentRemovalsFromSubgroupsReachOfflineAndRestoredMembers(t *testin
 	}
 	for _, m := range []*member{creator, neighbor, stranger} {
 		expectEqual(t, "state of a removed member", m.findConversation(id).State, ConversationRemoved)
+	}
+}
+
+// The dishonest admin's change replaces the victim's subgroup, and corrupts only the victim's copy of its key.
+func TestFalseSubgroupKeyExcludesNoMember(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t)
+	victim, honest, dishonest := s.addMember("Victim"), s.addMember("Honest"), s.addMember("Dishonest")
+	others := append([]*Client{victim.Client, dishonest.Client}, s.addOfflineClients(140)...)
+	id := testutil.RequireValue(introduceGroup("Large", honest.Client, others))
+	testutil.PanicOnError(honest.SetGroupAdmin(id, dishonest.GetProfile().Member, true))
+	s.runUntilIdle()
+	testutil.PanicOnError(dishonest.updateConversation(id, func(conversation *conversationRecord) error {
+		change := testutil.RequireValue(conversation.Group.state.BuildChange(nil, [][32]byte{others[2].profile.MemberKey}, false))
+		change.Subgroups[0].WrappedSecrets[16] ^= 1
+		dishonest.composer.sendChangeNotice(conversation)
+		dishonest.composer.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
+		return nil
+	}))
+	s.runOnly(s.members...)
+	testutil.PanicOnError(honest.RemoveGroupMember(id, others[100].GetProfile().Member))
+	s.runOnly(honest)
+	honest.sendText(id, "after the removal")
+	s.runOnly(honest, victim)
+	victim.sendText(id, "answer")
+	s.runOnly(honest, victim)
+	for _, m := range []*member{honest, victim} {
+		s.expectTexts(m, id, "after the removal", "answer")
 	}
 }

@@ -68,3 +68,27 @@ func TestImmediatePostFollowsARepeatedRemoval(t *testing.T) {
 		})
 	}
 }
+
+func TestDepartureSurvivesALossAfterItsChatIsDeleted(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+		s, id := newGroupWithAdmins(t, 1, "Admin", "Leaver")
+		admin, leaver := s.members[0], s.members[1]
+		testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
+		s.runUntilIdle()
+		backupRound := s.round
+		testutil.PanicOnError(leaver.LeaveGroup(id))
+		s.runOnly(leaver)
+		testutil.PanicOnError(leaver.DeleteConversation(id))
+		s.restartMember(leaver)
+		expectError(t, getError(leaver.FindConversation(id)), ErrNotFound)
+		leaver.db.View(func() {
+			expectEqual(t, "retained envelopes", len(leaver.db.ListKeys(tableSentEnvelopes.buildKey())), 1)
+		})
+		loseRecords(s, backupRound)
+		s.runOnly(admin, leaver)
+		expectEqual(t, "roster", admin.describeRoster(id), "Admin*")
+		s.skipDaysWithExpiry(34)
+		s.runOnly(leaver)
+		expectEqual(t, "count of hidden conversations", len(leaver.conversations.byID), 0)
+	})
+}

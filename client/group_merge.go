@@ -3,7 +3,6 @@ package client
 import (
 	"slices"
 
-	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -90,8 +89,7 @@ func (o *outbox) abandonPosts(conversation *conversationRecord) {
 // a removal that state lacks. An admin of its branch withdraws the branch after repeating that, which causes another check.
 func (j *groupJoins) awaitsRemoval(conversation *conversationRecord, joining *joiningRecord, abandoned []*succession, state *group.State) bool {
 	self, _ := state.FindMember(j.profile.MemberKey)
-	isCheck := joining.ApprovalKey == channel.Key{}
-	return isCheck && joining.MissedRound != 0 && !self.IsAdmin && !j.profile.isAdmin(conversation) && len(j.listValidRemovals(abandoned, state)) > 0 &&
+	return joining.isCheck() && joining.MissedRound != 0 && !self.IsAdmin && !j.profile.isAdmin(conversation) && len(j.listValidRemovals(abandoned, state)) > 0 &&
 		!slices.ContainsFunc(conversation.Group.ForkWatches, func(w *forkWatch) bool { return w.IsAbandoned })
 }
 

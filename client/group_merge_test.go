@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -52,4 +53,21 @@ func TestLinkAdoptsAVersionThatLacksARemoval(t *testing.T) {
 	s.requestToJoin(id, first, follower)
 	s.runOnly(first, follower)
 	expectEqual(t, "the keys are equal", follower.getGroup(id).state.Key == first.getGroup(id).state.Key, true)
+}
+
+// The second admin refuses the check while it is on its own branch, and the refusal is stored after the merge.
+func TestLateRefusalAfterAMergeLeavesNoNotice(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second")
+	first, second := s.members[0], s.members[1]
+	first.getGroup(id).IsCheckDue = true
+	s.runOnly(first, second)
+	destination := route{routeWelcome, first.getGroup(id).Joining.WelcomeKey, first.profile.BucketValue}
+	second.sendText(id, "on the merged version")
+	s.runUntilIdle()
+	testutil.PanicOnError(second.updateConversation(id, func(conversation *conversationRecord) error {
+		second.welcomer.sendRefusal(conversation, first.profile.MemberKey, destination, hushpb.GroupRefusal_GROUP_REFUSAL_DIVERGED)
+		return nil
+	}))
+	s.runUntilIdle()
+	s.expectRoster(id, "First* Second*", first)
 }

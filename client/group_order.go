@@ -114,6 +114,9 @@ func (o *groupOrder) isVersionRecent(conversation *conversationRecord, round uin
 // canPost reports whether the post in entry may be written in round. An admin's posts follow its own changes.
 func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntry, round uint64) bool {
 	g := conversation.Group
+	if entry.isGroupText() && entry.Deadline == nil && o.profile.isRestricted(g) {
+		return false // See failRestrictedPosts.
+	}
 	return g.ProposalID.isZero() && (!g.AwaitsAnnouncement || entry.IsAnnouncement) && o.isVersionRecent(conversation, round) &&
 		!o.mayLackRepetition(conversation, maxCatchUpBacklogCount)
 }

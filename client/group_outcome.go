@@ -113,10 +113,37 @@ func (o *groupOutcomes) settlePosts(conversation *conversationRecord) {
 	}
 }
 
-// setPostDeadline gives deadline to the unfinished texts, and returns their entries, which the caller must abandon.
-func (o *groupOutcomes) setPostDeadline(conversation *conversationRecord, deadline postDeadline) (entries []*outboxEntry) {
+// failRestrictedPosts fails the unwritten texts of a member who may not post. A later change may have lifted the
+// restriction, so each text waits for the changes from before it was queued, and before the client came online.
+func (o *groupOutcomes) failRestrictedPosts(conversation *conversationRecord) {
+	g := conversation.Group
+	if !o.profile.isRestricted(g) {
+		return
+	}
+	unreadRound := o.groupOrder.findUnreadChangeRound(conversation)
+	o.outbox.abandonTexts(o.setMatchingDeadlines(conversation, postDeadline{g.state.Key, g.VersionRound}, func(entry *outboxEntry) bool {
+		return max(entry.readyRound, o.groupOrder.connection.status.SyncRound+1) <= unreadRound
+	}), MessageFailed)
+}
+
+// isRestricted reports whether g has a version, in which only others can post.
+func (p *profileRecord) isRestricted(g *groupRecord) bool {
+	if g.state == nil || !g.state.IsAnnouncementOnly {
+		return false
+	}
+	self, _ := g.state.FindMember(p.MemberKey)
+	return !self.IsAdmin
+}
+
+// setPostDeadline gives deadline to all unfinished texts.
+func (o *groupOutcomes) setPostDeadline(conversation *conversationRecord, deadline postDeadline) {
+	o.setMatchingDeadlines(conversation, deadline, func(*outboxEntry) bool { return true })
+}
+
+// setMatchingDeadlines gives deadline to the unfinished texts that match, and returns their entries, which the caller must abandon.
+func (o *groupOutcomes) setMatchingDeadlines(conversation *conversationRecord, deadline postDeadline, isMatch func(*outboxEntry) bool) (entries []*outboxEntry) {
 	for _, entry := range o.outbox.listEntries(conversation, routePost) {
-		if entry.isGroupText() && entry.Deadline == nil {
+		if entry.isGroupText() && entry.Deadline == nil && isMatch(entry) {
 			entry.Deadline, entries = &deadline, append(entries, entry)
 			o.db.SaveRecord(entry)
 		}

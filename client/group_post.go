@@ -80,6 +80,8 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 		return key == g.state.GetChangeKey() && envelope.head.Fragment.IsChannelBound && p.changes.applyChange(conversation, post)
 	case payload.GetGroupLeave():
 		return p.changes.applyDeparture(conversation, post)
+	case payload.GetMissedPosts() != nil && author.MemberKey != p.profile.MemberKey && g.state.FindRole(author) != group.RoleNone:
+		p.changes.receiveMissedPosts(conversation, post)
 	case g.IsDeleted && payload.GetContactOffer() != nil: // Other posts are kept until the departure counts, because it can fail.
 	case payload.GetContactOffer() != nil && author.MemberKey != p.profile.MemberKey && post.role != group.RoleNone:
 		return p.contactRequests.receiveOffer(conversation, author.MemberKey, payload.GetContactOffer(), envelope)
@@ -127,6 +129,9 @@ func (p *groupPosts) observePost(conversation *conversationRecord, post received
 		p.db.SaveRecord(conversation)
 	case post.author.MemberKey != p.profile.MemberKey:
 		g.HeardRound = max(g.HeardRound, post.completionRound)
+		for _, joining := range g.listJoinings() {
+			joining.IsConfirmed = joining.IsConfirmed || joining.isCheck() && joining.AdminKey == post.author.MemberKey && post.completionRound > g.CheckRound
+		}
 		p.db.SaveRecord(conversation)
 		if g.MayBeStale && g.isVersionConfirmed(post) {
 			g.MayBeStale, g.Divergence = false, nil

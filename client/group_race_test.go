@@ -229,3 +229,24 @@ func TestHistoryRecordsMembership(t *testing.T) {
 	s.runUntilIdle()
 	s.expectHistory(reader, id, "Admin added Guest", "Admin removed Guest", "Admin added Guest", "Admin group_renamed Renamed", "Guest left")
 }
+
+func TestPostSurvivesARestrictionThatEndedWhileItsAuthorWasOffline(t *testing.T) {
+	for _, usage := range []DataUsage{DataNormal, DataSaver} {
+		for changeCount, expectedState := range map[int]MessageState{2: MessageDelivered, 3: MessageFailed} {
+			s, id := newGroupWithAdmins(t, 1, "Admin", "Poster")
+			admin, poster := s.members[0], s.members[1]
+			testutil.PanicOnError(poster.SetDataUsage(usage))
+			for index := range changeCount {
+				testutil.PanicOnError(admin.SetAnnouncementOnly(id, index%2 == 0))
+				s.runOnly(admin)
+			}
+			s.runRounds(400)
+			post := poster.sendText(id, "after the restriction")
+			poster.isOffline, poster.connection.status.SyncRound = false, s.round
+			s.runUntil(func() bool { return poster.getState(post).IsFinal() })
+			s.runOnly(admin)
+			expectEqual(t, "state", poster.getState(post), expectedState)
+			expectEqual(t, "the post is shown", len(admin.listTexts(id)) == 1, expectedState == MessageDelivered)
+		}
+	}
+}

@@ -120,6 +120,7 @@ func (a *groupAdmissions) approveGroupRequest(conversation *conversationRecord, 
 	if !conversation.Group.hasMember(memberKey) && memberCount >= MaxGroupSize {
 		return fmt.Errorf("%w: the group has %d members", ErrLimitExceeded, MaxGroupSize)
 	}
+	a.authors.updateAuthor(conversation, memberKey, func(author *authorRecord) { author.ApprovedKey, author.ApprovedRound = request.AuthorKey, round })
 	a.intents.addIntent(conversation, intent{
 		Kind: intentAdd, Member: requester, WelcomeRoute: request.WelcomeRoute, ApprovalKey: request.ApprovalKey, RequestRound: round,
 	})

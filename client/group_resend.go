@@ -155,14 +155,15 @@ func (re *groupResender) finishWelcome(conversation *conversationRecord, entry *
 	}
 }
 
-// openResentPost returns the envelope in sealed, or nil unless this member has had its version.
+// openResentPost returns the envelope in sealed, or nil unless this member has had its version, or has asked for this copy.
 func (f *groupForks) openResentPost(conversation *conversationRecord, sealed []byte) []byte {
 	for _, applied := range slices.Backward(f.listSuccessions(conversation)) {
 		if envelope, ok := symmetric.Open(deriveResendKey(applied.ForkKey), nil, slices.Clone(sealed)); ok {
 			return envelope
 		}
 	}
-	return nil
+	envelope, _ := openSealed(deriveCheckLink(conversation).SealingKey, labelMissedPost, sealed)
+	return envelope
 }
 
 // receiveResentPost replaces envelope with the one in sealed, and judges that by the copy's channel and rounds.

@@ -23,8 +23,10 @@ type requestInbox struct {
 }
 
 func (ri *requestInbox) receiveRequest(link *linkRecord, envelope *receivedEnvelope) bool {
-	if !link.GroupID.isZero() && ri.requests.isRequestAnswered(envelope.id) {
-		return true
+	if !link.GroupID.isZero() {
+		if ri.admissions.replayRequest(link, envelope); ri.requests.isRequestAnswered(envelope.id) {
+			return true
+		}
 	}
 	if link.IsRevoked && envelope.completionRound > link.RevokedRound && !ri.requests.isRequestUnanswered(envelope.id) {
 		return false

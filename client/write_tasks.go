@@ -107,6 +107,10 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 	if s.settings.isUnlogged(conversation) || destination.Kind == routeAnnouncement && !s.groupOrder.isVersionRecent(conversation, round) {
 		return channel.Mailbox{}, false
 	}
+	// The log may hold a membership, whose author key the approval of this request would replace.
+	if destination.Kind == routeRequest && conversation.Group != nil && s.profile.Replay != nil {
+		return channel.Mailbox{}, false
+	}
 	if destination.Kind == routeChange && (s.outbox.hasEntry(conversation, routeNotice) || s.groupOrder.mayLackRepetition(conversation, maxBacklogCount)) {
 		return channel.Mailbox{}, false
 	}

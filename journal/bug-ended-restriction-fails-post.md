@@ -1,13 +1,13 @@
-# A post fails for a restriction that has ended (open)
+# A post failed for a restriction that had ended
 
-**Found by** a model that wrote none of the code, testing the fixes of groups.
+**Found by** a model that wrote none of the code, testing groups.
 
-**Symptom.** Announcement-only mode went on and off while a member was offline. The member's next post was `failed`.
+**Symptom.** A group was announcement-only for a while during a member's absence. The member's next post became `failed`.
 
-**Cause.** `enforceRole` fails the queued texts at an intermediate version of the catch-up.
+**Cause.** `enforceRole` failed every unfinished text on reading the first change, before the client had read the second.
 
-**Fix.** Not yet attempted.
+**Fix.** A text without an attempt waits until the changes from before its queueing, and from before the session, are read. It fails only if the restriction then holds.
 
-**Cost.** None.
+**Cost.** Such a text fails one read later.
 
-**Test.** `client.TestPostSurvivesARestrictionThatEndedWhileItsAuthorWasOffline` is an expected failure.
+**Test.** `TestPostSurvivesARestrictionThatEndedWhileItsAuthorWasOffline` in `client`, which fails without the fix.

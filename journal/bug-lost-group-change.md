@@ -14,6 +14,8 @@ A model that wrote none of the code found this on real processes, restoring ever
 | **Repeat on the fork channel, and merge through an admin of both branches** | Any one member who saw the change suffices |
 
 If everyone who knows of a removal stays offline, nobody can enforce it. If the later branch has removed or demoted every admin who has the earlier change, both sides keep the warning.
+In the first case the other members and the servers are exactly as if the removal had never been made. In the second, a member cannot tell the lost change from one that a removed admin signs later, since no server can confirm its round.
+`TestLostRemovalHoldsWhileItsWitnessesAreOffline` and `TestForkWithoutACommonAdminMerges` are expected to fail.
 
 **Cost.** Each member stores 30 days of changes, and writes the lost ones. Any two uncommitted rounds, instead of 30 s, start a watch of the fork channel, which is one more read in each session. A post or a change after an absence waits for that read and for the indexes. In Data saver, a running member can read a repetition up to 6 hours late. Earlier releases ignore repetitions, and rely on version checks.
 

@@ -5,7 +5,9 @@ A model that wrote none of the code found this on real processes, testing client
 **Cause.** An admin welcomed only for a change that it had proposed in the same profile, and the logged answer ended the request.
 
 **Fix.** An admin keeps each request's welcome route until a change adds that key. If another copy of its profile made the change, it sends the welcome.
+For a request that followed the backup, it takes the route from the link's mailbox, even if the log shows an answer or a revocation. The request and the change are read in either order.
+Those members get the current version, because a snapshot for each addition of 30 days could be tens of thousands of records. They then [ask for the posts](bug-snapshot-skips-posts.md) that they lack.
 
-**Cost.** A restored admin repeats the welcomes of the requests in its backup. A request that arrived after the backup has no route, and its member must ask again.
+**Cost.** A restored admin repeats the welcomes of the members whom its lost copy added. The later ones wait until the restore is confirmed, which resumes the links.
 
-**Test.** `TestRestoredAdminWelcomesTheMemberThatItHadAdded` in `client`, which fails without the fix.
+**Test.** `TestRestoredAdminWelcomesTheMemberThatItHadAdded` and `TestRestoredAdminWelcomesForARequestAfterItsBackup` in `client`, which fail without the fix.

@@ -62,13 +62,14 @@ func (s *State) ApplyChange(author Member, change *hushpb.GroupChange, envelope 
 	if ownIndex < 0 || roster[ownIndex].AuthorKey != franking.DerivePublicKey(authorSeed) {
 		return nil, ErrRemoved
 	}
-	secret := make([]byte, secretSize)
+	secret, hasWrongKey := make([]byte, secretSize), false
 	if hasRemoval {
 		index, seed := findRecipient(roster, subgroups, ownIndex, authorSeed)
+		hasWrongKey = index < len(subgroups) && franking.DerivePublicKey(seed) != recipients[index].AuthorKey
 		secret = unwrapSecret(change.EphemeralKey, change.WrappedSecrets, recipients, index, seed)
 	}
 	key := symmetric.ComputeMAC(s.Key[:], []byte(labelNextKey), secret, envelope)
-	return &State{Version: s.Version + 1, Key: key, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster, guard: change.Guard, subgroups: subgroups}, nil
+	return &State{Version: s.Version + 1, Key: key, IsAnnouncementOnly: change.IsAnnouncementOnly, Roster: roster, guard: change.Guard, subgroups: subgroups, hasWrongKey: hasWrongKey}, nil
 }
 
 // wrapSecret encrypts secret for each of recipients.

@@ -57,6 +57,7 @@ type State struct {
 	Roster []Member
 
 	guard         []byte
+	hasWrongKey   bool
 	subgroups     []*hushpb.Subgroup
 	changeKeyOnce sync.Once
 	changeKey     channel.Key
@@ -72,6 +73,10 @@ func NewState(roster ...Member) *State {
 	state.subgroups, _ = mergeSubgroups(plan, createSubgroups(plan), roster[0].AuthorKey)
 	return state
 }
+
+// HasWrongKey reports whether ApplyChange derived s from a subgroup key that its creator had falsified for this member.
+// Key then differs from that of the other members. A snapshot does not keep the result.
+func (s *State) HasWrongKey() bool { return s.hasWrongKey }
 
 // FindMember returns the roster's entry for memberKey.
 func (s *State) FindMember(memberKey [32]byte) (Member, bool) {
@@ -104,6 +109,11 @@ func (s *State) VerifyPost(groupID, envelope []byte) (author Member, payload []b
 		}
 	}
 	return Member{}, nil, false
+}
+
+// HasAuthorPrefix reports whether envelope claims to be by the member with memberKey. It verifies no signature.
+func HasAuthorPrefix(envelope []byte, memberKey [32]byte) bool {
+	return bytes.HasPrefix(envelope, memberKey[:authorPrefixSize])
 }
 
 func encodePostStatement(groupID []byte, memberKey [32]byte, payload []byte) []byte {

@@ -119,6 +119,7 @@ type Payload struct {
 	//	*Payload_ResentPost
 	//	*Payload_IsAbandoned
 	//	*Payload_HasLeft
+	//	*Payload_MissedPosts
 	Control       isPayload_Control `protobuf_oneof:"control"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -373,6 +374,15 @@ func (x *Payload) GetHasLeft() bool {
 	return false
 }
 
+func (x *Payload) GetMissedPosts() *MissedPosts {
+	if x != nil {
+		if x, ok := x.Control.(*Payload_MissedPosts); ok {
+			return x.MissedPosts
+		}
+	}
+	return nil
+}
+
 type isPayload_Control interface {
 	isPayload_Control()
 }
@@ -432,7 +442,7 @@ type Payload_ChangeNotice struct {
 }
 
 type Payload_ResentPost struct {
-	// The envelope of the author's earlier post, which the servers have lost, sealed for the members of that post's version.
+	// The envelope of the author's earlier post, sealed for the members of that post's version, or for the author of a missed_posts.
 	ResentPost []byte `protobuf:"bytes,22,opt,name=resent_post,json=resentPost,proto3,oneof"`
 }
 
@@ -444,6 +454,10 @@ type Payload_IsAbandoned struct {
 type Payload_HasLeft struct {
 	// In a repetition: the author has ended its membership and erased its author key, whatever its role.
 	HasLeft bool `protobuf:"varint,24,opt,name=has_left,json=hasLeft,proto3,oneof"`
+}
+
+type Payload_MissedPosts struct {
+	MissedPosts *MissedPosts `protobuf:"bytes,25,opt,name=missed_posts,json=missedPosts,proto3,oneof"`
 }
 
 func (*Payload_ContactRequest) isPayload_Control() {}
@@ -476,6 +490,62 @@ func (*Payload_IsAbandoned) isPayload_Control() {}
 
 func (*Payload_HasLeft) isPayload_Control() {}
 
+func (*Payload_MissedPosts) isPayload_Control() {}
+
+// MissedPosts asks a group's members for copies of their texts. Its author has adopted a snapshot without the versions before it.
+type MissedPosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The author lacks the versions that the changes from first_round on created. last_round created the snapshot's.
+	FirstRound    uint64 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	LastRound     uint64 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissedPosts) Reset() {
+	*x = MissedPosts{}
+	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissedPosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissedPosts) ProtoMessage() {}
+
+func (x *MissedPosts) ProtoReflect() protoreflect.Message {
+	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissedPosts.ProtoReflect.Descriptor instead.
+func (*MissedPosts) Descriptor() ([]byte, []int) {
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MissedPosts) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *MissedPosts) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
 // ContactRequest is written to a contact link's channel.
 type ContactRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -491,7 +561,7 @@ type ContactRequest struct {
 
 func (x *ContactRequest) Reset() {
 	*x = ContactRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +573,7 @@ func (x *ContactRequest) String() string {
 func (*ContactRequest) ProtoMessage() {}
 
 func (x *ContactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[1]
+	mi := &file_hush_v1_conversation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +586,7 @@ func (x *ContactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactRequest.ProtoReflect.Descriptor instead.
 func (*ContactRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{1}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ContactRequest) GetMemberKey() []byte {
@@ -565,7 +635,7 @@ type ContactState struct {
 
 func (x *ContactState) Reset() {
 	*x = ContactState{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +647,7 @@ func (x *ContactState) String() string {
 func (*ContactState) ProtoMessage() {}
 
 func (x *ContactState) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[2]
+	mi := &file_hush_v1_conversation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +660,7 @@ func (x *ContactState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactState.ProtoReflect.Descriptor instead.
 func (*ContactState) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{2}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ContactState) GetTimerSeconds() uint32 {
@@ -651,7 +721,7 @@ type GroupRequest struct {
 
 func (x *GroupRequest) Reset() {
 	*x = GroupRequest{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +733,7 @@ func (x *GroupRequest) String() string {
 func (*GroupRequest) ProtoMessage() {}
 
 func (x *GroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[3]
+	mi := &file_hush_v1_conversation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +746,7 @@ func (x *GroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRequest.ProtoReflect.Descriptor instead.
 func (*GroupRequest) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{3}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupRequest) GetMemberKey() []byte {
@@ -762,7 +832,7 @@ type GroupWelcome struct {
 
 func (x *GroupWelcome) Reset() {
 	*x = GroupWelcome{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +844,7 @@ func (x *GroupWelcome) String() string {
 func (*GroupWelcome) ProtoMessage() {}
 
 func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[4]
+	mi := &file_hush_v1_conversation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +857,7 @@ func (x *GroupWelcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupWelcome.ProtoReflect.Descriptor instead.
 func (*GroupWelcome) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{4}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupWelcome) GetSnapshotKey() []byte {
@@ -838,7 +908,7 @@ type GroupApprovals struct {
 
 func (x *GroupApprovals) Reset() {
 	*x = GroupApprovals{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +920,7 @@ func (x *GroupApprovals) String() string {
 func (*GroupApprovals) ProtoMessage() {}
 
 func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[5]
+	mi := &file_hush_v1_conversation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +933,7 @@ func (x *GroupApprovals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupApprovals.ProtoReflect.Descriptor instead.
 func (*GroupApprovals) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{5}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupApprovals) GetRound() uint64 {
@@ -901,7 +971,7 @@ type GroupSnapshot struct {
 
 func (x *GroupSnapshot) Reset() {
 	*x = GroupSnapshot{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +983,7 @@ func (x *GroupSnapshot) String() string {
 func (*GroupSnapshot) ProtoMessage() {}
 
 func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[6]
+	mi := &file_hush_v1_conversation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +996,7 @@ func (x *GroupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSnapshot.ProtoReflect.Descriptor instead.
 func (*GroupSnapshot) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{6}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupSnapshot) GetVersion() uint64 {
@@ -994,7 +1064,7 @@ type Subgroup struct {
 
 func (x *Subgroup) Reset() {
 	*x = Subgroup{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1076,7 @@ func (x *Subgroup) String() string {
 func (*Subgroup) ProtoMessage() {}
 
 func (x *Subgroup) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[7]
+	mi := &file_hush_v1_conversation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1089,7 @@ func (x *Subgroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subgroup.ProtoReflect.Descriptor instead.
 func (*Subgroup) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{7}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Subgroup) GetPublicKey() []byte {
@@ -1071,7 +1141,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1153,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_hush_v1_conversation_proto_msgTypes[8]
+	mi := &file_hush_v1_conversation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1166,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{8}
+	return file_hush_v1_conversation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupChange) GetBaseVersion() uint64 {
@@ -1159,7 +1229,7 @@ var File_hush_v1_conversation_proto protoreflect.FileDescriptor
 
 const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\x9f\b\n" +
+	"\x1ahush/v1/conversation.proto\x12\ahush.v1\"\xda\b\n" +
 	"\aPayload\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1192,8 +1262,14 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\vresent_post\x18\x16 \x01(\fH\x00R\n" +
 	"resentPost\x12#\n" +
 	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandoned\x12\x1b\n" +
-	"\bhas_left\x18\x18 \x01(\bH\x00R\ahasLeftB\t\n" +
-	"\acontrol\"\x98\x01\n" +
+	"\bhas_left\x18\x18 \x01(\bH\x00R\ahasLeft\x129\n" +
+	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPostsB\t\n" +
+	"\acontrol\"M\n" +
+	"\vMissedPosts\x12\x1f\n" +
+	"\vfirst_round\x18\x01 \x01(\x04R\n" +
+	"firstRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\"\x98\x01\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
@@ -1278,33 +1354,35 @@ func file_hush_v1_conversation_proto_rawDescGZIP() []byte {
 }
 
 var file_hush_v1_conversation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_hush_v1_conversation_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_hush_v1_conversation_proto_goTypes = []any{
 	(GroupRefusal)(0),      // 0: hush.v1.GroupRefusal
 	(*Payload)(nil),        // 1: hush.v1.Payload
-	(*ContactRequest)(nil), // 2: hush.v1.ContactRequest
-	(*ContactState)(nil),   // 3: hush.v1.ContactState
-	(*GroupRequest)(nil),   // 4: hush.v1.GroupRequest
-	(*GroupWelcome)(nil),   // 5: hush.v1.GroupWelcome
-	(*GroupApprovals)(nil), // 6: hush.v1.GroupApprovals
-	(*GroupSnapshot)(nil),  // 7: hush.v1.GroupSnapshot
-	(*Subgroup)(nil),       // 8: hush.v1.Subgroup
-	(*GroupChange)(nil),    // 9: hush.v1.GroupChange
+	(*MissedPosts)(nil),    // 2: hush.v1.MissedPosts
+	(*ContactRequest)(nil), // 3: hush.v1.ContactRequest
+	(*ContactState)(nil),   // 4: hush.v1.ContactState
+	(*GroupRequest)(nil),   // 5: hush.v1.GroupRequest
+	(*GroupWelcome)(nil),   // 6: hush.v1.GroupWelcome
+	(*GroupApprovals)(nil), // 7: hush.v1.GroupApprovals
+	(*GroupSnapshot)(nil),  // 8: hush.v1.GroupSnapshot
+	(*Subgroup)(nil),       // 9: hush.v1.Subgroup
+	(*GroupChange)(nil),    // 10: hush.v1.GroupChange
 }
 var file_hush_v1_conversation_proto_depIdxs = []int32{
-	2, // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
-	4, // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
-	5, // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
-	9, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
-	3, // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
-	0, // 5: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
-	8, // 6: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
-	8, // 7: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: hush.v1.Payload.contact_request:type_name -> hush.v1.ContactRequest
+	5,  // 1: hush.v1.Payload.group_request:type_name -> hush.v1.GroupRequest
+	6,  // 2: hush.v1.Payload.group_welcome:type_name -> hush.v1.GroupWelcome
+	10, // 3: hush.v1.Payload.group_change:type_name -> hush.v1.GroupChange
+	4,  // 4: hush.v1.Payload.contact_state:type_name -> hush.v1.ContactState
+	0,  // 5: hush.v1.Payload.group_refusal:type_name -> hush.v1.GroupRefusal
+	2,  // 6: hush.v1.Payload.missed_posts:type_name -> hush.v1.MissedPosts
+	9,  // 7: hush.v1.GroupSnapshot.subgroups:type_name -> hush.v1.Subgroup
+	9,  // 8: hush.v1.GroupChange.subgroups:type_name -> hush.v1.Subgroup
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_hush_v1_conversation_proto_init() }
@@ -1328,6 +1406,7 @@ func file_hush_v1_conversation_proto_init() {
 		(*Payload_ResentPost)(nil),
 		(*Payload_IsAbandoned)(nil),
 		(*Payload_HasLeft)(nil),
+		(*Payload_MissedPosts)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1335,7 +1414,7 @@ func file_hush_v1_conversation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hush_v1_conversation_proto_rawDesc), len(file_hush_v1_conversation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

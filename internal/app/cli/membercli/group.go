@@ -26,11 +26,11 @@ func newGroupCommand() *cobra.Command {
 		},
 		action{
 			use: "link GROUP", short: "Print a link with which others can ask to join", example: "group link \"Building 4\" --qr",
-			addFlags: addLinkFlags, run: withConversation(createLink),
+			addFlags: addLinkFlags, run: withConversation(createGroupLink),
 		},
 		action{
 			use: "join LINK", short: "Ask to join a group", example: "group join \"$LINK\" --name building --wait", addFlags: addRequestFlags,
-			run: func(i *invocation) error { return sendRequest(i, i.JoinGroup) },
+			run: func(i *invocation) error { return sendRequest(i, i.joinGroup) },
 		},
 		action{
 			use: "requests GROUP", short: "List unanswered requests to join", example: "group requests \"Building 4\"",
@@ -53,31 +53,31 @@ func newGroupCommand() *cobra.Command {
 		action{
 			use: "remove GROUP MEMBER", short: "Remove a member and change the group's key", example: "group remove \"Building 4\" \"$FINGERPRINT\" --wait", addFlags: addWaitFlag,
 			run: withGroupMember(func(i *invocation, group client.Conversation, member string) error {
-				return i.confirmGroupChange(i.RemoveGroupMember(group.ID, member), group, client.ChangeRemove, member, "Removed.")
+				return i.confirmGroupChange(func() error { return i.RemoveGroupMember(group.ID, member) }, group, client.ChangeRemove, member, "Removed.")
 			}),
 		},
 		action{
 			use: "admin GROUP MEMBER", short: "Make a member an admin", example: "group admin \"Building 4\" \"$FINGERPRINT\"", addFlags: addToggleFlags,
 			run: withGroupMember(func(i *invocation, group client.Conversation, member string) error {
-				return i.confirmGroupChange(i.SetGroupAdmin(group.ID, member, !i.getBool("undo")), group, client.ChangeSetAdmin, member, "Saved.")
+				return i.confirmGroupChange(func() error { return i.SetGroupAdmin(group.ID, member, !i.getBool("undo")) }, group, client.ChangeSetAdmin, member, "Saved.")
 			}),
 		},
 		action{
 			use: "announce-only GROUP", short: "Let only admins post", example: "group announce-only \"Building 4\"", addFlags: addToggleFlags,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				return i.confirmGroupChange(i.SetAnnouncementOnly(group.ID, !i.getBool("undo")), group, client.ChangeSetAnnouncementOnly, "", "Saved.")
+				return i.confirmGroupChange(func() error { return i.SetAnnouncementOnly(group.ID, !i.getBool("undo")) }, group, client.ChangeSetAnnouncementOnly, "", "Saved.")
 			}),
 		},
 		action{
 			use: "rename GROUP NAME", short: "Change the name that all members see", example: "group rename \"Building 4\" \"Buildings 4 and 5\"", addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				return i.confirmGroupChange(i.RenameGroup(group.ID, i.arguments[1]), group, client.ChangeRename, "", "Renamed.")
+				return i.confirmGroupChange(func() error { return i.RenameGroup(group.ID, i.arguments[1]) }, group, client.ChangeRename, "", "Renamed.")
 			}),
 		},
 		action{
 			use: "leave GROUP", short: "Leave a group; its history stays", example: "group leave \"Building 4\" --wait", addFlags: addWaitFlag,
 			run: withConversation(func(i *invocation, group client.Conversation) error {
-				return i.confirmGroupChange(i.LeaveGroup(group.ID), group, client.ChangeLeave, "", "Left.")
+				return i.confirmGroupChange(func() error { return i.LeaveGroup(group.ID) }, group, client.ChangeLeave, "", "Left.")
 			}),
 		},
 	)

@@ -1,6 +1,7 @@
 package membercli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,9 +31,44 @@ func (i *invocation) awaitChanges(groupID string, kind client.GroupChangeKind, m
 	return appliedCount == len(members), err
 }
 
-// confirmGroupChange returns err, or else prints message if the change of kind and member has taken effect.
-func (i *invocation) confirmGroupChange(err error, group client.Conversation, kind client.GroupChangeKind, member, message string) error {
-	if err != nil {
+// retryAfterSync calls act. A one-shot command's rosters may be outdated, so it repeats a refused call after going online.
+// The refusal stands if that fails.
+func (i *invocation) retryAfterSync(act func() error) error {
+	err := act()
+	if i.goOnline == nil || !errors.Is(err, client.ErrNotAllowed) && !errors.Is(err, client.ErrExists) && !errors.Is(err, client.ErrNotFound) || i.syncBriefly() != nil {
+		return err
+	}
+	return act()
+}
+
+// syncBriefly is Sync, for at most oneShotSendTimeout unless the command was given --wait.
+func (i *invocation) syncBriefly() error {
+	if i.command.Flag("wait") != nil && i.getBool("wait") {
+		return i.Sync(i.connectClient())
+	}
+	ctx, cancel := context.WithTimeout(i.connectClient(), oneShotSendTimeout)
+	defer cancel()
+	return i.Sync(ctx)
+}
+
+func (i *invocation) joinGroup(link, localName, note string) (group client.Conversation, err error) {
+	if i.GetProfile().IsRecovering { // A recovered membership would replace the request.
+		_ = i.syncBriefly() // The client holds the request until then.
+	}
+	err = i.retryAfterSync(func() error {
+		group, err = i.JoinGroup(link, localName, note)
+		return err
+	})
+	return group, err
+}
+
+func createGroupLink(i *invocation, group client.Conversation) error {
+	return i.retryAfterSync(func() error { return createLink(i, group) })
+}
+
+// confirmGroupChange calls queueChange, and prints message if the change of kind and member has taken effect.
+func (i *invocation) confirmGroupChange(queueChange func() error, group client.Conversation, kind client.GroupChangeKind, member, message string) error {
+	if err := i.retryAfterSync(queueChange); err != nil {
 		return err
 	}
 	isApplied, err := i.awaitChanges(group.ID, kind, textfold.FoldIdentifier(member))

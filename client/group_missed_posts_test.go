@@ -1,0 +1,70 @@
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
+)
+
+// The follower adopts only the version that has both removals.
+func TestMergeLosesNoPostOfThePrevailingBranch(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+		s, id := newGroupWithAdmins(t, 2, "First", "Second", "Follower", "A", "B")
+		first, second, follower, backupRound := s.members[0], s.members[1], s.members[2], s.round
+		testutil.PanicOnError(first.RemoveGroupMember(id, s.members[3].GetProfile().Member))
+		s.runOnly(first)
+		loseRecords(s, backupRound)
+		testutil.PanicOnError(second.RemoveGroupMember(id, s.members[4].GetProfile().Member))
+		s.runOnly(second, follower)
+		first.sendText(id, "on the earlier branch")
+		s.runOnly(first)
+		s.runOnly(first, second)
+		s.runOnly(s.members...)
+		s.expectRoster(id, "First* Follower Second*", first, second, follower)
+		for _, m := range s.members[:3] {
+			s.expectTexts(m, id, "on the earlier branch")
+		}
+		s.expectReportable(follower, id)
+	})
+}
+
+func TestSecondAdminsWelcomeLosesNoPost(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second")
+	first, second, requester, other := s.members[0], s.members[1], s.addMember("Requester"), s.addMember("Other")
+	s.requestToJoin(id, first, requester)
+	second.sendText(id, "before the addition")
+	s.runUntilIdle()
+	s.acceptWithoutSnapshot(id, first)
+	second.sendText(id, "after the addition")
+	s.joinGroup(id, second, other)
+	s.requestToJoin(id, second, requester)
+	s.expectTexts(requester, id, "after the addition")
+	s.expectReportable(requester, id)
+	s.expectTexts(other, id)
+}
+
+func TestRequestForMissedPostsGetsEachPostOfAMembershipOnce(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Requester")
+	admin, requester := s.members[0], s.members[1]
+	testutil.PanicOnError(admin.RemoveGroupMember(id, requester.GetProfile().Member))
+	admin.sendText(id, "between the memberships")
+	s.runUntilIdle()
+	s.joinGroup(id, admin, requester)
+	admin.sendText(id, "in the membership")
+	s.runUntilIdle()
+	var writeCounts []int
+	for range 2 {
+		previousCount := admin.operationCount[onion.OperationWrite]
+		testutil.PanicOnError(requester.updateConversation(id, func(conversation *conversationRecord) error {
+			requester.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_MissedPosts{MissedPosts: &hushpb.MissedPosts{LastRound: 1 << 63}}})
+			return nil
+		}))
+		s.runUntilIdle()
+		writeCounts = append(writeCounts, admin.operationCount[onion.OperationWrite]-previousCount)
+	}
+	s.expectTexts(requester, id, "in the membership")
+	expectEqual(t, "index of the first request without a copy", slices.Index(writeCounts, 0), 1)
+}
