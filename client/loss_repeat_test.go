@@ -92,3 +92,22 @@ func TestShownTextIsNotCancelledBeforeTheIndexOfItsLoss(t *testing.T) {
 		expectEqual(t, "state", alice.getState(message), MessageHeld)
 	}
 }
+
+func TestTextOfABackupThatFollowsAnAcceptedLossIsRead(t *testing.T) {
+	s, sender, reader, id := newContactPair(t)
+	reader.isOffline = true
+	texts := s.exchangeTexts(id, "text ", 1, sender)
+	backupRound := s.round
+	sender.isOffline, reader.isOffline = true, false
+	for index := range s.hints[0] {
+		s.hints[0][index].Hints = []byte("none")
+	}
+	for _, firstLostRound := range []uint64{1, backupRound + 1} {
+		s.runRounds(10)
+		s.losses = []*hushpb.AcceptedLoss{{FirstRound: firstLostRound, LastRound: s.round, AnnouncedRound: s.round + 1}}
+	}
+	sender.isOffline = false
+	s.runRound()
+	s.runUntilIdle()
+	s.expectTexts(reader, id, texts...)
+}

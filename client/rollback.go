@@ -17,7 +17,7 @@ const maxReplyRoundCount = 64
 // replyLog holds rounds with an authentic reply, ascending: the newest up to progressRecord.IndexRound, and all later ones.
 type replyLog struct {
 	Rounds []uint64
-	// Gaps holds the newest runs of rounds for which the indexes had no hints. A committed round followed each.
+	// Gaps holds the newest accepted losses, and runs of rounds that did not commit. A committed round followed each.
 	Gaps []roundRange `cbor:",omitempty"`
 }
 
@@ -93,6 +93,7 @@ func (d *rollbackDetector) applyAcceptedLosses(index session.Index, previousRoun
 	for _, loss := range index.Losses {
 		if loss.AnnouncedRound > previousRound && loss.FirstRound <= loss.LastRound && loss.LastRound <= index.LastRound {
 			d.rereadGap(loss.FirstRound, previousRound)
+			d.recordGap(roundRange{loss.FirstRound, loss.LastRound})
 			d.recoverLostRecords(max(loss.FirstRound, d.clock.getFirstLiveRound(loss.LastRound)), loss.LastRound)
 		}
 	}

@@ -15,16 +15,21 @@ const maxGapCount = 16
 
 // trackGaps takes an index of the member's bucket that follows previousRound.
 func (d *rollbackDetector) trackGaps(index session.Index, previousRound uint64) {
-	log, firstIdleRound := &d.replyLog, index.FirstRound-index.IdleRoundCount
+	firstIdleRound := index.FirstRound - index.IdleRoundCount
 	d.rereadGap(firstIdleRound, previousRound)
 	firstIdleRound = min(firstIdleRound, previousRound+1)
 	for _, committed := range index.Rounds {
 		if committed.Round > firstIdleRound+minLostRoundCount {
-			log.Gaps = append(log.Gaps[max(len(log.Gaps)+1-maxGapCount, 0):], roundRange{firstIdleRound, committed.Round - 1})
-			d.db.SaveRecord(log)
+			d.recordGap(roundRange{firstIdleRound, committed.Round - 1})
 		}
 		firstIdleRound = committed.Round + 1
 	}
+}
+
+func (d *rollbackDetector) recordGap(gap roundRange) {
+	log := &d.replyLog
+	log.Gaps = append(log.Gaps[max(len(log.Gaps)+1-maxGapCount, 0):], gap)
+	d.db.SaveRecord(log)
 }
 
 // rereadGap looks for the records before firstLostRound in the gap that contains it, if that ended before previousRound.
