@@ -93,7 +93,11 @@ func (h *contactHandshake) receiveOffer(groupConversation *conversationRecord, s
 	if message == nil {
 		return false
 	}
-	if h.requests.isRequestAnswered(message.ID) || !h.requests.takeRequestQuota(message) {
+	if h.requests.isRequestAnswered(message.ID) {
+		h.keepAnsweredRequest(conversation, message)
+		return true
+	}
+	if !h.requests.takeRequestQuota(message) {
 		return true
 	}
 	wasListed := conversation.isListed()

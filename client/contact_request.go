@@ -130,9 +130,7 @@ func (h *contactHandshake) receiveContactRequest(link *linkRecord, envelope *rec
 		return false
 	}
 	if h.requests.isRequestAnswered(message.ID) {
-		if conversation.State == conversationDismissed && !conversation.Contact.IsFormerContact { // It was declined, and stays reportable.
-			h.messages.insertRequest(conversation, message)
-		}
+		h.keepAnsweredRequest(conversation, message)
 		return true
 	}
 	if message.Round <= h.profile.RestoredRound {
@@ -146,6 +144,16 @@ func (h *contactHandshake) receiveContactRequest(link *linkRecord, envelope *rec
 		h.contacts.acceptContact(conversation, h.requests.takeRequest(conversation.ID, conversation.Contact.MemberKey).FirstRound) // This member asked first.
 	}
 	return true
+}
+
+// keepAnsweredRequest stores a request that another copy has answered, so that it stays reportable, unless that copy deleted the contact.
+func (h *contactHandshake) keepAnsweredRequest(conversation *conversationRecord, message *messageRecord) {
+	if h.conversations.byID[conversation.ID] == nil {
+		h.readers.addConversation(conversation)
+	}
+	if conversation.isListed() || !conversation.Contact.IsFormerContact {
+		h.messages.insertRequest(conversation, message)
+	}
 }
 
 func (h *contactHandshake) applyContactRequest(conversation *conversationRecord, message *messageRecord, request *hushpb.ContactRequest, round uint64) {

@@ -25,10 +25,11 @@ type requestInbox struct {
 func (ri *requestInbox) receiveRequest(link *linkRecord, envelope *receivedEnvelope) bool {
 	if !link.GroupID.isZero() {
 		if ri.admissions.replayRequest(link, envelope); ri.requests.isRequestAnswered(envelope.id) {
+			ri.keepAnsweredGroupRequest(link, envelope)
 			return true
 		}
 	}
-	if link.IsRevoked && envelope.completionRound > link.RevokedRound && !ri.requests.isRequestUnanswered(envelope.id) {
+	if link.IsRevoked && envelope.completionRound > link.RevokedRound && !ri.requests.isRequestUnanswered(envelope.id) && !ri.requests.isRequestAnswered(envelope.id) {
 		return false
 	}
 	receive := ri.contactRequests.receiveContactRequest
@@ -44,6 +45,20 @@ func (ri *requestInbox) receiveRequest(link *linkRecord, envelope *receivedEnvel
 		ri.links.revokeLink(link)
 	}
 	return true
+}
+
+// keepAnsweredGroupRequest stores a request that another copy has answered, so that it stays reportable.
+func (ri *requestInbox) keepAnsweredGroupRequest(link *linkRecord, envelope *receivedEnvelope) {
+	conversation := ri.conversations.byID[link.GroupID]
+	plaintext, err := link.openRequest(envelope.data)
+	if err != nil || conversation == nil {
+		return
+	}
+	if request := ri.admissions.parseGroupRequest(link, plaintext); request != nil && request.isAuthenticated {
+		if message := ri.admissions.verifier.verifyRequest(envelope, request.payload, request.MemberKey); message != nil {
+			ri.messages.insertMessage(conversation, message)
+		}
+	}
 }
 
 func (ri *requestInbox) acceptRequest(requestID, localName string) (*conversationRecord, error) {

@@ -4,6 +4,6 @@ Found by a model that wrote none of the code, testing the fixes of chats on a re
 
 - **Symptom:** A threat in a request’s note could not be reported after a restore.
 - **Cause:** The log marked an answered request as received, so it was never read.
-- **Fix:** A declined contact request is read and stored, and not listed.
-- **Cost:** Declined requests to join a group, those through a group, and those on a revoked link are still not recovered.
-- **Test:** `TestRestoreKeepsADeclinedOrBlockedRequestReportable`
+- **Fix:** An answered request is read and stored, and not listed. At first this covered only a declined one on a live contact link. Another model showed the same loss for an accepted request, a used or revoked link, a request to join, and one through a group.
+- **Cost:** An answered request of a deleted contact is not recovered: the log does not say whether the deletion erased it.
+- **Test:** `TestRestoreKeepsADeclinedOrBlockedRequestReportable`, `TestRestoreKeepsEveryAnsweredRequestReportable`
