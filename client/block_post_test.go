@@ -1,6 +1,10 @@
 package client
 
-import "testing"
+import (
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
 
 func TestPostsFromBeforeABlockAppearAfterIt(t *testing.T) {
 	s, alice, bob, _ := newContactPair(t)
@@ -18,4 +22,19 @@ func TestPostsFromBeforeABlockAppearAfterIt(t *testing.T) {
 		s.runUntilIdle()
 		s.expectTexts(bob, id, texts...)
 	}
+}
+
+func TestRequestFromBeforeABlockAppearsAfterIt(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	owner.isOffline = true
+	testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", "threat"))
+	s.runRounds(10)
+	owner.setMemberBlocked(requester, true)
+	owner.isOffline = false
+	s.runUntilIdle()
+	counts := [2]int{owner.countRequests(), len(testutil.RequireValue(owner.ListDismissedRequests()))}
+	expectEqual(t, "open and dismissed request counts", counts, [2]int{0, 1})
+	owner.setMemberBlocked(requester, false)
+	expectEqual(t, "request count", owner.countRequests(), 1)
 }

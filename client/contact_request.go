@@ -140,7 +140,7 @@ func (h *contactHandshake) receiveContactRequest(link *linkRecord, envelope *rec
 	conversation.Contact.AwaitsProof, conversation.Contact.OwesProof = false, true
 	conversation.Contact.ReadsPairs = conversation.Contact.ReadsPairs || payload.ReadsPairs
 	h.applyContactRequest(conversation, message, request, envelope.completionRound)
-	if conversation.State == ConversationRequested && h.links.findOfferLink(message.Author) != nil {
+	if conversation.State == ConversationRequested && h.links.findOfferLink(message.Author) != nil && !h.profile.isBlocked(message.Author) {
 		h.contacts.acceptContact(conversation, h.requests.takeRequest(conversation.ID, conversation.Contact.MemberKey).FirstRound) // This member asked first.
 	}
 	return true

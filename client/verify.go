@@ -71,9 +71,10 @@ func (v *contentVerifier) verifyTrailer(round uint64, seed franking.Seed, conten
 	return franking.Report{}, false
 }
 
-// verifyRequest is verifyContent for a request that claims to be from memberKey.
+// verifyRequest is verifyContent for a request that claims to be from memberKey. It accepts one from before a current
+// block, which listRequests hides.
 func (v *contentVerifier) verifyRequest(envelope *receivedEnvelope, payload *hushpb.Payload, memberKey []byte) *messageRecord {
-	if len(memberKey) != 32 || [32]byte(memberKey) == v.profile.MemberKey || v.profile.wasBlocked([32]byte(memberKey), envelope.head.Round) ||
+	if len(memberKey) != 32 || [32]byte(memberKey) == v.profile.MemberKey || v.profile.findBlockEnd([32]byte(memberKey), envelope.head.Round) != 0 ||
 		v.profile.wasWrittenDuringBlock([32]byte(memberKey), payload) {
 		return nil
 	}
