@@ -182,6 +182,7 @@ func (c *groupChecks) maintainGroups() {
 		if c.intents.retryLostIntents(conversation); conversation.Group.state == nil { // Either step can complete a departure.
 			continue
 		}
+		c.intents.repeatOldNotice(conversation)
 		c.announcer.reconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
 		if len(conversation.Group.Intents) > 0 || !conversation.Group.state.IsGuarded() && c.profile.isAdmin(conversation) {

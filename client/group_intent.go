@@ -125,6 +125,16 @@ func (gi *groupIntents) retryLostIntents(conversation *conversationRecord) {
 	}
 }
 
+// repeatOldNotice writes a second notice for a change that an outage may have separated from its first.
+func (gi *groupIntents) repeatOldNotice(conversation *conversationRecord) {
+	if g := conversation.Group; !g.ProposalID.isZero() && gi.groupOrder.isNoticeOld(g, gi.clock.FilledRound) &&
+		gi.outbox.hasEntry(conversation, routeChange) && !gi.outbox.hasEntry(conversation, routeNotice) {
+		g.NoticeRound = 0
+		gi.composer.sendChangeNotice(conversation)
+		gi.db.SaveRecord(conversation)
+	}
+}
+
 // proposeChange sends one change for the departures, and for as many intents as can go together. A version without
 // a guard gets a change in any case, once canGuard holds.
 func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
@@ -187,6 +197,7 @@ func (gi *groupIntents) proposeChange(conversation *conversationRecord) {
 		change.Guard = nil
 	}
 	gi.composer.sendChangeNotice(conversation)
+	g.NoticeRound = gi.clock.getCurrentRound()
 	g.ProposalID = gi.composer.sendVersionPayload(conversation, routeChange, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
 }
 
@@ -211,6 +222,10 @@ func (gi *groupIntents) handleFinishedEntry(entry *outboxEntry, state MessageSta
 	if conversation := gi.conversations.byID[entry.ConversationID]; conversation.Group != nil {
 		if entry.IsAnnouncement && state == MessageDelivered {
 			gi.announcer.recordAnnouncement(conversation)
+		}
+		if g := conversation.Group; entry.Route.Kind == routeNotice && g.NoticeRound != 0 {
+			g.NoticeRound = entry.getCompletionRound()
+			gi.db.SaveRecord(conversation)
 		}
 		if entry.Route.Kind == routePost {
 			gi.resender.finishPost(conversation, entry, state)

@@ -2,7 +2,10 @@ package client
 
 import (
 	"testing"
+	"time"
 
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -91,4 +94,36 @@ func TestDepartureSurvivesALossAfterItsChatIsDeleted(t *testing.T) {
 		s.runOnly(leaver)
 		expectEqual(t, "count of hidden conversations", len(leaver.conversations.byID), 0)
 	})
+}
+
+// A poster who has read no notice takes its post for delivered without reading the channel of changes.
+func TestChangeFollowsARepetitionOfItsLostNotice(t *testing.T) {
+	for _, isNewSession := range []bool{false, true} {
+		s, id := newGroupWithAdmins(t, 1, "Admin", "Poster")
+		admin, poster, backupRound := s.members[0], s.members[1], s.round
+		conversation := admin.conversations.byID[parseIdentifier(id)]
+		testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
+		poster.isOffline = true
+		s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeNotice) })
+		if isNewSession {
+			s.rollBackServers(backupRound)
+			s.skipTime(time.Second)
+			admin.connection.status.SyncRound = s.round
+		} else {
+			s.restoreServers(backupRound)
+		}
+		s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeChange) })
+		admin.isOffline, poster.isOffline = true, false
+		s.alterSlot = func(_ *member, slot *session.Slot) {
+			changes := poster.readers.findChangeReader(poster.conversations.byID[conversation.ID])
+			if slot.Operation.Address == changes.buildMailbox(channel.FindPeriod(s.network, s.round, true)).DeriveAddress() {
+				*slot = session.Slot{}
+			}
+		}
+		post := poster.sendText(id, "after the restriction")
+		s.runRounds(20)
+		s.alterSlot = nil
+		s.runUntilIdle()
+		expectEqual(t, "state", poster.getState(post), MessageFailed)
+	}
 }

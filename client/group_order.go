@@ -111,6 +111,18 @@ func (o *groupOrder) isVersionRecent(conversation *conversationRecord, round uin
 	return state != nil && conversation.Group.Removal == nil && o.hasReadChanges(conversation, round-min(round, o.network.CountRoundsCeil(maxGroupLag)))
 }
 
+// canWriteChange reports whether this member's change or departure may be written in round. Readers rely on the notice,
+// so a change also waits for the indexes that would show the loss of that.
+func (o *groupOrder) canWriteChange(conversation *conversationRecord, round uint64) bool {
+	g := conversation.Group
+	return (!g.IsChangeExpected || o.clock.IndexRound >= o.connection.status.SyncRound) && !o.isNoticeOld(g, round) && !o.mayLackRepetition(conversation, maxBacklogCount)
+}
+
+// isNoticeOld reports whether an interruption fits between NoticeRound and round. In the background, one always would.
+func (o *groupOrder) isNoticeOld(g *groupRecord, round uint64) bool {
+	return g.NoticeRound != 0 && !o.connection.isBackground && round >= g.NoticeRound+o.network.CountRoundsCeil(minInterruption)
+}
+
 // canPost reports whether the post in entry may be written in round. An admin's posts follow its own changes.
 func (o *groupOrder) canPost(conversation *conversationRecord, entry *outboxEntry, round uint64) bool {
 	g := conversation.Group

@@ -41,6 +41,8 @@ type groupRecord struct {
 	ProposalID identifier
 	// IsChangeExpected means that the current version has had a change notice.
 	IsChangeExpected bool `cbor:",omitzero"`
+	// NoticeRound stored the first notice of this member's proposal, or precedes that. It is 0 once the notice is repeated.
+	NoticeRound uint64 `cbor:",omitzero"`
 	// NameRound is the round of the post that named the group.
 	NameRound uint64 `cbor:",omitzero"`
 	departureRecord

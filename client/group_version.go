@@ -48,7 +48,7 @@ func (v *groupVersions) setGroupState(conversation *conversationRecord, state *g
 	v.authors.requireProofs(conversation, g.state, state)
 	g.state, g.VersionRound, g.HeardRound = state, round, max(g.HeardRound, round)
 	g.ProposalID, g.Joining, g.EarlierJoinings, g.Removal = identifier{}, nil, nil, nil
-	g.DepartureRound, g.IsChangeExpected, g.PreviousKeyID = 0, false, identifier{}
+	g.DepartureRound, g.NoticeRound, g.IsChangeExpected, g.PreviousKeyID = 0, 0, false, identifier{}
 	v.authors.pruneRemovalTags(conversation)
 	v.outbox.removeEntries(v.outbox.listEntries(conversation, routeChange, routeNotice, routeCheck, routeRequest, routeReminder)...)
 	v.announcer.withdrawAnnouncements(conversation)

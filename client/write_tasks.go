@@ -111,7 +111,7 @@ func (s *writeScheduler) findMailbox(conversation *conversationRecord, entry *ou
 	if destination.Kind == routeRequest && conversation.Group != nil && s.profile.Replay != nil {
 		return channel.Mailbox{}, false
 	}
-	if destination.Kind == routeChange && (s.outbox.hasEntry(conversation, routeNotice) || s.groupOrder.mayLackRepetition(conversation, maxBacklogCount)) {
+	if destination.Kind == routeChange && (s.outbox.hasEntry(conversation, routeNotice) || !s.groupOrder.canWriteChange(conversation, round)) {
 		return channel.Mailbox{}, false
 	}
 	// New members refuse what this admin writes over maxAnnouncementDelay before their snapshot, and the client can stop at any time.
