@@ -16,6 +16,8 @@ That covers the front that sends its answer a little earlier, which opening rows
 
 Each pair ran once, at the same time, at load averages of 50 to 200. The second did not reproduce the 0.519. The other five measurements of both runs with the fix were at chance too.
 
+With the fix, two runs of `hush-bench privacy` with 128 members, one bucket and 1,400 rounds gave 0.501 and 0.502, each ± 0.006. They had no counterpart without the fix, so they do not show that it removed the 0.508, whose cause stays unknown.
+
 **Cost.** A query whose offer comes with or just after an answer or outcome leaves up to 17 ms later.
 
 **Test.** `session.TestQueryWaitsAfterEveryAnswerAndOutcome`.
