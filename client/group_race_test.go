@@ -250,3 +250,19 @@ func TestPostSurvivesARestrictionThatEndedWhileItsAuthorWasOffline(t *testing.T)
 		}
 	}
 }
+
+// Sync can return after any transaction, so the read that completes the history must also end the membership.
+func TestRemovalIsShownOnceEveryRecordIsRead(t *testing.T) {
+	for absentRoundCount := range 4 {
+		s, id := newGroupWithAdmins(t, 1, "Admin", "Removed")
+		admin, removed := s.members[0], s.members[1]
+		s.enableLiveReads() // The change then precedes the probe of the posts.
+		testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+		s.runOnly(admin)
+		s.runRounds(absentRoundCount)
+		removed.isOffline = false
+		lastRound := s.round
+		s.runUntil(func() bool { return removed.readPolicy.hasReadThrough(lastRound) })
+		expectEqual(t, "state", removed.findConversation(id).State, ConversationRemoved)
+	}
+}

@@ -17,6 +17,7 @@ type recordConsumer struct {
 	readPolicy    *readPolicy
 	outcomes      *groupOutcomes
 	posts         *groupPosts
+	changes       *groupChanges
 	assembler     *envelopeAssembler
 
 	// readCount is the number of records since the session's state last changed.
@@ -44,7 +45,9 @@ func (c *recordConsumer) consumeChannel(r *reader) {
 		}
 	}
 	if conversation := c.conversations.byID[r.ownerID]; conversation != nil {
-		c.outcomes.settlePosts(conversation)
+		if c.outcomes.settlePosts(conversation); conversation.Group.Removal != nil {
+			c.changes.finishRemoval(conversation)
+		}
 	}
 }
 

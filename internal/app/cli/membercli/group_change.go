@@ -59,6 +59,12 @@ func (i *invocation) joinGroup(link, localName, note string) (group client.Conve
 		group, err = i.JoinGroup(link, localName, note)
 		return err
 	})
+	// A member's request only asks for the current key, and ends if an unread change has removed that member.
+	if err == nil && group.State == client.ConversationActive && i.syncBriefly() == nil {
+		if current, err := i.FindConversation(group.ID); err == nil && current.State == client.ConversationRemoved {
+			return i.JoinGroup(link, localName, note)
+		}
+	}
 	return group, err
 }
 
