@@ -48,11 +48,22 @@ func (gi *groupIntents) recordDeparture(conversation *conversationRecord, entry 
 	}
 }
 
-// finishDeparture closes the group, and retains a statement of the departure of round for a loss.
+// finishDeparture closes the group, and retains a statement of the departure of round for a loss. Another admin may
+// then replace one of this member's own last changes, and never read a later version's fork channel.
 func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round uint64) {
-	repetition := gi.forks.newRepetition(conversation, deriveForkKey(conversation.Group.state.Key), round, gi.announceMembershipEnd(conversation, round))
+	statement := gi.announceMembershipEnd(conversation, round)
+	repetitions := []sentEnvelope{gi.forks.newRepetition(conversation, deriveForkKey(conversation.Group.state.Key), round, statement)}
+	for _, applied := range slices.Backward(gi.forks.listSuccessions(conversation)) {
+		if applied.Author.MemberKey == gi.profile.MemberKey && applied.Round < round && len(repetitions) < maxForkWatchCount {
+			repetition := gi.forks.newRepetition(conversation, applied.ForkKey, applied.Round, statement) // Its round makes it a distinct envelope.
+			repetition.FirstRound = round                                                                 // It follows the repeated changes.
+			repetitions = append(repetitions, repetition)
+		}
+	}
 	gi.versions.closeGroup(conversation, ConversationLeft)
-	gi.forks.retainRepetition(repetition, round, false)
+	for _, repetition := range repetitions {
+		gi.forks.retainRepetition(repetition, round, false)
+	}
 }
 
 // announceMembershipEnd precedes the erasure of the author key, and returns the signed statement of it. A watched version

@@ -124,6 +124,20 @@ func TestChangeFollowsARepetitionOfItsLostNotice(t *testing.T) {
 		s.runRounds(20)
 		s.alterSlot = nil
 		s.runUntilIdle()
-		expectEqual(t, "state", poster.getState(post), MessageFailed)
+		expectEqual(t, "state", poster.getState(post), MessageHeld) // The change follows an interruption.
 	}
+}
+
+func TestAdminsDepartureSurvivesARivalOfItsLostDemotion(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+		s, id := newGroupWithAdmins(t, 2, "Admin", "Leaver")
+		admin, leaver, backupRound := s.members[0], s.members[1], s.round
+		testutil.PanicOnError(leaver.LeaveGroup(id))
+		s.runOnly(leaver)
+		loseRecords(s, backupRound)
+		testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
+		s.runOnly(admin)
+		s.runOnly(admin, leaver)
+		s.expectRoster(id, "Admin*", admin)
+	})
 }

@@ -145,10 +145,17 @@ func (o *groupOutcomes) setMatchingDeadlines(conversation *conversationRecord, d
 	for _, entry := range o.outbox.listEntries(conversation, routePost) {
 		if entry.isGroupText() && entry.Deadline == nil && isMatch(entry) {
 			entry.Deadline, entries = &deadline, append(entries, entry)
+			entry.WasHeld = entry.WasHeld || entry.isAttempted() && o.mayHaveRivalChange(conversation.Group, deadline)
 			o.db.SaveRecord(entry)
 		}
 	}
 	return entries
+}
+
+// mayHaveRivalChange reports whether other members may have applied a lost change instead of that of deadline, and still read its channel.
+func (o *groupOutcomes) mayHaveRivalChange(g *groupRecord, deadline postDeadline) bool {
+	w := g.findForkWatch(deriveForkKey(deadline.Key))
+	return w != nil && !w.IsLost && w.InterruptionRound < deadline.Round && deadline.Round <= w.InterruptionRound+o.network.CountRoundsCeil(maxGroupLag)
 }
 
 func (o *groupOutcomes) listGroupChanges(groupID string) ([]GroupChange, error) {

@@ -8,6 +8,6 @@
 
 **Fix.** The deletion keeps that statement under a hidden record, as it does for a chat that is deleted during its departure. It keeps no other member's change.
 
-**Cost.** The profile holds the group's ID and one fork channel's key for up to 33 more days. That key decrypts no post.
+**Cost.** The profile holds the group's ID and the keys of up to 16 fork channels for up to 33 more days. Alone, they decrypt no post.
 
 **Test.** `TestDepartureSurvivesALossAfterItsChatIsDeleted` in `client`, which fails without the fix.
