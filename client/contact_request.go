@@ -68,7 +68,7 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 	if contact.Sessions, err = contact.Sessions.Initiate(h.profile.getParties(&contact), body.PreKey); err != nil {
 		return nil, err
 	}
-	contact.OwesProof = true
+	contact.OwesProof, contact.OwesName = true, contact.OwesName || h.profile.Replay != nil
 	ciphertext := h.composer.encryptForContact(&contact, h.composer.encodePayload(conversation, payload))
 	envelope, err := header.sealRequest(slices.Concat(h.profile.Identity.Public[:], ciphertext))
 	if err != nil {

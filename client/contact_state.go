@@ -36,7 +36,7 @@ func (s *contactSync) sendContactState(conversation *conversationRecord, isReply
 
 func (s *contactSync) newContactState(conversation *conversationRecord, hasName, isReplyRequested bool) *hushpb.Payload {
 	contact, payload := conversation.Contact, &hushpb.Payload{}
-	if contact.OwesName = !hasName; hasName && conversation.isListed() {
+	if contact.OwesName = !hasName || s.profile.Replay != nil; hasName && conversation.isListed() {
 		payload = s.profile.newNamePayload()
 	}
 	payload.Control = &hushpb.Payload_ContactState{ContactState: &hushpb.ContactState{

@@ -103,3 +103,21 @@ func TestTimerChangeBeforeTheReplayRevivesNoText(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestBeforeTheReplayKeepsTheLoggedNames(t *testing.T) {
+	s := newSimulation(t)
+	alice, bob, carol := s.addMember("Alice"), s.addMember("Bob"), s.addMember("Carol")
+	backup := bob.takeBackup()
+	id := s.connectContacts(alice, bob)
+	testutil.PanicOnError(bob.SetLocalName(id, "steward"))
+	testutil.PanicOnError(bob.SetDisplayName("Pseudonym"))
+	s.runUntilIdle()
+	bob.isOffline = true
+	s.runRounds(10)
+	bob = s.restoreItems(backup)
+	testutil.RequireValue(bob.AddContact(alice.createContactLink().Code, "", ""))
+	newID := s.connectContacts(carol, bob)
+	testutil.PanicOnError(bob.ConfirmRestore())
+	s.runUntilIdle()
+	expectEqual(t, "local name and display name", bob.findConversation(id).Name+" "+carol.findConversation(newID).DisplayName, "steward Pseudonym")
+}

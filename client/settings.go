@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/store"
 )
 
 // A setting is a part of the profile that an old copy must not lose or undo. Each transaction that may
@@ -99,7 +100,9 @@ func (t *settingTable) compareSettings(nowMs int64, appliedKeys map[string]bool)
 	current := t.collectSettings()
 	for key, value := range current {
 		previous := t.byKey[key]
-		if previous == nil {
+		if previous == nil && settingKind(key[0]) == settingLocalName && bytes.Equal(value, store.Encode("")) {
+			t.putSetting(&settingRecord{Setting: setting{Key: key, Value: value}}) // The lack of a name must not win over a logged one.
+		} else if previous == nil {
 			t.putSetting(&settingRecord{Setting: setting{Key: key, Value: value, ChangedMs: nowMs}})
 		} else if !bytes.Equal(previous.getOwnValue(), value) {
 			t.replaceValue(previous, value, nowMs, appliedKeys[key])

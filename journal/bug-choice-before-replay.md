@@ -8,6 +8,8 @@
 
 **Fix.** Until a run has read the log, every choice is dated. A repeated block or unblocking is recorded as two changes in one round, so the logged intervals stay. A contact keeps the time of its timer and of its verification, and takes each logged one that is newer. The same merge follows a change during the replay, and covers copied files.
 
-**Cost.** Two times for each contact in the profile, and a log entry for a repeated choice. The log's format is unchanged.
+**Requests.** A request or an acceptance before the replay sent the backup's display name, and a new conversation's empty nickname won over the logged one. The commands and the page now wait for the log first. The library sends the current name after the confirmation, and does not date an empty nickname.
+
+**Cost.** Until it has been online, a restored profile cannot add or accept a contact by a command or in the page. Two times for each contact in the profile, and a log entry for a repeated choice. The log's format is unchanged.
 
 **Test.** `client/recovery_choice_test.go`.

@@ -8,4 +8,5 @@ Found by a model that wrote none of the code, testing restores on a real cluster
 - **What failed:** Dropping every disappearing text up to 10 minutes after the lost copy’s last log entry. Another model showed that this lost unread texts, and still revived one if the backup held the last entry.
 - **Cost and limits:** One log entry for each reading of disappearing texts, for which a one-shot `hush read` stays online. A text that was read after the profile was last online, or with an earlier release, returns as unread with its timer: nothing distinguishes it from an unread one. Deletions after the backup are not replayed.
 - **Why no fix exists:** A profile that fetches a text, goes offline and reads it leaves the same backup and the same records as one that never reads it. Logging each fetch would only lose the unread text instead. `TestRestoreDoesNotReturnATextThatWasReadOffline` is expected to fail.
+- **An unread text can be lost:** If the ratchet has advanced since the backup and the sender’s copy has disappeared, nobody holds the text or its key. The history marks a gap. `TestRestoreRecoversAnUnreadTextThatHasDisappearedForItsSender` is expected to fail.
 - **Tests:** `client/recovery_timer_test.go`, and `TestRestoreDeletesABackupsUnreadTextThatHasDisappeared`

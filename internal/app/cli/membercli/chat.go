@@ -71,12 +71,19 @@ func withConversation(run func(*invocation, client.Conversation) error) func(*in
 
 // waitForNicknames precedes the resolution of name. A restored profile's nicknames may have moved to other
 // members since the backup, so it first reads its log, unless name is an ID or a fingerprint, or --offline is set.
+// Only the log reveals copied files, so a one-shot "hush send" makes a brief attempt to read it first.
 func (i *invocation) waitForNicknames(name string) error {
-	if !i.GetProfile().IsRecovering || i.command.Flag("offline") != nil && i.getBool("offline") {
+	if i.command.Flag("offline") != nil && i.getBool("offline") {
 		return nil
 	}
 	name = strings.TrimSpace(name)
 	if found, err := i.FindConversation(name); err == nil && strings.EqualFold(found.ID, name) || fingerprintPattern.MatchString(name) && !strings.EqualFold(found.Name, name) {
+		return nil
+	}
+	if !i.GetProfile().IsRecovering && i.command.Name() == "send" {
+		i.waitIfOneShot(i.Sync)
+	}
+	if !i.GetProfile().IsRecovering {
 		return nil
 	}
 	err := i.Sync(i.connectClient())

@@ -27,7 +27,7 @@ func newContactCommand() *cobra.Command {
 		},
 		action{
 			use: "add LINK", short: "Send a contact request, or ask again with a new link", example: "contact add \"$LINK\" --name steward --wait", addFlags: addRequestFlags,
-			run: func(i *invocation) error { return sendRequest(i, i.AddContact) },
+			run: withRecoveredName(func(i *invocation) error { return sendRequest(i, i.AddContact) }),
 		},
 		action{
 			use: "ask GROUP MEMBER", short: "Ask a member of one of your groups to be your contact", example: "contact ask \"Building 4\" \"$FINGERPRINT\" --note \"About the lease\" --wait",
@@ -35,10 +35,10 @@ func newContactCommand() *cobra.Command {
 				addNoteFlag(flags)
 				addWaitFlag(flags)
 			},
-			run: withGroupMember(func(i *invocation, group client.Conversation, member string) error {
+			run: withRecoveredName(withGroupMember(func(i *invocation, group client.Conversation, member string) error {
 				_, err := i.RequestGroupContact(group.ID, member, i.getString("note"))
 				return i.confirmSent(err, "Requested. The chat appears once they accept; until then 'hush contact links' lists the request.")
-			}),
+			})),
 		},
 		action{
 			use: "requests", short: "List unanswered contact requests", example: "contact requests", addFlags: addOfflineFlag,
@@ -46,10 +46,10 @@ func newContactCommand() *cobra.Command {
 		},
 		action{
 			use: "accept ID", short: "Accept a contact request", example: "contact accept \"$REQUEST_ID\" --name tenant --wait", addFlags: addLocalNameFlags,
-			run: func(i *invocation) error {
+			run: withRecoveredName(func(i *invocation) error {
 				conversation, err := i.AcceptRequest(i.arguments[0], i.getString("name"))
 				return confirmConversation(i, conversation, err, "Accepted")
-			},
+			}),
 		},
 		newDeclineAction("contact"),
 		action{

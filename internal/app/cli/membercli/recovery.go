@@ -36,6 +36,16 @@ func (i *invocation) writeGaps(output io.Writer, conversation client.Conversatio
 	return err
 }
 
+// withRecoveredName delays run, which sends the display name, until a restored profile has read any later name from its log.
+func withRecoveredName(run func(*invocation) error) func(*invocation) error {
+	return func(i *invocation) error {
+		if i.GetProfile().IsRecovering && i.Sync(i.connectClient()) != nil && i.GetProfile().IsRecovering {
+			return errors.New("nothing was done: this restored profile has not yet recovered its display name\ntry again when it is online")
+		}
+		return run(i)
+	}
+}
+
 // listCopyNotices returns the notices that another copy of the profile has caused.
 func listCopyNotices(member *client.Client) []client.Notice {
 	notices, _ := member.ListNotices() // A stopped client fails the command itself.

@@ -61,11 +61,11 @@ var memberMethods = map[string]func(call) (any, error){
 	"createLink":            func(c call) (any, error) { return c.CreateLink(c.LinkOptions) },
 	"revokeLink":            func(c call) (any, error) { return nil, c.RevokeLink(c.ID) },
 	"encodeQRCode":          encodeQRCode,
-	"sendRequest":           sendRequest,
-	"acceptRequest":         func(c call) (any, error) { return c.AcceptRequest(c.ID, "") },
-	"acceptRequests":        acceptRequests,
+	"sendRequest":           withRecoveredName(sendRequest),
+	"acceptRequest":         withRecoveredName(func(c call) (any, error) { return c.AcceptRequest(c.ID, "") }),
+	"acceptRequests":        withRecoveredName(acceptRequests),
 	"declineRequest":        func(c call) (any, error) { return nil, c.DeclineRequest(c.ID) },
-	"requestGroupContact":   func(c call) (any, error) { return c.RequestGroupContact(c.ConversationID, c.Member, c.Text) },
+	"requestGroupContact":   withRecoveredName(func(c call) (any, error) { return c.RequestGroupContact(c.ConversationID, c.Member, c.Text) }),
 	"listDismissedRequests": func(c call) (any, error) { return c.ListDismissedRequests() },
 
 	"getHistory":          getHistory,
@@ -99,6 +99,20 @@ var memberMethods = map[string]func(call) (any, error){
 	"submitReport":   func(c call) (any, error) { return c.SubmitPreviewedReport(c.ID, c.Category, c.Preview, c.Evidence) },
 	"refreshReports": refreshReports,
 	"getReportProof": func(c call) (any, error) { return c.GetReportProof(c.ID) },
+}
+
+// withRecoveredName delays method, which sends the display name, until a restored profile has read any later name from its log.
+func withRecoveredName(method func(call) (any, error)) func(call) (any, error) {
+	return func(c call) (any, error) {
+		if c.GetProfile().IsRecovering {
+			ctx, cancel := context.WithTimeout(c.ctx, networkTimeout)
+			defer cancel()
+			if err := c.Sync(ctx); err != nil && c.GetProfile().IsRecovering {
+				return nil, err
+			}
+		}
+		return method(c)
+	}
 }
 
 func acceptRequests(c call) (_ any, err error) {
