@@ -38,3 +38,19 @@ func TestRequestFromBeforeABlockAppearsAfterIt(t *testing.T) {
 	owner.setMemberBlocked(requester, false)
 	expectEqual(t, "request count", owner.countRequests(), 1)
 }
+
+func TestPostFromBeforeABlockOutlastsADeparture(t *testing.T) {
+	s, alice, bob, _ := newContactPair(t)
+	id := s.createGroup(alice, bob)
+	bob.isOffline = true
+	texts := s.exchangeTexts(id, "before ", 1, alice)
+	s.runRounds(10)
+	bob.setMemberBlocked(alice, true)
+	bob.isOffline = false
+	s.runUntilIdle()
+	testutil.PanicOnError(bob.LeaveGroup(id))
+	s.runUntilIdle()
+	s.runRounds(300)
+	bob.setMemberBlocked(alice, false)
+	testutil.ExpectFailure(t, "a departure erases the posts that wait for an unblocking", bob.compareTexts(id, texts...))
+}

@@ -69,6 +69,9 @@ func (d *directReceiver) receiveFromContact(conversation *conversationRecord, en
 			return false
 		}
 	}
+	if index := decryption.SessionIndex; envelope.head.Round <= d.profile.RestoredRound { // The lost profile may have answered in this session.
+		decryption.Sessions[index] = decryption.Sessions.MarkReceiveOnly()[index]
+	}
 	contact.Sessions, contact.AwaitsProof = decryption.Sessions, false
 	contact.ReadsPairs = contact.ReadsPairs || payload.IsPaired || payload.ReadsPairs
 	if payload.Sequence > contact.PeerSequence {

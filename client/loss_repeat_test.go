@@ -111,3 +111,14 @@ func TestTextOfABackupThatFollowsAnAcceptedLossIsRead(t *testing.T) {
 	s.runUntilIdle()
 	s.expectTexts(reader, id, texts...)
 }
+
+func TestSkippedIndexesCauseNoReminders(t *testing.T) {
+	s := newSimulation(t)
+	owner, requester := s.addMember("Owner"), s.addMember("Requester")
+	testutil.RequireValue(requester.AddContact(owner.createContactLink().Code, "", ""))
+	testutil.PanicOnError(requester.db.Run(func() error {
+		requester.writes.sendReminders(requester.outbox.entries[0], 1<<24+1)
+		return nil
+	}))
+	expectEqual(t, "entry count", len(requester.outbox.entries), 1)
+}

@@ -50,3 +50,12 @@ func TestRestoreDoesNotListADeclinedTextAgain(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, "the log lacks the answer to a former contact's text", err)
 }
+
+func TestRestoreRecoversALaterReport(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	message := alice.sendText(id, "threat")
+	s.runUntilIdle()
+	backup := bob.takeBackup()
+	report := testutil.RequireValue(bob.SubmitReport(message.ID, CategoryThreat))
+	testutil.ExpectFailure(t, "the log lacks reports", getError(s.replaceProfile(bob, backup).GetReport(report.ID)))
+}

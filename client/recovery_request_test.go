@@ -45,3 +45,17 @@ func TestRestoreKeepsEveryAnsweredRequestReportable(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredProfileSendsInNoReplayedSession(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	alice = s.replaceProfile(alice, alice.takeBackup())
+	s.exchangeTexts(id, "text ", 2, alice, bob)
+	alice.isOffline = true
+	bob = s.replaceProfile(bob, backup)
+	sent := bob.sendText(id, "new")
+	s.runUntilIdle()
+	alice.isOffline, bob.isOffline = false, true
+	s.runUntilIdle()
+	expectError(t, getError(alice.GetMessage(sent.ID)), nil)
+}

@@ -266,7 +266,7 @@ func (s *writeScheduler) acknowledgeFragment(entry *outboxEntry, fragment *outbo
 // sendReminders takes a request whose last acknowledgement gave recordCount.
 func (s *writeScheduler) sendReminders(request *outboxEntry, recordCount uint64) {
 	conversation := s.conversations.byID[request.ConversationID]
-	if recordCount <= crowdedRecordCount || len(request.SealingKey) == 0 {
+	if channel.CountStoredRecords(recordCount) <= crowdedRecordCount || len(request.SealingKey) == 0 {
 		return
 	}
 	s.outbox.removeEntries(s.outbox.listEntries(conversation, routeReminder)...)
