@@ -54,27 +54,33 @@ type Cluster struct {
 
 // Create provisions and bootstraps a cluster in rootDirectory, which must be absent or empty. It starts no node.
 func Create(rootDirectory string, network provision.TestNetwork, options Options) (*Cluster, error) {
-	entries, err := os.ReadDir(cmp.Or(rootDirectory, "."))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	for _, entry := range entries {
-		if entry.Name() != "lost+found" { // The root of a new file system has it.
-			return nil, fmt.Errorf("%s holds no cluster and is not empty (it contains %q): choose a new or empty directory", rootDirectory, entry.Name())
-		}
-	}
-	if err := provision.Deployment(rootDirectory).CreateTestNetwork(network); err != nil {
-		return nil, err
-	}
-	c, err := Open(rootDirectory, options)
+	lock, err := beginCreation(rootDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return c, c.Bootstrap()
+	defer lock.Close()
+	if err := provision.Deployment(rootDirectory).CreateTestNetwork(network); err != nil {
+		return nil, err
+	}
+	c, err := loadCluster(rootDirectory, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Bootstrap(); err != nil {
+		return nil, err
+	}
+	return c, errors.Join(lock.Close(), os.Remove(lock.Path()), durable.SyncDirectory(string(c.Deployment)))
 }
 
 // Open reads an existing cluster, or a network that was provisioned for other hosts. It writes nothing.
 func Open(rootDirectory string, options Options) (*Cluster, error) {
+	if isIncomplete(rootDirectory) {
+		return nil, fmt.Errorf("%s %w", rootDirectory, ErrNoCluster)
+	}
+	return loadCluster(rootDirectory, options)
+}
+
+func loadCluster(rootDirectory string, options Options) (*Cluster, error) {
 	rootDirectory, err := filepath.Abs(rootDirectory)
 	if err != nil {
 		return nil, err
