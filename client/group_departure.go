@@ -67,11 +67,12 @@ func (gi *groupIntents) finishDeparture(conversation *conversationRecord, round 
 }
 
 // announceMembershipEnd precedes the erasure of the author key, and returns the signed statement of it. A watched version
-// may have a lost successor that still lists this member, so the statement is written to its fork channel.
+// may have a lost successor that still lists this member, so the statement is written to its fork channel. If this member has the
+// lost successor, a rival may list it. Only a departure is written then, because readers would take a removal for one.
 func (gi *groupIntents) announceMembershipEnd(conversation *conversationRecord, round uint64) (envelope []byte) {
 	envelope = gi.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_HasLeft{HasLeft: true}})
 	for _, w := range conversation.Group.ForkWatches {
-		if !w.IsLost {
+		if !w.IsLost || conversation.State == ConversationLeft || conversation.Group.hasIntent(intentLeave) {
 			gi.outbox.resendEnvelope(gi.forks.newRepetition(conversation, w.Key, round, envelope))
 		}
 	}

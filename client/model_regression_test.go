@@ -17,7 +17,7 @@ func TestModelRegressions(t *testing.T) {
 	for mix, seeds := range map[string][]uint64{
 		"members":              {3100030},
 		"groupLosses":          {1025},
-		"groupRollbacks":       {189, 321, 411, 10028, 10096, 10104, 10107, 10133, 5200103},
+		"groupRollbacks":       {189, 321, 411, 565, 10028, 10096, 10104, 10107, 10133, 5200103},
 		"restoresAndRollbacks": {10060, 10062, 11068},
 		"restores":             {800057},
 		"contactRestores":      {700052, 950129, 3100085},
