@@ -6,8 +6,8 @@
 
 **Cause.** An addition superseded every request that was stored before the change, even one that was newer than the accepted request.
 
-**Fix.** An admin records the key and the round of the request that it accepts. A later request with another key stays listed, and accepting it replaces the key.
+**Fix.** An admin records the key and the round of the request that it accepts. A later request with another key stays listed, and accepting it replaces the key. `hush group accept` and `accept-all` do that before they report success.
 
-**Cost.** The admin accepts twice. Another admin cannot know that round, and still returns the request.
+**Cost.** On the page, the admin accepts twice. Another admin cannot know that round, and still returns the request.
 
 **Test.** `TestApprovalOfAnOlderRequestKeepsTheNewerOne` in `client`, which fails without the fix.

@@ -121,8 +121,28 @@ func acceptAllGroupRequests(i *invocation, group client.Conversation) error {
 	return i.confirmAdditions(group, members, fmt.Sprintf("Accepted into %s: %d", formatConversationName(group), len(members)))
 }
 
+// awaitAdditions also accepts the requests of members that have been read meanwhile. Those replace the keys that were added.
+func (i *invocation) awaitAdditions(groupID string, members []string) (isApplied bool, err error) {
+	if isApplied, err = i.awaitChanges(groupID, client.ChangeAdd, members...); !isApplied || err != nil {
+		return isApplied, err
+	}
+	requests, err := i.ListRequests()
+	requests = slices.DeleteFunc(requests, func(request client.Request) bool {
+		return request.ConversationID != groupID || request.WasRemoved || !slices.Contains(members, request.Member)
+	})
+	if err != nil || len(requests) == 0 {
+		return true, err
+	}
+	for _, request := range requests {
+		if _, err := i.AcceptRequest(request.ID, ""); err != nil {
+			return false, err
+		}
+	}
+	return i.awaitChanges(groupID, client.ChangeAdd, members...)
+}
+
 func (i *invocation) confirmAdditions(group client.Conversation, members []string, message string) error {
-	isApplied, err := i.awaitChanges(group.ID, client.ChangeAdd, members...)
+	isApplied, err := i.awaitAdditions(group.ID, members)
 	if err == nil {
 		group, err = i.FindConversation(group.ID)
 	}
