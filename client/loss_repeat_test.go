@@ -3,6 +3,7 @@ package client
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -121,4 +122,17 @@ func TestSkippedIndexesCauseNoReminders(t *testing.T) {
 		return nil
 	}))
 	expectEqual(t, "entry count", len(requester.outbox.entries), 1)
+}
+
+func TestReportThatSpansARollbackIsWrittenWhole(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	message := alice.sendText(id, strings.Repeat("threat ", 1000))
+	s.runUntilIdle()
+	backupRound := s.round
+	testutil.RequireValue(bob.SubmitReport(message.ID, CategoryThreat))
+	s.runRounds(2)
+	s.rollBackServers(backupRound)
+	s.skipTime(time.Minute)
+	s.runUntilIdle()
+	expectEqual(t, "report count at moderation", len(s.intake), 1)
 }

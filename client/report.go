@@ -244,6 +244,10 @@ func (t *reportTable) waitForAnswers(ctx context.Context, connection *connection
 // recoverReports follows a loss of records up to lastRound, which may include answers to each unresolved report of that time.
 func (t *reportTable) recoverReports(lastRound uint64) {
 	for _, report := range t.open {
+		if report.Sending != nil && slices.ContainsFunc(report.Sending.Acknowledgements, func(a Acknowledgement) bool { return a.Signature != nil && a.Round <= lastRound }) {
+			report.Sending = nil // The mailbox could not assemble the attempt without a lost fragment.
+			t.db.SaveRecord(report)
+		}
 		if report.Submitted != nil && report.SubmittedRound <= lastRound {
 			report.markAnswerLost(lastRound + 1)
 			report.probedRound = 0 // Each resend follows a probe at a random time, so that the exit cannot link them.
