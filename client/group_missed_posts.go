@@ -11,7 +11,7 @@ import (
 
 // A member who adopts a snapshot can lack the versions before it, whose keys every admin has erased. So it asks the
 // authors for the texts that they posted while it was in their roster. Each gets at most one copy for each member.
-// If another member has been added since the text, the copy is sealed to the requester's author key.
+// A copy is sealed to the requester's author key, so later members cannot read it. Its refusal does not change the text's state.
 
 const labelMissedPost = "hush/v1/group/missed-post\x00"
 
@@ -41,15 +41,9 @@ func (c *groupChanges) receiveMissedPosts(conversation *conversationRecord, post
 
 // copyTexts queues copies for requester of the texts among posts, if this member can still write them.
 func (re *groupResender) copyTexts(conversation *conversationRecord, requester group.Member, posts []sentEnvelope) {
-	var sharedPosts []sentEnvelope
-	additionTimes := re.timeline.listAdditionTimes(conversation)
 	for _, sent := range posts {
 		envelope := sent.joinFragments()
 		if payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope[group.PostHeaderSize:]); !isTextPayload(payload) || !re.canResend(conversation, envelope) {
-			continue
-		}
-		if len(additionTimes) == 0 || additionTimes[len(additionTimes)-1] < re.network.CloseTime(sent.getOriginalRound()).UnixMilli() {
-			sharedPosts = append(sharedPosts, sent)
 			continue
 		}
 		publicKey := deniable.ConvertPublicKey(requester.AuthorKey)
@@ -57,7 +51,6 @@ func (re *groupResender) copyTexts(conversation *conversationRecord, requester g
 		entry, _ := re.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}})
 		entry.Seed, entry.Content, entry.IsResend = sent.Seed, sent.Content, true
 	}
-	re.resendPosts(conversation, sharedPosts)
 }
 
 // findEntryTime returns the Unix milliseconds since which this member's rosters have had the current key of the member with

@@ -68,3 +68,32 @@ func TestRequestForMissedPostsGetsEachPostOfAMembershipOnce(t *testing.T) {
 	s.expectTexts(requester, id, "in the membership")
 	expectEqual(t, "index of the first request without a copy", slices.Index(writeCounts, 0), 1)
 }
+
+func TestChangeDuringCopiesKeepsThePostsDelivered(t *testing.T) {
+	for _, isAddition := range []bool{false, true} {
+		s, id := newGroupWithAdmins(t, 2, "First", "Second", "Author")
+		first, second, author, requester := s.members[0], s.members[1], s.members[2], s.addMember("Requester")
+		s.requestToJoin(id, first, requester)
+		s.acceptWithoutSnapshot(id, first)
+		var posts []Message
+		for range 20 {
+			posts = append(posts, author.sendText(id, "post"))
+		}
+		s.requestToJoin(id, second, s.addMember("Other"))
+		testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
+		s.runOnly(second, requester)
+		s.requestToJoin(id, second, requester)
+		author.isOffline, author.slotCount = false, 1
+		s.runUntil(func() bool { return len(author.outbox.entries) >= len(posts) })
+		if isAddition {
+			s.acceptRequests(second)
+			expectEqual(t, "the requester's text count", len(requester.listTexts(id)), len(posts))
+		} else {
+			testutil.PanicOnError(second.SetAnnouncementOnly(id, true))
+			s.runUntilIdle()
+		}
+		for _, post := range posts {
+			expectEqual(t, "state", author.getState(post), MessageDelivered)
+		}
+	}
+}

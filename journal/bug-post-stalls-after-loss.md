@@ -12,7 +12,11 @@ had missed it because its loss blanked records and skipped no index.
 The same gap made `Cursor.CountPending` about 10⁹ until the first record was read. The channel then counted as flooded, and a flooded fork channel is not awaited.
 So a member could post under a key that a removed member had, although the removal had been repeated.
 
+A tester of the first fix found a third effect. A cursor whose next record waited for another channel kept reading the indexes in a later gap, and discarded each reply.
+After several losses, such reads appeared to starve the profile log, for which they all waited: a member read 3 records in 130 s.
+
 **Fix.** Once a read has started at an index without a record, the search doubles its distance from the cursor instead. `CountPending` leaves out multiples of 2²⁴.
+A cursor reads no further than a gap until it has consumed the records before it.
 
 **Cost.** The client now depends on the size of a shard's gaps, for an estimate only. A backlog of over 15 million records in one mailbox can be underestimated.
 

@@ -38,6 +38,9 @@ type Cursor struct {
 	inFlight []uint64
 	buffered []*bufferedRecord
 	skip     skipSearch
+	// gapIndex, if above NextIndex, is the lowest index that is known to have no record. Reads end there until
+	// NextIndex reaches it: their records would be outside readWindow, so they would repeat without end.
+	gapIndex uint64
 }
 
 type bufferedRecord struct {
@@ -112,7 +115,11 @@ func (c *Cursor) StartRead(recordsPerReply int, claimRecord func(index, hintRoun
 		c.inFlight = append(c.inFlight, c.selectSkipIndex())
 		return c.inFlight[0], true
 	}
-	for index, end := c.NextIndex, c.NextIndex+min(c.CountPending(), readWindow); index < end; index++ {
+	end := c.NextIndex + min(c.CountPending(), readWindow)
+	if c.gapIndex > c.NextIndex {
+		end = min(end, c.gapIndex)
+	}
+	for index := c.NextIndex; index < end; index++ {
 		if slices.Contains(c.inFlight, index) {
 			index += uint64(recordsPerReply) - 1
 		} else if c.findRecord(index) == nil && (claimRecord == nil || claimRecord(index, c.findHintRound(index))) {
@@ -139,6 +146,8 @@ func (c *Cursor) FinishRead(startIndex, round uint64, result *onion.Result) {
 	}
 	if startIndex <= c.NextIndex {
 		c.raiseNextIndex(firstRetained)
+	} else if firstRetained > startIndex && (c.gapIndex <= c.NextIndex || startIndex < c.gapIndex) {
+		c.gapIndex = startIndex
 	}
 	c.narrowSkipSearch(startIndex, result.Records)
 	for _, record := range result.Records {

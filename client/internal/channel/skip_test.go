@@ -50,3 +50,27 @@ func TestSkippedIndexesAreNotPending(t *testing.T) {
 		}
 	}
 }
+
+// The caller consumes nothing while it waits for another channel, which needs the slots.
+func TestUnconsumedCursorStopsReadingAtAnIndexGap(t *testing.T) {
+	const skippedCount = 46 << 24
+	records := []onion.Record{{Index: 0}, {Index: 1}, {Index: skippedCount + 2}, {Index: skippedCount + 3}, {Index: 2*skippedCount + 4}}
+	var cursor Cursor
+	cursor.AddProbe(1, 1)
+	for _, expected := range records {
+		for readCount := 0; ; readCount++ {
+			startIndex, ok := cursor.StartRead(1, nil)
+			if !ok {
+				break
+			}
+			if readCount > len(records) {
+				t.Fatalf("the cursor still reads index %d after %d reads", startIndex, readCount)
+			}
+			cursor.FinishRead(startIndex, 1, answerRead(records, startIndex))
+		}
+		if next := cursor.PeekRecord(); next == nil || next.Index != expected.Index {
+			t.Fatalf("the next record is %v, expected index %d", next, expected.Index)
+		}
+		cursor.ConsumeRecord()
+	}
+}
