@@ -123,6 +123,20 @@ func (d Deployment) RebaseTopology(network *directory.Network, current *director
 	return nil, d.replaceOutdatedEdit(base.Version, current)
 }
 
+// hasUnsignedEdit reports whether the editable topology differs from its base, which defaults to saved.
+func (d Deployment) hasUnsignedEdit(network *directory.Network, saved *directory.Topology) bool {
+	edited, err := parseFile(d.GetTopologyPath(saved.Operator), parseTopology)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	base, err := d.loadOwnTopology(network, baseFileName, saved)
+	if err != nil {
+		return true
+	}
+	edited.Version, edited.RemovedShards = base.Version, base.RemovedShards
+	return !proto.Equal(edited, base.Topology)
+}
+
 func (d Deployment) replaceOutdatedEdit(baseVersion uint64, current *directory.Topology) error {
 	path := d.GetTopologyPath(current.Operator)
 	if err := durable.Rename(path, path+".old"); err != nil {

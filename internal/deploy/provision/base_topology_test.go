@@ -82,3 +82,23 @@ func TestUnpublishedSignaturesKeepAQuorum(t *testing.T) {
 		t.Errorf("control is %v after the first change was published", third.Control)
 	}
 }
+
+func TestSaveTopologiesReportsOnlyADiscardedEdit(t *testing.T) {
+	for _, hasEdit := range []bool{false, true} {
+		first, store := createNetwork(t, Shape{})
+		second := copyDeployment(t, first)
+		testutil.RequireValue(signEdit(t, first, setMemberCount))
+		if edited := proto.CloneOf(store.Topology(testedOperator).Topology); hasEdit {
+			removeWorker(edited)
+			testutil.RequireNoError(t, second.WriteTopology(edited))
+		}
+		if err := second.SaveTopologies(testutil.RequireValue(first.LoadStore())); hasEdit {
+			expectError(t, err, "repeat the edit")
+		} else {
+			testutil.RequireNoError(t, err)
+		}
+		if version := testutil.RequireValue(second.LoadStore()).Topology(testedOperator).Version; version != 2 {
+			t.Errorf("with hasEdit = %t, the saved version is %d, expected 2", hasEdit, version)
+		}
+	}
+}

@@ -187,16 +187,20 @@ func validateChange(previous, next *directory.Topology, occupiedShards, removedS
 }
 
 // SaveTopologies saves the topologies of store that are newer than the deployment's. An editable
-// topology that is thereby out of date is renamed to topology.toml.old, and rewritten.
+// topology that is thereby out of date is renamed to topology.toml.old, and rewritten. If it held an edit,
+// the result is ErrOutdatedEdit, after everything has been saved.
 func (d Deployment) SaveTopologies(store *directory.Store) error {
 	saved, err := d.LoadStore()
 	if err != nil {
 		return err
 	}
+	var discardedEdits []error
 	for _, operator := range directory.Operators {
-		topology := store.Topology(operator)
+		topology, hasEdit := store.Topology(operator), d.hasUnsignedEdit(store.Network, saved.Topology(operator))
 		if _, err := d.RebaseTopology(store.Network, topology); err != nil && !errors.Is(err, ErrOutdatedEdit) {
 			return err
+		} else if hasEdit {
+			discardedEdits = append(discardedEdits, err)
 		}
 		if topology.Version <= saved.Topology(operator).Version {
 			continue
@@ -205,5 +209,5 @@ func (d Deployment) SaveTopologies(store *directory.Store) error {
 			return err
 		}
 	}
-	return nil
+	return errors.Join(discardedEdits...)
 }
