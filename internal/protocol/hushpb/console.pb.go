@@ -2511,8 +2511,10 @@ func (x *SetContactRequest) GetText() string {
 }
 
 type KeyBackup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Code  string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// Set by ExportKeys if moderation has lost the keys of a retained directory, which an earlier backup may hold.
+	IsIncomplete  bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2552,6 +2554,13 @@ func (x *KeyBackup) GetCode() string {
 		return x.Code
 	}
 	return ""
+}
+
+func (x *KeyBackup) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 var File_hush_v1_console_proto protoreflect.FileDescriptor
@@ -2743,9 +2752,10 @@ const file_hush_v1_console_proto_rawDesc = "" +
 	"moderators\x18\x01 \x03(\v2\x12.hush.v1.ModeratorR\n" +
 	"moderators\"'\n" +
 	"\x11SetContactRequest\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"\x1f\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"D\n" +
 	"\tKeyBackup\x12\x12\n" +
-	"\x04code\x18\x01 \x01(\tR\x04code*m\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12#\n" +
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete*m\n" +
 	"\tCaseState\x12\x1a\n" +
 	"\x16CASE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14CASE_STATE_ESCALATED\x10\x01\x12\x13\n" +

@@ -3,6 +3,7 @@ package moderation
 import (
 	"cmp"
 	"context"
+	"math"
 	"regexp"
 	"strings"
 
@@ -137,7 +138,11 @@ func (c *console) ExportKeys(ctx context.Context, _ *emptypb.Empty) (*hushpb.Key
 	if err := c.appendAudit(ctx, &hushpb.AuditEntry{Action: "export_keys"}); err != nil {
 		return nil, err
 	}
-	backup := new(hushpb.KeyBackup)
+	cache, err := c.loadKeys()
+	if err != nil {
+		return nil, err
+	}
+	backup := &hushpb.KeyBackup{IsIncomplete: c.findLostDirectory(cache, math.MaxUint64) != nil}
 	return backup, c.readState(func(view *state.View) { backup.Code = keyring.EncodeBackup(view.ListRatchets()...) })
 }
 

@@ -107,7 +107,10 @@ func newExportKeysCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return writeBackup(command, path, []byte(backup.Code))
+		if err := writeBackup(command, path, []byte(backup.Code)); err != nil || !backup.IsIncomplete {
+			return err
+		}
+		return fmt.Errorf("%s lacks opening keys that moderation has lost\nkeep the earlier backup: run 'hush operator import-keys' with it, and then export again", path)
 	})
 }
 

@@ -148,3 +148,16 @@ func (f fixture) acceptLoss(cluster *localcluster.Cluster) {
 	testutil.PanicOnError(cluster.ChangeTopology(f.ctx, directory.Mailbox, func(topology *hushpb.Topology) { topology.AcceptedLossRound = currentRound }))
 	testutil.PanicOnError(cluster.WaitReady(f.ctx))
 }
+
+func TestExportKeysFailsWhileKeysAreLost(t *testing.T) {
+	f := newFixture(t)
+	cluster, directoryFlag := f.startCluster()
+	backupPath := filepath.Join(t.TempDir(), "opening-keys.age")
+	f.runCommand("operator", "export-keys", directoryFlag, backupPath)
+	wipeDisks(cluster, directory.Moderation)
+	testutil.PanicOnError(cluster.Rebootstrap(directory.Moderation, "", 2))
+	testutil.PanicOnError(cluster.WaitReady(f.ctx))
+	f.expectFailure("keep the earlier backup", "operator", "export-keys", directoryFlag, backupPath+".incomplete")
+	f.runCommand("operator", "import-keys", directoryFlag, backupPath)
+	f.runCommand("operator", "export-keys", directoryFlag, backupPath+".complete")
+}
