@@ -101,6 +101,8 @@ func (t *transaction) fileReport(report *hushpb.FiledReport) {
 	filed, storedAnswer := report.Case, t.findStoredAnswer(report.Reporter)
 	switch previous := t.findCase(filed.Id); {
 	case t.isReporterResolved(previous, report.Reporter, storedAnswer):
+	case previous != nil && storedAnswer == nil && t.wasFiledByEarlierVersion(report):
+		return
 	case previous.GetState() == stateClosed:
 		t.fileLateReport(previous, report)
 	case previous != nil:

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -28,11 +29,50 @@ func (t *transaction) migrateTables() {
 	if tableVersion < 3 && commandVersion >= 3 {
 		t.recordRulingRoles()
 		t.indexClosures()
+		t.indexCopies()
+		t.recordFiledRound()
 		for _, value := range t.scanPrefix(reporterTable.buildKey()) {
 			t.storeAnswer(decode[hushpb.CaseReporter](t.View, value), 0)
 		}
 	}
 	t.putBytes(versionTable.buildKey(), encodeUint64(commandVersion))
+}
+
+// indexCopies enters each case in copyTable, unless a later copy of its message has a case too.
+func (t *transaction) indexCopies() {
+	for _, value := range t.scanPrefix(caseTable.buildKey()) {
+		indexed := decode[hushpb.Case](t.View, value)
+		key := buildCopyKey(indexed.Message, get[hushpb.CaseDetail](t.View, buildEvidenceKey(indexed)))
+		if key == nil {
+			continue
+		}
+		if id := t.getBytes(key); id == nil || t.findCase(string(id)).GetMessage().GetSentUnixMs() < indexed.Message.SentUnixMs {
+			t.putBytes(key, []byte(indexed.Id))
+		}
+	}
+}
+
+// filedRoundKey holds the round up to which versions 1 and 2 had filed the reports of every shard.
+var filedRoundKey = versionTable.buildKey([]byte("filed"))
+
+func (t *transaction) recordFiledRound() {
+	var rounds []uint64
+	for _, value := range t.scanPrefix(cursorTable.buildKey()) {
+		rounds = append(rounds, decode[hushpb.IntakeCursor](t.View, value).Round)
+	}
+	if len(rounds) > 0 {
+		t.putBytes(filedRoundKey, encodeUint64(slices.Min(rounds)))
+	}
+}
+
+// wasFiledByEarlierVersion reports whether version 1 or 2 has filed report, and closed its case. They kept nothing
+// of such a reporter, whose report would look new when a mailbox shard that has imported it streams it again.
+func (v *View) wasFiledByEarlierVersion(report *hushpb.FiledReport) bool {
+	if stored := v.getBytes(filedRoundKey); stored == nil || report.Reporter.Answer.ReportRound > binary.BigEndian.Uint64(stored) {
+		return false
+	}
+	closureKey, _ := findFirst(v.scanPrefix(closureTable.buildKey([]byte(report.Case.Id))))
+	return closureKey != nil
 }
 
 // recordRulingRoles sets HasRole in each earlier ruling whose moderator's role can still be determined. Version 1

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	"hushmarket.example/hush/internal/protocol/hushpb"
+)
+
+func (m *testMachine) applyAtVersion(version uint32, command *hushpb.ModerationCommand) {
+	m.nowUnixMs += 10
+	command.Version, command.UnixMs = version, m.nowUnixMs
+	m.expectCode(codes.OK, command)
+}
+
+func TestCopyJoinsACaseOfVersion2(t *testing.T) {
+	m := newTestMachine(t)
+	m.applyAtVersion(2, buildFileCommand(m.buildCopyReport(1, 1, 1)))
+	m.expectCode(codes.OK, buildFileCommand(m.buildCopyReport(2, 1, 1)))
+	if count := m.getCase(1).ReportCount; count != 2 {
+		t.Errorf("the report count is %d, expected 2", count)
+	}
+}
+
+// A mailbox shard streams the reports that it has imported again.
+func TestMovedReportChangesNoCaseOfAnEarlierVersion(t *testing.T) {
+	for version, action := range map[uint32]hushpb.Action{1: dismiss, 2: warn} {
+		m := newTestMachine(t)
+		writtenUnixMs := m.nowUnixMs + 25 // After the closure.
+		buildLateReport := func(reporter int, round uint64) *hushpb.FiledReport {
+			report := m.buildReport(1, 1, reporter, spam, "text")
+			report.Reporter.Answer.ReportRound, report.WrittenUnixMs = round, writtenUnixMs
+			return report
+		}
+		m.applyAtVersion(version, buildFileCommand(m.buildReport(1, 1, 1, spam, "text")))
+		m.applyAtVersion(version, buildCaseAction(senior, action, 1))
+		m.applyAtVersion(version, buildFileCommand(buildLateReport(2, 20)))
+		deliveries := queryView(m, func(view *View) []*hushpb.ResolutionDelivery { return view.ListDueDeliveries(m.nowUnixMs+reviewMs, 10) })
+		m.applyAtVersion(version, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_ConfirmDeliveries{ConfirmDeliveries: &hushpb.ModerationCommand_Deliveries{Deliveries: deliveries}}})
+		cursor := &hushpb.ModerationCommand_AdvanceCursor{Shard: 1, Previous: queryView(m, func(view *View) *hushpb.IntakeCursor { return view.GetCursor(1) }), Round: 20}
+		m.applyAtVersion(version, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AdvanceCursor_{AdvanceCursor: cursor}})
+
+		filedCount := m.getCase(1).ReportCount
+		m.expectCode(codes.OK, buildFileCommand(buildLateReport(2, 20)))
+		if count := m.getCase(1).ReportCount; count != filedCount {
+			t.Errorf("version %d: the moved report changed the count from %d to %d", version, filedCount, count)
+		}
+		m.expectCode(codes.OK, buildFileCommand(buildLateReport(3, 21)))
+		if count := m.getCase(1).ReportCount; count != filedCount+1 {
+			t.Errorf("version %d: the count after a new report is %d, expected %d", version, count, filedCount+1)
+		}
+	}
+}
