@@ -144,7 +144,8 @@ func (r *drafter) finishDraft(d *draft, sealed *submission) {
 	}
 	defer r.dispatcher.flushCalls()
 	r.submissions.expireSubmissions()
-	r.submissions.checkDeadlines(d.round)
+	// If the process was short of CPU time, later rounds than that of d have closed.
+	r.submissions.checkDeadlines(max(d.round+1, r.member.network.RoundAt(r.clock.estimateTime(readMonotonic()))) - 1)
 	r.status.checkStall(r.member.network, d.round)
 	if sealed == nil {
 		r.discardDraft()

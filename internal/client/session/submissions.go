@@ -140,7 +140,7 @@ func (t *submissionTable) handleReceipt(proof *hushpb.Receipt, submissionAge tim
 	if err := memberlink.VerifyReceiptPath(root, proof, pending.digest); err != nil {
 		return false, err
 	}
-	pending.hasReceipt = true
+	pending.hasReceipt, t.timing.refusalLead = true, 0
 	t.sampleAnswerDelay(pending, submissionAge)
 	t.reportOverdueRounds(pending.round)
 	receipt := Receipt{Round: pending.round, SlotCount: pending.slotCount, Latency: readMonotonic() - pending.sentAt}
@@ -175,7 +175,11 @@ func (t *submissionTable) handleRefusal(refusal *hushpb.Refusal) error {
 		}
 	} else if !pending.hasReceipt {
 		kind = OutcomeRefused
-		t.schedule.refundCredit(pending.round, pending.slotCount, refusal.Reason == hushpb.Refusal_REASON_OVERLOADED)
+		isOverloaded := refusal.Reason == hushpb.Refusal_REASON_OVERLOADED
+		if isOverloaded {
+			t.timing.drawRefusalLead()
+		}
+		t.schedule.refundCredit(pending.round, pending.slotCount, isOverloaded)
 		t.sampleAnswerDelay(pending, 0)
 	}
 	t.finishSubmissions(kind, func(round uint64) bool { return round == refusal.Round })

@@ -27,6 +27,8 @@ type timing struct {
 	roundInterval time.Duration
 	// spreadPosition is this session's share of the spread, from 0 to 1.
 	spreadPosition float64
+	// refusalLead is positive from a refusal by a full round until the next receipt.
+	refusalLead time.Duration
 	// answerDelay runs from plan.sendAt to the receipt or the refusal, and transitDelay leaves out the time within the entry.
 	answerDelay, transitDelay delayEstimate
 	// replicaLead is the last hushpb.ServerFrame.SendLeadMs.
@@ -47,10 +49,18 @@ func newTiming(roundInterval time.Duration, sharedFillDuration *atomic.Int64) ti
 // computeSendLead takes the greater of the session's offset in the spread and its transitDelay. With their
 // sum, a delay from load would move all members into the previous round's mixing, and so persist.
 func (t *timing) computeSendLead(roundTrip time.Duration) time.Duration {
-	spreadOffset := time.Duration(t.spreadPosition * sendSpread * float64(t.roundInterval))
+	position := t.spreadPosition
+	if t.refusalLead > 0 {
+		position = 1
+	}
+	spreadOffset := time.Duration(position * sendSpread * float64(t.roundInterval))
 	loadDelay := t.transitDelay.Value - roundTrip
-	return minSendAllowance + roundTrip + min(max(spreadOffset, loadDelay)+min(t.replicaLead, t.roundInterval/4), t.roundInterval)
+	return minSendAllowance + roundTrip + min(max(spreadOffset, loadDelay)+t.refusalLead+min(t.replicaLead, t.roundInterval/4), t.roundInterval)
 }
+
+// drawRefusalLead moves the session ahead of the spread, in a random order among those that were refused. A round
+// admits submissions in their order of arrival, so the end of the spread would otherwise be refused in every full round.
+func (t *timing) drawRefusalLead() { t.refusalLead = 1 + rand.N(t.roundInterval/16) }
 
 // computeIndexDelay returns how long after reading a submission the entry may delay an index. Under load,
 // the submission and the index also wait in queues, which transitDelay includes. The entry sees the
