@@ -30,6 +30,10 @@ const (
 	rotationCongestion = 0.5
 	// maxFutileRoundCount is several times the number of rounds in which a backlog drains.
 	maxFutileRoundCount = 16
+	// The second half of those rounds are probes, of 1/probeDivisor of the capacity.
+	probeDivisor = 4
+	// probeIntervalRounds is the least number of rounds between two series of probes.
+	probeIntervalRounds = 4 * maxFutileRoundCount
 	allowanceStepCount  = 32
 	// quotaMargin lets a round exceed the capacity by the rounding of the slot allowance and the variance between shards.
 	quotaMargin = 1.125
@@ -62,6 +66,10 @@ type governor struct {
 	// consecutive rounds that were slow at half of that size.
 	provenSize  health.Estimator[float64]
 	futileCount int
+	// probeSize is the limit of the last probe. probeWaitCount counts down from probeIntervalRounds after a series.
+	probeSize      float64
+	isProbing      bool
+	probeWaitCount int
 	// loadScore rises with each round that load has delayed, and falls with each other.
 	loadScore int
 }
@@ -81,6 +89,10 @@ func (g *governor) observeRound(sample roundSample) {
 	}
 	g.baseDelay = min(g.baseDelay, max(sample.delay, 0))
 	congestion := max(float64(sample.delay-g.baseDelay)/float64(g.computeDelayBudget()), idleCongestion)
+	if sample.isCommitted && g.isProbeSample(sample) {
+		g.detectFixedDelay(sample, congestion)
+		return
+	}
 	// Above a congestion of 1, the limit on undecided rounds binds, so by Little's law the estimate is the
 	// throughput. Below 1, that would overestimate a single bottleneck, so the square root applies.
 	estimate := sample.onionCount / max(congestion, math.Sqrt(congestion))
@@ -157,21 +169,35 @@ func (g *governor) updateBurstLimit(sample roundSample, congestion, estimate flo
 	} else if congestion > 1 {
 		limit = quotaMargin * estimate
 	}
-	if g.burstLimit.AddSample(limit, health.Peak(capacityRoundCount)); sample.onionCount < minCapacity {
+	// A round that is small only because of the limits must not remove them, or the next one would time out again.
+	// A smaller demand is within the burst that follows a round of minCapacity.
+	isLimited := g.burstLimit.Value > 0 && g.sustainedDemand.slotCount > idleBurstFactor*minCapacity
+	if g.burstLimit.AddSample(limit, health.Peak(capacityRoundCount)); sample.onionCount < minCapacity && !isLimited {
 		g.burstLimit.Value = 0
 	}
 }
 
-// detectFixedDelay raises baseDelay if halving the rounds has not halved their congestion.
+// detectFixedDelay raises baseDelay if halving the rounds has not halved their congestion. A loss of throughput
+// looks the same, until the probes show that the delay still falls with the size.
 func (g *governor) detectFixedDelay(sample roundSample, congestion float64) {
 	if !g.isThrottling && g.deficitCount == 0 {
 		g.provenSize.AddSample(sample.onionCount, health.Mean(maxFutileRoundCount))
 	}
-	if g.futileCount++; !sample.isCommitted || congestion < 0.5 || sample.onionCount > max(g.provenSize.Value/2, quotaMargin*minCapacity) {
+	g.probeWaitCount = max(g.probeWaitCount-1, 0)
+	if g.futileCount++; g.probeWaitCount > 0 || !sample.isCommitted || congestion < 0.5 || sample.onionCount > max(g.provenSize.Value/2, quotaMargin*minCapacity) {
 		g.futileCount = 0
 	} else if g.futileCount == maxFutileRoundCount {
 		g.baseDelay, g.futileCount = min(sample.delay, g.roundTimeout/3), 0
 	}
+	if g.isProbing && g.futileCount == 0 {
+		g.isProbing, g.probeWaitCount, g.provenSize.Value = false, probeIntervalRounds, g.capacity.Value
+	}
+}
+
+// isProbeSample also recognizes the probes that were in flight when their series ended. Members apply
+// an allowance one round late, so the round after the last probe is about as small.
+func (g *governor) isProbeSample(sample roundSample) bool {
+	return (g.isProbing || g.probeWaitCount > probeIntervalRounds-2*failoverRoundCount) && sample.onionCount <= 2*g.probeSize
 }
 
 // planRound returns the limits of the next round. maxCapacity is the configured capacity.
@@ -185,6 +211,10 @@ func (g *governor) planRound(maxCapacity uint32, newest demand) (quota, slotAllo
 
 	if g.isThrottling = g.isThrottling && g.capacity.Value < min(higher.slotCount, limit); g.isThrottling {
 		limit = min(limit, max(g.capacity.Value, minCapacity))
+		if g.futileCount >= maxFutileRoundCount/2 && lower.slotCount > minCapacity {
+			limit /= probeDivisor
+			g.isProbing, g.probeSize = true, limit
+		}
 	} else if g.burstLimit.Value > 0 {
 		limit = min(limit, max(g.burstLimit.Value, g.capacity.Value, minCapacity))
 	}

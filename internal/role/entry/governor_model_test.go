@@ -39,6 +39,8 @@ type chainModel struct {
 	// fixedDelay is in addition to 100 ms, and addedDelay in addition to that.
 	fixedDelay, addedDelay, stallDuration time.Duration
 	ignoresAllowance, hasFixedQuota       bool
+	// addedWork is the share by which each onion's work grows at disturbanceStart, as when CPUs are lost.
+	addedWork float64
 }
 
 type modelRound struct {
@@ -102,6 +104,9 @@ func (m chainModel) simulateRounds() []modelRound {
 			quota, slotAllowance = g.planRound(modelMaxCapacity, m.computeDemand(number-2, directory.MaxSlotAllowance))
 			round.onionCount, round.isThrottled = min(offered, float64(quota)), round.isThrottled || offered > float64(quota)
 			round.stageWork = time.Duration((0.9 + 0.2*random.Float64()) * round.onionCount / modelThroughput * float64(modelInterval))
+			if number >= disturbanceStart {
+				round.stageWork += time.Duration(m.addedWork * float64(round.stageWork))
+			}
 			round.remainingWork, undecided = round.stageWork, append(undecided, round)
 		} else if !m.hasFixedQuota {
 			g.observeSkippedRounds(uint64(number - undecided[len(undecided)-1].number))
