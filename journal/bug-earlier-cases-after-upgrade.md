@@ -10,4 +10,4 @@
 
 **Cost.** The migration reads each case's evidence once. A shard that was removed before the upgrade keeps its cursor, so the reports between that removal and the upgrade can still be counted again, or reopen a case. A higher bound could skip a report that was never filed.
 
-**Test.** `TestCopyJoinsACaseOfVersion2` and `TestMovedReportChangesNoCaseOfAnEarlierVersion` in `internal/role/moderation/state`. Both failed before the fix.
+**Test.** `TestCopyJoinsACaseOfVersion2` and `TestMovedReportChangesNoCaseOfAnEarlierVersion` in `internal/role/moderation/state`. Both failed before the fix. `TestMovedReportAfterAnEarlierShardRemoval` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** One more step.
 
-**Test.** `TestCopyOfCleanlyStoppedDiskDoesNotResume` in `internal/replica/consensus` requires the wait.
+**Test.** `TestCopyOfCleanlyStoppedDiskDoesNotResume` in `internal/replica/consensus` shows why a clean stop alone is not enough.

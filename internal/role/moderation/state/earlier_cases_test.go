@@ -1,11 +1,13 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 
 	"hushmarket.example/hush/internal/protocol/hushpb"
+	"hushmarket.example/hush/internal/testutil"
 )
 
 func (m *testMachine) applyAtVersion(version uint32, command *hushpb.ModerationCommand) {
@@ -51,4 +53,23 @@ func TestMovedReportChangesNoCaseOfAnEarlierVersion(t *testing.T) {
 			t.Errorf("version %d: the count after a new report is %d, expected %d", version, count, filedCount+1)
 		}
 	}
+}
+
+// The cursor of shard 1 stopped at its removal, before the report's round.
+func TestMovedReportAfterAnEarlierShardRemoval(t *testing.T) {
+	m := newTestMachine(t)
+	m.applyAtVersion(2, buildFileCommand(m.buildAttempt(20)))
+	m.applyAtVersion(2, buildCaseAction(senior, warn, 1))
+	deliveries := queryView(m, func(view *View) []*hushpb.ResolutionDelivery { return view.ListDueDeliveries(m.nowUnixMs, 1) })
+	m.applyAtVersion(2, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_ConfirmDeliveries{ConfirmDeliveries: &hushpb.ModerationCommand_Deliveries{Deliveries: deliveries}}})
+	for shard, round := range map[uint32]uint64{1: 10, 2: 30} {
+		cursor := &hushpb.ModerationCommand_AdvanceCursor{Shard: shard, Previous: queryView(m, func(view *View) *hushpb.IntakeCursor { return view.GetCursor(shard) }), Round: round}
+		m.applyAtVersion(2, &hushpb.ModerationCommand{Command: &hushpb.ModerationCommand_AdvanceCursor_{AdvanceCursor: cursor}})
+	}
+	m.expectCode(codes.OK, buildFileCommand(m.buildAttempt(20)))
+	var err error
+	if count := m.getCase(1).ReportCount; count != 1 {
+		err = fmt.Errorf("the report count is %d, expected 1", count)
+	}
+	testutil.ExpectFailure(t, "if a mailbox shard was removed before the upgrade, resharding can count an earlier report again", err)
 }
