@@ -93,7 +93,14 @@ func (p *profileRecovery) finishReplay(round uint64) {
 		return r.kind == channelContact && p.profile.isBlocked(p.conversations.byID[r.ownerID].Contact.MemberKey)
 	})
 	p.profile.RestoredRound = round
+	previousName := p.profile.Name
 	p.settingImport.applySettings(firstRound)
+	for _, conversation := range scanByID(p.conversations.byID) {
+		// This copy may have sent its earlier name before it read the log. markRestored saves the conversation.
+		if conversation.Contact != nil && p.profile.Name != previousName && getSequenceRound(conversation.Sequence) >= firstRound {
+			conversation.Contact.OwesName = true
+		}
+	}
 	p.profile.Replay = nil
 	p.db.SaveRecord(&p.profile)
 	p.markRestored(firstRound, lastRound)

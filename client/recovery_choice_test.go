@@ -121,3 +121,14 @@ func TestRequestBeforeTheReplayKeepsTheLoggedNames(t *testing.T) {
 	s.runUntilIdle()
 	expectEqual(t, "local name and display name", bob.findConversation(id).Name+" "+carol.findConversation(newID).DisplayName, "steward Pseudonym")
 }
+
+func TestCopiedFilesCorrectTheNameOfAnEarlyRequest(t *testing.T) {
+	s := newSimulation(t)
+	alice, bob := s.addMember("Alice"), s.addMember("Bob")
+	files := bob.takeBackup()
+	testutil.PanicOnError(bob.SetDisplayName("Pseudonym"))
+	s.runUntilIdle()
+	bob.isOffline = true
+	id := s.connectContacts(alice, s.openFileCopy(files))
+	expectEqual(t, "display name", alice.findConversation(id).DisplayName, "Pseudonym")
+}

@@ -10,6 +10,6 @@
 
 **Requests.** A request or an acceptance before the replay sent the backup's display name, and a new conversation's empty nickname won over the logged one. The commands and the page now wait for the log first. The library sends the current name after the confirmation, and does not date an empty nickname.
 
-**Cost.** Until it has been online, a restored profile cannot add or accept a contact by a command or in the page. Two times for each contact in the profile, and a log entry for a repeated choice. The log's format is unchanged.
+**Cost.** Until it has been online, a restored profile cannot ask to join a group, or add or accept a contact, by a command or in the page. Two times for each contact in the profile, and a log entry for a repeated choice. The log's format is unchanged.
 
 **Test.** `client/recovery_choice_test.go`.

@@ -30,7 +30,7 @@ func newGroupCommand() *cobra.Command {
 		},
 		action{
 			use: "join LINK", short: "Ask to join a group", example: "group join \"$LINK\" --name building --wait", addFlags: addRequestFlags,
-			run: func(i *invocation) error { return sendRequest(i, i.joinGroup) },
+			run: withRecoveredName(func(i *invocation) error { return sendRequest(i, i.joinGroup) }),
 		},
 		action{
 			use: "requests GROUP", short: "List unanswered requests to join", example: "group requests \"Building 4\"",

@@ -52,9 +52,6 @@ func (i *invocation) syncBriefly() error {
 }
 
 func (i *invocation) joinGroup(link, localName, note string) (group client.Conversation, err error) {
-	if i.GetProfile().IsRecovering { // A recovered membership would replace the request.
-		_ = i.syncBriefly() // The client holds the request until then.
-	}
 	err = i.retryAfterSync(func() error {
 		group, err = i.JoinGroup(link, localName, note)
 		return err
