@@ -126,3 +126,17 @@ func TestAuthorProofIsDeniableWithAKeyThatIsAHash(t *testing.T) {
 	isTransferable := state.FindRole(listed) != group.RoleNone && state.VerifyAuthor(conversation.ID[:], entry, author.profile.proveAuthor(conversation))
 	expectGroupIssue(t, "an admin can make later author proofs convincing to outsiders", isTransferable, false)
 }
+
+func TestSkippedPostOfARestrictedAuthorIsShown(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Author")
+	first, second, author, requester := s.members[0], s.members[1], s.members[2], s.addMember("Requester")
+	s.requestToJoin(id, first, requester)
+	s.acceptWithoutSnapshot(id, first)
+	author.sendText(id, "after the addition")
+	s.runUntilIdle()
+	testutil.PanicOnError(second.SetAnnouncementOnly(id, true))
+	s.runUntilIdle()
+	s.requestToJoin(id, second, requester)
+	expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
+	expectGroupIssue(t, "a member whose welcome skips versions gets their posts only from authors who can still post", len(requester.listTexts(id)), 1)
+}
