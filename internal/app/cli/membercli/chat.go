@@ -81,7 +81,7 @@ func (i *invocation) waitForNicknames(name string) error {
 		return nil
 	}
 	if !i.GetProfile().IsRecovering && i.command.Name() == "send" {
-		i.waitIfOneShot(i.Sync)
+		i.detectCopiedFiles()
 	}
 	if !i.GetProfile().IsRecovering {
 		return nil

@@ -36,11 +36,20 @@ func (i *invocation) writeGaps(output io.Writer, conversation client.Conversatio
 	return err
 }
 
+// detectCopiedFiles lets a one-shot command read the log, for at most a quarter of its --timeout.
+func (i *invocation) detectCopiedFiles() {
+	i.waitIfOneShot(func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, getTimeout(i.command)/4)
+		defer cancel()
+		return i.Sync(ctx)
+	})
+}
+
 // withRecoveredName delays run, which sends the display name, until a restored profile has read any later name from its log.
 func withRecoveredName(run func(*invocation) error) func(*invocation) error {
 	return func(i *invocation) error {
-		if !i.GetProfile().IsRecovering { // Only the log reveals copied files.
-			i.waitIfOneShot(i.Sync)
+		if !i.GetProfile().IsRecovering {
+			i.detectCopiedFiles()
 		}
 		if i.GetProfile().IsRecovering && i.Sync(i.connectClient()) != nil && i.GetProfile().IsRecovering {
 			return errors.New("nothing was done: this restored profile has not yet recovered its display name\ntry again when it is online")
