@@ -101,7 +101,7 @@ func (n *testNetwork) startConversation(t *testing.T, bucket uint32) (_ *reader,
 }
 
 // requireNoGap waits until r holds every record of its mailboxes between the first and the last that it holds now.
-// Live reads are a cache, so a stall of the machine can leave a gap. Only a reader that has observed
+// Live reads are a cache, so a stall under the race detector can leave a gap. Only a reader that has observed
 // such an event may have one, and it must then hold more consecutive records than a key period has rounds.
 func (r *reader) requireNoGap() {
 	r.t.Helper()
@@ -112,7 +112,7 @@ func (r *reader) requireNoGap() {
 			held := r.listRows(mailbox)
 			first := slices.Index(held, rows[0])
 			return len(held) >= first+count && held[first+count-1] == rows[len(rows)-1] ||
-				r.isGapAllowed() && hasConsecutiveRows(held, int(r.Network.Parameters.OnionKeyRounds)+1)
+				testutil.IsRaceEnabled() && r.isGapAllowed() && hasConsecutiveRows(held, int(r.Network.Parameters.OnionKeyRounds)+1)
 		})
 	}
 }
