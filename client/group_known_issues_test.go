@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"testing"
 
 	"hushmarket.example/hush/client/internal/group"
@@ -139,4 +140,23 @@ func TestSkippedPostOfARestrictedAuthorIsShown(t *testing.T) {
 	s.requestToJoin(id, second, requester)
 	expectEqual(t, "state", requester.findConversation(id).State, ConversationActive)
 	expectGroupIssue(t, "a member whose welcome skips versions gets their posts only from authors who can still post", len(requester.listTexts(id)), 1)
+}
+
+func TestMemberWhoReadADiscardedRemovalStays(t *testing.T) {
+	s, id := forkWithRemoval(t, 2, func(id string, first, second *member) error {
+		return first.SetGroupAdmin(id, second.GetProfile().Member, false)
+	})
+	target := s.members[3]
+	s.runOnly(target)
+	s.runOnly(s.members...)
+	expectGroupIssue(t, "a member who read a removal stays out although the merge discards it", target.findConversation(id).State, ConversationActive)
+}
+
+func TestEarlierMemberOfAFloodedGroupShowsTheOriginalPost(t *testing.T) {
+	t.Parallel()
+	_, err := modelCase{"groupFloods", 407, false}.computeDigest(t, false)
+	if err != nil && !strings.Contains(err.Error(), "second_tag") {
+		t.Fatal(err)
+	}
+	testutil.ExpectFailure(t, "during a flood, a member can show a post under another tag than its author's", err)
 }

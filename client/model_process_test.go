@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -27,16 +28,24 @@ type modelCase struct {
 
 // runInProcess returns the digest of the run's mailboxes, or fails with its violation.
 func (c modelCase) runInProcess(t *testing.T) string {
+	digest, err := c.computeDigest(t, *modelMinimize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return digest
+}
+
+func (c modelCase) computeDigest(t *testing.T, isMinimized bool) (string, error) {
 	encoded, err := json.Marshal(c)
 	expectError(t, err, nil)
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestModelProcess$", fmt.Sprint("-model-minimize=", *modelMinimize))
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestModelProcess$", fmt.Sprint("-model-minimize=", isMinimized))
 	command.Env = append(os.Environ(), modelCaseVariable+"="+string(encoded), "GOMAXPROCS=1")
 	output, err := command.CombinedOutput()
 	digest := regexp.MustCompile("digest [0-9a-f]+").Find(output)
 	if err != nil || digest == nil {
-		t.Fatalf("%v\n%s", err, output)
+		return "", errors.Join(err, errors.New(string(output)))
 	}
-	return string(digest)
+	return string(digest), nil
 }
 
 func TestModelProcess(t *testing.T) {
