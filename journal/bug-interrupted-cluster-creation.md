@@ -6,8 +6,8 @@
 
 **Cause.** Nothing told a partial cluster from one whose nodes had lost their disks.
 
-**Fix.** A marker file exists until creation has ended. No command opens a cluster that has it, and `up` creates that cluster again.
+**Fix.** The cluster is built in a subdirectory, and then moved. A kill between those ten renames still leaves a directory that `up` refuses. The first fix used a marker file, and deleted a marked cluster. A tester showed that a stale marker then deleted the keys of a later `provision`.
 
 **Cost.** None.
 
-**Test.** `localcluster.TestInterruptedCreationCanBeRepeated`.
+**Test.** `localcluster.TestInterruptedCreationCanBeRepeated` and `TestCreateKeepsANetworkThatFollowedARefusedCreation`.

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -52,35 +51,8 @@ type Cluster struct {
 	options Options
 }
 
-// Create provisions and bootstraps a cluster in rootDirectory, which must be absent or empty. It starts no node.
-func Create(rootDirectory string, network provision.TestNetwork, options Options) (*Cluster, error) {
-	lock, err := beginCreation(rootDirectory)
-	if err != nil {
-		return nil, err
-	}
-	defer lock.Close()
-	if err := provision.Deployment(rootDirectory).CreateTestNetwork(network); err != nil {
-		return nil, err
-	}
-	c, err := loadCluster(rootDirectory, options)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.Bootstrap(); err != nil {
-		return nil, err
-	}
-	return c, errors.Join(lock.Close(), os.Remove(lock.Path()), durable.SyncDirectory(string(c.Deployment)))
-}
-
 // Open reads an existing cluster, or a network that was provisioned for other hosts. It writes nothing.
 func Open(rootDirectory string, options Options) (*Cluster, error) {
-	if isIncomplete(rootDirectory) {
-		return nil, fmt.Errorf("%s %w", rootDirectory, ErrNoCluster)
-	}
-	return loadCluster(rootDirectory, options)
-}
-
-func loadCluster(rootDirectory string, options Options) (*Cluster, error) {
 	rootDirectory, err := filepath.Abs(rootDirectory)
 	if err != nil {
 		return nil, err

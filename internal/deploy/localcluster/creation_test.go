@@ -2,7 +2,9 @@ package localcluster_test
 
 import (
 	"errors"
-	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
 	"testing"
 
 	"hushmarket.example/hush/internal/deploy/localcluster"
@@ -14,17 +16,19 @@ import (
 
 func TestInterruptedCreationCanBeRepeated(t *testing.T) {
 	root := t.TempDir()
-	lastPath := provision.Deployment(root).GetSignedTopologyPath(directory.Operators[len(directory.Operators)-1])
-	errInterrupted := errors.New("interrupted")
+	lastPattern := provision.Deployment(filepath.Join(root, "*")).GetSignedTopologyPath(directory.Operators[len(directory.Operators)-1])
 	network := provision.TestNetwork{Allocate: func(node *hushpb.Node) (string, error) {
-		if _, err := os.Stat(lastPath); err == nil {
-			return "", errInterrupted
+		if len(testutil.RequireValue(filepath.Glob(lastPattern))) > 0 {
+			runtime.Goexit() // Like a kill, this skips the handling of errors.
 		}
 		return provision.AllocateLoopback(node)
 	}}
-	if _, err := localcluster.Create(root, network, localcluster.Options{}); !errors.Is(err, errInterrupted) {
-		t.Fatalf("the first Create gave %v, expected %v", err, errInterrupted)
-	}
+	var creation sync.WaitGroup
+	creation.Go(func() {
+		_, err := localcluster.Create(root, network, localcluster.Options{})
+		t.Errorf("the first Create returned %v, expected an interruption", err)
+	})
+	creation.Wait()
 	if _, err := localcluster.Open(root, localcluster.Options{}); !errors.Is(err, localcluster.ErrNoCluster) {
 		t.Errorf("Open of the partial cluster gave %v, expected ErrNoCluster", err)
 	}
@@ -34,5 +38,17 @@ func TestInterruptedCreationCanBeRepeated(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if _, err := localcluster.Create(root, provision.TestNetwork{}, localcluster.Options{}); err == nil {
 		t.Error("Create replaced a complete cluster")
+	}
+}
+
+func TestCreateKeepsANetworkThatFollowedARefusedCreation(t *testing.T) {
+	root := t.TempDir()
+	refused := provision.TestNetwork{Allocate: func(*hushpb.Node) (string, error) { return "", errors.New("no address") }}
+	if _, err := localcluster.Create(root, refused, localcluster.Options{}); err == nil {
+		t.Fatal("Create succeeded without addresses")
+	}
+	testutil.RequireNoError(t, provision.Deployment(root).CreateTestNetwork(provision.TestNetwork{}))
+	if _, err := localcluster.Create(root, provision.TestNetwork{}, localcluster.Options{}); err == nil {
+		t.Error("Create replaced a provisioned network")
 	}
 }
