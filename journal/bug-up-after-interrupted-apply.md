@@ -6,7 +6,7 @@
 
 **Cause.** Only `apply` knew of its own unfinished work. `up` started every node of the signed topology, although the running nodes might lack that topology, and the new ones their configuration or initial state.
 
-**Fix.** `up`, `start` and `restart` first complete an interrupted change, with the same code as `apply`. They give the signed topology to the running control replicas, and sign no later edit. A file lock keeps them from doing so while an `apply` runs.
+**Fix.** `up`, `start` and `restart` first complete an interrupted change, with the same code as `apply`. They give the signed topology to the running control replicas, and sign no later edit. A file lock keeps them from doing so while an `apply` runs. At first, a new node that could not start then blocked every other one, as a tester found. That failure is now a warning (`TestFailedApplyBlocksNoOtherNode`).
 
 **Cost.** `cluster start NODE` also starts the new nodes of such a change.
 

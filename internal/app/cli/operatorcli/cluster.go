@@ -122,10 +122,8 @@ The flags after --timeout describe a new cluster.`,
 		if len(cluster.ListNodes()) == 0 {
 			return errors.New("this network was provisioned for other hosts: run 'hush cluster start --host NAME' on each")
 		}
-		if err = cluster.CompleteChanges(ctx); err == nil {
-			err = cluster.Start()
-		}
-		if err == nil {
+		completeChangesOrWarn(command, cluster)
+		if err = cluster.Start(); err == nil {
 			err = waitUntilReady(ctx, cluster, *timeout)
 		}
 		if err == nil {
@@ -178,9 +176,7 @@ nothing is written under --dir.`,
 	isFirstStart := command.Flags().Bool("bootstrap", false, "first write the initial state of this host's nodes; only for a network's first start")
 	timeout := command.Flags().Duration("wait", 0, "wait up to this `duration` for this host's nodes to be ready")
 	return bindCluster(command, func(cluster *localcluster.Cluster, arguments []string) error {
-		if err := cluster.CompleteChanges(command.Context()); err != nil {
-			return err
-		}
+		completeChangesOrWarn(command, cluster)
 		names, err := selectNodes(cluster, arguments)
 		if err != nil {
 			return err

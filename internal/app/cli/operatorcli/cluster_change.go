@@ -41,9 +41,7 @@ func newClusterRestartCommand() *cobra.Command {
 	}
 	timeout := command.Flags().Duration("timeout", 30*time.Minute, "how long the whole restart may take")
 	return bindCluster(command, func(cluster *localcluster.Cluster, arguments []string) error {
-		if err := cluster.CompleteChanges(command.Context()); err != nil {
-			return err
-		}
+		completeChangesOrWarn(command, cluster)
 		names, err := selectNodes(cluster, arguments)
 		if err != nil {
 			return err
@@ -83,4 +81,11 @@ The mailbox tier and moderation lose data: see docs/operations.md.`,
 		fmt.Fprintf(command.OutOrStdout(), "Restarted %s with empty state. 'hush cluster status' shows when it is ready.\n", arguments[0])
 		return nil
 	})
+}
+
+// completeChangesOrWarn lets the other nodes start after a failure, because only a running cluster can revert the change.
+func completeChangesOrWarn(command *cobra.Command, cluster *localcluster.Cluster) {
+	if err := cluster.CompleteChanges(command.Context()); err != nil {
+		command.PrintErrln("warning:", err)
+	}
 }

@@ -49,3 +49,17 @@ func TestUpCompletesAnInterruptedApply(t *testing.T) {
 		t.Errorf("the entry's topology has version %d, expected 2: 'cluster up' must sign no later edit", version)
 	}
 }
+
+func TestFailedApplyBlocksNoOtherNode(t *testing.T) {
+	f := newFixture(t)
+	cluster, directoryFlag := f.startCluster()
+	testutil.PanicOnError(os.WriteFile(cluster.GetDataDirectory("mailbox-4"), nil, 0o600))
+	err := cluster.ChangeTopology(f.ctx, directory.Mailbox, func(topology *hushpb.Topology) {
+		topology.Shards = append(topology.Shards, &hushpb.Shard{Number: 2, Replicas: provision.AddNodes(topology, 3), Draining: true})
+	})
+	if err == nil {
+		t.Fatal("ChangeTopology succeeded, expected a failed bootstrap")
+	}
+	testutil.PanicOnError(cluster.StopNode("hop2-1"))
+	f.runCommand("cluster", "start", "hop2-1", directoryFlag)
+}
