@@ -230,3 +230,21 @@ func TestPageKeepsItsTokenUntilItReloads(t *testing.T) {
 	chat.sendMessage("Rent strike")
 	chat.waitForText(".message", "Rent strike")
 }
+
+func TestCancelledReloadKeepsAnUnconfirmedTextVisible(t *testing.T) {
+	chat := openGatedChat(t, "sendMessage")
+	chat.api.gate.Lock()
+	defer chat.api.gate.Unlock()
+	chat.sendMessage("Rent strike")
+	chat.waitForText(".pending-send", "Rent strike")
+	evaluateScript[chromedp.Void](chat.tab, `navigation.addEventListener('navigate', (event) => {
+		if (event.navigationType !== 'reload') return;
+		event.preventDefault();
+		requestAnimationFrame(() => requestAnimationFrame(() => { window.isReloadCancelled = true; }));
+	})`)
+	evaluateScript[chromedp.Void](chat.tab, "void (location.hash = 'token=restarted')")
+	chat.waitUntil("window.isReloadCancelled")
+	if !evaluateScript[bool](chat.tab, "hasText('.pending-send', 'Rent strike')") {
+		t.Error("the unconfirmed text is not shown after the cancelled reload")
+	}
+}

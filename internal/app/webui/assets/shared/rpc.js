@@ -17,9 +17,11 @@ export class CallError extends Error {
   }
 }
 
+const getUrlToken = () => new URLSearchParams(location.hash.slice(1)).get('token');
+
 /** Moves the token from the address bar to this tab's storage, and reports whether there was one. */
 function adoptToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  const token = getUrlToken();
   if (!token) return false;
   sessionStorage.setItem('token', token);
   history.replaceState(null, '', '/');
@@ -30,6 +32,8 @@ adoptToken();
 /** It stays if the user cancels the reload, so the page repeats no call to a restarted process. */
 const pageToken = sessionStorage.getItem('token');
 addEventListener('hashchange', () => adoptToken() && location.reload());
+// A URL with a token is no route, so the open view stays if the user cancels the reload. This listener precedes those of the pages.
+addEventListener('popstate', (event) => getUrlToken() && event.stopImmediatePropagation());
 
 /**
  * @param {string} method
