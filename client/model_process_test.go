@@ -38,7 +38,12 @@ func (c modelCase) runInProcess(t *testing.T) string {
 func (c modelCase) computeDigest(t *testing.T, isMinimized bool) (string, error) {
 	encoded, err := json.Marshal(c)
 	expectError(t, err, nil)
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestModelProcess$", fmt.Sprint("-model-minimize=", isMinimized))
+	arguments := []string{os.Args[0], "-test.run=^TestModelProcess$", fmt.Sprint("-model-minimize=", isMinimized)}
+	// These runs use every core in virtual time, beside other packages' tests that have real deadlines.
+	if nicePath, err := exec.LookPath("nice"); err == nil {
+		arguments = append([]string{nicePath, "-n", "19"}, arguments...)
+	}
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), modelCaseVariable+"="+string(encoded), "GOMAXPROCS=1")
 	output, err := command.CombinedOutput()
 	digest := regexp.MustCompile("digest [0-9a-f]+").Find(output)

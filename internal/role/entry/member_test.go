@@ -182,10 +182,20 @@ func (l *testLink) trySave(submission *testSubmission) bool {
 func (l *testLink) saveWrites(slotCount int) (saved *testSubmission) {
 	l.t.Helper()
 	nodetest.WaitUntil(l.t, "a submission gets a receipt", func() bool {
+		if saved != nil && saved.Round <= l.getCurrentRound() {
+			l.updateClockOffset()
+		}
 		saved = l.buildSubmission(l.getCurrentRound()+1, slotCount)
 		return l.trySave(saved)
 	})
 	return saved
+}
+
+// updateClockOffset takes a new sample, as a client does. If Welcome was read a round late, every submission would be late.
+func (l *testLink) updateClockOffset() {
+	l.sendFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Ping{Ping: new(hushpb.Ping)}})
+	pong := l.takeFrame(func(frame *hushpb.ServerFrame) bool { return frame.Pong != nil }).Pong
+	l.clockOffset = time.Until(time.Unix(0, pong.UnixNs))
 }
 
 // takeOutcome verifies the decision and any replies, which must acknowledge every write.
