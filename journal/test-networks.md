@@ -51,6 +51,6 @@ The longer deadlines and the single replicated operator stay, for the costs abov
 
 ## Two failures of one run on 24 shared cores
 
-`TestRestartedChainDoesNotMixADecidedRoundAgain` got no receipt for 2 minutes, and then passed 36 runs. The tests' link set its clock once, from `Welcome`. A stall of 1 s at that point gives the same symptom, so this is the likely cause. The link now takes a new sample after a refused round.
+`TestRestartedChainDoesNotMixADecidedRoundAgain` got no receipt for 2 minutes, and then passed 36 runs. The tests' link set its clock once, from `Welcome`. An injected stall of 2 s at that point gives the same symptom, and one of 1 s does not. The link now takes a new sample after a refused round, and passes with the stall.
 
 The `sites` script of `hush-bench` had a gap of 10.9 s. Its generator, which also emulates the links, needed up to 1.5 s for steps within one client, so it was probably short of CPU time. Four runs at once had gaps of 1.1 to 1.5 s. With sixteen at once, eight of this code had 1.7 to 3.6 s, and eight from before the latest fixes of the entry had 1.4 to 2.2 s. That difference is unexplained, and 10.9 s did not recur. The script is unchanged. The processes of `client.TestModel`, which start at the same time and use every core, now have the lowest priority.
