@@ -61,15 +61,16 @@ func (c *Cluster) endChange(operator directory.Operator) error {
 // CompleteChanges finishes each interrupted ApplyTopology, as far as that had signed its edit. It signs nothing, and
 // also works on a stopped cluster. Call it before Start, which would start a new shard's replicas without state.
 func (c *Cluster) CompleteChanges(ctx context.Context) error {
+	var failures []error
 	for _, operator := range directory.Operators {
 		if _, err := os.Stat(c.getAppliedPath(operator)); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err := c.completeChange(ctx, operator); err != nil {
-			return fmt.Errorf("complete the interrupted 'hush cluster apply %s': %w", directory.FormatOperator(operator), err)
+			failures = append(failures, fmt.Errorf("complete the interrupted 'hush cluster apply %s': %w", directory.FormatOperator(operator), err))
 		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 func (c *Cluster) completeChange(ctx context.Context, operator directory.Operator) error {

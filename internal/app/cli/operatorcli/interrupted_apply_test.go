@@ -1,6 +1,8 @@
 package operatorcli_test
 
 import (
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -62,4 +64,29 @@ func TestFailedApplyBlocksNoOtherNode(t *testing.T) {
 	}
 	testutil.PanicOnError(cluster.StopNode("hop2-1"))
 	f.runCommand("cluster", "start", "hop2-1", directoryFlag)
+}
+
+func TestRevertingAFailedApplyStopsItsNewNodes(t *testing.T) {
+	f := newFixture(t)
+	cluster, _ := f.startCluster()
+	original := proto.CloneOf(cluster.Store.Topology(directory.Hops[2]).Topology)
+	testutil.PanicOnError(os.WriteFile(cluster.GetDataDirectory(fmt.Sprint("hop3-", len(original.Nodes)+2)), nil, 0o600))
+	var added *hushpb.Node
+	err := cluster.ChangeTopology(f.ctx, original.Operator, func(topology *hushpb.Topology) {
+		topology.Workers = append(topology.Workers, provision.AddNodes(topology, 2)...)
+		added = topology.Nodes[len(original.Nodes)]
+	})
+	if err == nil {
+		t.Fatal("ChangeTopology succeeded, expected a failed start")
+	}
+	adminAddress := testutil.RequireValue(cluster.GetNodeStatus(f.ctx, added.Name)).AdminAddress
+	testutil.PanicOnError(cluster.ChangeTopology(f.ctx, original.Operator, func(topology *hushpb.Topology) {
+		topology.Nodes, topology.Workers = original.Nodes, original.Workers
+	}))
+	var checkErr error
+	if connection, err := new(net.Dialer).DialContext(f.ctx, "tcp", adminAddress); err == nil {
+		testutil.PanicOnError(connection.Close())
+		checkErr = fmt.Errorf("node %s still runs", added.Name)
+	}
+	testutil.ExpectFailure(t, "reverting a failed apply leaves its new nodes running", checkErr)
 }
