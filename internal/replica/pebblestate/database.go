@@ -47,6 +47,9 @@ type database struct {
 	// failure is canceled with the first corruption or background error. Every later operation returns that error.
 	failure context.Context
 	fail    context.CancelCauseFunc
+
+	// scheduling ends once no further compaction can start.
+	scheduling context.Context
 }
 
 func (s *State) getPath(generation uint64) string {
@@ -143,7 +146,7 @@ func (s *State) openDatabase(generation uint64, mustExist bool) (db *database, e
 	if err := db.checkError(db.checkBlobFilesExist(path, names)); err != nil {
 		return nil, errors.Join(err, db.close())
 	}
-	scheduler.start(db.failure, db.DB)
+	db.scheduling = scheduler.start(db.failure, db.DB)
 	return db, nil
 }
 

@@ -116,5 +116,9 @@ func (db *database) compactRange(ctx context.Context, keys keyRange) error {
 	if err := db.waitForOpenViews(ctx); err != nil {
 		return err
 	}
-	return db.runWrite(func() error { return db.Compact(ctx, keys.start, keys.end, false) })
+	if err := ctx.Err(); err != nil && db.failure.Err() == nil {
+		return err
+	}
+	// Pebble v2.1.7 keeps a canceled compaction that it has picked, and panics if it is then scheduled.
+	return db.runWrite(func() error { return db.Compact(db.scheduling, keys.start, keys.end, false) })
 }

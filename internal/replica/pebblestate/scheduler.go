@@ -19,9 +19,11 @@ func newCompactionScheduler() *compactionScheduler {
 	return &compactionScheduler{requested: make(chan struct{}, 1), finished: make(chan struct{}, 1), stopped: make(chan struct{})}
 }
 
-// start schedules compactions until ctx ends or db closes.
-func (s *compactionScheduler) start(ctx context.Context, db pebble.DBForCompaction) {
+// start schedules compactions until ctx ends or db closes. The returned context ends after the last is scheduled.
+func (s *compactionScheduler) start(ctx context.Context, db pebble.DBForCompaction) context.Context {
+	scheduling, endScheduling := context.WithCancel(context.WithoutCancel(ctx))
 	s.loop.Go(func() {
+		defer endScheduling()
 		// After a refused TrySchedule, Pebble does not call it again until Schedule has returned false.
 		for event := s.requested; ; {
 			select {
@@ -36,6 +38,7 @@ func (s *compactionScheduler) start(ctx context.Context, db pebble.DBForCompacti
 			}
 		}
 	})
+	return scheduling
 }
 
 // TrySchedule always refuses, which leaves the compaction to the loop.
