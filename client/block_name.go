@@ -12,9 +12,8 @@ type deferredName struct {
 	Evidence []byte
 }
 
-// buildDeferredNameKey is in tableFragments, which is erased with the membership.
 func buildDeferredNameKey(groupID identifier, fingerprint string) []byte {
-	return tableFragments.buildKey(groupID[:], []byte("deferred name\x00"+fingerprint))
+	return append(buildDeferredPrefix(groupID), "name\x00"+fingerprint...)
 }
 
 // deferBlockedName takes an authenticated post that a block hides. It returns false if the post must be judged again in its turn.

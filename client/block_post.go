@@ -9,9 +9,13 @@ import (
 // A group's channel is read during a block, unlike a contact's. So a post that was stored before the block and is read
 // during it is kept, and is shown after the unblocking.
 
-// buildDeferredPostPrefix is in tableFragments, which is erased with the membership.
+// buildDeferredPrefix starts the keys of the group's deferred posts and names. Like the history, they outlast the membership.
+func buildDeferredPrefix(groupID identifier) []byte {
+	return tableReceived.buildKey(groupID[:], []byte("deferred "))
+}
+
 func buildDeferredPostPrefix(groupID identifier, fingerprint string) []byte {
-	return tableFragments.buildKey(groupID[:], []byte("deferred post\x00"+fingerprint))
+	return append(buildDeferredPrefix(groupID), "post\x00"+fingerprint...)
 }
 
 // deferEarlierPost keeps message, the verified content of post, if it is a text that only the current block hides.

@@ -39,18 +39,33 @@ func TestRequestFromBeforeABlockAppearsAfterIt(t *testing.T) {
 	expectEqual(t, "request count", owner.countRequests(), 1)
 }
 
-func TestPostFromBeforeABlockOutlastsADeparture(t *testing.T) {
-	s, alice, bob, _ := newContactPair(t)
+// leaveWithDeferredPost has bob fetch alice's post during a later block, and then leave the group.
+func leaveWithDeferredPost(t *testing.T) (s *simulation, alice, bob *member, post Message) {
+	s, alice, bob, _ = newContactPair(t)
 	id := s.createGroup(alice, bob)
 	bob.isOffline = true
-	texts := s.exchangeTexts(id, "before ", 1, alice)
-	s.runRounds(10)
+	post = alice.sendText(id, "before the block")
+	s.runRounds(20)
 	bob.setMemberBlocked(alice, true)
 	bob.isOffline = false
 	s.runUntilIdle()
 	testutil.PanicOnError(bob.LeaveGroup(id))
 	s.runUntilIdle()
 	s.runRounds(300)
+	s.expectTexts(bob, id)
+	return s, alice, bob, post
+}
+
+func TestPostFromBeforeABlockOutlastsADeparture(t *testing.T) {
+	s, alice, bob, post := leaveWithDeferredPost(t)
 	bob.setMemberBlocked(alice, false)
-	testutil.ExpectFailure(t, "a departure erases the posts that wait for an unblocking", bob.compareTexts(id, texts...))
+	s.expectTexts(bob, post.ConversationID, post.Text)
+}
+
+func TestDeletingAChatErasesItsDeferredPosts(t *testing.T) {
+	_, _, bob, post := leaveWithDeferredPost(t)
+	testutil.PanicOnError(bob.DeleteConversation(post.ConversationID))
+	bob.db.View(func() {
+		expectEqual(t, "count of deferred values", len(bob.db.ListKeys(buildDeferredPrefix(parseIdentifier(post.ConversationID)))), 0)
+	})
 }

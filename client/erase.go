@@ -25,6 +25,7 @@ func (e *conversationEraser) deleteContent(conversation *conversationRecord) {
 		}
 	}
 	e.requests.takeRequests(id)
+	e.db.DeletePrefix(buildDeferredPrefix(id))
 	for _, t := range []table{tableGaps, tableHeld, tableAuthors, tableSentEnvelopes, tableHistoryEvents, tableGroupOutcomes, tableDrafts} {
 		e.db.DeletePrefix(t.buildKey(id[:]))
 	}

@@ -8,6 +8,6 @@
 
 **Fix.** Such a post is verified and kept, and is shown at the unblocking if it can still be reported. Showing it at once would let a blocked member's backlog go on appearing. A request had the same fault. It is now stored, and hidden like one that was read before the block.
 
-**Cost.** The profile holds those posts for up to 32 days. A departure before the unblocking still erases them, which an expected failure shows.
+**Cost.** The profile holds those posts for up to 32 days.
 
 **Test.** `client/block_post_test.go`.
