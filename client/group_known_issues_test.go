@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/sha256"
 	"fmt"
-	"strings"
 	"testing"
 
 	"hushmarket.example/hush/client/internal/group"
@@ -150,13 +149,4 @@ func TestMemberWhoReadADiscardedRemovalStays(t *testing.T) {
 	s.runOnly(target)
 	s.runOnly(s.members...)
 	expectGroupIssue(t, "a member who read a removal stays out although the merge discards it", target.findConversation(id).State, ConversationActive)
-}
-
-func TestEarlierMemberOfAFloodedGroupShowsTheOriginalPost(t *testing.T) {
-	t.Parallel()
-	_, err := modelCase{"groupFloods", 407, false}.computeDigest(t, false)
-	if err != nil && !strings.Contains(err.Error(), "second_tag") {
-		t.Fatal(err)
-	}
-	testutil.ExpectFailure(t, "during a flood, a member can show a post under another tag than its author's", err)
 }

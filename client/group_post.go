@@ -155,20 +155,26 @@ func (p *groupPosts) applyGroupContent(conversation *conversationRecord, post re
 		message.Content.Kind == franking.KindGroupName && post.laterRole != group.RoleAdmin:
 		return false // These fragments may be copies of ones that precede the change of role.
 	case message.Content.Kind == franking.KindText:
-		if message.Author == p.profile.MemberKey {
-			if held := p.messages.findMessage(message.ID); held != nil {
-				p.messages.settleHeldMessage(held, message.Round)
-				break
-			}
-		}
-		if name := message.pairedName; name != nil && name.Author != p.profile.MemberKey {
-			p.messages.insertPairedName(conversation, name)
-		}
-		p.messages.insertText(conversation, message)
+		p.applyText(conversation, message)
 	case message.Content.Kind == franking.KindDisplayName && message.Author != p.profile.MemberKey:
 		p.messages.insertName(conversation, message, message.Content.Text)
 	case message.Content.Kind == franking.KindGroupName:
 		p.applyGroupName(conversation, post, message)
 	}
 	return true
+}
+
+// applyText takes an accepted text. The history has its ID only in the cases that isDuplicate exempts.
+func (p *groupPosts) applyText(conversation *conversationRecord, message *messageRecord) {
+	switch stored := p.messages.findMessage(message.ID); {
+	case stored == nil:
+		if name := message.pairedName; name != nil && name.Author != p.profile.MemberKey {
+			p.messages.insertPairedName(conversation, name)
+		}
+		p.messages.insertText(conversation, message)
+	case p.messages.prefersCopy(stored, message.Round):
+		p.messages.replaceEvidence(stored, message)
+	default:
+		p.messages.settleHeldMessage(stored, message.Round)
+	}
 }

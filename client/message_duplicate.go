@@ -60,6 +60,8 @@ func (t *messageTable) isDuplicate(ownerID identifier, envelope *receivedEnvelop
 		var mark receivedMark
 		t.db.LoadValue(tableReceived.buildKey(envelope.id[:]), &mark)
 		return mark.ContactID.isZero() || mark.ContactID == ownerID || t.db.HasKey(buildTombstoneKey(ownerID, envelope.id))
+	case message.ConversationID == ownerID && t.prefersCopy(message, envelope.head.Round):
+		return false
 	case message.ConversationID == ownerID:
 		if held := (outboxEntry{ConversationID: ownerID, MessageID: message.ID}); message.State == MessageHeld && t.db.LoadValue(buildHeldKey(&held), &held) && !held.IsPartlyShown {
 			if held.Route.Kind == routePost {

@@ -1,0 +1,22 @@
+package client
+
+import "hushmarket.example/hush/franking"
+
+// Each copy of a post has its own round, tag and evidence. A member shows the first that it reads. If a change has overtaken
+// a backlog, that may be the copy for a new member. The original then replaces it, as a reading in order would have it.
+
+// prefersCopy reports whether the head of round replaces that of message, if it is valid.
+func (t *messageTable) prefersCopy(message *messageRecord, round uint64) bool {
+	if t.conversations.byID[message.ConversationID].Group == nil || message.Content.Kind != franking.KindText || message.Author == t.profile.MemberKey && !message.IsRecovered {
+		return false
+	}
+	return t.clock.getFirstTimelyRound(message.Round) <= round && round < message.Round
+}
+
+// replaceEvidence gives shown the round, the tag and the evidence of verified, another copy of its post.
+func (t *messageTable) replaceEvidence(shown, verified *messageRecord) {
+	shown.Round, shown.Tag, shown.TimeMs = verified.Round, verified.Tag, min(shown.TimeMs, verified.TimeMs)
+	t.putMessage(shown)
+	t.db.Put(tableEvidence.buildKey(shown.ID[:]), verified.evidence)
+	t.conversations.emitConversation(t.conversations.byID[shown.ConversationID])
+}
