@@ -21,19 +21,6 @@ func expectGroupIssue[T comparable](t *testing.T, knownIssue string, actual, exp
 	testutil.ExpectFailure(t, knownIssue, err)
 }
 
-func TestReadersAgreeOnAPostBeforeARepeatedRemoval(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Removed", "Reader")
-	admin, removed, reader, backupRound := s.members[0], s.members[1], s.members[2], s.round
-	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
-	s.runOnly(admin)
-	s.restoreServers(backupRound)
-	removed.sendText(id, "before the repetition")
-	s.runOnly(removed)
-	s.runOnly(admin)
-	s.runOnly(reader)
-	expectGroupIssue(t, "readers can disagree on a post that precedes the repetition of its author's removal", len(reader.listTexts(id)), len(admin.listTexts(id)))
-}
-
 func TestMemberWhoMissedAnExpiredChangeReadsTheRetainedPosts(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader", "Removed")
 	admin, reader, removed := s.members[0], s.members[1], s.members[2]
@@ -60,6 +47,13 @@ func TestLostRemovalHoldsWhileItsWitnessesAreOffline(t *testing.T) {
 	poster.sendText(id, "after the removal")
 	s.runOnly(poster, removed)
 	expectGroupIssue(t, "a lost removal holds only once a member who saw it has been online", len(removed.listTexts(id)), 0)
+}
+
+func TestReaderRefusesAPostBeforeALostRemovalIsRepeated(t *testing.T) {
+	s, post := postBeforeRepetition(t, (*simulation).restoreServers, removeAuthor)
+	reader := s.members[2]
+	s.runOnly(reader)
+	expectGroupIssue(t, "a lost removal holds only once a member who saw it has been online", len(reader.listTexts(post.ConversationID)), 0)
 }
 
 func TestForkWithoutACommonAdminMerges(t *testing.T) {

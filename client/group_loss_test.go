@@ -6,6 +6,7 @@ import (
 
 	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -140,4 +141,57 @@ func TestAdminsDepartureSurvivesARivalOfItsLostDemotion(t *testing.T) {
 		s.runOnly(admin, leaver)
 		s.expectRoster(id, "Admin*", admin)
 	})
+}
+
+// postBeforeRepetition has the servers lose the admin's change, and Author post before the admin returns.
+func postBeforeRepetition(t *testing.T, loseRecords func(*simulation, uint64), change func(id string, admin, author *member) error) (*simulation, Message) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Reader")
+	admin, author, backupRound := s.members[0], s.members[1], s.round
+	testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
+	s.runOnly(admin)
+	testutil.PanicOnError(change(id, admin, author))
+	s.runOnly(admin)
+	loseRecords(s, backupRound)
+	post := author.sendText(id, "before the repetition")
+	s.runOnly(author)
+	return s, post
+}
+
+func removeAuthor(id string, admin, author *member) error {
+	return admin.RemoveGroupMember(id, author.GetProfile().Member)
+}
+
+func TestReadersAgreeOnAPostBeforeARepeatedRemoval(t *testing.T) {
+	restrictGroup := func(id string, admin, _ *member) error { return admin.SetAnnouncementOnly(id, true) }
+	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+		for _, change := range []func(string, *member, *member) error{removeAuthor, restrictGroup} {
+			s, post := postBeforeRepetition(t, loseRecords, change)
+			admin, author, reader := s.members[0], s.members[1], s.members[2]
+			for _, m := range []*member{admin, reader} {
+				s.runOnly(m)
+				s.expectTexts(m, post.ConversationID)
+			}
+			s.runOnly(author)
+			expectEqual(t, "state", author.getState(post), MessageHeld)
+		}
+	})
+}
+
+func TestBackdatedRepetitionHidesNoEarlierPost(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author", "Reader")
+	admin, author, reader := s.members[0], s.members[1], s.members[2]
+	post := author.sendText(id, "before the interruption")
+	s.runOnly(admin, author)
+	s.skipTime(time.Minute)
+	testutil.PanicOnError(admin.updateConversation(id, func(conversation *conversationRecord) error {
+		state := conversation.Group.state
+		change := testutil.RequireValue(state.BuildChange(nil, [][32]byte{author.profile.MemberKey}, false))
+		envelope := admin.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_GroupChange{GroupChange: change}})
+		admin.outbox.resendEnvelope(admin.forks.newRepetition(conversation, deriveForkKey(state.Key), 1, envelope))
+		return nil
+	}))
+	s.runOnly(admin)
+	s.runOnly(reader)
+	s.expectRoster(id, "Admin* Reader", reader)
+	s.expectTexts(reader, id, post.Text)
 }

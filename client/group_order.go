@@ -141,7 +141,7 @@ func (o *groupOrder) awaitsGroupChannel(r *reader, round uint64) bool {
 		conversation := o.conversations.byID[r.ownerID]
 		return !o.hasReadChanges(conversation, round-1) || r.kind == channelCheck && o.awaitsRepetition(conversation, round-1, maxCatchUpBacklogCount)
 	case channelGroup:
-		return o.awaitsChanges(r, round) || !o.connection.isBackground && o.awaitsRepetition(o.conversations.byID[r.ownerID], round-1, maxBacklogCount)
+		return o.awaitsChanges(r, round) || o.mayFollowRepeatedChange(o.conversations.byID[r.ownerID], round)
 	case channelChange:
 		return o.awaitsPosts(r, round) || o.awaitsRepetition(o.conversations.byID[r.ownerID], round, maxBacklogCount)
 	case channelSnapshot:

@@ -105,7 +105,7 @@ func (p *groupPosts) receivePost(conversation *conversationRecord, key channel.K
 func (p *groupPosts) findLowestLaterRole(g *groupRecord, key channel.Key, author group.Member, round uint64) group.Role {
 	role, isLater := group.RoleAdmin, false
 	for _, retired := range g.Retired {
-		if isLater = isLater || retired.Key == key; isLater && retired.successor != nil && p.clock.getChangeRound(&retired) < round {
+		if isLater = isLater || retired.Key == key; isLater && retired.successor != nil && cmp.Or(retired.OriginalRound, p.clock.getChangeRound(&retired)) < round {
 			role = min(role, retired.successor.FindRole(author))
 		}
 	}

@@ -57,6 +57,8 @@ type groupRecord struct {
 type retiredChannel struct {
 	Key       channel.Key
 	LastRound uint64
+	// OriginalRound is the result of boundOriginalRound for the change.
+	OriginalRound uint64 `cbor:",omitzero"`
 
 	// state is the channel's version, and successor the next. Both are nil if they were not stored.
 	state, successor *group.State

@@ -38,6 +38,15 @@ func (g *groupRecord) findInterruptionEnd() uint64 {
 	return 0
 }
 
+// boundOriginalRound returns the round after which a change of the current version refuses posts, or 0 if claimedRound is 0.
+// claimedRound is from a repetition, whose writer could otherwise hide the posts from before the interruption.
+func (f *groupForks) boundOriginalRound(g *groupRecord, claimedRound uint64) uint64 {
+	if claimedRound == 0 || g.Interruption.containsRound(claimedRound) || g.LostRounds.containsRound(claimedRound) {
+		return claimedRound
+	}
+	return max(claimedRound, g.findInterruptionEnd())
+}
+
 // findCurrentWatch returns the watch of the current version's fork channel, or nil.
 func (g *groupRecord) findCurrentWatch() *forkWatch {
 	if index := slices.IndexFunc(g.ForkWatches, func(w *forkWatch) bool { return w.SuccessorID.isZero() }); index >= 0 {
@@ -55,6 +64,26 @@ func (o *groupOrder) awaitsRepetition(conversation *conversationRecord, round, m
 	}
 	r := o.readers.findReader(conversation.ID, w.Key)
 	return r.hasPendingRecord(round) && r.countPending() <= maxPendingCount
+}
+
+// mayFollowRepeatedChange reports whether a post of round waits for the fork channel. A repeated change counts from the
+// round of its original, so a member who was away reads every repetition of that time before any post.
+func (o *groupOrder) mayFollowRepeatedChange(conversation *conversationRecord, round uint64) bool {
+	g := conversation.Group
+	if g.findCurrentWatch() == nil {
+		return false
+	}
+	lastRound := g.GapRound
+	if o.connection.isBackground {
+		lastRound = min(lastRound, o.connection.status.SyncRound)
+	} else if o.awaitsRepetition(conversation, round-1, maxBacklogCount) {
+		return true
+	}
+	// A later repetition waits for this change, which waits for the post.
+	if cursors := o.readers.findChangeReader(conversation).cursors; len(cursors) > 0 && cursors[0].PeekRecord() != nil {
+		lastRound = min(lastRound, cursors[0].PeekRecord().Round-1)
+	}
+	return o.awaitsRepetition(conversation, lastRound, maxCatchUpBacklogCount)
 }
 
 // mayLackRepetition reports whether a member who was away has yet to learn of an interruption, or to read what followed it.

@@ -64,7 +64,7 @@ func (v *groupVersions) setGroupState(conversation *conversationRecord, state *g
 func (v *groupVersions) retireVersion(conversation *conversationRecord, successor *group.State, post receivedPost) {
 	g := conversation.Group
 	v.forks.recordSuccession(conversation, successor, post)
-	g.Retired = append(g.Retired, retiredChannel{g.state.Key, post.completionRound + v.network.CountRoundsCeil(maxGroupLag), g.state, successor})
+	g.Retired = append(g.Retired, retiredChannel{g.state.Key, post.completionRound + v.network.CountRoundsCeil(maxGroupLag), v.forks.boundOriginalRound(g, post.originalRound), g.state, successor})
 	v.db.PutValue(buildRetiredKey(conversation, g.state.Key), retiredStates{g.state.EncodeSnapshot(), successor.EncodeSnapshot()})
 	v.db.PutValue(buildVersionKey(conversation, deriveIdentifier(g.state.Key[:])), post.getOriginalRound())
 }

@@ -40,7 +40,8 @@ func (s *readScheduler) isRepetitionAwaited(r *reader) bool {
 	conversation := s.conversations.byID[r.ownerID]
 	g := conversation.Group
 	return g.findCurrentWatch() == g.findForkWatch(r.key) &&
-		(!s.connection.isBackground || g.IsChangeExpected || len(s.outbox.listEntries(conversation, routePost, routeChange)) > 0 && s.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount))
+		(!s.connection.isBackground || g.IsChangeExpected || s.groupOrder.awaitsRepetition(conversation, s.connection.status.SyncRound, maxCatchUpBacklogCount) ||
+			len(s.outbox.listEntries(conversation, routePost, routeChange)) > 0 && s.groupOrder.mayLackRepetition(conversation, maxCatchUpBacklogCount))
 }
 
 // prioritizeReads adjusts the flow of r's reads during a catch-up, and in the background. It puts new messages, and
