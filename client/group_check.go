@@ -96,6 +96,7 @@ func (c *groupChecks) recordGap(conversation *conversationRecord, firstRound, la
 	c.db.SaveRecord(conversation)
 	if firstRound < c.clock.getFirstLiveRound(lastRound) {
 		g.MayBeStale, g.IsCheckDue = true, true
+		c.forks.watchRenewals(conversation, lastRound)
 		c.conversations.saveConversation(conversation)
 	}
 }

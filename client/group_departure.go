@@ -99,10 +99,6 @@ func (e *conversationEraser) deleteExceptDepartures(conversation *conversationRe
 
 // isOwnDeparture reports whether sent repeats a result of announceMembershipEnd.
 func (p *profileRecord) isOwnDeparture(sent *sentEnvelope) bool {
-	record := sent.joinFragments()
-	if sent.Route.Kind != routeFork || record[0] != forkRepetition || !group.HasAuthorPrefix(record[repetitionHeaderSize:], p.MemberKey) {
-		return false
-	}
-	payload, _ := hushpb.Unmarshal[hushpb.Payload](record[repetitionHeaderSize+group.PostHeaderSize:])
-	return payload.GetHasLeft()
+	envelope, payload := sent.parseRepetition()
+	return group.HasAuthorPrefix(envelope, p.MemberKey) && payload.GetHasLeft()
 }

@@ -47,6 +47,8 @@ type forkRecord struct {
 	LostRounds roundRange `cbor:",omitzero"`
 	// InterruptionEnds holds the last rounds of the interruptions since VersionRound, ascending.
 	InterruptionEnds []uint64 `cbor:",omitempty"`
+	// ReturnRound ended this member's newest absence of over directory.MessageLifetime, or is 0.
+	ReturnRound uint64 `cbor:",omitzero"`
 	// PendingClaims follow the intents that repeat the changes of an abandoned branch.
 	PendingClaims []pendingClaim `cbor:",omitempty"`
 }
@@ -83,7 +85,7 @@ type forkWatch struct {
 	WithdrawnID identifier `cbor:",omitzero"`
 	// FirstRound follows the first interruption that affects the version.
 	FirstRound uint64 `cbor:",omitzero"`
-	// InterruptionRound ends the newest interruption that affects the version.
+	// InterruptionRound ends the newest interruption or long absence that affects the version.
 	InterruptionRound uint64
 	// IsLost means that an interruption covers the change to SuccessorID.
 	IsLost, IsWritten, IsNotified bool
@@ -151,7 +153,8 @@ func (f *groupForks) recordSuccession(conversation *conversationRecord, successo
 	}
 	f.db.PutValue(applied.buildKey(conversation), applied)
 	if w := g.findForkWatch(applied.ForkKey); w != nil {
-		w.SuccessorID, w.IsLost = applied.SuccessorID, g.LostRounds.containsRound(applied.Round) || g.Interruption.containsRound(applied.Round) || post.originalRound != 0
+		isLost := g.LostRounds.containsRound(applied.Round) || g.Interruption.containsRound(applied.Round) || post.originalRound != 0
+		w.SuccessorID, w.IsLost = applied.SuccessorID, isLost && !f.clock.isExpired(applied.Round)
 		f.removeDivergedNotice(conversation)
 	}
 }
@@ -196,9 +199,12 @@ func (f *groupForks) watchForks(conversation *conversationRecord, interruption r
 	f.db.SaveRecord(conversation)
 }
 
-// watchCurrentFork reads the fork channel of a version that precedes the end of the newest interruption, or that is adopted.
+// watchCurrentFork reads the fork channel of a version that precedes the end of the newest interruption, that is adopted,
+// or whose change may have expired.
 func (f *groupForks) watchCurrentFork(conversation *conversationRecord) {
-	if g := conversation.Group; g.state != nil && g.Interruption.LastRound != 0 && (g.IsAdopted || g.Interruption.LastRound >= g.VersionRound) && !f.clock.isExpired(g.Interruption.LastRound) {
+	g := conversation.Group
+	isInterrupted := g.Interruption.LastRound != 0 && (g.IsAdopted || g.Interruption.LastRound >= g.VersionRound) && !f.clock.isExpired(g.Interruption.LastRound)
+	if g.state != nil && (isInterrupted || f.clock.mayLackExpiredChange(g)) {
 		f.addForkWatch(conversation, deriveForkKey(g.state.Key))
 	}
 }
@@ -214,9 +220,12 @@ func (f *groupForks) addForkWatch(conversation *conversationRecord, key channel.
 		g.ForkWatches = append(g.ForkWatches, w)
 		f.readers.updateReaders(conversation)
 		w.FirstRound = min(cmp.Or(g.findInterruptionEnd(), g.Interruption.LastRound), g.Interruption.LastRound) + 1
+		if f.clock.mayLackExpiredChange(g) {
+			w.FirstRound = f.clock.getFirstLiveRound(g.ReturnRound)
+		}
 		f.readers.probeChannel(f.readers.findReader(conversation.ID, key), w.FirstRound, f.clock.BroadcastRound)
 	}
-	w.InterruptionRound = max(w.InterruptionRound, g.Interruption.LastRound)
+	w.InterruptionRound = max(w.InterruptionRound, g.Interruption.LastRound, g.ReturnRound)
 	return w
 }
 

@@ -21,23 +21,6 @@ func expectGroupIssue[T comparable](t *testing.T, knownIssue string, actual, exp
 	testutil.ExpectFailure(t, knownIssue, err)
 }
 
-func TestMemberWhoMissedAnExpiredChangeReadsTheRetainedPosts(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader", "Removed")
-	admin, reader, removed := s.members[0], s.members[1], s.members[2]
-	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
-	s.runOnly(admin)
-	expected := []string{"day 11", "day 22", "day 33"}
-	for _, text := range expected {
-		s.skipDaysWithExpiry(11)
-		admin.sendText(id, text)
-		s.runOnly(admin)
-	}
-	removed.sendText(id, "after the removal")
-	s.runOnly(removed)
-	s.runOnly(admin, reader)
-	testutil.ExpectFailure(t, "after a change that is over 30 days old, a member can lack recent posts and show a removed member's", reader.compareTexts(id, expected...))
-}
-
 func TestLostRemovalHoldsWhileItsWitnessesAreOffline(t *testing.T) {
 	s, id := newGroupWithAdmins(t, 1, "Admin", "Poster", "Removed")
 	admin, poster, removed, backupRound := s.members[0], s.members[1], s.members[2], s.round
@@ -54,6 +37,18 @@ func TestReaderRefusesAPostBeforeALostRemovalIsRepeated(t *testing.T) {
 	reader := s.members[2]
 	s.runOnly(reader)
 	expectGroupIssue(t, "a lost removal holds only once a member who saw it has been online", len(reader.listTexts(post.ConversationID)), 0)
+}
+
+func TestExpiredRemovalHoldsWhileNoAdminRenewsIt(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Removed", "Reader")
+	admin, removed, reader := s.members[0], s.members[1], s.members[2]
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runOnly(admin)
+	admin.isOffline = true
+	s.skipDaysWithExpiry(33)
+	removed.sendText(id, "after the removal")
+	s.runOnly(removed, reader)
+	expectGroupIssue(t, "a member misses an expired change that no admin has renewed", len(reader.listTexts(id)), 0)
 }
 
 func TestForkWithoutACommonAdminMerges(t *testing.T) {

@@ -41,7 +41,7 @@ func (g *groupRecord) findInterruptionEnd() uint64 {
 // boundOriginalRound returns the round after which a change of the current version refuses posts, or 0 if claimedRound is 0.
 // claimedRound is from a repetition, whose writer could otherwise hide the posts from before the interruption.
 func (f *groupForks) boundOriginalRound(g *groupRecord, claimedRound uint64) uint64 {
-	if claimedRound == 0 || g.Interruption.containsRound(claimedRound) || g.LostRounds.containsRound(claimedRound) {
+	if claimedRound == 0 || f.clock.mayLackExpiredChange(g) || g.Interruption.containsRound(claimedRound) || g.LostRounds.containsRound(claimedRound) {
 		return claimedRound
 	}
 	return max(claimedRound, g.findInterruptionEnd())
@@ -61,6 +61,9 @@ func (o *groupOrder) awaitsRepetition(conversation *conversationRecord, round, m
 	w := conversation.Group.findCurrentWatch()
 	if w == nil {
 		return false
+	}
+	if o.clock.mayLackExpiredChange(conversation.Group) { // Each day's probe counts as a record.
+		maxPendingCount = maxCatchUpBacklogCount
 	}
 	r := o.readers.findReader(conversation.ID, w.Key)
 	return r.hasPendingRecord(round) && r.countPending() <= maxPendingCount
@@ -102,6 +105,16 @@ func (f *groupForks) newRepetition(conversation *conversationRecord, forkKey cha
 		ConversationID: conversation.ID, Route: route{Kind: routeFork, Key: forkKey}, FirstRound: round, OriginalRound: round,
 		Fragments: channel.Split(record, f.network.OnionLayout.RecordBodySize, true),
 	}
+}
+
+// parseRepetition returns the signed envelope that s repeats, and its payload. Both are nil unless s is a repetition.
+func (s *sentEnvelope) parseRepetition() ([]byte, *hushpb.Payload) {
+	if s.Route.Kind != routeFork || s.Fragments[0].Data[0] != forkRepetition {
+		return nil, nil
+	}
+	envelope := s.joinFragments()[repetitionHeaderSize:]
+	payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope[group.PostHeaderSize:])
+	return envelope, payload
 }
 
 // retainRepetition takes a repetition whose newest copy is in storedRound, and writes it now if isDue.
@@ -147,7 +160,8 @@ func (c *groupChanges) receiveRepetition(conversation *conversationRecord, key c
 	switch end := g.findInterruptionEnd(); {
 	case payload.GetGroupLeave() || payload.GetHasLeft():
 		c.applyDeparture(conversation, post)
-	case payload.GetGroupChange() != nil && key == deriveForkKey(g.state.Key) && end != 0 && end < envelope.completionRound:
+	case payload.GetGroupChange() != nil && key == deriveForkKey(g.state.Key) &&
+		(end != 0 && end < envelope.completionRound || c.clock.mayLackExpiredChange(g) && c.clock.isExpired(post.originalRound)):
 		post.originalRound = min(max(post.originalRound, g.VersionRound), envelope.completionRound)
 		c.applyChange(conversation, post)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"hushmarket.example/hush/client/internal/channel"
@@ -97,7 +98,7 @@ func (f *indexFollower) matchHints(index session.Index, previousRound uint64) {
 // probeBroadcastChannels replaces the broadcast hints up to lastRound, which the client did not stream, with probes of each channel.
 func (f *indexFollower) probeBroadcastChannels(lastRound uint64) {
 	firstRound := f.clock.BroadcastRound + 1
-	for _, r := range f.readers.broadcast.list {
+	for _, r := range slices.Clone(f.readers.broadcast.list) { // recordGap can change the table.
 		f.readers.probeChannel(r, firstRound, lastRound)
 		if r.kind == channelGroup && firstRound <= lastRound {
 			f.groupChecks.recordGap(f.conversations.byID[r.ownerID], firstRound, lastRound)
@@ -118,6 +119,7 @@ func (f *indexFollower) sweepTransients() {
 	if round < f.clock.SweepRound+f.network.CountRounds(24*time.Hour) {
 		return
 	}
+	f.groupChecks.renewChanges()
 	f.db.DeleteTransients(store.Span{Start: tableIdleCursors.buildKey(), End: tableEnd.buildKey()}, round-min(round, f.network.CountRounds(directory.ReportWindow)))
 	f.contacts.sweepDismissed()
 	f.clock.SweepRound = round

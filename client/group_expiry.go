@@ -1,0 +1,54 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/internal/protocol/directory"
+)
+
+// A change expires like any record, and its version's channel then looks current. So admins renew their group's newest
+// changes as repetitions (group_repeat.go), which a member reads after an absence of over directory.MessageLifetime.
+
+const (
+	// changeRenewalInterval is the age from which a change's newest copy is renewed.
+	changeRenewalInterval = directory.MessageLifetime / 2
+	// maxRenewedChangeCount bounds an admin's writes. It also keeps a member's probes, about 90 for each version, within one catch-up.
+	maxRenewedChangeCount = 32
+)
+
+// renewChanges precedes each sweep of the retained repetitions.
+func (c *groupChecks) renewChanges() {
+	round := c.clock.getCurrentRound()
+	for _, conversation := range scanByID(c.conversations.byID) {
+		g := conversation.Group
+		if g == nil || !c.profile.isAdmin(conversation) || !c.announcer.isEagerAnnouncer(conversation) {
+			continue
+		}
+		changes := slices.DeleteFunc(c.outbox.listSentEnvelopes(conversation), func(sent *database.Transient[sentEnvelope]) bool {
+			_, payload := sent.Value.parseRepetition()
+			return payload.GetGroupChange() == nil || g.IsAdopted && sent.Value.OriginalRound < g.WelcomeRound // A snapshot may have abandoned it.
+		})
+		slices.SortFunc(changes, func(a, b *database.Transient[sentEnvelope]) int {
+			return cmp.Compare(a.Value.OriginalRound, b.Value.OriginalRound)
+		})
+		for _, sent := range changes[max(len(changes)-maxRenewedChangeCount, 0):] {
+			if sent.Round+c.network.CountRounds(changeRenewalInterval) <= round {
+				c.forks.retainRepetition(sent.Value, round, true)
+			}
+		}
+	}
+}
+
+// mayLackExpiredChange reports whether a change of g's current version may have expired during a recent absence.
+func (c *roundClock) mayLackExpiredChange(g *groupRecord) bool {
+	return g.ReturnRound != 0 && !c.isExpired(g.ReturnRound) && g.VersionRound < c.getFirstLiveRound(max(g.ReturnRound, c.getCurrentRound()))
+}
+
+// watchRenewals follows an absence that ended in returnRound, and whose first records have expired.
+func (f *groupForks) watchRenewals(conversation *conversationRecord, returnRound uint64) {
+	conversation.Group.ReturnRound = returnRound
+	f.watchCurrentFork(conversation)
+	f.readers.probeChannel(f.readers.findReader(conversation.ID, deriveForkKey(conversation.Group.state.Key)), 0, returnRound)
+}

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestMemberWhoMissedAnExpiredChangeReadsTheRetainedPosts(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Reader", "Removed")
+	admin, reader, removed := s.members[0], s.members[1], s.members[2]
+	testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+	s.runOnly(admin)
+	expected := []string{"day 11", "day 22", "day 33"}
+	for _, text := range expected {
+		s.skipDaysWithExpiry(11)
+		admin.sendText(id, text)
+		s.runOnly(admin)
+	}
+	post := removed.sendText(id, "after the removal")
+	s.runOnly(removed)
+	s.runOnly(admin, reader)
+	s.expectTexts(reader, id, expected...)
+	expectEqual(t, "state", removed.getState(post), MessageFailed)
+}
+
+// The removed member's client ignores its absence, and so posts. Nobody else is online with the reader.
+func TestReturningMemberAppliesExpiredChangesAlone(t *testing.T) {
+	for _, variant := range []string{"foreground", "background", "live", "restored", "interrupted"} {
+		t.Run(variant, func(t *testing.T) {
+			s, id := newGroupWithAdmins(t, 1, "Admin", "Reader", "Removed", "Author")
+			admin, reader, removed, author := s.members[0], s.members[1], s.members[2], s.members[3]
+			backup := reader.takeBackup()
+			testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
+			s.runOnly(admin, author)
+			testutil.PanicOnError(admin.RemoveGroupMember(id, removed.GetProfile().Member))
+			s.runOnly(admin, author)
+			for day := 13; day <= 65; day += 13 {
+				s.skipDaysWithExpiry(13)
+				author.sendText(id, fmt.Sprint("day ", day))
+				testutil.PanicOnError(admin.SetAnnouncementOnly(id, false))
+				s.runOnly(admin, author)
+			}
+			removed.clock.IndexRound, removed.clock.BroadcastRound = s.round, s.round
+			post := removed.sendText(id, "after the removal")
+			s.runOnly(removed)
+			expectEqual(t, "state", removed.getState(post), MessageDelivered)
+			switch variant {
+			case "background":
+				reader.connection.isBackground, reader.slotCount = true, 256
+			case "live":
+				s.enableLiveReads()
+			case "restored":
+				reader = s.restoreItems(backup)
+			}
+			if variant != "interrupted" { // The indexes would show the skipped days as interruptions.
+				reader.clock.IndexRound = s.round
+			}
+			removed.isOffline, reader.isOffline, reader.connection.status.SyncRound = true, false, s.round
+			s.runUntil(func() bool { return len(reader.listTexts(id)) >= 3 })
+			reader.connection.isBackground = false
+			reader.Client.events.invalidateStatus()
+			s.runOnly(reader)
+			s.expectTexts(reader, id, "day 39", "day 52", "day 65")
+			expectEqual(t, "roster", reader.describeRoster(id), "Admin* Author Reader")
+			expectEqual(t, "notice of a fork", reader.hasNoticeKind(NoticeGroupDiverged), false)
+		})
+	}
+}
