@@ -78,6 +78,7 @@ func (c *Client) WaitVerdict(ctx context.Context, reportID string) (Report, erro
 
 // RefreshReports asks for the verdict and the resolution of every submitted report now, and blocks until it has read
 // those that exist. It needs Run. A running client asks by itself, at random times that reveal less.
+// A restored profile first recovers the reports that followed its backup.
 // It returns ErrSuspended while the entry refuses the member.
 func (c *Client) RefreshReports(ctx context.Context) error {
 	return c.reports.refreshReports(ctx, &c.connection)

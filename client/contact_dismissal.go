@@ -44,14 +44,37 @@ func (s *contactSync) eraseContact(conversation *conversationRecord) {
 	}
 }
 
-// requestByText makes a former contact's text a request.
+// requestByText makes a former contact's text a request, unless another copy of the profile has declined it.
 func (s *contactSync) requestByText(conversation *conversationRecord, message *messageRecord) {
+	if s.messages.isDeclinedText(message) {
+		s.messages.markDeclinedTextRead(message)
+		return
+	}
 	if conversation.DisplayName == "" && conversation.State == conversationDismissed {
 		s.sendContactState(conversation, true) // The answer has the name.
 	}
 	conversation.State = ConversationRequested
 	s.requests.putRequest(message, requestRecord{FirstRound: s.clock.getCurrentRound(), IsText: true})
 	s.conversations.saveConversation(conversation)
+}
+
+// dismissDeclinedTexts ends each request by text whose messages another copy of the profile has all answered.
+func (s *contactSync) dismissDeclinedTexts() {
+	isUnanswered := func(id identifier) bool {
+		message := s.messages.findMessage(id)
+		return message != nil && !s.messages.isDeclinedText(message) && !s.requests.isRequestAnswered(id)
+	}
+	for id, conversation := range scanByID(s.conversations.byID) {
+		if _, isMarked := s.profile.DeclinedMarks[id]; !isMarked || conversation.State != ConversationRequested {
+			continue
+		}
+		request := s.requests.findRequest(id, conversation.Contact.MemberKey)
+		if request != nil && !isUnanswered(request.MessageID) && !slices.ContainsFunc(request.EarlierIDs, isUnanswered) {
+			s.requests.takeRequest(id, conversation.Contact.MemberKey)
+			s.messages.markDeclinedTextsRead(conversation)
+			s.dismissContact(conversation)
+		}
+	}
 }
 
 // sweepDismissed erases what dismissed conversations hold once none of it can be reported.

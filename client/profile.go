@@ -52,6 +52,8 @@ type profileRecord struct {
 	Restoration *restorationRecord
 	// ReadMarks is what this copy has read, and OtherReadMarks what the log shows of other copies.
 	ReadMarks, OtherReadMarks readMarks `cbor:",omitempty"`
+	// DeclinedMarks covers the texts of former contacts that any copy has declined.
+	DeclinedMarks readMarks `cbor:",omitempty"`
 }
 
 func (*profileRecord) GetKey() []byte { return tableProfile.buildKey() }

@@ -27,6 +27,7 @@ type profileRecovery struct {
 	timeline      *timeline
 	messages      *messageTable
 	resends       *resendTable
+	reportCopies  *reportCopies
 	readers       *readerTable
 	links         *linkTable
 	outbox        *outbox
@@ -104,6 +105,7 @@ func (p *profileRecovery) finishReplay(round uint64) {
 	p.profile.Replay = nil
 	p.db.SaveRecord(&p.profile)
 	p.markRestored(firstRound, lastRound)
+	p.reportCopies.beginSearch(firstRound, lastRound)
 	p.sender.releaseName()
 	for _, conversation := range scanByID(p.conversations.byID) {
 		contact := conversation.Contact

@@ -37,25 +37,3 @@ func TestRestoreRecoversAnUnreadTextThatHasDisappearedForItsSender(t *testing.T)
 	}
 	testutil.ExpectFailure(t, "a restore needs the sender's copy of a text that the backup cannot decrypt", err)
 }
-
-func TestRestoreDoesNotListADeclinedTextAgain(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	testutil.PanicOnError(bob.DeleteConversation(id))
-	backup := bob.takeBackup()
-	s.exchangeTexts(id, "text ", 1, alice)
-	testutil.PanicOnError(bob.DeclineRequest(s.getOnlyRequest(bob).ID))
-	var err error
-	if count := s.replaceProfile(bob, backup).countRequests(); count != 0 {
-		err = fmt.Errorf("the restored profile has %d requests, expected 0", count)
-	}
-	testutil.ExpectFailure(t, "the log lacks the answer to a former contact's text", err)
-}
-
-func TestRestoreRecoversALaterReport(t *testing.T) {
-	s, alice, bob, id := newContactPair(t)
-	message := alice.sendText(id, "threat")
-	s.runUntilIdle()
-	backup := bob.takeBackup()
-	report := testutil.RequireValue(bob.SubmitReport(message.ID, CategoryThreat))
-	testutil.ExpectFailure(t, "the log lacks reports", getError(s.replaceProfile(bob, backup).GetReport(report.ID)))
-}

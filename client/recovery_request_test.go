@@ -59,3 +59,30 @@ func TestRestoredProfileSendsInNoReplayedSession(t *testing.T) {
 	s.runUntilIdle()
 	expectError(t, getError(alice.GetMessage(sent.ID)), nil)
 }
+
+func TestRestoreDoesNotListADeclinedTextAgain(t *testing.T) {
+	for _, backupTime := range []string{"before the contact", "before the texts", "before the answer"} {
+		t.Run(backupTime, func(t *testing.T) {
+			s := newSimulation(t)
+			alice, bob := s.addMember("Alice"), s.addMember("Bob")
+			backups := map[string][]backupItem{"before the contact": bob.takeBackup()}
+			id := s.connectContacts(alice, bob)
+			testutil.PanicOnError(bob.DeleteConversation(id))
+			backups["before the texts"] = bob.takeBackup()
+			s.exchangeTexts(id, "declined ", 2, alice)
+			backups["before the answer"] = bob.takeBackup()
+			declinedID := s.getOnlyRequest(bob).ID
+			testutil.PanicOnError(bob.DeclineRequest(declinedID))
+			bob = s.replaceProfile(bob, backups[backupTime])
+			expectEqual(t, "request count", bob.countRequests(), 0)
+			expectEqual(t, "reportable text", testutil.RequireValue(bob.PreviewReport(declinedID)).Text, "declined 1")
+
+			later := alice.sendText(id, "unanswered")
+			bob = s.replaceProfile(bob, backups[backupTime])
+			expectEqual(t, "request count after a later text", bob.countRequests(), 1)
+			testutil.RequireValue(bob.AcceptRequest(later.ID, ""))
+			s.runUntilIdle()
+			s.expectTexts(bob, id, "declined 0", "declined 1", "unanswered")
+		})
+	}
+}

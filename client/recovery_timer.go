@@ -11,10 +11,15 @@ import (
 // The mailboxes keep a text after it has disappeared. So a profile logs how far it has read each contact's disappearing
 // texts, and a restored copy drops those whose timers have ended. It shows the unread ones, whose timers never started.
 
-// readMark holds the highest sequence number and the highest round of a contact's disappearing texts that have been read.
+// readMark holds the highest sequence number and the highest round of a contact's disappearing texts that have been read,
+// or of its texts that have been declined.
 type readMark struct {
 	_               struct{} `cbor:",toarray"`
 	Sequence, Round uint64
+}
+
+func (m readMark) coversMessage(message *messageRecord) bool {
+	return message.Sequence <= m.Sequence && message.Round <= m.Round
 }
 
 // readMarks maps the ID of a conversation to its readMark.
@@ -38,11 +43,11 @@ func (t *messageTable) recordReadMark(message *messageRecord) {
 	}
 }
 
-// mergeReadMark takes another copy's settingReadMark. Marks only rise, so their order is irrelevant.
-func (t *settingTable) mergeReadMark(other setting) {
+// mergeReadMark raises marks to another copy's mark. Marks only rise, so their order is irrelevant.
+func (t *settingTable) mergeReadMark(marks *readMarks, other setting) {
 	var mark readMark
 	if id := other.Key[1:]; len(id) == len(identifier{}) && !other.IsDeleted && store.Decode(other.Value, &mark) == nil {
-		t.profile.OtherReadMarks.raiseMark(identifier([]byte(id)), mark, t.clock.getFirstLiveRound(t.clock.IndexRound))
+		marks.raiseMark(identifier([]byte(id)), mark, t.clock.getFirstLiveRound(t.clock.IndexRound))
 		t.db.SaveRecord(&t.profile)
 	}
 }
@@ -55,7 +60,7 @@ func (t *messageTable) screenDisappearedText(conversation *conversationRecord, m
 
 func (t *messageTable) hasDisappeared(conversation *conversationRecord, message *messageRecord, timerSeconds uint32) bool {
 	mark, endRound := t.profile.OtherReadMarks[conversation.ID], message.Round+t.network.CountRounds(time.Duration(timerSeconds)*time.Second)
-	return timerSeconds != 0 && message.Sequence <= mark.Sequence && message.Round <= mark.Round && endRound <= t.profile.RestoredRound
+	return timerSeconds != 0 && mark.coversMessage(message) && endRound <= t.profile.RestoredRound
 }
 
 // deleteDisappearedTexts applies the rule of screenDisappearedText to the texts that the backup held unread.

@@ -120,6 +120,7 @@ type reportAttempt struct {
 type reportTable struct {
 	*environment
 	messages *messageTable
+	copies   *reportCopies
 
 	// open holds those without a final answer.
 	open []*reportRecord
@@ -127,6 +128,7 @@ type reportTable struct {
 
 func (t *reportTable) loadReports() {
 	t.open = database.ListValues[reportRecord](&t.db, tableOpenReports.buildKey())
+	t.copies.loadReportCopies()
 }
 
 func (t *reportTable) submitPreviewedReport(messageID string, category Category, preview ReportPreview, evidence []byte) (Report, error) {
@@ -161,9 +163,7 @@ func (t *reportTable) repeatReport(existing *reportRecord, category Category) (R
 	}
 	repeated, err := t.addReport(&reportRecord{ID: existing.ID, MessageID: existing.MessageID, Preview: existing.Preview}, existing.Filing.Report, category)
 	if err == nil {
-		t.db.DeleteRecord(existing)
-		existing.ID = generateIdentifier()
-		t.saveReport(existing)
+		t.replaceReportID(existing)
 	}
 	return repeated, err
 }
@@ -193,9 +193,38 @@ func (t *reportTable) addReport(report *reportRecord, encoded []byte, category C
 	return t.presentReport(report), nil
 }
 
+// importReport adds a report of another copy of the profile. Of two reports of a message, the later one has its ID.
+func (t *reportTable) importReport(report *reportRecord) {
+	if slices.ContainsFunc(t.listRecords(), func(known *reportRecord) bool { return known.Filing.Secret == report.Filing.Secret }) {
+		return
+	}
+	if existing := t.findReport(report.ID); existing != nil && isLaterReport(existing, report) {
+		report.ID = generateIdentifier()
+	} else if existing != nil {
+		t.replaceReportID(existing)
+	}
+	t.open = append(t.open, report)
+	t.saveReport(report)
+}
+
+// isLaterReport orders the reports of one message by category first, as repeatReport does.
+func isLaterReport(report, other *reportRecord) bool {
+	return cmp.Or(cmp.Compare(report.Filing.Category, other.Filing.Category), cmp.Compare(report.CreatedMs, other.CreatedMs)) > 0
+}
+
+func (t *reportTable) replaceReportID(report *reportRecord) {
+	t.db.DeleteRecord(report)
+	report.ID = generateIdentifier()
+	t.saveReport(report)
+}
+
+func (t *reportTable) listRecords() []*reportRecord {
+	return append(database.ListValues[reportRecord](&t.db, tableFinalReports.buildKey()), t.open...)
+}
+
 func (t *reportTable) listReports() ([]Report, error) {
 	reports := []Report{}
-	for _, report := range append(database.ListValues[reportRecord](&t.db, tableFinalReports.buildKey()), t.open...) {
+	for _, report := range t.listRecords() {
 		reports = append(reports, t.presentReport(report))
 	}
 	slices.SortStableFunc(reports, func(a, b Report) int { return b.CreatedAt.Compare(a.CreatedAt) })
@@ -204,6 +233,10 @@ func (t *reportTable) listReports() ([]Report, error) {
 
 // refreshReports is Client.RefreshReports. It takes the profile lock itself.
 func (t *reportTable) refreshReports(ctx context.Context, connection *connectionState) error {
+	t.db.View(func() { t.copies.isSearchRequested = t.copies.isSearching() })
+	if err := t.waitForAnswers(ctx, connection, func() bool { return !t.copies.isSearching() }); err != nil {
+		return err
+	}
 	var reports []*reportRecord
 	var previousRound uint64
 	if err := t.db.Run(func() error {
@@ -275,7 +308,9 @@ func (t *reportTable) getReport(reportID string) (*reportRecord, error) {
 
 // saveReport stores report and tells the subscribers.
 func (t *reportTable) saveReport(report *reportRecord) {
-	t.db.SaveRecord(report)
+	if t.db.SaveRecord(report); report.Answer.IsFinal() {
+		t.db.PutValue(report.GetKey(), report) // importReport may look for it before the commit.
+	}
 	t.events.emitEvent(Event{Kind: EventReport, Report: new(t.presentReport(report))})
 }
 

@@ -70,6 +70,9 @@ func (s *reportSender) appendReportFlows(flows []schedule.Flow, round uint64) []
 	}) {
 		flows = append(flows, schedule.Flow{IsBulk: true, ServedRound: &s.resolutionServedRound, StartTask: func(plan *schedule.Plan) *schedule.Task { return s.startReportTask(plan, true) }})
 	}
+	if copies := s.reports.copies; len(copies.unstored)+len(copies.search.Probes) > 0 {
+		flows = copies.appendCopyFlow(flows, round, s.reports.importReport)
+	}
 	return flows
 }
 
@@ -144,6 +147,7 @@ func (s *reportSender) completeAttempt(report *reportRecord) {
 	report.NextProbeRound = reportwire.ComputeAnswerRound(s.network, lastRound)
 	if report.Submitted == nil {
 		report.Submitted = attempt
+		s.reports.copies.enqueueCopy(report)
 		s.reports.saveReport(report)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/directory"
 )
 
@@ -91,13 +92,14 @@ func (ri *requestInbox) acceptRequest(requestID, localName string) (*conversatio
 }
 
 func (ri *requestInbox) declineRequest(requestID string) error {
-	message, _, err := ri.requests.getRequest(requestID)
+	message, request, err := ri.requests.getRequest(requestID)
 	if err != nil {
 		return err
 	}
 	ri.requests.takeRequest(message.ConversationID, message.Author)
 	if conversation := ri.conversations.byID[message.ConversationID]; conversation.Contact != nil {
-		ri.markDeclinedTextsRead(conversation)
+		ri.messages.recordDeclinedMark(request)
+		ri.messages.markDeclinedTextsRead(conversation)
 		ri.contacts.dismissContact(conversation)
 	} else {
 		ri.conversations.saveConversation(conversation)
@@ -105,13 +107,31 @@ func (ri *requestInbox) declineRequest(requestID string) error {
 	return nil
 }
 
-// markDeclinedTextsRead lets no timer end while its text can be reported.
-func (ri *requestInbox) markDeclinedTextsRead(conversation *conversationRecord) {
-	for _, message := range ri.messages.listReferencedMessages(selectUnread(conversation.ID), math.MaxInt) {
-		ri.messages.clearUnread(message)
-		ri.messages.startTimerAtLeast(message, ri.network.CloseTime(message.Round).Add(directory.ReportWindow).Sub(ri.clock.getNetworkTime()))
-		ri.messages.putMessage(message)
+// recordDeclinedMark tells the profile log that the texts of request are declined.
+func (t *messageTable) recordDeclinedMark(request requestRecord) {
+	for _, id := range append(slices.Clone(request.EarlierIDs), request.MessageID) {
+		if message := t.findMessage(id); message != nil && message.Content.Kind == franking.KindText {
+			t.profile.DeclinedMarks.raiseMark(message.ConversationID, readMark{Sequence: message.Sequence, Round: message.Round}, t.clock.getFirstLiveRound(t.clock.IndexRound))
+			t.db.SaveRecord(&t.profile)
+		}
 	}
+}
+
+func (t *messageTable) isDeclinedText(message *messageRecord) bool {
+	return message.Content.Kind == franking.KindText && t.profile.DeclinedMarks[message.ConversationID].coversMessage(message)
+}
+
+func (t *messageTable) markDeclinedTextsRead(conversation *conversationRecord) {
+	for _, message := range t.listReferencedMessages(selectUnread(conversation.ID), math.MaxInt) {
+		t.markDeclinedTextRead(message)
+	}
+}
+
+// markDeclinedTextRead lets no timer end while its text can be reported.
+func (t *messageTable) markDeclinedTextRead(message *messageRecord) {
+	t.clearUnread(message)
+	t.startTimerAtLeast(message, t.network.CloseTime(message.Round).Add(directory.ReportWindow).Sub(t.clock.getNetworkTime()))
+	t.putMessage(message)
 }
 
 // markDeclinedTextsUnread undoes markDeclinedTextsRead for disappearing texts, whose timers then start at reading.

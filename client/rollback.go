@@ -116,5 +116,6 @@ func (d *rollbackDetector) recoverLostRecords(firstRound, lastRound uint64) {
 	d.log.repeatRunEntry()
 	d.settings.relogSettings(roundRange{firstRound, lastRound})
 	d.reports.recoverReports(lastRound)
+	d.reports.copies.repeatLostCopies(roundRange{firstRound, lastRound})
 	d.notices.extendNotice(NoticeRollback, d.network.OpenTime(firstRound))
 }

@@ -38,6 +38,7 @@ func (s *settingImporter) applySettings(firstRound uint64) {
 			appliedKeys[stored.Setting.Key] = true
 		}
 	}
+	s.contacts.dismissDeclinedTexts()
 	for key := range appliedKeys {
 		stored := s.settings.byKey[key]
 		if stored.IsUnapplied, stored.OwnValue, stored.EndedTimers = false, nil, nil; stored.Setting.IsDeleted {

@@ -19,8 +19,9 @@ const (
 	settingRequest settingKind = 5 // message of an unanswered request -> true
 	settingLink    settingKind = 6 // link -> linkRecord
 	// Every listed conversation has a settingLocalName, which may be empty.
-	settingLocalName settingKind = 7 // conversation -> conversationRecord.Name
-	settingReadMark  settingKind = 8 // conversation -> readMark
+	settingLocalName    settingKind = 7 // conversation -> conversationRecord.Name
+	settingReadMark     settingKind = 8 // conversation -> readMark
+	settingDeclinedMark settingKind = 9 // conversation -> readMark
 )
 
 func (k settingKind) buildKey(id ...[]byte) string {
@@ -76,6 +77,9 @@ func (t *settingTable) collectSettings() map[string][]byte {
 	for id, mark := range t.profile.ReadMarks {
 		settings[settingReadMark.buildKey(id[:])] = store.Encode(mark)
 	}
+	for id, mark := range t.profile.DeclinedMarks {
+		settings[settingDeclinedMark.buildKey(id[:])] = store.Encode(mark)
+	}
 	for id, conversation := range scanByID(t.conversations.byID) {
 		if conversation.isListed() {
 			settings[settingLocalName.buildKey(id[:])] = store.Encode(conversation.Name)
@@ -96,7 +100,7 @@ func (t *settingTable) collectSettings() map[string][]byte {
 		}
 	}
 	for _, request := range t.requests.listRequests() {
-		if !request.IsText { // Another copy discards the message of an answered request, and must not discard a text.
+		if !request.IsText { // A settingDeclinedMark holds the answer to a text.
 			settings[settingRequest.buildKey(request.MessageID[:])] = encodedTrue
 		}
 	}

@@ -13,10 +13,16 @@ func (t *settingTable) mergeSettings(others []setting, round uint64) {
 		if other.Key == "" {
 			continue
 		}
-		if settingKind(other.Key[0]) == settingReadMark {
-			t.mergeReadMark(other)
-		} else if t.mergeSetting(other, round); settingKind(other.Key[0]) == settingContact {
+		switch settingKind(other.Key[0]) {
+		case settingReadMark:
+			t.mergeReadMark(&t.profile.OtherReadMarks, other)
+		case settingDeclinedMark:
+			t.mergeReadMark(&t.profile.DeclinedMarks, other)
+		case settingContact:
+			t.mergeSetting(other, round)
 			t.mergeSetting(deriveLocalNameSetting(other), round)
+		default:
+			t.mergeSetting(other, round)
 		}
 	}
 }

@@ -69,6 +69,7 @@ func (t *statusTracker) computeStatus() Status {
 		IsLive: t.live.isLive(), IsStalled: t.connection.status.IsStalled, IsSuspended: t.profile.IsSuspended, Suspension: t.profile.Suspension,
 	}
 	status.DataUsage, status.IsBudgetSpent = cmp.Or(t.profile.DataUsage, DataNormal), t.connection.status.IsBudgetSpent
+	status.IsRecoveringReports = t.reports.copies.isSearching()
 	status.IsStorageFull = slices.ContainsFunc(t.outbox.entries, func(entry *outboxEntry) bool { return entry.refusedRound != 0 })
 	for _, r := range t.readers.pending {
 		status.PendingReadCount += r.countPending()
@@ -100,14 +101,14 @@ func (t *statusTracker) getStatus() Status {
 	return t.published
 }
 
-// hasRecoveryWork reports whether a changed setting or a resend request has yet to be sent.
+// hasRecoveryWork reports whether a changed setting, the copy of a report or a resend request has yet to be sent.
 func (t *statusTracker) hasRecoveryWork() bool {
 	for _, resend := range t.resends.byConversation {
 		if t.resender.isResendDue(resend, 0) {
 			return true
 		}
 	}
-	return len(t.settings.unloggedKeys) > 0
+	return len(t.settings.unloggedKeys) > 0 || t.reports.copies.hasDueCopy()
 }
 
 // hasContactRepair reports whether there is recovery work, or an unsent envelope to a contact that is not a text.

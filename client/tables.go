@@ -38,6 +38,7 @@ const (
 	tableGaps             table = 42 // conversation, period, kind -> gapRecord
 	tableSettings         table = 43 // setting.Key -> settingRecord
 	tableHeld             table = 44 // conversation, message or number -> outboxEntry
+	tableReportCopies     table = 45 // copy -> reportCopyRecord
 	tableTextOrder        table = 60 // conversation, author, sequence, message -> position of a text
 	tableDrafts           table = 80 // conversation -> Draft
 

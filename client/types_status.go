@@ -78,6 +78,8 @@ type Status struct {
 	DataUsage DataUsage `json:"data_usage"`
 	// IsStorageFull means that the servers have refused an unsent message for lack of disk space. The client keeps trying.
 	IsStorageFull bool `json:"is_storage_full"`
+	// IsRecoveringReports means that a restored profile may still lack reports. [Client.RefreshReports] recovers them at once.
+	IsRecoveringReports bool `json:"is_recovering_reports,omitzero"`
 	// IsOverloaded means that the entry has reduced every member's slot rate.
 	IsOverloaded bool `json:"is_overloaded"`
 	// IsStalled means that the client is online and the network is not delivering: no round has committed for 5 s.

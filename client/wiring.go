@@ -43,6 +43,7 @@ type tableLayer struct {
 	messages      messageTable
 	requests      requestTable
 	resends       resendTable
+	reportCopies  reportCopies
 	reports       reportTable
 }
 
@@ -54,7 +55,8 @@ func (l *tableLayer) wireComponents(env *environment) {
 	l.messages = messageTable{environment: env, conversations: &l.conversations, authors: &l.authors, timeline: &l.timeline}
 	l.requests = requestTable{environment: env, conversations: &l.conversations, messages: &l.messages}
 	l.resends = resendTable{environment: env, notices: &l.notices, conversations: &l.conversations, timeline: &l.timeline}
-	l.reports = reportTable{environment: env, messages: &l.messages}
+	l.reportCopies = reportCopies{environment: env}
+	l.reports = reportTable{environment: env, messages: &l.messages, copies: &l.reportCopies}
 }
 
 // channelLayer knows which channels are read and what waits to be written, but not what an envelope means.
@@ -229,7 +231,7 @@ func (l *accountLayer) wireComponents(env *environment, tables *tableLayer, chan
 		environment: env, notices: &tables.notices, conversations: &tables.conversations, timeline: &tables.timeline,
 		messages: &tables.messages, resends: &tables.resends, links: &channels.links, outbox: &channels.outbox, contacts: &direct.contacts,
 		resender: &direct.resender, settings: &l.settings, settingImport: &l.settingImport, log: &l.log, sender: &l.sender,
-		readers: &channels.readers,
+		readers: &channels.readers, reportCopies: &tables.reportCopies,
 	}
 }
 

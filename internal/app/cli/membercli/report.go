@@ -72,6 +72,9 @@ func reportMessage(i *invocation) error {
 	if err == nil {
 		err = i.sendQueued(func(ctx context.Context) error {
 			_, err := i.WaitVerdict(ctx, report.ID)
+			if err == nil {
+				i.waitIfOneShot(i.FlushContactRepairs) // A restore needs the report's copy.
+			}
 			return err
 		})
 	}
@@ -99,6 +102,7 @@ func newReportsCommand() *cobra.Command {
 
 // fetchAnswers reads the answers that exist, and then waits up to verdictWaitTimeout for the missing verdicts.
 func (i *invocation) fetchAnswers() error {
+	i.detectCopiedFiles()
 	if err := i.RefreshReports(i.connectClient()); err != nil {
 		return err
 	}

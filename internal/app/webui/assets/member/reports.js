@@ -73,9 +73,11 @@ export function renderReports() {
   const { reports } = state.overview;
   const refreshReports = () => applyChange('refreshReports', {}).then(() => showToast(strings.reportsRefreshed));
   const hasOpenCase = reports.some((report) => report.state === 'verified' || report.state === 'overdue');
-  return renderPane(strings.reports, hasOpenCase && !state.status?.is_suspended && renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),
+  const isRecovering = Boolean(state.status?.is_recovering_reports);
+  return renderPane(strings.reports, (hasOpenCase || isRecovering) && !state.status?.is_suspended && renderButton(strings.checkNow, refreshReports, { class: 'button slow' }),
     html.p({ class: 'hint' }, strings.reportsHint),
-    reports.length ? html.ul({ class: 'stack' }, reports.map(renderReport)) : html.div({ class: 'empty' }, renderIcon('flag'), strings.noReports),
+    isRecovering && html.p({}, strings.recoveringReports),
+    reports.length ? html.ul({ class: 'stack' }, reports.map(renderReport)) : !isRecovering && html.div({ class: 'empty' }, renderIcon('flag'), strings.noReports),
     renderDismissedRequestsButton());
 }
 

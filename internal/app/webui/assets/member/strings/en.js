@@ -324,6 +324,7 @@ export const english = {
   reports: 'Reports',
   reportsHint: 'Hush checks the signature on every answer. If a report is ignored, its proof shows that to anyone you choose.',
   noReports: 'You have made no reports. To make one, press the flag beside a message.',
+  recoveringReports: 'Hush is still looking for reports that you made after your backup.',
   checkNow: 'Check now',
   reportsRefreshed: 'Your reports are up to date.',
   reportedAt: 'Reported',

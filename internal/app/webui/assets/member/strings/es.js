@@ -319,6 +319,7 @@ export const spanish = {
   reports: 'Denuncias',
   reportsHint: 'Hush comprueba la firma de cada respuesta. Si ignoran una denuncia, su comprobante lo demuestra ante quien tú elijas.',
   noReports: 'No has hecho denuncias. Para hacer una, pulsa la bandera junto a un mensaje.',
+  recoveringReports: 'Hush sigue buscando las denuncias que hiciste después de tu copia de seguridad.',
   checkNow: 'Consultar ahora',
   reportsRefreshed: 'Tus denuncias están al día.',
   reportedAt: 'Denunciado',

@@ -1,0 +1,275 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/schedule"
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/internal/base/random"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/onion"
+)
+
+// The profile log holds no report: an entry that followed one would show the exit its reporter's bucket. Each submitted
+// report is instead copied to a mailbox of its own, with no bucket and no hint. A day's copies have consecutive indexes,
+// so a restored profile probes each day up to its first empty mailbox.
+
+const (
+	labelReportCopy = "hush/v1/report/copy\x00"
+	// An envelope is version || reportRecord.
+	reportCopyVersion = 1
+)
+
+type reportCopyLocation struct {
+	Period channel.Period
+	Index  uint64
+}
+
+// reportCopyRecord is kept while the mailbox retains the copy, to repeat it after a loss and to reserve its index.
+type reportCopyRecord struct {
+	ID        identifier
+	Fragments []channel.Fragment
+	// Location is nil until the first write.
+	Location *reportCopyLocation
+	// FirstRound and StoredRound stored the first and the last fragment. DueRound is 0 unless a write was refused or lost.
+	FirstRound, StoredRound, DueRound uint64
+
+	// startedIndexes holds the fragments that are in flight, or among the storedCount that this run has stored.
+	startedIndexes map[int]bool
+	storedCount    int
+}
+
+func (r *reportCopyRecord) GetKey() []byte { return tableReportCopies.buildKey(r.ID[:]) }
+
+type reportCopyProbe struct {
+	Location reportCopyLocation
+	DueRound uint64
+
+	isInFlight bool
+	nextIndex  uint64
+	fragments  []channel.Fragment
+	rounds     roundRange
+}
+
+// reportSearchRecord holds one probe for each day that may have unread copies.
+type reportSearchRecord struct{ Probes []*reportCopyProbe }
+
+func (*reportSearchRecord) GetKey() []byte { return tableDocuments.buildKey([]byte("report-search")) }
+
+// reportCopies writes the copies of this profile's reports, and reads those of the profile that it replaces.
+type reportCopies struct {
+	*environment
+
+	unstored []*reportCopyRecord
+	search   reportSearchRecord
+	// isSearchRequested holds once the member has asked for a refresh during a search, whose probes then do not wait.
+	isSearchRequested bool
+	servedRound       uint64
+}
+
+func (c *reportCopies) loadReportCopies() {
+	c.db.LoadValue(c.search.GetKey(), &c.search)
+	c.unstored = slices.DeleteFunc(c.listCopies(), func(record *reportCopyRecord) bool { return record.StoredRound != 0 })
+}
+
+// listCopies also deletes the expired copies. An unstored one is returned as it is in memory.
+func (c *reportCopies) listCopies() []*reportCopyRecord {
+	records := slices.Clone(c.unstored)
+	for _, record := range database.ListValues[reportCopyRecord](&c.db, tableReportCopies.buildKey()) {
+		if record.StoredRound != 0 && c.clock.isExpired(record.StoredRound) {
+			c.db.Delete(record.GetKey())
+		} else if !slices.ContainsFunc(c.unstored, func(other *reportCopyRecord) bool { return other.ID == record.ID }) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+func (c *reportCopies) putCopy(record *reportCopyRecord) { c.db.PutValue(record.GetKey(), record) }
+
+func (c *reportCopies) deriveMailbox(location reportCopyLocation) channel.Mailbox {
+	key := symmetric.ComputeMAC(c.profile.Identity.Private[:], []byte(labelReportCopy), c.network.ID[:], encodeUint64(location.Index))
+	return channel.Mailbox{Key: key, Period: location.Period}
+}
+
+// enqueueCopy follows the first complete attempt of report.
+func (c *reportCopies) enqueueCopy(report *reportRecord) {
+	if c.profile.HasLog {
+		envelope := append([]byte{reportCopyVersion}, store.Encode(report)...)
+		record := &reportCopyRecord{ID: generateIdentifier(), Fragments: channel.Split(envelope, c.network.OnionLayout.RecordBodySize, true)}
+		c.unstored = append(c.unstored, record)
+		c.putCopy(record)
+	}
+}
+
+// repeatLostCopies writes each copy that lost may include again, at a random time, so that the exit cannot link them.
+func (c *reportCopies) repeatLostCopies(lost roundRange) {
+	for _, record := range c.listCopies() {
+		if record.FirstRound == 0 || record.FirstRound > lost.LastRound || record.StoredRound != 0 && record.StoredRound < lost.FirstRound {
+			continue
+		}
+		// A write in flight still refers to record, and its result is ignored.
+		repeated := &reportCopyRecord{ID: record.ID, Fragments: record.Fragments, Location: record.Location, DueRound: c.drawDueRound(c.clock.getCurrentRound())}
+		c.unstored = append(slices.DeleteFunc(c.unstored, func(other *reportCopyRecord) bool { return other == record }), repeated)
+		c.putCopy(repeated)
+	}
+}
+
+// beginSearch schedules the probes for the copies that were located from firstRound to lastRound.
+func (c *reportCopies) beginSearch(firstRound, lastRound uint64) {
+	for round := max(firstRound, c.clock.getFirstLiveRound(lastRound)); round <= lastRound; {
+		period := channel.FindPeriod(c.network, round, true)
+		c.search.Probes = slices.DeleteFunc(c.search.Probes, func(probe *reportCopyProbe) bool { return probe.Location.Period == period })
+		c.search.Probes = append(c.search.Probes, &reportCopyProbe{Location: reportCopyLocation{Period: period}, DueRound: c.drawDueRound(lastRound)})
+		round = period.LastRound + 1
+	}
+	c.db.SaveRecord(&c.search)
+}
+
+func (c *reportCopies) drawDueRound(round uint64) uint64 {
+	return round + 1 + random.N(c.network.CountRoundsCeil(maxProbeInterval))
+}
+
+// checkDueRound reports whether round has reached *dueRound. It first postpones one that passed while the client was offline.
+func (c *reportCopies) checkDueRound(dueRound *uint64, round uint64) bool {
+	if spread := c.network.CountRoundsCeil(lateProbeSpread); *dueRound != 0 && round > *dueRound+spread {
+		*dueRound = round + random.N(spread)
+	}
+	return round >= *dueRound
+}
+
+// isSearching reports whether the profile may lack reports that it can still recover.
+func (c *reportCopies) isSearching() bool { return c.profile.Replay != nil || len(c.search.Probes) > 0 }
+
+// isWritable reports whether record has a location, or can get one in round. Two copies in one mailbox would link their reports.
+func (c *reportCopies) isWritable(record *reportCopyRecord, round uint64) bool {
+	return record.Location != nil || c.profile.Replay == nil &&
+		!slices.ContainsFunc(c.search.Probes, func(probe *reportCopyProbe) bool { return probe.Location.Period.LastRound >= round })
+}
+
+// hasDueCopy reports whether a copy waits only for slots.
+func (c *reportCopies) hasDueCopy() bool {
+	return slices.ContainsFunc(c.unstored, func(record *reportCopyRecord) bool {
+		return record.DueRound == 0 && c.isWritable(record, c.clock.FilledRound)
+	})
+}
+
+// appendCopyFlow passes each report that a probe finds to importReport.
+func (c *reportCopies) appendCopyFlow(flows []schedule.Flow, round uint64, importReport func(*reportRecord)) []schedule.Flow {
+	isCopyDue := func(record *reportCopyRecord) bool {
+		return c.isWritable(record, round) && c.checkDueRound(&record.DueRound, round)
+	}
+	isProbeDue := func(probe *reportCopyProbe) bool {
+		return !probe.isInFlight && (c.isSearchRequested || c.checkDueRound(&probe.DueRound, round))
+	}
+	if !slices.ContainsFunc(c.unstored, isCopyDue) && !slices.ContainsFunc(c.search.Probes, isProbeDue) {
+		return flows
+	}
+	return append(flows, schedule.Flow{IsBulk: true, ServedRound: &c.servedRound, StartTask: func(*schedule.Plan) *schedule.Task {
+		for _, record := range c.unstored {
+			if len(record.startedIndexes) < len(record.Fragments) && isCopyDue(record) {
+				return c.startCopyWrite(record, round)
+			}
+		}
+		if index := slices.IndexFunc(c.search.Probes, isProbeDue); index >= 0 {
+			return c.startCopyProbe(c.search.Probes[index], round, importReport)
+		}
+		return nil
+	}})
+}
+
+func (c *reportCopies) assignLocation(record *reportCopyRecord, round uint64) {
+	location := reportCopyLocation{Period: channel.FindPeriod(c.network, round, true)}
+	for _, other := range c.listCopies() {
+		if other.Location != nil && other.Location.Period == location.Period {
+			location.Index = max(location.Index, other.Location.Index+1)
+		}
+	}
+	record.Location = &location
+	c.putCopy(record)
+}
+
+// startCopyWrite requires a fragment that is not in record.startedIndexes.
+func (c *reportCopies) startCopyWrite(record *reportCopyRecord, round uint64) *schedule.Task {
+	if record.Location == nil {
+		c.assignLocation(record, round)
+	}
+	if record.startedIndexes == nil {
+		record.startedIndexes = map[int]bool{}
+	}
+	index, mailbox := 0, c.deriveMailbox(*record.Location)
+	for record.startedIndexes[index] {
+		index++
+	}
+	record.startedIndexes[index] = true
+	operation := onion.Operation{Kind: onion.OperationWrite, Address: mailbox.DeriveAddress(), Bucket: onion.BucketNone}
+	operation.WriteID, operation.Body = mailbox.Seal(record.Fragments[index], 0, c.network.OnionLayout.RecordBodySize)
+	return &schedule.Task{Slot: session.Slot{Operation: operation}, HandleResult: func(result *onion.Result) {
+		if !slices.Contains(c.unstored, record) {
+			return
+		}
+		if result.Kind != onion.ResultStored {
+			if delete(record.startedIndexes, index); result.Kind == onion.ResultRefused {
+				record.DueRound = c.drawDueRound(round)
+			}
+			return
+		}
+		if record.FirstRound == 0 || result.Round < record.FirstRound {
+			record.FirstRound = result.Round
+		}
+		if record.storedCount++; record.storedCount == len(record.Fragments) {
+			record.StoredRound = round
+			c.unstored = slices.DeleteFunc(c.unstored, func(other *reportCopyRecord) bool { return other == record })
+		}
+		c.putCopy(record)
+	}}
+}
+
+func (c *reportCopies) startCopyProbe(probe *reportCopyProbe, round uint64, importReport func(*reportRecord)) *schedule.Task {
+	mailbox := c.deriveMailbox(probe.Location)
+	probe.isInFlight = true
+	return schedule.NewReadTask(mailbox.DeriveAddress(), probe.nextIndex, func(result *onion.Result) {
+		if probe.isInFlight = false; result.Kind != onion.ResultRecords {
+			return
+		}
+		for _, stored := range result.Records {
+			if fragment, ok := mailbox.Open(stored.WriteID, stored.Body); ok {
+				probe.fragments, probe.rounds = append(probe.fragments, fragment), roundRange{cmp.Or(probe.rounds.FirstRound, stored.Round), stored.Round}
+			}
+			probe.nextIndex = stored.Index + 1
+		}
+		if len(result.Records) == 0 || probe.nextIndex >= result.RecordCount {
+			c.finishCopyProbe(probe, round, importReport)
+		}
+	})
+}
+
+// finishCopyProbe follows the last record of probe's mailbox.
+func (c *reportCopies) finishCopyProbe(probe *reportCopyProbe, round uint64, importReport func(*reportRecord)) {
+	if c.db.SaveRecord(&c.search); len(probe.fragments) == 0 {
+		c.search.Probes = slices.DeleteFunc(c.search.Probes, func(other *reportCopyProbe) bool { return other == probe })
+		return
+	}
+	byDigest := map[channel.Digest]*channel.Fragment{}
+	for _, fragment := range probe.fragments {
+		byDigest[fragment.ComputeDigest()] = &fragment
+	}
+	for _, head := range probe.fragments {
+		if !head.IsHead {
+			continue
+		}
+		envelope, _ := channel.Assemble(head, func(digest channel.Digest) *channel.Fragment { return byDigest[digest] })
+		if report := new(reportRecord); len(envelope) > 0 && envelope[0] == reportCopyVersion && store.Decode(envelope[1:], report) == nil {
+			importReport(report)
+		}
+	}
+	location := probe.Location
+	c.putCopy(&reportCopyRecord{
+		ID: deriveIdentifier(store.Encode(location)), Fragments: probe.fragments, Location: &location, FirstRound: probe.rounds.FirstRound, StoredRound: probe.rounds.LastRound,
+	})
+	*probe = reportCopyProbe{Location: reportCopyLocation{location.Period, location.Index + 1}, DueRound: c.drawDueRound(round)}
+}

@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"reflect"
+	"testing"
+	"time"
+
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/session"
+	"hushmarket.example/hush/internal/protocol/directory"
+	"hushmarket.example/hush/internal/protocol/reportwire"
+	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
+)
+
+// finishReportSearch advances the time until m has made every probe, and returns its reports.
+func (s *simulation) finishReportSearch(m *member) []Report {
+	s.t.Helper()
+	s.runUntil(func() bool {
+		s.skipTime(lateProbeSpread / 2)
+		return !m.reportCopies.isSearching()
+	})
+	s.runUntilIdle()
+	return testutil.RequireValue(m.ListReports())
+}
+
+func TestRestoreRecoversALaterReport(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	s.reportThreat(alice, bob, id)
+	report := testutil.RequireValue(bob.ListReports())[0]
+	proof := testutil.RequireValue(bob.GetReportProof(report.ID))
+	alice.isOffline = true
+	bob = s.replaceProfile(bob, backup)
+	s.restartMember(bob)
+	s.finishReportSearch(bob)
+	s.runRounds(10)
+	expectEqual(t, "recovered report", reflect.DeepEqual(testutil.RequireValue(bob.ListReports()), []Report{report}), true)
+	expectEqual(t, "recovered proof", reflect.DeepEqual(testutil.RequireValue(bob.GetReportProof(report.ID)), proof), true)
+	s.answerReport(0, directory.Moderation, franking.VerdictVerified, reportwire.ResolutionWarned)
+	s.skipTime(maxProbeInterval)
+	s.runUntil(func() bool { return testutil.RequireValue(bob.GetReport(report.ID)).State == ReportResolved })
+	expectEqual(t, "attempt count", len(s.intake), 1)
+}
+
+func TestRepeatedRestoresRecoverEachReportOnce(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	bob.takeBackup()
+	addresses := map[[onion.AddressSize]byte]bool{}
+	s.alterSlot = func(_ *member, slot *session.Slot) {
+		if slot.Operation.Kind == onion.OperationWrite && slot.Operation.Bucket == onion.BucketNone {
+			addresses[slot.Operation.Address] = true
+		}
+	}
+	s.reportThreat(alice, bob, id)
+	backup, reportCount := bob.takeBackup(), 1
+	for _, delay := range []time.Duration{0, 48 * time.Hour, 0} {
+		s.reportThreat(alice, bob, id)
+		s.skipTime(delay)
+		s.reportThreat(alice, bob, id)
+		bob, reportCount = s.replaceProfile(bob, backup), reportCount+3
+		s.reportThreat(alice, bob, id) // It precedes the end of the search.
+		expectEqual(t, "report count", len(s.finishReportSearch(bob)), reportCount)
+		expectEqual(t, "count of the copies' addresses", len(addresses), reportCount)
+	}
+}
+
+func TestRestoreGivesTheMessageIDToTheHigherCategory(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	message := alice.sendText(id, "threat")
+	s.runUntilIdle()
+	backup := bob.takeBackup()
+	for _, category := range []Category{CategorySpam, CategoryThreat} {
+		testutil.RequireValue(bob.SubmitReport(message.ID, category))
+		s.runUntilIdle()
+	}
+	bob = s.replaceProfile(bob, backup)
+	testutil.RequireValue(bob.SubmitReport(message.ID, CategoryHarassment))
+	categories := map[Category]int{}
+	for _, report := range s.finishReportSearch(bob) {
+		categories[report.Category]++
+	}
+	expectEqual(t, "spam and threat report counts", [2]int{categories[CategorySpam], categories[CategoryThreat]}, [2]int{1, 1})
+	expectEqual(t, "category", testutil.RequireValue(bob.GetReport(message.ID)).Category, CategoryThreat)
+}
+
+func TestReportCopyOutlastsARestartAndARollback(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	message, backup := alice.sendText(id, "threat"), bob.takeBackup()
+	s.runUntilIdle()
+	backupRound := s.round
+	testutil.RequireValue(bob.SubmitReport(message.ID, CategoryThreat))
+	s.runUntil(func() bool {
+		return len(bob.reportCopies.unstored) == 1 && bob.reportCopies.unstored[0].FirstRound != 0
+	})
+	s.restartMember(bob)
+	s.runUntilIdle()
+	s.rollBackServers(backupRound)
+	s.announceLosses(1)
+	s.skipTime(2 * maxProbeInterval)
+	s.runUntil(func() bool { return len(bob.reportCopies.unstored) == 0 })
+	expectEqual(t, "report count", len(s.finishReportSearch(s.replaceProfile(bob, backup))), 1)
+}
+
+func TestReportCausesNoWriteToABucket(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	message := alice.sendText(id, "threat")
+	bob.takeBackup()
+	s.runUntilIdle()
+	s.runRounds(10)
+	s.alterSlot = func(_ *member, slot *session.Slot) {
+		if write := slot.Operation; write.Kind == onion.OperationWrite && (write.Hint != [onion.HintSize]byte{} || write.Bucket != onion.BucketNone && write.Bucket != onion.BucketReport) {
+			t.Errorf("a write has bucket %#x and hint %x, expected neither", write.Bucket, write.Hint)
+		}
+	}
+	testutil.RequireValue(bob.SubmitReport(message.ID, CategoryThreat))
+	s.runUntilIdle()
+	s.runRounds(10)
+}
+
+func TestRefreshRecoversReportsWithoutDelay(t *testing.T) {
+	s, alice, bob, id := newContactPair(t)
+	backup := bob.takeBackup()
+	s.reportThreat(alice, bob, id)
+	s.reportThreat(alice, bob, id)
+	bob.isOffline = true
+	bob = s.restoreItems(backup)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	expectError(t, bob.RefreshReports(ctx), context.Canceled)
+	s.runRounds(40)
+	expectEqual(t, "report count", len(testutil.RequireValue(bob.ListReports())), 2)
+}
