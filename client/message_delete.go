@@ -31,7 +31,7 @@ func (ri *requestInbox) deleteText(messageID string) error {
 	return err
 }
 
-// postFragments names the fragments that remain in tableFragments after a post's assembly. They are plaintext.
+// postFragments names the fragments that remain in tableFragments after a post's assembly.
 type postFragments struct {
 	Keys      [][]byte
 	IsDeleted bool
@@ -49,7 +49,7 @@ func (t *messageTable) trackPostFragments(r *reader, envelope *receivedEnvelope)
 	key, stored := buildPostFragmentsKey(r.ownerID, envelope.id), database.Transient[postFragments]{}
 	t.db.LoadValue(key, &stored)
 	for _, digest := range envelope.digests {
-		fragmentKey := r.buildFragmentKey(tableFragments, envelope.head.Fragment, digest)
+		fragmentKey := r.buildSealedFragmentKey(envelope.head.Fragment, digest)
 		if stored.Value.IsDeleted {
 			t.db.Delete(fragmentKey)
 		} else if len(stored.Value.Keys) < channel.MaxEnvelopeSize/t.network.OnionLayout.RecordBodySize { // Any member can write copies.

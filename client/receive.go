@@ -55,7 +55,7 @@ func (a *envelopeAssembler) receiveRecord(r *reader, mailbox channel.Mailbox, st
 		return
 	}
 	digest := fragment.ComputeDigest()
-	database.PutTransient(&a.db, r.buildFragmentKey(tableFragments, fragment, digest), stored.Round, fragment)
+	a.putFragment(r, fragment, digest, stored.Round)
 	a.assembleWaitingHeads(r, r.buildFragmentKey(tableHeads, fragment, digest), stored.Round)
 }
 
@@ -84,7 +84,7 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 	var digests []channel.Digest
 	data, missing := channel.Assemble(head.Fragment, func(digest channel.Digest) *channel.Fragment {
 		digests = append(digests, digest)
-		return database.FindTransient[channel.Fragment](&a.db, r.buildFragmentKey(tableFragments, head.Fragment, digest))
+		return a.findFragment(r, head.Fragment, digest)
 	})
 	if missing != nil {
 		database.PutTransient(&a.db, append(r.buildFragmentKey(tableHeads, head.Fragment, *missing), head.WriteID[:]...), head.Round, head)
@@ -112,7 +112,7 @@ func (a *envelopeAssembler) assembleEnvelope(r *reader, head headRecord, round u
 	// In a group, a member could otherwise consume another's fragments with an envelope of its own.
 	if r.kind != channelGroup {
 		for _, digest := range digests {
-			a.db.Delete(r.buildFragmentKey(tableFragments, head.Fragment, digest))
+			a.db.Delete(r.buildSealedFragmentKey(head.Fragment, digest))
 		}
 	}
 }

@@ -44,8 +44,8 @@ const (
 
 	// The values of the remaining tables are database.Transients.
 	tableIdleCursors   table = 20 // owner, channel key, period -> channel.Cursor
-	tableFragments     table = 21 // owner, channel key or zeros, digest -> channel.Fragment
-	tableHeads         table = 22 // the same for the missing fragment, write ID -> headRecord
+	tableFragments     table = 21 // owner, channel key or zeros, hash of the digest -> sealed channel.Fragment
+	tableHeads         table = 22 // owner, channel key or zeros, digest of the missing fragment, write ID -> headRecord
 	tableReceived      table = 23 // message -> true; and see buildScopedKey
 	tableSentEnvelopes table = 24 // conversation, envelope -> sentEnvelope
 	tableEnd           table = 25

@@ -8,8 +8,3 @@ A model that wrote none of the code suspected these, by reading or from one run.
 | A group that was requested over 30 days ago, and accepted since, is not restored | It is restored, because an unanswered request is [logged daily](bug-late-restore.md) |
 | A long post that a reader shows becomes `cancelled` | Not at any of 24 times of the cancellation |
 | A removed member lacks long posts from before its removal | Not at any of 12 times of the removal. Only a post that was incomplete at the removal is missing |
-
-## A blocked member's long post stays in the profile
-
-By reading, its fragments stay in the encrypted profile for up to 32 days, and are never shown. Erasing them at once was rejected.
-A post's signature is in its head, so a blocked member could sign a post that ends with another member's fragments. Its erasure would then destroy that member's post, if the head had not yet arrived.

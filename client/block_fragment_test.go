@@ -1,0 +1,38 @@
+package client
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/internal/testutil"
+)
+
+func TestBlockedMembersLongPostLeavesNoPlaintext(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Author", "Reader")
+	author, reader := s.members[0], s.members[1]
+	reader.setMemberBlocked(author, true)
+	s.runRounds(10)
+	author.sendText(id, strings.Repeat("secret ", 400))
+	s.runUntilIdle()
+	for _, item := range reader.takeBackup() {
+		if bytes.Contains(item.Value, []byte("secret secret")) {
+			t.Errorf("table %d of the backup holds the blocked member's text", item.Key[0])
+		}
+	}
+}
+
+func TestPlaintextFragmentOfAnEarlierReleaseIsFound(t *testing.T) {
+	s, id := newGroupWithAdmins(t, 1, "Reader")
+	m := s.members[0]
+	r := m.readers.findReader(parseIdentifier(id), m.getGroup(id).state.Key)
+	fragments := channel.Split(bytes.Repeat([]byte("text"), 200), s.network.OnionLayout.RecordBodySize, false)
+	head, expected := fragments[0], fragments[1]
+	testutil.PanicOnError(m.db.Run(func() error {
+		database.PutTransient(&m.db, r.buildFragmentKey(tableFragments, head, head.Next), s.round, expected)
+		expectEqual(t, "digest", m.assembler.findFragment(r, head, head.Next).ComputeDigest(), head.Next)
+		return nil
+	}))
+}

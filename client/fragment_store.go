@@ -1,0 +1,41 @@
+package client
+
+import (
+	"hushmarket.example/hush/client/internal/channel"
+	"hushmarket.example/hush/client/internal/database"
+	"hushmarket.example/hush/client/internal/store"
+	"hushmarket.example/hush/internal/crypto/symmetric"
+)
+
+// A group's fragments outlast a post that is discarded, because another post may need them. Each is therefore stored
+// encrypted under its own digest, which only the preceding fragment holds. Without the head, none can be read.
+
+const (
+	labelFragmentID  = "hush/v1/stored-fragment/id\x00"
+	labelFragmentKey = "hush/v1/stored-fragment/key\x00"
+)
+
+// buildSealedFragmentKey is buildFragmentKey for tableFragments, with a hash of digest.
+func (r *reader) buildSealedFragmentKey(fragment channel.Fragment, digest channel.Digest) []byte {
+	id := symmetric.ComputeMAC(digest[:], []byte(labelFragmentID))
+	return r.buildFragmentKey(tableFragments, fragment, channel.Digest(id[:]))
+}
+
+func (a *envelopeAssembler) putFragment(r *reader, fragment channel.Fragment, digest channel.Digest, round uint64) {
+	sealed := append(make([]byte, symmetric.Overhead), store.Encode(fragment)...)
+	symmetric.Seal(symmetric.ComputeMAC(digest[:], []byte(labelFragmentKey)), nil, sealed)
+	database.PutTransient(&a.db, r.buildSealedFragmentKey(fragment, digest), round, sealed)
+}
+
+// findFragment returns the fragment with digest in the envelope of head, or nil.
+func (a *envelopeAssembler) findFragment(r *reader, head channel.Fragment, digest channel.Digest) *channel.Fragment {
+	sealed := database.FindTransient[[]byte](&a.db, r.buildSealedFragmentKey(head, digest))
+	if sealed == nil { // The first two releases stored plaintext under digest.
+		return database.FindTransient[channel.Fragment](&a.db, r.buildFragmentKey(tableFragments, head, digest))
+	}
+	encoded, ok := symmetric.Open(symmetric.ComputeMAC(digest[:], []byte(labelFragmentKey)), nil, *sealed)
+	if fragment := new(channel.Fragment); ok && store.Decode(encoded, fragment) == nil {
+		return fragment
+	}
+	return nil
+}
