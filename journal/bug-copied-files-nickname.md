@@ -12,4 +12,4 @@
 
 **What stays.** A text that is queued offline, or during a longer catch-up, still uses the files' nickname, and so do other commands. Waiting without a limit would end offline sending for every profile. Holding each direct text until the log is read would delay it by the catch-up of the indexes, and was not built.
 
-**Tests.** `cmd/hush/testdata/restore_names.txtar`, `client.TestCopiedFilesCorrectTheNameOfAnEarlyRequest`. `client.TestCopiedFilesSendNoTextToANicknamesFormerHolder` is expected to fail.
+**Tests.** `cmd/hush/testdata/restore_names.txtar`, `membercli.TestReadBeforeASendIsLimitedByTheTimeout`, `client.TestCopiedFilesCorrectTheNameOfAnEarlyRequest`. `client.TestCopiedFilesSendNoTextToANicknamesFormerHolder` is expected to fail.
