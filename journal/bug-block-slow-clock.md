@@ -10,4 +10,4 @@
 
 **Cost.** 3 bytes in each text, so one record carries 412 bytes of direct text. A text of an earlier release, or from a wrong clock, is still judged only by the round that stored it.
 
-**Test.** `TestSlowClockDoesNotShortenABlock`, `TestSlowSessionClockDoesNotShortenABlock`, `TestTextQueuedDuringABlockIsNotShown`, `TestTextFromABlockIsNotShownAfterARollback` and `TestSendersSlowClockHidesNoTextAfterABlock`.
+**Test.** `TestSlowClockDoesNotShortenABlock`, `TestSlowSessionClockDoesNotShortenABlock`, `TestTextQueuedDuringABlockIsNotShown`, `TestTextFromABlockIsNotShownAfterARollback` and `TestSendersSlowClockHidesNoTextAfterABlock`. In a browser, `TestTextsQueuedDuringABlockDoNotAppearAfterIt`.

@@ -8,4 +8,4 @@ A model that wrote none of the code found this in a browser, testing the member'
 
 **Cost.** None.
 
-**Test.** `TestJoinRemovesTheNoticesOfEarlierAttempts` in `client`, which fails without the fix.
+**Test.** `TestJoinRemovesTheNoticesOfEarlierAttempts` in `client` and `TestJoinRemovesTheBannersOfARemovalAndAReturnedRequest` in `browsertest`, which fail without the fix.

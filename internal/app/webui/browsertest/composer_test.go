@@ -1,7 +1,9 @@
 package browsertest
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -247,4 +249,27 @@ func TestCancelledReloadKeepsAnUnconfirmedTextVisible(t *testing.T) {
 	if !evaluateScript[bool](chat.tab, "hasText('.pending-send', 'Rent strike')") {
 		t.Error("the unconfirmed text is not shown after the cancelled reload")
 	}
+}
+
+func TestDisconnectedPageShowsTheUnsentTextsOfAClosedChat(t *testing.T) {
+	chat := openGatedChat(t, "")
+	process, stopProcess := context.WithCancel(t.Context())
+	defer stopProcess()
+	page := openTab(t, webui.MemberPage, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if process.Err() != nil && request.URL.Path != "/api/watchEvents" { // A refused WebSocket is a console error.
+			http.Error(writer, "the test stopped the process", http.StatusUnprocessableEntity)
+			return
+		}
+		ctx, cancel := context.WithCancel(request.Context())
+		defer context.AfterFunc(process, cancel)()
+		chat.api.ServeHTTP(writer, request.WithContext(ctx))
+	}))
+	page.openChat("Treasurer")
+	stopProcess()
+	page.sendMessage("Rent strike")
+	page.waitForText(".pending-send", "Rent strike")
+	page.fillField("Write a message", "On Monday")
+	evaluateScript[chromedp.Void](page, "history.back()")
+	page.waitUntil("!document.querySelector('#composer') && hasText('.pending-send', 'Rent strike') && hasText('.pending-send', 'On Monday')")
+	page.checkScreen("unsent-texts")
 }

@@ -77,3 +77,32 @@ func TestAskingGroupMemberForChat(t *testing.T) {
 	page.clickControls("Open direct chat")
 	page.waitUntil("hasText('main h1', 'Tenant') && !document.querySelector('dialog[open]')")
 }
+
+func TestTextsQueuedDuringABlockDoNotAppearAfterIt(t *testing.T) {
+	const queuedCount, blockDuration = 5, 10 * time.Second
+	_, console := startNetwork(t)
+	steward, tenant := joinMember(t, console, "Steward"), joinMember(t, console, "Tenant")
+	conversationID := testutil.RequireValue(harness.Introduce(steward, tenant))
+	testutil.PanicOnError(steward.SetLocalName(conversationID, "Tenant"))
+	testutil.RequireValue(tenant.Send(conversationID, "Before"))
+	runDuring(t, tenant, tenant.Flush)
+	page := openMemberTab(t, t.TempDir(), steward)
+	page.openChat("Tenant")
+	page.waitForText(".history", "Before")
+	testutil.PanicOnError(steward.SetBlocked(tenant.GetProfile().Member, true))
+	page.waitForText("main", "You blocked this contact")
+	time.Sleep(blockDuration / 5)
+	for range queuedCount {
+		testutil.RequireValue(tenant.Send(conversationID, "During"))
+	}
+	time.Sleep(blockDuration * 4 / 5)
+	page.clickControls("Unblock")
+	page.waitUntil("document.querySelector('#composer')")
+	testutil.RequireValue(tenant.Send(conversationID, "After"))
+	runDuring(t, tenant, tenant.Flush)
+	testutil.PanicOnError(steward.Sync(t.Context()))
+	page.waitForText(".history", "After")
+	if evaluateScript[bool](page, "hasText('body', 'During')") {
+		t.Error("the page shows a text that was queued during the block")
+	}
+}

@@ -3,6 +3,7 @@ package browsertest
 import (
 	"bytes"
 	"context"
+	"sync"
 	"testing"
 
 	"hushmarket.example/hush/client"
@@ -13,11 +14,11 @@ import (
 // runDuring keeps member online until wait returns.
 func runDuring(t *testing.T, member *client.Client, wait func(context.Context) error) {
 	ctx, cancel := context.WithCancel(t.Context())
-	stopped := make(chan error, 1)
-	go func() { stopped <- member.Run(ctx) }()
+	var running sync.WaitGroup
+	running.Go(func() { _ = member.Run(ctx) })
 	err := wait(ctx)
 	cancel()
-	<-stopped
+	running.Wait()
 	testutil.RequireNoError(t, err)
 }
 

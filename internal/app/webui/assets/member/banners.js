@@ -4,6 +4,7 @@ import { renderBanner, renderButton } from '../shared/controls.js';
 import { html } from '../shared/dom.js';
 import { formatTime, sharedStrings } from '../shared/locale.js';
 import { isolateText } from '../shared/text.js';
+import { renderOtherUnsentTexts } from './conversation.js';
 import { getConversationName } from './names.js';
 import { renderRestoreBanner } from './recovery.js';
 import { findConversation, state } from './state.js';
@@ -14,6 +15,7 @@ import { strings } from './strings/index.js';
 export function renderBanners() {
   return html.div({ class: 'banners', role: 'status', 'aria-atomic': 'false' },
     state.disconnection ? renderBanner('danger', sharedStrings[state.disconnection]) : state.status && renderStatusBanner(state.status),
+    Boolean(state.disconnection) && renderOtherUnsentTexts(),
     state.overview.notices.map(renderNotice), renderRestoreBanner());
 }
 

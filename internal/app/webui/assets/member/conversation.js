@@ -8,7 +8,7 @@ import { renderPage, showToast } from '../shared/page.js';
 import { isolateText, renderText } from '../shared/text.js';
 import { renderBlockButton } from './blocking.js';
 import { openDetailsDialog } from './details.js';
-import { submitDraft, updateDraft } from './drafts.js';
+import { isDraftUnsaved, submitDraft, updateDraft } from './drafts.js';
 import { renderHistory, renderQuote } from './history.js';
 import { renderHeader } from './layout.js';
 import { openNewLinkDialog } from './links.js';
@@ -32,7 +32,7 @@ export function renderConversation() {
       renderIconButton('info', strings.details, () => openDetailsDialog(chat))),
     html.div({ role: 'status' }, renderConversationBanner(conversation), renderUnsharedNameBanner(conversation)),
     renderHistory(chat, conversation),
-    renderUnsentTexts(conversation),
+    renderUnsentTexts(listUnsentTexts(chat.id, !conversation.can_send)),
     conversation.can_send ? renderComposer(chat.id) : renderReadOnlyFooter(conversation),
   ];
 }
@@ -80,11 +80,26 @@ function renderReadOnlyFooter({ state: conversationState, is_blocked, member }) 
     : html.p({}, state.status?.is_suspended ? strings.suspendedBanner : strings.readOnlyCauses[conversationState]));
 }
 
-/** @param {Conversation} conversation Its draft is among the texts if it has no composer. */
-function renderUnsentTexts({ id, can_send }) {
+/** No chat can be opened without the hush process, so this shows the other chats' texts that only this tab has. */
+export function renderOtherUnsentTexts() {
+  return renderUnsentTexts(state.overview.conversations.filter(({ id }) => id !== state.chat?.id).flatMap((conversation) =>
+    listUnsentTexts(conversation.id, isDraftUnsaved(conversation.id))
+      .map(({ text, label }) => ({ text, label: `${isolateText(getConversationName(conversation))}: ${label}` }))));
+}
+
+/**
+ * @param {string} id A conversation's.
+ * @param {boolean} includesDraft
+ */
+function listUnsentTexts(id, includesDraft) {
   const rows = state.pendingSends.flatMap(({ conversationId, isDelayed, text }, index) =>
     (conversationId === id && isDelayed ? { text, label: index === 0 ? strings.sendUnconfirmed : strings.textUnsent } : []));
-  if (!can_send && getDraft(id).text) rows.push({ text: getDraft(id).text, label: strings.textUnsent });
+  if (includesDraft && getDraft(id).text) rows.push({ text: getDraft(id).text, label: strings.textUnsent });
+  return rows;
+}
+
+/** @param {{text: string, label: string}[]} rows */
+function renderUnsentTexts(rows) {
   return rows.length > 0 && html.ol({ class: 'pending-sends stack compact', tabindex: 0, 'aria-label': strings.textUnsent },
     rows.map(({ text, label }) => html.li({ class: 'pending-send' }, html.p({}, renderText(text)), html.small({}, label))));
 }

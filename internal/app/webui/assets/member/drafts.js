@@ -55,6 +55,11 @@ function hasPendingSend(conversationId) {
   return state.pendingSends.some((pending) => pending.conversationId === conversationId);
 }
 
+/** @param {string} conversationId */
+export function isDraftUnsaved(conversationId) {
+  return unsavedIds.has(conversationId);
+}
+
 /** @param {string} conversation_id If another tab has edited its draft meanwhile, both texts are kept. */
 async function saveDraft(conversation_id) {
   const draft = getDraft(conversation_id);
