@@ -38,6 +38,8 @@ type contactRecord struct {
 	// FirstShownRound is the oldest round whose texts could be shown when this member began to read the channel.
 	// ProbedRound is the newest FirstRound of the contact from which this member has probed.
 	FirstShownRound, ProbedRound uint64 `cbor:",omitzero"`
+	// OfferedRound is the round from which this member probed on accepting an offer, or 0.
+	OfferedRound uint64 `cbor:",omitzero"`
 	// AcceptedRound is when this member last accepted a request of the contact, or failed to decrypt an envelope while pending.
 	AcceptedRound uint64 `cbor:",omitzero"`
 	// ActivatedRound is when the conversation last became active.

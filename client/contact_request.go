@@ -93,8 +93,9 @@ func (h *contactHandshake) requestContact(link, localName, note string) (*conver
 		}
 	}
 	h.readers.addConversation(conversation)
-	if request != nil && request.OfferedLink != "" && len(request.EarlierIDs) > 0 { // Texts may have followed an earlier request through a link.
-		h.contacts.probeContactChannel(conversation, request.FirstRound)
+	if request != nil && request.OfferedLink != "" { // Texts may have followed a request through a link, even one that never arrived.
+		conversation.Contact.OfferedRound = request.FirstRound
+		h.readers.probeChannel(h.readers.findReader(conversation.ID, contact.ReceivingKey), request.FirstRound, h.clock.IndexRound)
 	}
 	conversation.Contact.requestEntry = h.outbox.enqueueEnvelope(conversation, header.getRoute(), envelope, payload)
 	conversation.Contact.requestEntry.SealingKey = header.SealingKey[:]

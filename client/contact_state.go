@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"hushmarket.example/hush/client/internal/channel"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
@@ -129,10 +131,17 @@ func (s *contactSync) activateContact(conversation *conversationRecord, firstRou
 func (s *contactSync) probeContactChannel(conversation *conversationRecord, firstRound uint64) {
 	contact := conversation.Contact
 	if contact.ProbedRound == 0 {
-		contact.FirstShownRound = max(contact.FirstShownRound, min(firstRound, conversation.OpenedRound))
+		contact.FirstShownRound = max(contact.FirstShownRound, s.findFirstShownRound(conversation, firstRound))
 	}
 	contact.ProbedRound = max(contact.ProbedRound, firstRound, 1)
-	s.readers.probeChannel(s.readers.findReader(conversation.ID, conversation.Contact.ReceivingKey), firstRound, s.clock.IndexRound)
+	s.readers.probeChannel(s.readers.findReader(conversation.ID, contact.ReceivingKey), max(firstRound, contact.FirstShownRound), s.clock.IndexRound)
+}
+
+// findFirstShownRound returns the oldest round whose texts are both read and timely after a first probe from firstRound.
+// A probe reads whole daily mailboxes, and hints announce the texts since OpenedRound.
+func (s *contactSync) findFirstShownRound(conversation *conversationRecord, firstRound uint64) uint64 {
+	firstPeriod := channel.FindPeriod(s.network, min(firstRound, cmp.Or(conversation.Contact.OfferedRound, firstRound)), true)
+	return max(min(firstPeriod.FirstRound, conversation.OpenedRound), s.clock.getFirstTimelyRound(conversation.OpenedRound))
 }
 
 // applyContactPayload takes the verified content of payload in message, which is nil for a control message.

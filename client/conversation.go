@@ -47,9 +47,10 @@ func (r *conversationRecord) isHidden() bool {
 }
 
 // markOpened precedes a request of round, and reports whether that opens a channel that was neither read nor requested.
+// Requests are read in any order, and the earliest counts until the contact is told FirstShownRound.
 func (r *conversationRecord) markOpened(round uint64) bool {
 	isOpening := r.State == conversationDismissed && !r.Contact.IsFormerContact
-	if isOpening {
+	if isOpening || r.Contact.ProbedRound == 0 && round < r.OpenedRound {
 		r.OpenedRound = round
 	}
 	return isOpening
