@@ -122,15 +122,43 @@ func (n *testNetwork) startWriter(mailbox testMailbox) (countAcknowledged func()
 }
 
 func (m *testMember) buildWrite(mailbox testMailbox, round uint64) *hushpb.Submission {
+	write := onion.Operation{Kind: onion.OperationWrite, Address: mailbox.address, Bucket: mailbox.bucket, Body: m.buildBody(round)}
+	rand.Read(write.WriteID[:])
+	submission, _ := m.buildSubmission(write, round)
+	return submission
+}
+
+func (m *testMember) buildSubmission(operation onion.Operation, round uint64) (*hushpb.Submission, onion.ReplyKeys) {
 	keys, seed := m.directories.FindNewestDirectory(round), franking.NewSeed()
 	tags := []franking.SignedTag{{Round: round, Tag: seed.ComputeTag(round, nil)}}
 	franking.SignTags(m.Network.ID, []ed25519.PrivateKey{m.key}, tags)
-	write := onion.Operation{Kind: onion.OperationWrite, Address: mailbox.address, Bucket: mailbox.bucket, Body: m.buildBody(round)}
-	rand.Read(write.WriteID[:])
-	request := onion.Request{Round: round, DirectoryDigest: keys.Digest, HopKeys: *keys.OnionKeys(round), MaskSeeds: seed.DeriveMaskSeeds(round), Operation: write}
-	packet := make([]byte, m.Network.OnionLayout.OnionSize(int(directory.Entry)))
-	testutil.PanicOnError(m.Network.OnionLayout.BuildOnions(m.Network.ID, []onion.Request{request}, packet, make([]onion.ReplyKeys, 1)))
-	return &hushpb.Submission{Round: round, DirectorySerial: keys.Serial, FirstAttempt: true, Slots: memberlink.EncodeSlots(tags, packet)}
+	request := onion.Request{Round: round, DirectoryDigest: keys.Digest, HopKeys: *keys.OnionKeys(round), MaskSeeds: seed.DeriveMaskSeeds(round), Operation: operation}
+	packet, replyKeys := make([]byte, m.Network.OnionLayout.OnionSize(int(directory.Entry))), make([]onion.ReplyKeys, 1)
+	testutil.PanicOnError(m.Network.OnionLayout.BuildOnions(m.Network.ID, []onion.Request{request}, packet, replyKeys))
+	return &hushpb.Submission{Round: round, DirectorySerial: keys.Serial, FirstAttempt: true, Slots: memberlink.EncodeSlots(tags, packet)}, replyKeys[0]
+}
+
+// readThroughMix makes one attempt to read mailbox from startIndex. It returns nil if the round is refused or aborts.
+func (m *testMember) readThroughMix(mailbox testMailbox, startIndex uint64) []onion.Record {
+	ctx, cancel := context.WithTimeout(m.ctx, m.Network.RoundTimeout)
+	defer cancel()
+	link, hello, err := m.dialNode(ctx, m.Store.Topology(directory.Entry).AssignShard(m.key[ed25519.SeedSize:]).Replicas[0], false)
+	if err != nil {
+		return nil
+	}
+	read := onion.Operation{Kind: onion.OperationRead, Address: mailbox.address, StartIndex: startIndex}
+	submission, replyKeys := m.buildSubmission(read, m.Network.RoundAt(time.Now())+1)
+	err = link.WriteFrame(&hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Hello{Hello: hello}}, &hushpb.ClientFrame{Frame: &hushpb.ClientFrame_Submission{Submission: submission}})
+	for frame := new(hushpb.ServerFrame); err == nil && link.ReadFrame(frame) == nil && frame.Refusal == nil; {
+		if frame.Replies.GetRound() == submission.Round {
+			result, err := m.Network.OnionLayout.OpenReply(replyKeys, frame.Replies.Data)
+			if err != nil {
+				return nil
+			}
+			return result.Records
+		}
+	}
+	return nil
 }
 
 // A reader retrieves the rows of its mailboxes, and fails over between fronts.

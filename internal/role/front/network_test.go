@@ -1,6 +1,7 @@
 package front_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -40,6 +41,13 @@ type testNetwork struct {
 	oldHop atomic.Int32
 	// moderation replaces the real one on the nodes that start while it has a list.
 	moderation fakeModeration
+	// mixReads holds the recordID of each record that a reader has requested through the mix.
+	mixReads sync.Map
+}
+
+type recordID struct {
+	address [onion.AddressSize]byte
+	index   uint64
 }
 
 // startNetwork changes the onion keys every 12 rounds, so that every test crosses periods.
@@ -103,6 +111,7 @@ func (n *testNetwork) startConversation(t *testing.T, bucket uint32) (_ *reader,
 // requireNoGap waits until r holds every record of its mailboxes between the first and the last that it holds now.
 // Live reads are a cache, so a stall under the race detector can leave a gap. Only a reader that has observed
 // such an event may have one, and it must then hold more consecutive records than a key period has rounds.
+// Like a real client, it then reads every missing record through the mix.
 func (r *reader) requireNoGap() {
 	r.t.Helper()
 	for _, mailbox := range r.mailboxes {
@@ -114,7 +123,37 @@ func (r *reader) requireNoGap() {
 			return len(held) >= first+count && held[first+count-1] == rows[len(rows)-1] ||
 				testutil.IsRaceEnabled() && r.isGapAllowed() && hasConsecutiveRows(held, int(r.Network.Parameters.OnionKeyRounds)+1)
 		})
+		r.requireMissingRecordsInMix(mailbox, rows[0].index, rows[len(rows)-1].index)
 	}
+}
+
+// requireMissingRecordsInMix reads and verifies each record from firstIndex to lastIndex that r has not read live.
+func (r *reader) requireMissingRecordsInMix(mailbox testMailbox, firstIndex, lastIndex uint64) {
+	r.t.Helper()
+	var missingCount atomic.Int32
+	held := r.listRows(mailbox)
+	for index := firstIndex; index <= lastIndex; index++ {
+		if slices.ContainsFunc(held, func(row verifiedRow) bool { return row.index == index }) {
+			continue
+		}
+		// Most readers share a mailbox and its gaps, and a read takes a round.
+		if _, isRead := r.mixReads.LoadOrStore(recordID{mailbox.address, index}, true); isRead {
+			continue
+		}
+		missingCount.Add(1)
+		r.workers.Go(func() {
+			for notify.Sleep(r.ctx, r.Network.RoundInterval) == nil {
+				if records := r.newMember().readThroughMix(mailbox, index); len(records) > 0 {
+					if record := records[0]; record.Index != index || !bytes.Equal(record.Body, r.buildBody(record.Round)) {
+						r.t.Errorf("a read of index %d returned a wrong record, with index %d and round %d", index, record.Index, record.Round)
+					}
+					missingCount.Add(-1)
+					return
+				}
+			}
+		})
+	}
+	nodetest.WaitUntil(r.t, "the mix has returned every missing record", func() bool { return missingCount.Load() == 0 })
 }
 
 // hasConsecutiveRows reports whether count of rows, which are sorted, have consecutive indexes.
