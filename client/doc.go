@@ -15,7 +15,8 @@
 //
 // Text from other members is byte-exact and untrusted. It may hold control characters or invalid
 // UTF-8, which the code that displays it must escape. All methods are safe for concurrent use.
-// docs/conversations.md specifies the formats.
+// docs/conversations.md specifies the formats. Run raises a GOMAXPROCS of 1 to 2, so that sends do not
+// wait for the handling of messages.
 //
 // # Implementation
 //

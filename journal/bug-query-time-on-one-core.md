@@ -22,5 +22,33 @@ With the fix, two runs of `hush-bench privacy` with 128 members, one bucket and 
 
 **Test.** `session.TestQueryWaitsAfterEveryAnswerAndOutcome`.
 
-**Still open.** Handling that takes over 17 ms of the only core can outlast the wait. No fixed wait bounds every device, and one that adapts to the handling would show it.
-macOS and Windows were not measured. These effects are statistical and depend on the scheduler, so no deterministic test shows them.
+## Longer handling, and submissions
+
+Handling that took over 17 ms outlasted that wait. A model that was fixing this also found that shorter handling shows: the entry runs the fronts, so it can send an answer just before a submission is due, and time the submission.
+
+**Cause.** On one core Go runs one goroutine at a time, and preempts it only after 10 to 20 ms.
+
+**Fix.** A session raises a `GOMAXPROCS` of 1 to 2. The kernel can then preempt the handler for any read or send.
+
+| `BenchmarkSendTimes`, `-member-cores 1`: AUC of the delay | Before | After | Standard error |
+| --- | --- | --- | --- |
+| `held-answer`, a query, `-message-keys 1500` | 0.932 | 0.546 | 0.012 |
+| `timed-answer`, a submission, `-message-keys 300` | 0.898 | 0.742 | 0.015 |
+
+Each ran once, at load averages of 35 to 50. `-member-cores 1` now confines the process to one core. For the first table it only set `GOMAXPROCS`.
+
+**Cost.** The library changes a setting of the process, which then no longer follows changes of its CPU limit.
+
+**Test.** `session.TestBusyHandlerDoesNotHoldTheOnlyThread`.
+
+## Still open
+
+The kernel lets the handler finish its time slice, so both figures stay above chance.
+
+| Attempt | Result |
+| --- | --- |
+| Handle records on a thread with `SCHED_IDLE` | In smaller runs, 0.505 for the query and 0.548 for the submission, but each run had a measurement over 2.5 standard errors from chance. Rejected: on a busy device that thread would starve while it holds the profile's lock |
+| Handle an answer only after the next query | On paper: the front sends a second offer, or times a submission. It also adds up to a round to each read |
+| Start no handling shortly before any send | On paper: it bounds only short handling. Replies and indexes must be handled just before a submission, which they fill, and the entry chooses their time too |
+
+`session.TestFrontCannotStartHandlingWhileASubmissionIsDue` is an expected failure. It shows the overlap; only the benchmark shows the delay. macOS and Windows were not measured.

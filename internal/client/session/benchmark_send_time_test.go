@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -27,14 +28,14 @@ import (
 )
 
 var (
-	memberCoreCount = flag.Int("member-cores", 4, "GOMAXPROCS of each member process of BenchmarkSendTimes")
+	memberCoreCount = flag.Int("member-cores", 4, "GOMAXPROCS of each member process of BenchmarkSendTimes; 1 also confines it to one core with taskset")
 	messageKeyCount = flag.Int("message-keys", 4, "key generations for each real message of BenchmarkSendTimes; more simulate a slower device")
 	encodedMember   = flag.String("member", "", "the memberProcess of BenchmarkMemberProcess, as JSON")
 )
 
 const (
 	memberProcessCount = 16
-	// maxSendTimeDeviation, in standard errors, has a two-sided level of 1% over the 18 tests of BenchmarkSendTimes.
+	// maxSendTimeDeviation, in standard errors, has a two-sided level of 1.3% over the 24 tests of BenchmarkSendTimes.
 	maxSendTimeDeviation = 3.45
 )
 
@@ -46,6 +47,8 @@ type memberProcess struct {
 	IsLive bool
 	// KeyCount is the value of -message-keys.
 	KeyCount int
+	// IsHandlerStuck is true if the handler of records prints handlerStartLine, and then never yields its thread.
+	IsHandlerStuck bool
 }
 
 // isReal is a fair coin for each round, so that under chance no time depends on it.
@@ -87,14 +90,27 @@ func BenchmarkMemberProcess(b *testing.B) {
 	nodetest.WaitUntil(b, "the session is online", func() bool { return session.Status().State == StateOnline })
 	tracker := liverows.NewTracker(session.Store())
 	tracker.AddChannel(testChannel{}, false)
-	session.NewLive(tracker, func([]liverows.Record) { storeMessage() }).SetEnabled(m.IsLive)
+	session.NewLive(tracker, func([]liverows.Record) {
+		if m.IsHandlerStuck {
+			occupyThread()
+		}
+		storeMessage()
+	}).SetEnabled(m.IsLive)
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 
-func (e *fakeEntry) startMemberProcess(isLive bool) memberProcess {
+func (m memberProcess) listArguments() []string {
+	return []string{os.Args[0], "-test.run", "^$", "-test.bench", "MemberProcess", "-test.benchtime", "1x", "-member", string(testutil.RequireValue(json.Marshal(m)))}
+}
+
+func (e *fakeEntry) startMemberProcess(memberIndex int, isLive bool) memberProcess {
 	config := e.configureMember(nil, 0)
-	m := memberProcess{config.Membership, config.MemberKey, isLive, *messageKeyCount}
-	command := exec.Command(os.Args[0], "-test.run", "^$", "-test.bench", "MemberProcess", "-test.benchtime", "1x", "-member", string(testutil.RequireValue(json.Marshal(m))))
+	m := memberProcess{Membership: config.Membership, MemberKey: config.MemberKey, IsLive: isLive, KeyCount: *messageKeyCount}
+	arguments := m.listArguments()
+	if *memberCoreCount == 1 {
+		arguments = append([]string{"taskset", "-c", fmt.Sprint(memberIndex % runtime.NumCPU())}, arguments...)
+	}
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *memberCoreCount))
 	input := testutil.RequireValue(command.StdinPipe())
 	testutil.PanicOnError(command.Start())
@@ -160,6 +176,26 @@ func (e *fakeEntry) timeQueries(m memberProcess, count int, isHolding bool) (arr
 	return arrivals
 }
 
+// timeSubmissionsAfterAnswers sends an answer 5 ms before every second submission is expected, which then has the answer's label.
+func (e *fakeEntry) timeSubmissionsAfterAnswers(m memberProcess, count int) (arrivals []arrival) {
+	for front := e.acceptFront(); len(arrivals) < count; {
+		round := e.network.RoundAt(time.Now()) - 1
+		_ = front.WriteFrame(front.buildOffer(round, m.isReal(round))) // readQuery detects a closed connection.
+		query := front.readQuery()
+		if query == nil {
+			front = e.acceptFront()
+			continue
+		}
+		answer, previous := front.computeAnswer(query), e.timeSubmissions(m, 1)[0]
+		time.Sleep(previous.arrivedAt + e.network.RoundInterval - 5*time.Millisecond - readMonotonic())
+		answeredAt := readMonotonic()
+		_ = front.WriteFrame(&hushpb.LiveServerFrame{Answer: answer})
+		arrivedAt := e.timeSubmissions(m, 1)[0].arrivedAt
+		arrivals = append(arrivals, arrival{m.isReal(round), answeredAt, arrivedAt, arrivedAt - answeredAt})
+	}
+	return arrivals
+}
+
 // centerValues subtracts the median or, if period is not 0, the circular mean modulo period.
 func centerValues(values []float64, period time.Duration) {
 	center := slices.Sorted(slices.Values(values))[len(values)/2]
@@ -211,7 +247,7 @@ func reportSeparations(b *testing.B, members [][]arrival) {
 // BenchmarkSendTimes tests whether the arrival times at an entry or a front on loopback tell a real slot or row from cover, with
 // one member in each process. An op is a round of 200 ms for each member: -benchtime 1800x gives a standard error of 0.0034.
 func BenchmarkSendTimes(b *testing.B) {
-	for _, scenario := range []string{"submission", "query", "held-answer"} {
+	for _, scenario := range []string{"submission", "query", "held-answer", "timed-answer"} {
 		b.Run(scenario, func(b *testing.B) {
 			if b.N == 1 { // The testing package first runs one op.
 				return
@@ -220,11 +256,14 @@ func BenchmarkSendTimes(b *testing.B) {
 			var running sync.WaitGroup
 			for index := range members {
 				entry := startFakeEntry(b)
-				m := entry.startMemberProcess(scenario != "submission")
+				m := entry.startMemberProcess(index, scenario != "submission")
 				running.Go(func() {
-					if m.IsLive {
+					switch {
+					case scenario == "timed-answer":
+						members[index] = entry.timeSubmissionsAfterAnswers(m, b.N)
+					case m.IsLive:
 						members[index] = entry.timeQueries(m, b.N, scenario == "held-answer")
-					} else {
+					default:
 						members[index] = entry.timeSubmissions(m, b.N)
 					}
 				})

@@ -21,6 +21,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -120,6 +121,10 @@ func New(config Config) (*Session, error) {
 // Run connects and reconnects until ctx ends or the Handler fails, and returns the cause. No Handler
 // call outlives it. Unless the Handler failed, it may be called again after it returns.
 func (s *Session) Run(ctx context.Context) error {
+	// With one thread, a send would wait up to 20 ms for the runtime to preempt a handler, and so show that it had work (I10).
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(2)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.mutex.Lock()
