@@ -40,6 +40,9 @@ type authorRecord struct {
 	UnwelcomedKey [32]byte `cbor:",omitzero"`
 	// CopiedRound is the round up to which the author has asked for copies of this member's texts.
 	CopiedRound uint64 `cbor:",omitzero"`
+	// RenewedRound is the same for renewals, and CopyRequests holds the author's newest requests.
+	RenewedRound uint64        `cbor:",omitzero"`
+	CopyRequests []copyRequest `cbor:",omitempty"`
 	// AbandonedKey is the author key that left the roster because this member abandoned the branch that had added it.
 	AbandonedKey [32]byte `cbor:",omitzero"`
 }

@@ -98,6 +98,7 @@ func (c *groupChanges) enforceRole(conversation *conversationRecord, deadline po
 	if g.state != nil && g.state.FindRole(self) < group.RolePoster {
 		c.outbox.abandonTexts(c.outcomes.setMatchingDeadlines(conversation, deadline, (*outboxEntry).isAttempted), MessageFailed)
 		c.outcomes.failRestrictedPosts(conversation)
+		c.resender.invalidateCopies(conversation, g.VersionRound)
 	}
 	c.intents.reconcileGroup(conversation)
 }

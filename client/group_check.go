@@ -107,6 +107,7 @@ func (c *groupChecks) recoverGroups(lost roundRange) {
 	for _, conversation := range scanByID(c.conversations.byID) {
 		if g := conversation.Group; g != nil && g.state != nil {
 			g.GapRound, g.IsCheckDue, g.LostRounds = max(g.GapRound, lost.LastRound), true, lost
+			c.changes.resender.invalidateCopies(conversation, max(lost.FirstRound, 1)-1)
 			if c.announcer.invalidateAnnouncement(conversation); c.profile.isAdmin(conversation) && !g.ProposalID.isZero() {
 				c.composer.sendChangeNotice(conversation)
 			}
@@ -130,7 +131,7 @@ func (c *groupChecks) recordInterruptions(index session.Index) {
 				}
 			}
 		}
-		firstIdleRound = committed.Round + 1
+		firstIdleRound, c.groupOrder.committedRound = committed.Round+1, committed.Round
 	}
 }
 
@@ -184,6 +185,7 @@ func (c *groupChecks) maintainGroups() {
 			continue
 		}
 		c.intents.repeatOldNotice(conversation)
+		c.changes.repeatCopies(conversation)
 		c.announcer.reconcileAnnouncement(conversation)
 		c.checkVersion(conversation)
 		if len(conversation.Group.Intents) > 0 || !conversation.Group.state.IsGuarded() && c.profile.isAdmin(conversation) {

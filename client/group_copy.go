@@ -4,13 +4,19 @@ import "hushmarket.example/hush/franking"
 
 // Each copy of a post has its own round, tag and evidence. A member shows the first that it reads. If a change has overtaken
 // a backlog, that may be the copy for a new member. The original then replaces it, as a reading in order would have it.
+// A post that preceded this member's welcome by over maxAnnouncementDelay is replaced by its renewal (group_missed_posts.go).
 
 // prefersCopy reports whether the head of round replaces that of message, if it is valid.
 func (t *messageTable) prefersCopy(message *messageRecord, round uint64) bool {
-	if t.conversations.byID[message.ConversationID].Group == nil || message.Content.Kind != franking.KindText || message.Author == t.profile.MemberKey && !message.IsRecovered {
+	conversation := t.conversations.byID[message.ConversationID]
+	if conversation.Group == nil || message.Content.Kind != franking.KindText || message.Author == t.profile.MemberKey && !message.IsRecovered {
 		return false
 	}
-	return t.clock.getFirstTimelyRound(message.Round) <= round && round < message.Round
+	firstTimelyRound := t.clock.getFirstTimelyRound(max(conversation.OpenedRound, conversation.Group.WelcomeRound))
+	if message.Round < firstTimelyRound {
+		return round >= firstTimelyRound && message.Author != t.profile.MemberKey
+	}
+	return max(firstTimelyRound, t.clock.getFirstTimelyRound(message.Round)) <= round && round < message.Round
 }
 
 // replaceEvidence gives shown the round, the tag and the evidence of verified, another copy of its post.

@@ -270,10 +270,12 @@ func (j *groupJoins) receiveSnapshot(conversation *conversationRecord, key chann
 	j.timeline.insertEvent(conversation, joining.Round, historyEventRecord{
 		Kind: HistoryAdded, Actor: j.authors.describeMember(conversation, joining.AdminKey), Subject: j.authors.describeMember(conversation, j.profile.MemberKey),
 	})
+	firstMissedRound := joining.Round
 	if joining.SkipsVersions {
-		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, min(firstRequestRound, joining.Round), joining.Round})
-		j.resender.requestMissedPosts(conversation, firstRequestRound)
+		firstMissedRound = min(firstRequestRound, joining.Round)
+		j.timeline.addGap(conversation, gapRecord{GapLateWelcome, firstMissedRound, joining.Round})
 	}
+	j.resender.requestMissedPosts(conversation, firstMissedRound, j.clock.getFirstTimelyRound(max(envelope.completionRound, g.WelcomeRound)))
 	return true
 }
 
@@ -343,6 +345,6 @@ func (j *groupJoins) finishResynchronization(conversation *conversationRecord, j
 		g.PendingClaims = append(g.PendingClaims, pendingClaim{route{Kind: routeAbandoned, Key: previous.state.Key}, envelope})
 	}
 	j.resendAbandonedPosts(conversation, previous.abandoned, cmp.Or(joining.MissedRound, previous.round))
-	j.resender.requestMissedPosts(conversation, cmp.Or(joining.MissedRound, previous.round))
+	j.resender.requestMissedPosts(conversation, cmp.Or(joining.MissedRound, previous.round), 0)
 	j.changes.enforceRole(conversation, postDeadline{Key: previous.state.Key})
 }

@@ -7,7 +7,6 @@ import (
 
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
-	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
 )
 
@@ -66,18 +65,11 @@ func TestForkWithoutACommonAdminMerges(t *testing.T) {
 	expectGroupIssue(t, "a fork whose branches have no admin in common stays", second.describeRoster(id), first.describeRoster(id))
 }
 
-func TestLateAdminLeavesANewMemberTheWholeReportingTime(t *testing.T) {
-	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
-	admin, author, joiner := s.members[0], s.members[1], s.addMember("Joiner")
-	s.requestToJoin(id, admin, joiner)
-	s.acceptWithoutSnapshot(id, admin)
-	post := author.sendText(id, "threat")
-	s.runUntilIdle()
-	s.skipDaysWithExpiry(20)
-	s.runOnly(s.members...)
-	s.expectTexts(joiner, id, post.Text)
-	age := s.network.CloseTime(s.round).Sub(s.network.CloseTime(testutil.RequireValue(joiner.GetMessage(post.ID)).Round))
-	expectGroupIssue(t, "a late admin shortens a new member's time to report other authors' posts", directory.ReportWindow-age >= directory.MessageLifetime, true)
+func TestLateAdminLeavesTheWholeTimeToReportAnAbsentAuthor(t *testing.T) {
+	s, post := postBeforeLateWelcome(t, 1)
+	admin, joiner := s.members[0], s.members[2]
+	s.runOnly(admin, joiner)
+	expectGroupIssue(t, "a late admin shortens a new member's time to report an absent author's posts", s.hasWholeReportingTime(joiner, post), true)
 }
 
 func TestMemberAndHopCannotReplayAPostToALaterMember(t *testing.T) {

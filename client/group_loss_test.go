@@ -99,14 +99,19 @@ func TestDepartureSurvivesALossAfterItsChatIsDeleted(t *testing.T) {
 
 // A poster who has read no notice takes its post for delivered without reading the channel of changes.
 func TestChangeFollowsARepetitionOfItsLostNotice(t *testing.T) {
-	for _, isNewSession := range []bool{false, true} {
+	for _, variant := range []string{"outage", "new session", "second outage"} {
 		s, id := newGroupWithAdmins(t, 1, "Admin", "Poster")
 		admin, poster, backupRound := s.members[0], s.members[1], s.round
 		conversation := admin.conversations.byID[parseIdentifier(id)]
 		testutil.PanicOnError(admin.SetAnnouncementOnly(id, true))
 		poster.isOffline = true
 		s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeNotice) })
-		if isNewSession {
+		if variant == "second outage" {
+			s.skipTime(time.Minute)
+			s.runUntil(func() bool { return admin.outbox.hasEntry(conversation, routeNotice) })
+			s.runUntil(func() bool { return !admin.outbox.hasEntry(conversation, routeNotice) })
+		}
+		if variant == "new session" {
 			s.rollBackServers(backupRound)
 			s.skipTime(time.Second)
 			admin.connection.status.SyncRound = s.round

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 
 	"hushmarket.example/hush/client/internal/database"
 	"hushmarket.example/hush/client/internal/deniable"
@@ -12,44 +13,120 @@ import (
 // A member who adopts a snapshot can lack the versions before it, whose keys every admin has erased. So it asks the
 // authors for the texts that they posted while it was in their roster. Each gets at most one copy for each member.
 // A copy is sealed to the requester's author key, so later members cannot read it. Its refusal does not change the text's state.
+//
+// A member whose welcome is late asks for renewals too: copies whose later round restores its time to report them
+// (group_copy.go). A renewal is sealed for the members of its text's version, so all who were welcomed together share it.
 
-const labelMissedPost = "hush/v1/group/missed-post\x00"
+const (
+	labelMissedPost = "hush/v1/group/missed-post\x00"
+	// maxCopyRequestCount bounds authorRecord.CopyRequests.
+	maxCopyRequestCount = 4
+)
 
-// requestMissedPosts follows the adoption of the current version by a member who lacks those since firstRound.
-func (re *groupResender) requestMissedPosts(conversation *conversationRecord, firstRound uint64) {
-	if lastRound := conversation.Group.VersionRound; firstRound < lastRound {
-		re.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_MissedPosts{MissedPosts: &hushpb.MissedPosts{FirstRound: firstRound, LastRound: lastRound}}})
+type copyRecord struct {
+	// CopyRound is at least the round of the newest copy that this member has written for a copyRequest.
+	CopyRound uint64 `cbor:",omitzero"`
+	// OwesCopies means that such a copy was not written, or may have been lost or refused.
+	OwesCopies bool `cbor:",omitzero"`
+}
+
+// copyRequest selects this member's texts after FirstRound, except those whose original is from CopiedRound or earlier.
+// Those up to LastRound are copied, and those of RenewalRounds renewed.
+type copyRequest struct {
+	FirstRound, CopiedRound, LastRound uint64
+	RenewalRounds                      roundRange
+}
+
+// isRequestedCopy reports whether e answers a copyRequest.
+func (e *outboxEntry) isRequestedCopy() bool {
+	return e.Route.Kind == routePost && e.IsResend && e.ResentID.isZero()
+}
+
+// requestMissedPosts follows the adoption of the current version by a member who lacks those since firstRound, and has
+// too little time to report the texts before renewalRound.
+func (re *groupResender) requestMissedPosts(conversation *conversationRecord, firstRound, renewalRound uint64) {
+	missed := &hushpb.MissedPosts{FirstRound: firstRound, LastRound: conversation.Group.VersionRound}
+	if renewalRound > missed.LastRound {
+		missed.RenewalRound = renewalRound
+	}
+	if missed.FirstRound < missed.LastRound || missed.RenewalRound != 0 {
+		re.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_MissedPosts{MissedPosts: missed}})
 	}
 }
 
 // receiveMissedPosts takes another member's request for copies.
 func (c *groupChanges) receiveMissedPosts(conversation *conversationRecord, post receivedPost) {
-	missed, requester := post.payload.GetMissedPosts(), post.author
-	copiedRound := c.authors.loadAuthor(conversation.ID, requester.MemberKey).CopiedRound
-	rounds := roundRange{max(missed.FirstRound, copiedRound), min(min(missed.LastRound, post.completionRound)+c.network.CountRoundsCeil(maxGroupLag), post.completionRound)}
-	c.authors.updateAuthor(conversation, requester.MemberKey, func(author *authorRecord) { author.CopiedRound = max(copiedRound, rounds.LastRound) })
-	c.outcomes.settlePosts(conversation)
-	entryMs := c.timeline.findEntryTime(conversation, requester.MemberKey)
-	var posts []sentEnvelope
-	for _, sent := range c.resender.listPostsAfter(conversation, rounds.FirstRound) {
-		if round := sent.getOriginalRound(); round > copiedRound && sent.FirstRound <= rounds.LastRound && c.network.CloseTime(round).UnixMilli() > entryMs {
-			posts = append(posts, sent)
-		}
+	missed, author := post.payload.GetMissedPosts(), c.authors.loadAuthor(conversation.ID, post.author.MemberKey)
+	request := copyRequest{FirstRound: max(missed.FirstRound, author.CopiedRound), CopiedRound: author.CopiedRound, LastRound: min(missed.LastRound, post.completionRound)}
+	if missed.FirstRound < missed.LastRound {
+		request.LastRound = min(request.LastRound+c.network.CountRoundsCeil(maxGroupLag), post.completionRound)
 	}
-	c.resender.copyTexts(conversation, requester, posts)
+	if author.ApprovedKey != post.author.AuthorKey { // See finishWelcome for the late admin's own texts.
+		request.RenewalRounds = roundRange{author.RenewedRound + 1, min(missed.RenewalRound, c.clock.getFirstTimelyRound(post.completionRound))}
+	}
+	author.CopiedRound, author.RenewedRound = max(author.CopiedRound, request.LastRound), max(author.RenewedRound, request.RenewalRounds.LastRound)
+	author.CopyRequests = append(author.CopyRequests[max(len(author.CopyRequests)+1-maxCopyRequestCount, 0):], request)
+	c.authors.putAuthor(conversation.ID, post.author.MemberKey, author)
+	if c.outcomes.settlePosts(conversation); c.profile.isRestricted(conversation.Group) {
+		conversation.Group.OwesCopies = true
+		c.db.SaveRecord(conversation)
+	}
+	c.resender.copyTexts(conversation, post.author, request, request.RenewalRounds.LastRound)
 }
 
-// copyTexts queues copies for requester of the texts among posts, if this member can still write them.
-func (re *groupResender) copyTexts(conversation *conversationRecord, requester group.Member, posts []sentEnvelope) {
-	for _, sent := range posts {
-		envelope := sent.joinFragments()
-		if payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope[group.PostHeaderSize:]); !isTextPayload(payload) || !re.canResend(conversation, envelope) {
-			continue
+// copyTexts queues the answer to request, if this member can still write it. It skips the texts that it has renewed since renewalRound.
+func (re *groupResender) copyTexts(conversation *conversationRecord, requester group.Member, request copyRequest, renewalRound uint64) {
+	entryMs, publicKey := re.timeline.findEntryTime(conversation, requester.MemberKey), deniable.ConvertPublicKey(requester.AuthorKey)
+	history := re.loadVersionHistory(conversation)
+	for _, sent := range re.listPostsAfter(conversation, request.FirstRound) {
+		envelope, round := sent.joinFragments(), sent.getOriginalRound()
+		payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope[group.PostHeaderSize:])
+		var sealed []byte
+		switch {
+		case round <= request.CopiedRound || re.network.CloseTime(round).UnixMilli() <= entryMs || !isTextPayload(payload):
+		case sent.FirstRound > max(request.LastRound, request.RenewalRounds.LastRound) || !re.canResend(conversation, envelope):
+		case sent.FirstRound <= request.LastRound:
+			sealed, _ = sealToKey(publicKey[:], labelMissedPost, envelope) // It fails only for a key of small order, which no roster has.
+		case request.RenewalRounds.containsRound(sent.FirstRound) && sent.RenewalRound < renewalRound:
+			if sealed = history.sealForVersion(round, envelope); !history.hasAdditionSince(round) {
+				sealed = sealResentPost(deriveForkKey(conversation.Group.state.Key), envelope)
+			}
+			re.recordRenewal(sent)
 		}
-		publicKey := deniable.ConvertPublicKey(requester.AuthorKey)
-		sealed, _ := sealToKey(publicKey[:], labelMissedPost, envelope) // It fails only for a key of small order, which no roster has.
-		entry, _ := re.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}})
-		entry.Seed, entry.Content, entry.IsResend = sent.Seed, sent.Content, true
+		if sealed != nil {
+			entry, _ := re.composer.sendPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}})
+			entry.Seed, entry.Content, entry.IsResend = sent.Seed, sent.Content, true
+		}
+	}
+}
+
+func (re *groupResender) recordRenewal(sent sentEnvelope) {
+	var stored database.Transient[sentEnvelope]
+	re.db.LoadValue(sent.buildKey(), &stored)
+	sent.RenewalRound = re.clock.getCurrentRound()
+	database.PutTransient(&re.db, sent.buildKey(), stored.Round, sent)
+}
+
+// invalidateCopies follows the news that the requesters may lack the copies that were written after round.
+func (re *groupResender) invalidateCopies(conversation *conversationRecord, round uint64) {
+	if g := conversation.Group; g.CopyRound > round || slices.ContainsFunc(re.outbox.listEntries(conversation), (*outboxEntry).isRequestedCopy) {
+		g.OwesCopies = true
+		re.db.SaveRecord(conversation)
+	}
+}
+
+// repeatCopies answers the current members' requests again, if that is due and this member may post.
+func (c *groupChanges) repeatCopies(conversation *conversationRecord) {
+	g := conversation.Group
+	if !g.OwesCopies || c.profile.isRestricted(g) {
+		return
+	}
+	g.OwesCopies = false
+	c.db.SaveRecord(conversation)
+	for _, requester := range g.listMembers() {
+		for _, request := range c.authors.loadAuthor(conversation.ID, requester.MemberKey).CopyRequests {
+			c.resender.copyTexts(conversation, requester, request, c.clock.getCurrentRound())
+		}
 	}
 }
 

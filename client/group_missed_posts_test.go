@@ -97,3 +97,44 @@ func TestChangeDuringCopiesKeepsThePostsDelivered(t *testing.T) {
 		}
 	}
 }
+
+// requestSkippedPost has Requester ask for Author's post while Author is offline.
+func requestSkippedPost(t *testing.T) (*simulation, Message) {
+	s, id := newGroupWithAdmins(t, 2, "First", "Second", "Author")
+	first, second, author, requester := s.members[0], s.members[1], s.members[2], s.addMember("Requester")
+	s.requestToJoin(id, first, requester)
+	s.acceptWithoutSnapshot(id, first)
+	post := author.sendText(id, "skipped")
+	s.runUntilIdle()
+	testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
+	s.runOnly(second, requester)
+	s.requestToJoin(id, second, requester)
+	s.expectTexts(requester, id)
+	return s, post
+}
+
+func TestLostCopyOfASkippedPostIsWrittenAgain(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+		for onlineRoundCount := 4; onlineRoundCount < 16; onlineRoundCount++ {
+			s, post := requestSkippedPost(t)
+			author, requester, backupRound := s.members[2], s.members[3], s.round
+			author.isOffline, requester.isOffline = false, true
+			s.runRounds(onlineRoundCount)
+			s.restartMember(author)
+			loseRecords(s, backupRound)
+			s.runOnly(author, requester)
+			s.expectTexts(requester, post.ConversationID, post.Text)
+		}
+	})
+}
+
+func TestSkippedPostIsCopiedAfterARestriction(t *testing.T) {
+	for offset := -8; offset < 8; offset++ {
+		s, post := requestSkippedPost(t)
+		id, second, author, requester := post.ConversationID, s.members[1], s.members[2], s.members[3]
+		s.runWithOffset(offset, func() { testutil.PanicOnError(second.SetAnnouncementOnly(id, true)) }, func() { author.isOffline = false })
+		testutil.PanicOnError(second.SetAnnouncementOnly(id, false))
+		s.runOnly(second, author, requester)
+		s.expectTexts(requester, id, post.Text)
+	}
+}

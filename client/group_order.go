@@ -20,6 +20,8 @@ const (
 	maxCatchUpBacklogCount = 1500
 	// recentChangeDuration is the age up to which a change counts as read by a member who was not away.
 	recentChangeDuration = 2 * time.Minute
+	// maxIndexLagRounds exceeds the usual distance from a foreground member's newest index to its next slot, at any round interval.
+	maxIndexLagRounds = 16
 )
 
 // groupOrder knows how far each channel of a group has been read, and which records wait for another channel.
@@ -29,6 +31,9 @@ type groupOrder struct {
 	connection    *connectionState
 	readers       *readerTable
 	links         *linkTable
+
+	// committedRound is the newest round that an index has shown as committed to this process.
+	committedRound uint64
 }
 
 // findUnreadChangeRound returns the first round that may have an unprocessed change of the current version.
@@ -115,7 +120,17 @@ func (o *groupOrder) isVersionRecent(conversation *conversationRecord, round uin
 // so a change also waits for the indexes that would show the loss of that.
 func (o *groupOrder) canWriteChange(conversation *conversationRecord, round uint64) bool {
 	g := conversation.Group
-	return (!g.IsChangeExpected || o.clock.IndexRound >= o.connection.status.SyncRound) && !o.isNoticeOld(g, round) && !o.mayLackRepetition(conversation, maxBacklogCount)
+	return (!g.IsChangeExpected || !o.mayFollowUnknownLoss(round)) && !o.isNoticeOld(g, round) && !o.mayLackRepetition(conversation, maxBacklogCount)
+}
+
+// mayFollowUnknownLoss reports whether an interruption that no index has shown yet fits before round. A background
+// member's indexes are always up to one slot interval older.
+func (o *groupOrder) mayFollowUnknownLoss(round uint64) bool {
+	maxAge := max(o.network.CountRoundsCeil(minInterruption), maxIndexLagRounds)
+	if o.connection.isBackground {
+		maxAge += o.network.Schedule.BackgroundRounds
+	}
+	return o.clock.IndexRound < o.connection.status.SyncRound || round >= o.committedRound+maxAge
 }
 
 // isNoticeOld reports whether an interruption fits between NoticeRound and round. In the background, one always would.

@@ -49,6 +49,7 @@ type groupRecord struct {
 	announcementRecord
 	splitRecord
 	forkRecord
+	copyRecord
 
 	// state is set in ConversationActive, and in ConversationLeft until the group has accepted the departure.
 	state *group.State

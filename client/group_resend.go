@@ -8,6 +8,7 @@ import (
 	"hushmarket.example/hush/client/internal/group"
 	"hushmarket.example/hush/franking"
 	"hushmarket.example/hush/internal/crypto/symmetric"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 )
 
@@ -32,12 +33,47 @@ func deriveResendKey(forkKey channel.Key) [32]byte {
 	return symmetric.ComputeMAC(forkKey[:], []byte(labelResentPost))
 }
 
+func sealResentPost(forkKey channel.Key, envelope []byte) []byte {
+	sealed := append(make([]byte, symmetric.Overhead), envelope...)
+	symmetric.Seal(deriveResendKey(forkKey), nil, sealed)
+	return sealed
+}
+
+// versionHistory tells who may read the copy of a post.
+type versionHistory struct {
+	network       *directory.Network
+	additionTimes []int64
+	successions   []*succession
+}
+
+func (re *groupResender) loadVersionHistory(conversation *conversationRecord) versionHistory {
+	return versionHistory{re.network, re.timeline.listAdditionTimes(conversation), re.forks.listSuccessions(conversation)}
+}
+
+func (h versionHistory) countAdditionsBefore(round uint64) int {
+	count, _ := slices.BinarySearch(h.additionTimes, h.network.CloseTime(round).UnixMilli())
+	return count
+}
+
+func (h versionHistory) hasAdditionSince(round uint64) bool {
+	return h.countAdditionsBefore(round) < len(h.additionTimes)
+}
+
+// sealForVersion seals envelope for a superseded version that has no member who was added since round. It returns nil if it knows none.
+func (h versionHistory) sealForVersion(round uint64, envelope []byte) []byte {
+	index := slices.IndexFunc(h.successions, func(applied *succession) bool { return applied.Round >= round })
+	if index < 0 || h.countAdditionsBefore(h.successions[index].Round) > h.countAdditionsBefore(round) {
+		return nil
+	}
+	return sealResentPost(h.successions[index].ForkKey, envelope)
+}
+
 // resendPosts takes retained posts of the group, oldest first. It skips those that are queued.
 func (re *groupResender) resendPosts(conversation *conversationRecord, posts []sentEnvelope) {
 	if len(posts) == 0 {
 		return
 	}
-	additionTimes, successions, isQueued := re.timeline.listAdditionTimes(conversation), re.forks.listSuccessions(conversation), map[identifier]bool{}
+	history, isQueued := re.loadVersionHistory(conversation), map[identifier]bool{}
 	for _, entry := range re.outbox.listEntries(conversation, routePost) {
 		isQueued[entry.ResentID] = true
 	}
@@ -46,22 +82,20 @@ func (re *groupResender) resendPosts(conversation *conversationRecord, posts []s
 		envelope, round := sent.joinFragments(), sent.getOriginalRound()
 		payload, _ := hushpb.Unmarshal[hushpb.Payload](envelope[group.PostHeaderSize:])
 		content, _ := franking.ParseContent(payload.GetContent())
-		additionIndex, _ := slices.BinarySearch(additionTimes, re.network.CloseTime(round).UnixMilli())
-		successionIndex := slices.IndexFunc(successions, func(applied *succession) bool { return applied.Round >= round })
 		switch {
 		case isQueued[deriveIdentifier(envelope)]:
 		case content.Kind == franking.KindGroupName: // A copy would have a later round than the renames that followed it.
 			hasName = true
 		case !re.canResend(conversation, envelope):
 			re.holdPost(sent)
-		case additionIndex == len(additionTimes):
+		case !history.hasAdditionSince(round):
 			re.enqueuePost(conversation, sent, envelope)
-		case successionIndex >= 0 && re.network.CloseTime(successions[successionIndex].Round).UnixMilli() <= additionTimes[additionIndex]:
-			sealed := append(make([]byte, symmetric.Overhead), envelope...)
-			symmetric.Seal(deriveResendKey(successions[successionIndex].ForkKey), nil, sealed)
-			re.enqueuePost(conversation, sent, re.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}}))
 		default:
-			re.holdPost(sent)
+			if sealed := history.sealForVersion(round, envelope); sealed != nil {
+				re.enqueuePost(conversation, sent, re.composer.sealPayload(conversation, &hushpb.Payload{Control: &hushpb.Payload_ResentPost{ResentPost: sealed}}))
+			} else {
+				re.holdPost(sent)
+			}
 		}
 	}
 	if hasName {
@@ -106,6 +140,7 @@ func (re *groupResender) resendPostsAfter(conversation *conversationRecord, chan
 		re.outbox.extendLostRounds(entry, roundRange{changeRound + 1, max(re.clock.FilledRound, re.clock.getCurrentRound())})
 	}
 	re.resendPosts(conversation, re.listPostsAfter(conversation, changeRound))
+	re.invalidateCopies(conversation, changeRound)
 }
 
 // listPostsAfter returns the unexpired posts whose newest copy follows round, oldest first.
@@ -134,6 +169,10 @@ func (re *groupResender) requeuePosts(conversation *conversationRecord) {
 
 // finishPost takes a post's entry that has left the outbox in state.
 func (re *groupResender) finishPost(conversation *conversationRecord, entry *outboxEntry, state MessageState) {
+	if entry.isRequestedCopy() {
+		conversation.Group.CopyRound = re.clock.FilledRound
+		re.db.SaveRecord(conversation)
+	}
 	isRefused, isLost := state != MessageDelivered && !entry.ResentID.isZero(), state == MessageDelivered && entry.hasLostFragment()
 	if !isRefused && !isLost {
 		return
@@ -157,7 +196,8 @@ func (re *groupResender) finishWelcome(conversation *conversationRecord, entry *
 
 // openResentPost returns the envelope in sealed, or nil unless this member has had its version, or has asked for this copy.
 func (f *groupForks) openResentPost(conversation *conversationRecord, sealed []byte) []byte {
-	for _, applied := range slices.Backward(f.listSuccessions(conversation)) {
+	current := &succession{ForkKey: deriveForkKey(conversation.Group.state.Key)}
+	for _, applied := range slices.Backward(append(f.listSuccessions(conversation), current)) {
 		if envelope, ok := symmetric.Open(deriveResendKey(applied.ForkKey), nil, slices.Clone(sealed)); ok {
 			return envelope
 		}

@@ -2,8 +2,12 @@ package client
 
 import (
 	"testing"
+	"time"
 
+	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
+	"hushmarket.example/hush/onion"
 )
 
 func TestLateWelcomeCannotShortenTheWindowOfItsAuthorsPosts(t *testing.T) {
@@ -30,4 +34,74 @@ func TestLateWelcomeCannotShortenTheWindowOfItsAuthorsPosts(t *testing.T) {
 		expectEqual(t, "the post is shown", err == nil, isHonest)
 		expectEqual(t, "its window starts after the welcome", shown.Round > welcomeRound, isHonest)
 	}
+}
+
+// postBeforeLateWelcome has Author post after the addition of joinerCount members, whose snapshot is then 20 days overdue.
+func postBeforeLateWelcome(t *testing.T, joinerCount int) (*simulation, Message) {
+	s, id := newGroupWithAdmins(t, 1, "Admin", "Author")
+	admin, author := s.members[0], s.members[1]
+	for range joinerCount {
+		s.requestToJoin(id, admin, s.addMember("Joiner"))
+	}
+	for _, request := range testutil.RequireValue(admin.ListRequests())[1:] {
+		testutil.RequireValue(admin.AcceptRequest(request.ID, ""))
+	}
+	s.acceptWithoutSnapshot(id, admin)
+	post := author.sendText(id, "threat")
+	s.runUntilIdle()
+	s.skipDaysWithExpiry(20)
+	return s, post
+}
+
+// hasWholeReportingTime reports whether moderation accepts m's report of post for another directory.MessageLifetime.
+func (s *simulation) hasWholeReportingTime(m *member, post Message) bool {
+	report := testutil.RequireValue(franking.ParseReport(testutil.RequireValue(m.ExportReport(post.ID))))
+	return directory.ReportWindow-s.network.CloseTime(s.round).Sub(s.network.CloseTime(report.Round)) >= directory.MessageLifetime
+}
+
+func TestLateAdminLeavesANewMemberTheWholeReportingTime(t *testing.T) {
+	for _, hasLaterMember := range []bool{false, true} {
+		s, post := postBeforeLateWelcome(t, 1)
+		id, admin, joiner, later := post.ConversationID, s.members[0], s.members[2], s.addMember("Later")
+		if hasLaterMember {
+			s.runOnly(admin, joiner, later)
+			s.joinGroup(id, admin, later)
+		}
+		s.runOnly(s.members...)
+		s.expectTexts(joiner, id, post.Text)
+		expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
+		shown := testutil.RequireValue(joiner.GetMessage(post.ID))
+		expectEqual(t, "days from the post to its last report", shown.ReportableUntil.Sub(shown.Time)/(24*time.Hour), 50)
+		expectEqual(t, "the admin has the renewal", s.hasWholeReportingTime(admin, post), false)
+		if hasLaterMember {
+			s.expectTexts(later, id)
+		}
+	}
+}
+
+func TestLateMembersShareOneRenewal(t *testing.T) {
+	countWrites := func(joinerCount int) int {
+		s, post := postBeforeLateWelcome(t, joinerCount)
+		author := s.members[1]
+		previousCount := author.operationCount[onion.OperationWrite]
+		s.runOnly(s.members...)
+		for _, joiner := range s.members[2:] {
+			expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
+		}
+		return author.operationCount[onion.OperationWrite] - previousCount
+	}
+	expectEqual(t, "write count for 4 members", countWrites(4), countWrites(1))
+}
+
+func TestLostRenewalIsWrittenAgain(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
+		s, post := postBeforeLateWelcome(t, 1)
+		admin, author, joiner := s.members[0], s.members[1], s.members[2]
+		s.runOnly(admin, joiner)
+		backupRound := s.round
+		s.runOnly(author)
+		loseRecords(s, backupRound)
+		s.runOnly(author, joiner)
+		expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
+	})
 }

@@ -24,7 +24,8 @@ func (t *messageTable) presentMessage(stored *messageRecord) Message {
 	}
 	if stored.Author != t.profile.MemberKey {
 		message.Direction, message.SenderName = Incoming, t.findSenderName(stored)
-		message.ReportableUntil = message.Time.Add(directory.MessageLifetime)
+		frankedMs := max(stored.TimeMs, t.network.CloseTime(stored.Round).UnixMilli()) // A renewed post keeps its time.
+		message.ReportableUntil = time.UnixMilli(frankedMs).Add(directory.MessageLifetime)
 	}
 	message.IsFromOtherCopy = stored.IsRecovered && message.Direction == Outgoing
 	if stored.ExpiryMs != 0 {

@@ -22,6 +22,8 @@ type sentEnvelope struct {
 	OriginalRound uint64 `cbor:",omitzero"`
 	// HintRound is that of the newest write. A repeated write is acknowledged with the first one's round, but has its own hint.
 	HintRound uint64 `cbor:",omitzero"`
+	// RenewalRound is when a post's newest renewal was queued, or 0.
+	RenewalRound uint64 `cbor:",omitzero"`
 }
 
 func buildSentEnvelopeKey(conversationID, envelopeID identifier) []byte {

@@ -11,6 +11,6 @@ in the first round after the outage, before an index had shown the loss. Applyin
 Readers could instead always read the channel of changes, which would double a background member's probes.
 
 **Cost.** One more write after an outage, or after an admin was offline between its notice and its change. A notice is repeated for its age only once, so that rare slots cannot postpone a change forever.
-So the window stays open for a second outage during one change, and for a background admin whose connection survives the loss. Neither was observed.
+That left [a second outage](bug-notice-in-second-outage.md).
 
 **Test.** `TestChangeFollowsARepetitionOfItsLostNotice` and both seeds in `TestModelRegressions`, which fail without the fix.

@@ -18,6 +18,6 @@ Each copy is sealed to the member's author key. An author answers for each round
 | **The member asks the authors** | No post is missing in the 120 merges |
 
 **Cost.** A new kind of post, which earlier releases ignore. A copy shows that its author was online, and has a later round. Each member who asks has each text written once more.
-An author who has left, may no longer post, has deleted the text or has an earlier release writes no copy. A copy that a restriction refuses, or that the servers lose, is not repeated. So the history still marks the gap.
+An author who has left, may no longer post, has deleted the text or has an earlier release writes no copy. So the history still marks the gap.
 
 **Test.** `group_missed_posts_test.go` in `client`. Each test fails without the fix.

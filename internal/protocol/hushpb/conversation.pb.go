@@ -496,8 +496,10 @@ func (*Payload_MissedPosts) isPayload_Control() {}
 type MissedPosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The author lacks the versions that the changes from first_round on created. last_round created the snapshot's.
-	FirstRound    uint64 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	LastRound     uint64 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	FirstRound uint64 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	LastRound  uint64 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// If not 0: the author's welcome was late, and has shortened its time to report the texts from last_round to this round.
+	RenewalRound  uint64 `protobuf:"varint,3,opt,name=renewal_round,json=renewalRound,proto3" json:"renewal_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,13 @@ func (x *MissedPosts) GetFirstRound() uint64 {
 func (x *MissedPosts) GetLastRound() uint64 {
 	if x != nil {
 		return x.LastRound
+	}
+	return 0
+}
+
+func (x *MissedPosts) GetRenewalRound() uint64 {
+	if x != nil {
+		return x.RenewalRound
 	}
 	return 0
 }
@@ -1264,12 +1273,13 @@ const file_hush_v1_conversation_proto_rawDesc = "" +
 	"\fis_abandoned\x18\x17 \x01(\bH\x00R\visAbandoned\x12\x1b\n" +
 	"\bhas_left\x18\x18 \x01(\bH\x00R\ahasLeft\x129\n" +
 	"\fmissed_posts\x18\x19 \x01(\v2\x14.hush.v1.MissedPostsH\x00R\vmissedPostsB\t\n" +
-	"\acontrol\"M\n" +
+	"\acontrol\"r\n" +
 	"\vMissedPosts\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x02 \x01(\x04R\tlastRound\"\x98\x01\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\x12#\n" +
+	"\rrenewal_round\x18\x03 \x01(\x04R\frenewalRound\"\x98\x01\n" +
 	"\x0eContactRequest\x12\x1d\n" +
 	"\n" +
 	"member_key\x18\x01 \x01(\fR\tmemberKey\x12!\n" +
