@@ -1,13 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"hushmarket.example/hush/franking"
+	"hushmarket.example/hush/internal/client/session"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/testutil"
-	"hushmarket.example/hush/onion"
 )
 
 func TestLateWelcomeCannotShortenTheWindowOfItsAuthorsPosts(t *testing.T) {
@@ -79,20 +80,6 @@ func TestLateAdminLeavesANewMemberTheWholeReportingTime(t *testing.T) {
 	}
 }
 
-func TestLateMembersShareOneRenewal(t *testing.T) {
-	countWrites := func(joinerCount int) int {
-		s, post := postBeforeLateWelcome(t, joinerCount)
-		author := s.members[1]
-		previousCount := author.operationCount[onion.OperationWrite]
-		s.runOnly(s.members...)
-		for _, joiner := range s.members[2:] {
-			expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
-		}
-		return author.operationCount[onion.OperationWrite] - previousCount
-	}
-	expectEqual(t, "write count for 4 members", countWrites(4), countWrites(1))
-}
-
 func TestLostRenewalIsWrittenAgain(t *testing.T) {
 	runWithEachLoss(t, func(t *testing.T, loseRecords func(*simulation, uint64)) {
 		s, post := postBeforeLateWelcome(t, 1)
@@ -104,4 +91,20 @@ func TestLostRenewalIsWrittenAgain(t *testing.T) {
 		s.runOnly(author, joiner)
 		expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
 	})
+}
+
+func TestLateMembersShareOneRenewal(t *testing.T) {
+	s, post := postBeforeLateWelcome(t, 4)
+	author, renewalCount := s.members[1], 0
+	sent := author.outbox.findSentEnvelope(&outboxEntry{ConversationID: parseIdentifier(post.ConversationID), ResentID: parseIdentifier(post.ID)})
+	s.alterSlot = func(_ *member, slot *session.Slot) {
+		if bytes.Equal(slot.Content, sent.Content) {
+			renewalCount++
+		}
+	}
+	s.runOnly(s.members...)
+	expectEqual(t, "renewal count", renewalCount, 1)
+	for _, joiner := range s.members[2:] {
+		expectEqual(t, "the reporting time is whole", s.hasWholeReportingTime(joiner, post), true)
+	}
 }
