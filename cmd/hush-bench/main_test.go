@@ -26,9 +26,6 @@ func evaluateCondition(name string) (bool, error) {
 
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{Dir: "testdata", Condition: evaluateCondition, Setup: func(env *testscript.Env) error {
-		if filepath.Base(env.WorkDir) == "script-sites" {
-			testutil.WaitForIdleCores() // The generator forwards every packet, so its waits for a core lengthen the emulated links.
-		}
 		env.Defer(testutil.AcquireClusterSlots(testutil.ClusterLarge))
 		workloads, err := filepath.Abs("../../workloads")
 		env.Setenv("WORKLOADS", workloads)

@@ -102,3 +102,19 @@ func TestSiteOutageDelaysTextsByAboutOneSecond(t *testing.T) {
 		s.expectDelay(t, "return of the site", 13*time.Second, 600*time.Millisecond)
 	})
 }
+
+// Nodes that wait for a core have the same effect as the added delay. A round then takes over MaxUndecidedRounds
+// intervals, so every round opens late.
+func TestSlowLinksLeaveRoundsOpenToSubmissions(t *testing.T) {
+	runSimulation(t, provision.Shape{}, []string{"a", "b", "c"}, func(t *testing.T, s *simulation) {
+		const maxLatency, minShare = 6 * time.Second, 0.7
+		s.network.addedDelay.Store(int64(45 * time.Millisecond))
+		start := time.Now().Add(settleTime)
+		time.Sleep(settleTime + 2*maxLatency)
+		share, report := s.load.measureTimelyShare(start, start.Add(maxLatency), maxLatency), t.Logf
+		if share < minShare {
+			report = t.Errorf
+		}
+		report("%.2f of the texts were read within %v, expected at least %v", share, maxLatency, minShare)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,6 +26,8 @@ type network struct {
 	getRoundTrip func(firstHost, secondHost string) time.Duration
 	// routeTimes maps a pair of hosts to the time.Time from which the first reaches the second.
 	routeTimes sync.Map
+	// addedDelay is the time.Duration by which all bytes arrive later.
+	addedDelay atomic.Int64
 
 	mutex     sync.Mutex
 	listeners map[string]*listener
@@ -150,7 +153,7 @@ func (c *conn) update(change func()) {
 }
 
 func (c *conn) sendSegment(data []byte) {
-	sent := segment{data, time.Now().Add(c.delay), c.network.findPartition(c.hosts[0], c.hosts[1])}
+	sent := segment{data, time.Now().Add(c.delay + time.Duration(c.network.addedDelay.Load())), c.network.findPartition(c.hosts[0], c.hosts[1])}
 	c.peer.update(func() { c.peer.incoming = append(c.peer.incoming, sent) })
 }
 

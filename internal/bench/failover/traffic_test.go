@@ -95,3 +95,18 @@ func (l *traffic) measurePeriod(start, end time.Time) (maxLatency, maxGap time.D
 	}
 	return maxLatency, maxGap
 }
+
+// measureTimelyShare returns the share of the texts from start to end that were read within maxLatency.
+func (l *traffic) measureTimelyShare(start, end time.Time, maxLatency time.Duration) float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var sentCount, timelyCount float64
+	for _, sent := range l.messages {
+		if sent.sendTime.After(start) && sent.sendTime.Before(end) {
+			if sentCount++; !sent.readTime.IsZero() && sent.readTime.Sub(sent.sendTime) <= maxLatency {
+				timelyCount++
+			}
+		}
+	}
+	return timelyCount / sentCount
+}

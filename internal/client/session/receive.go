@@ -64,8 +64,9 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 		}
 		r.clock.addSample(frame.Pong.UnixNs, sent, readMonotonic())
 	}
+	submissionAge := time.Duration(frame.SubmissionAgeMs) * time.Millisecond
 	if frame.Receipt != nil {
-		if isNew, err := r.submissions.handleReceipt(frame.Receipt, time.Duration(frame.SubmissionAgeMs)*time.Millisecond); err != nil {
+		if isNew, err := r.submissions.handleReceipt(frame.Receipt, submissionAge); err != nil {
 			return err
 		} else if isNew {
 			r.uplink.recordReceipt()
@@ -92,7 +93,7 @@ func (r *receiver) handleFrame(connection *connection, frame *hushpb.ServerFrame
 		if frame.Refusal.Reason != hushpb.Refusal_REASON_OVERLOADED {
 			connection.clockSamplesLeft = max(connection.clockSamplesLeft, 1) // The clock may be the cause.
 		}
-		return r.submissions.handleRefusal(frame.Refusal)
+		return r.submissions.handleRefusal(frame.Refusal, submissionAge)
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func TestFullRoundsAdmitEveryMember(t *testing.T) {
 				sent.digest = memberlink.HashSubmission(session.member.publicKey, &sent.message)
 				session.submissions.pending = []*submission{sent}
 				if index >= quota {
-					testutil.RequireNoError(t, session.submissions.handleRefusal(&hushpb.Refusal{Round: round, Reason: hushpb.Refusal_REASON_OVERLOADED}))
+					testutil.RequireNoError(t, session.submissions.handleRefusal(&hushpb.Refusal{Round: round, Reason: hushpb.Refusal_REASON_OVERLOADED}, 0))
 					continue
 				}
 				testutil.RequireValue(session.submissions.handleReceipt(entry.signReceipt(session.member.publicKey, &sent.message), 0))

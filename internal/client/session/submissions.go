@@ -161,7 +161,7 @@ func (t *submissionTable) sampleAnswerDelay(answered *submission, submissionAge 
 }
 
 // handleRefusal returns an error if the submission should go to another replica.
-func (t *submissionTable) handleRefusal(refusal *hushpb.Refusal) error {
+func (t *submissionTable) handleRefusal(refusal *hushpb.Refusal, submissionAge time.Duration) error {
 	pending := t.findSubmission(refusal.Round)
 	if pending == nil {
 		return nil
@@ -180,7 +180,7 @@ func (t *submissionTable) handleRefusal(refusal *hushpb.Refusal) error {
 			t.timing.drawRefusalLead()
 		}
 		t.schedule.refundCredit(pending.round, pending.slotCount, isOverloaded)
-		t.sampleAnswerDelay(pending, 0)
+		t.sampleAnswerDelay(pending, submissionAge)
 	}
 	t.finishSubmissions(kind, func(round uint64) bool { return round == refusal.Round })
 	return nil

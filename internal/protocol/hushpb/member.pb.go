@@ -260,7 +260,7 @@ type ServerFrame struct {
 	// When not 0: the time at which a moderator last warned the member. It may be repeated.
 	WarnedUnixMs uint64 `protobuf:"varint,11,opt,name=warned_unix_ms,json=warnedUnixMs,proto3" json:"warned_unix_ms,omitempty"`
 	// With a receipt: how long ago the entry queued the submission. That part of the time to a receipt
-	// may follow the round's close.
+	// may follow the round's close. A refusal has it too, if the submission waited for its round to open.
 	SubmissionAgeMs uint32 `protobuf:"varint,12,opt,name=submission_age_ms,json=submissionAgeMs,proto3" json:"submission_age_ms,omitempty"`
 	// With a receipt: how much earlier than otherwise the member should send, because this replica is slow to admit.
 	SendLeadMs uint32 `protobuf:"varint,13,opt,name=send_lead_ms,json=sendLeadMs,proto3" json:"send_lead_ms,omitempty"`

@@ -88,7 +88,7 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 		conn.lastDemandRound = sub.Round
 		a.load.addDemand(sub.Round, estimateDemand(request, slotCount, a.env.Network.Schedule.SlotLimit, a.slotAllowance.Load()))
 	}
-	isEarly := currentRound <= sub.Round && sub.Round <= lastRound && a.log.state.ViewRound(sub.Round).Phase == entrystate.PhaseUnknown
+	isEarly := sub.Round <= lastRound && a.log.state.IsPending(sub.Round) && now.Sub(network.CloseTime(sub.Round)) < a.timer.getMaxLateness()
 	switch {
 	case !isEarly && a.answerFromState(ctx, sub):
 	case !a.queue.slots.TryAcquire(int64(slotCount)):
@@ -104,7 +104,8 @@ func (a *admitter) receiveSubmission(ctx context.Context, conn *connection, requ
 func (a *admitter) releaseEarlySubmissions(ctx context.Context, round uint64) {
 	for isDue := false; !isDue; a.queue.releaseEarly(round, isDue) {
 		remaining := a.timer.getMaxLateness() - a.log.measureAge(round)
-		isDue = a.log.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) || remaining <= retryInterval || ctx.Err() != nil
+		isDue = a.log.waitForPhase(ctx, round, entrystate.PhaseOpen, min(remaining, retryInterval)) ||
+			remaining <= retryInterval || !a.log.state.IsPending(round) || ctx.Err() != nil
 	}
 }
 
@@ -136,6 +137,9 @@ func (a *admitter) refuseSubmission(sub *submission, cause *refusal, decisions .
 	a.metrics.refusals[cause.Reason].Inc()
 	frame := cause.BuildFrame(sub.Round)
 	frame.Decisions, frame.SlotBudget = decisions, uint64(a.log.state.GetBudget(sub.Member))
+	if sub.heldDuration > 0 { // Sending earlier would not have helped.
+		frame.SubmissionAgeMs = uint32(time.Since(sub.received).Milliseconds())
+	}
 	sub.conn.finishSubmission(frame)
 }
 

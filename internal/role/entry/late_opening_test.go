@@ -25,7 +25,7 @@ func TestRoundOpensShortlyAfterItsCloseUnlessThrottled(t *testing.T) {
 		{9, directory.MaxSlotAllowance / 2, 300 * time.Millisecond, 11},
 	} {
 		state := &hushpb.EntryControlState{LastRound: test.lastRound, SlotAllowance: test.slotAllowance}
-		if actual := selectRound(network, state, network.CloseTime(10).Add(test.lateness)); actual != test.expected {
+		if actual := selectRound(network, state, network.CloseTime(10).Add(test.lateness), 0); actual != test.expected {
 			t.Errorf("%+v: selected round %d", test, actual)
 		}
 	}

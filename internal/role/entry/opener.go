@@ -27,6 +27,7 @@ type opener struct {
 	// inFlight holds the undecided rounds of this term, ascending.
 	inFlight []uint64
 	rosters  rosterTable
+	openings openingMeter
 }
 
 // openRounds tries to open each round from its open time for as long as selectRound allows. Then that number is skipped.
@@ -35,7 +36,7 @@ func (o *opener) openRounds(ctx context.Context) {
 		decided := o.decisions.Changed()
 		o.observeDecisions()
 		now := o.env.Clock.Now()
-		round, currentRound := selectRound(o.env.Network, o.state.GetState(), now), o.env.Network.RoundAt(now)
+		round, currentRound := selectRound(o.env.Network, o.state.GetState(), now, o.openings.computeExcessDelay(o.env.Network)), o.env.Network.RoundAt(now)
 		if err := o.openRound(ctx, round); err != nil && ctx.Err() == nil {
 			o.env.Logger.Warn("cannot open round", "round", round, "error", err)
 		}
@@ -51,10 +52,10 @@ func (o *opener) openRounds(ctx context.Context) {
 }
 
 // selectRound returns the current round, or the previous one if that has not opened and the shards still hold its
-// submissions. A stall that ends in that time then costs no member a slot. The rest of sealTimer.getMaxLateness is
-// for the plan's way to the shards.
-func selectRound(network *directory.Network, state *hushpb.EntryControlState, now time.Time) uint64 {
-	currentRound, lateRound := network.RoundAt(now), network.RoundAt(now.Add(-network.RoundInterval*2/3))
+// submissions. A stall that ends in that time then costs no member a slot. A third of an interval, and
+// excessDelay, remain for the plan's way to the shards.
+func selectRound(network *directory.Network, state *hushpb.EntryControlState, now time.Time, excessDelay time.Duration) uint64 {
+	currentRound, lateRound := network.RoundAt(now), network.RoundAt(now.Add(min(excessDelay-network.RoundInterval*2/3, 0)))
 	if lateRound > state.LastRound && state.SlotAllowance == directory.MaxSlotAllowance {
 		return lateRound
 	}
@@ -108,6 +109,7 @@ func (o *opener) openRound(ctx context.Context, round uint64) error {
 		previous = undecided[len(undecided)-1]
 	}
 	o.rosters.applyRosters(o.env.Store, command.Plan, previous)
+	defer o.openings.observeCommit(time.Now())
 	if err := proposeCommand(ctx, o.group, entrystate.EncodeCommand(command)); err != nil || o.state.GetState().LastRound != round {
 		return err
 	}

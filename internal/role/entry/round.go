@@ -63,18 +63,20 @@ func (r *roundRunner) closeRound(ctx context.Context, round *liveRound) {
 	number := round.plan.Round
 	closeTime := r.env.Network.CloseTime(number)
 	// A round that has opened after its close time closes now.
-	lateness := min(max(r.log.measureAge(number), 0), r.timer.getMaxLateness())
+	openedAge := min(r.log.measureAge(number), r.timer.getMaxLateness())
+	lateness := max(openedAge, 0)
 	if r.env.Clock.WaitUntil(ctx, closeTime.Add(lateness+sealDelay)) != nil {
 		return
 	}
 	r.timer.waitForLateAdmissions(ctx, number, lateness)
+	r.timer.waitForEmptyLanes(ctx, number, openedAge)
 	for ctx.Err() == nil {
 		switch phase := r.log.state.ViewRound(number).Phase; {
 		case phase == entrystate.PhaseSealed:
 			r.sealSignal.Broadcast()
 			// The reply pass lets the hops release the round, so it runs for an empty lane too,
 			// unless this replica is catching up.
-			if r.env.Clock.Now().Sub(closeTime) < lateFetchWindow {
+			if r.env.Clock.Now().Sub(closeTime) < lateFetchWindow+r.timer.openings.computeExcessDelay(r.env.Network) {
 				r.startReplyPass(ctx, round, r.log.getLane())
 			}
 			return

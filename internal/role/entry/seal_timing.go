@@ -2,12 +2,15 @@ package entry
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"hushmarket.example/hush/internal/base/health"
 	"hushmarket.example/hush/internal/base/notify"
+	"hushmarket.example/hush/internal/dataflow"
 	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/role"
 	"hushmarket.example/hush/internal/role/entry/entrystate"
@@ -16,7 +19,7 @@ import (
 // A stall of a replica, or of a path that many members share, makes their submissions late together. The
 // seal then waits for them, so that members need no margin for it in every round. See journal/seal-timing.md.
 const (
-	// maxSealExtension bounds that wait, as does half of a round interval.
+	// maxSealExtension bounds that wait, as does half of a round interval, unless commits are slow.
 	maxSealExtension = 200 * time.Millisecond
 	sealPollInterval = 2 * time.Millisecond
 	// minToleratedDeficit is the number of missing members that never delays a seal.
@@ -30,6 +33,44 @@ const (
 	maxMeanExtension    = maxSealExtension / 4
 	meanExtensionRounds = 32
 )
+
+// Slow links, and nodes that wait for a core, lengthen each step of an opening. The waits for those steps
+// are therefore multiples of the time that an opening takes to commit. See journal/bug-late-rounds-admit-nothing.md.
+const (
+	// A plan commits in the control group and then in the shard, in each possibly behind the previous plan.
+	planCommitCount = 4
+	// Another replica needs about one commit's time to apply an opening and forward its admissions. The slower follower may need more.
+	admissionCommitCount = 3
+	// maxOpeningDelayDivisor bounds that time by a share of the round timeout, so that all waits take at most about a third of it.
+	maxOpeningDelayDivisor = 20
+	openingSampleCount     = 8
+)
+
+// openingMeter measures how long this replica's proposals of openings take. The zero value is ready to use.
+type openingMeter struct {
+	// samples holds the newest, oldest first. The caller of observeCommit owns it.
+	samples [openingSampleCount]time.Duration
+	// delay is the second longest time.Duration of samples, so that one election or pause does not count.
+	delay atomic.Int64
+}
+
+// observeCommit follows the end of a proposal that began at start.
+func (m *openingMeter) observeCommit(start time.Time) {
+	copy(m.samples[:], m.samples[1:])
+	m.samples[openingSampleCount-1] = time.Since(start)
+	sorted := m.samples
+	slices.Sort(sorted[:])
+	m.delay.Store(int64(sorted[openingSampleCount-2]))
+}
+
+func (m *openingMeter) getDelay(network *directory.Network) time.Duration {
+	return min(time.Duration(m.delay.Load()), network.RoundTimeout/maxOpeningDelayDivisor)
+}
+
+// computeExcessDelay returns by how much a plan's way to the shards may exceed a third of a round interval.
+func (m *openingMeter) computeExcessDelay(network *directory.Network) time.Duration {
+	return max(planCommitCount*m.getDelay(network)-network.RoundInterval/3, 0)
+}
 
 // deficitTolerance is the number of members by which a round may fall short of recent ones without a wait.
 // It adapts to the variance that background members and lossy links cause. The zero value is ready to use.
@@ -78,17 +119,25 @@ type sealTimer struct {
 	// commitDelay is the time.Duration that the last admission took to commit.
 	commitDelay atomic.Int64
 	tolerance   deficitTolerance
+	openings    openingMeter
+	// missedRounds holds, for each lane, the last round in which waitForEmptyLanes timed out on it.
+	missedRounds [dataflow.LaneCount]atomic.Uint64
 }
 
 func (t *sealTimer) isThrottled() bool { return t.slotAllowance.Load() < directory.MaxSlotAllowance }
 
 // getMaxLateness returns how long after its close time a round may open here, and still admit the submissions that
-// waited for it. The members of a throttled network have no slots to save.
+// waited for it. The control group of a throttled network opens no round after its close time.
 func (t *sealTimer) getMaxLateness() time.Duration {
 	if t.isThrottled() {
-		return 0
+		return t.openings.computeExcessDelay(t.env.Network)
 	}
-	return t.env.Network.RoundInterval
+	return t.env.Network.RoundInterval + t.openings.computeExcessDelay(t.env.Network)
+}
+
+// computeMaxExtension returns how long a seal may wait for admissions.
+func (t *sealTimer) computeMaxExtension() time.Duration {
+	return max(min(maxSealExtension, t.env.Network.RoundInterval/2), admissionCommitCount*t.openings.getDelay(t.env.Network))
 }
 
 // computeAdmissionLimit returns the time after a round's close until which this replica proposes first attempts.
@@ -97,7 +146,7 @@ func (t *sealTimer) computeAdmissionLimit() time.Duration {
 	if t.isThrottled() {
 		return sealDelay
 	}
-	return sealDelay + min(maxSealExtension, t.env.Network.RoundInterval/2)
+	return sealDelay + t.computeMaxExtension()
 }
 
 // countDeficit does not wait for the admissions to commit, because the seal follows them in the log.
@@ -123,4 +172,24 @@ func (t *sealTimer) waitForLateAdmissions(ctx context.Context, round uint64, lat
 		deficit, expectedCount = t.countDeficit(round)
 	}
 	t.tolerance.observeWait(time.Since(start), deficit, expectedCount)
+}
+
+// waitForEmptyLanes lets the other replicas propose the submissions that they hold for round, which opened here openedAge
+// after its close time. They learn of the opening later than the leader. A lane that has missed such a wait gets no other
+// until it proposes an admission, so a replica that has failed or has no members delays one round.
+func (t *sealTimer) waitForEmptyLanes(ctx context.Context, round uint64, openedAge time.Duration) {
+	timeout := sealDelay + t.computeMaxExtension() - max(t.log.measureAge(round)-openedAge, sealDelay)
+	if timeout <= 0 {
+		return
+	}
+	for start := time.Now(); ; {
+		lanes := t.log.state.ListEmptyLanes(round, t.listUnappliedCommands())
+		maps.DeleteFunc(lanes, func(lane uint32, lastRound uint64) bool { return lastRound < t.missedRounds[lane].Load() })
+		if len(lanes) == 0 || time.Since(start) >= timeout || notify.Sleep(ctx, sealPollInterval) != nil {
+			for lane := range lanes {
+				t.missedRounds[lane].Store(round)
+			}
+			return
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -128,6 +129,7 @@ func (s *Shard) followPlans(ctx context.Context) {
 		s.port.front.AddPlan(plan, response.SlotAllowance)
 		s.registry.publishSlotAllowance(response.SlotAllowance)
 		if slices.Contains(plan.EntryShards, s.log.number) && s.log.state.ViewRound(plan.Round).Phase == entrystate.PhaseUnknown {
+			defer s.timer.openings.observeCommit(time.Now())
 			return s.log.proposeHeader(ctx, &hushpb.EntryShardCommand{Command: &hushpb.EntryShardCommand_Open{Open: plan}})
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"hushmarket.example/hush/internal/protocol/directory"
 	"hushmarket.example/hush/internal/protocol/hushpb"
 	"hushmarket.example/hush/internal/protocol/live"
 	"hushmarket.example/hush/internal/role/share"
@@ -47,6 +48,9 @@ type roundFetches struct {
 	plan *hushpb.RoundPlan
 	// A result is nil while its fetch runs.
 	results [fetchKindCount]*fetchResult
+	// isStale means that the round was decided before its fetches started, or that the front has missed a later plan.
+	// The hops may have released such a round, and then take seconds to refuse it.
+	isStale bool
 }
 
 // An update holds the segments that an offer adds, ascending by round within each window.
@@ -86,10 +90,16 @@ func (f *feed) addPlan(plan *hushpb.RoundPlan) {
 func (f *feed) takeFetches() (started []*roundFetches) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, plan := range f.plans {
-		if plan.Round > f.startedRound {
-			f.startedRound, started = plan.Round, append(started, &roundFetches{plan: plan})
+	for index, plan := range f.plans {
+		if plan.Round <= f.startedRound {
+			continue
 		}
+		if plan.PreviousRound > f.startedRound {
+			for _, earlier := range slices.Concat(f.queues[bucketFetch], f.queues[broadcastFetch], started) {
+				earlier.isStale = true
+			}
+		}
+		f.startedRound, started = plan.Round, append(started, &roundFetches{plan: plan, isStale: len(f.plans)-index > directory.MaxUndecidedRounds})
 	}
 	for kind, queue := range f.queues {
 		queue = append(queue, started...)
@@ -149,7 +159,11 @@ func (f *feed) advanceQueue(kind int, now time.Time) (skipTime time.Time) {
 			if index < 0 {
 				return time.Time{}
 			}
-			if skipTime = queue[index].results[kind].time.Add(skipTimeout); now.Before(skipTime) {
+			timeout := skipTimeout
+			if queue[0].isStale {
+				timeout = lateTimeout
+			}
+			if skipTime = queue[index].results[kind].time.Add(timeout); now.Before(skipTime) {
 				return skipTime
 			}
 		} else if len(result.segments) > 0 {

@@ -89,6 +89,27 @@ func TestLateSegmentsDelayNoOfferForLong(t *testing.T) {
 	f.expectUpdate(t, "none")
 }
 
+// The chain takes up to 5 s to refuse a decided round that it no longer holds.
+func TestFetchOfAStaleRoundBarelyDelaysAnOffer(t *testing.T) {
+	for _, hasMissedPlans := range []bool{false, true} {
+		f := newTestFeed()
+		for round := uint64(1); round <= 4; round++ {
+			if hasMissedPlans && round == 3 {
+				f.takeFetches()
+				continue
+			}
+			f.addPlan(&hushpb.RoundPlan{Round: round, PreviousRound: round - 1})
+		}
+		f.takeFetches()
+		for _, started := range f.queues[bucketFetch][1:] {
+			f.rounds[started.plan.Round], started.results = started, [fetchKindCount]*fetchResult{{}, {}}
+		}
+		f.addSegment(4, bucketFetch, 1, nil)
+		f.addSegment(4, broadcastFetch, 1, nil)
+		f.expectUpdate(t, "round 4 after 150ms: bucket 4 broadcast 4")
+	}
+}
+
 func TestFirstSessionGetsTheLastRounds(t *testing.T) {
 	f := newTestFeed()
 	for round := range uint64(100) {

@@ -57,6 +57,8 @@ type Shard struct {
 	ledger        budgetLedger
 	// recentMemberCounts holds the numbers of members in the last closed rounds. It is not replicated state.
 	recentMemberCounts [2]int
+	// laneRounds holds the newest round for which each lane has proposed an admission, even after the seal. It is not replicated state.
+	laneRounds [dataflow.LaneCount]uint64
 }
 
 type shardRound struct {
@@ -233,6 +235,7 @@ func (s *Shard) admitBatch(header *hushpb.EntryAdmission, elements []byte, isCha
 	if round == nil {
 		return nil
 	}
+	s.laneRounds[header.Lane] = max(s.laneRounds[header.Lane], header.Round)
 	batch := &AdmittedBatch{Plan: round.plan, Lane: header.Lane, digests: make([]memberlink.Digest, 0, len(header.SlotCounts))}
 	lane := &round.lanes[header.Lane]
 	for index, slotCount := range header.SlotCounts {
@@ -349,6 +352,43 @@ func (s *Shard) CountDeficit(number uint64, unappliedCommands [][]byte) (deficit
 		deficit = expectedCount - len(round.slotCounts) - len(pendingMembers)
 	}
 	return deficit, expectedCount
+}
+
+// ListEmptyLanes maps each lane that has no admission to the numbered round to the newest round for which it has proposed
+// one, if any. It returns none unless the round is open. The admissions among unappliedCommands count too.
+func (s *Shard) ListEmptyLanes(number uint64, unappliedCommands [][]byte) map[uint32]uint64 {
+	emptyLanes := map[uint32]uint64{}
+	s.mutex.RLock()
+	if round := s.rounds[number]; round != nil && round.phase == PhaseOpen {
+		for lane, lastRound := range s.laneRounds {
+			if lastRound != 0 && len(round.lanes[lane]) == 0 {
+				emptyLanes[uint32(lane)] = lastRound
+			}
+		}
+	}
+	s.mutex.RUnlock()
+	for _, command := range unappliedCommands {
+		var header hushpb.EntryShardCommand
+		if _, err := decodeRecord(command, &header); err == nil && header.GetAdmit().GetRound() == number {
+			delete(emptyLanes, header.GetAdmit().GetLane())
+		}
+	}
+	return emptyLanes
+}
+
+// IsPending reports whether the numbered round can still open: neither it nor a later one has.
+func (s *Shard) IsPending(number uint64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.rounds[number] != nil {
+		return false
+	}
+	for opened := range s.rounds {
+		if opened > number {
+			return false
+		}
+	}
+	return number > s.releasedRound
 }
 
 // collectMembers returns the members that commands admit to the numbered round. Apply reports a malformed command.
